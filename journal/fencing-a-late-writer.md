@@ -22,6 +22,7 @@ A command without a cluster has nobody to ask. If it is frozen before it shows i
 **Deletions cannot be moves.** The replaced Zarr chunks must go, and the next map but one takes their names again. Keeping them for ever would be safe, but doubles the storage and leaves arrays that no longer belong.
 So each is deleted with `If-Match` and the ETag that it was listed with, and every file is signed with its attempt, so that no ETag recurs. That took gzip in place of zlib, which has no room for a comment.
 `object_store` has no conditional deletion. We add the header after signing, which only S3 allows.
+At first we deleted all the same in other stores, and listed that as a risk. But it could lose a later map's chunks without any error. So a probe now asks the store to delete a file in a version that it does not have, and unless that is refused, the old chunks stay.
 
-**What remains** is in [the guarantees](../docs/guarantees.md#not-kept): late deletions in other stores, the last request of a `.tif` (a copy is limited to 5 GB), and an upload and its copy that are both late.
+**What remains** is in [the guarantees](../docs/guarantees.md#not-kept): late deletions of metadata in other stores, the last request of a `.tif` (a copy is limited to 5 GB), and an upload and its copy that are both late.
 We also assume that a store's copy is atomic against a deletion of its source, and that Azure copies within an account at once. The conditional deletion was tested against moto, and not against Amazon.

@@ -56,8 +56,19 @@ def test_a_raster_with_codes_and_a_legend(tmp_path):
     assert found["confusion"][names.index("a")][names.index("c")] == ((truth == 0) & (labels == 2)).sum() > 0
     assert "labeled as" in jobs.succeed("evaluate", *files, "--legend", tmp_path / "legend.json")
 
-    refused = jobs.run("evaluate", *files)
-    assert refused.returncode == 2 and "truth.tif has the code 400 at row 0, column 0" in refused.stderr
+    assert [entry["value"] for entry in evaluate(*files)["classes"]][:6] == [11, 21, 41, 42, 90, 400]
+
+
+@pytest.mark.parametrize("has_legend", [True, False])
+def test_codes_above_254_score_as_small_ones_do(tmp_path, has_legend):
+    labels, truth = pair(8, 600, 700)
+    codes = np.full(256, 65535, np.uint16)
+    codes[:5] = [111, 211, 311, 312, 523]
+    (tmp_path / "legend.json").write_text(json.dumps({"classes": [dict(name=f"c{code}", value=int(code)) for code in codes[:5]]}))
+    found = evaluate(*save(tmp_path, codes[labels], codes[truth]), *(("--legend", tmp_path / "legend.json") if has_legend else ()))
+    expected = score.score([(labels, truth)])
+    assert {key: found[key] for key in expected} == pytest.approx(expected, rel=1e-12)
+    assert [entry["value"] for entry in found["classes"]] == [111, 211, 311, 312, 523, 65535], "the last is no data"
 
 
 @pytest.mark.parametrize(

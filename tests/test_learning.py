@@ -246,6 +246,21 @@ def test_codes_go_in_and_come_out_by_the_legend(small, folder, trained, tmp_path
     assert (jobs.label(scene, *weights, "--pins", tmp_path / "pins.png").labels == 22).all()
 
 
+def test_weights_follow_their_classes_into_a_legend_of_another_order(small, folder, tmp_path):
+    codes = np.array([111, 211, 255, 311, 312, 523] + [65535] * 250, np.uint16)
+    scenes = write([(features, codes[annotations]) for features, annotations in small[0]], tmp_path / "scenes")
+    classes = [{"name": f"c{c}", "value": int(codes[c])} for c in range(LABELS)]
+    legend(tmp_path / "first.json", classes=classes, groups=[])
+    legend(tmp_path / "second.json", classes=[classes[c] for c in (4, 2, 5, 0, 1, 3)], groups=[])
+    learn_to(tmp_path / "w.json", scenes, "--legend", tmp_path / "first.json")
+    label = lambda weights, *more: jobs.label(folder / "test/00", "--weights", tmp_path / weights, *more).labels
+    expected = label("w.json")
+    assert (expected == codes[jobs.label(folder / "test/00", "--weights", folder / "weights.json").labels]).all()
+    assert (label("w.json", "--legend", tmp_path / "second.json") == expected).mean() > 0.99
+    learn_to(tmp_path / "warm.json", scenes, "--legend", tmp_path / "second.json", "--weights", tmp_path / "w.json", "--max-rounds", 1)
+    assert (label("warm.json") == expected).mean() > 0.99
+
+
 def test_groups_help_a_few_scribbles(tmp_path):
     _, train, test = annotated.synthetic(seed=8, labels=LABELS, bands=3, size=96, noise=2.5, drawn="interiors", wrong=0)
     draw = np.random.default_rng(4)
@@ -264,7 +279,7 @@ def test_groups_help_a_few_scribbles(tmp_path):
         (13, {}, "annotations.npy holds 13 at [5, 7]; no class or group of the legend has that value"),
         (11, {"groups": [{"name": "ice", "value": 90}]}, 'legend.json: the group "ice" has no class'),
         (11, {"groups": [{"name": "trees", "value": 41}]}, '"c4" and "trees" both have the value 41'),
-        (11, {"classes": [{"name": "a", "value": 311}, {"name": "b"}], "groups": []}, "give it one from 0 to 254"),
+        (11, {"classes": [{"name": "a", "value": 65535}, {"name": "b"}], "groups": []}, "which means no data"),
     ],
 )
 def test_bad_codes_and_legends_are_refused(small, tmp_path, code, changes, words):

@@ -65,13 +65,15 @@ class S3:
 
 
 @contextlib.contextmanager
-def s3(bucket):
+def s3(bucket, heeds_conditions=True):
     moto = create_backend_app("s3")
 
     def app(request, respond):
         # Google's XML API is that of S3, but for the name of this header.
         if source := request.get("HTTP_X_GOOG_COPY_SOURCE"):
             request["HTTP_X_AMZ_COPY_SOURCE"] = source
+        if not heeds_conditions:
+            request.pop("HTTP_IF_MATCH", None)
         return moto(request, respond)
 
     with serving(make_server("127.0.0.1", 0, app, threaded=True)) as port:

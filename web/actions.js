@@ -67,7 +67,7 @@ export class Actions {
       throw new Error(`Zoom in to 4 megapixels or less, or get the whole map with: seamline fetch ${job} -o labels.tif`);
     }
     const response = await request(`jobs/${job}/labels?window=${top},${left},${height}x${width}`);
-    const href = URL.createObjectURL(new Blob([npyHeader(height, width), await response.blob()]));
+    const href = URL.createObjectURL(new Blob([npyHeader(height, width, response.headers.get("Seamline-Dtype")), await response.blob()]));
     const download = `${name ?? job}-round-${response.headers.get("Seamline-Round")}-at-${top}-${left}.npy`;
     element("a", { href, download }).click();
     URL.revokeObjectURL(href);
@@ -75,7 +75,8 @@ export class Actions {
 }
 
 // NumPy's format, version 1.0: a magic string, the length of the text that follows, and that text, 128 bytes in all.
-function npyHeader(height, width) {
-  const text = `{'descr': '|u1', 'fortran_order': False, 'shape': (${height}, ${width}), }`.padEnd(117) + "\n";
+function npyHeader(height, width, dtype) {
+  const descr = dtype === "uint16" ? "<u2" : "|u1";
+  const text = `{'descr': '${descr}', 'fortran_order': False, 'shape': (${height}, ${width}), }`.padEnd(117) + "\n";
   return new Blob([new Uint8Array([0x93]), "NUMPY", new Uint8Array([1, 0, text.length, 0]), text]);
 }

@@ -19,6 +19,7 @@ from ._errors import BadInput, Error
 
 ENDINGS = (".geojson", ".gpkg", ".shp", ".fgb")
 UNLABELED = 255
+WIDE_UNLABELED = 65535
 BLOCK_SIDE = 512
 WINDOW_SIDE = 8 * BLOCK_SIDE
 
@@ -70,18 +71,20 @@ def rasterize(
 
     tree = shapely.STRtree(features.shapes)
     burn = library("rasterio.features").rasterize
-    kind = "uint8" if max(codes) <= UNLABELED else "uint16"
+    # Where 255 is the code of a class, it cannot mean unlabeled.
+    blank = WIDE_UNLABELED if legend and UNLABELED in codes_by_name(legend).values() else UNLABELED
+    kind = "uint8" if max(*codes, blank) <= UNLABELED else "uint16"
     layout = dict(tiled=True, blockxsize=BLOCK_SIDE, blockysize=BLOCK_SIDE, compress="deflate", sparse_ok=True, bigtiff="if_safer")
     Path(output).parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=Path(output).parent, prefix=".seamline-") as scratch:
         draft = Path(scratch, "draft.tif")
-        with rasterio.open(draft, "w", "GTiff", width, height, 1, crs, transform if stated else None, kind, UNLABELED, **layout) as file:
+        with rasterio.open(draft, "w", "GTiff", width, height, 1, crs, transform if stated else None, kind, blank, **layout) as file:
             for part in windows(height, width, WINDOW_SIDE, WINDOW_SIDE):
                 near = sorted(tree.query(footprint(part.top, part.left, part.height, part.width)))
                 if near:
                     shifted = transform @ rasterio.Affine.translation(part.left, part.top)
                     shapes = [(features.shapes[index], codes[index]) for index in near]
-                    values = burn(shapes, (part.height, part.width), UNLABELED, transform=shifted, dtype=kind)
+                    values = burn(shapes, (part.height, part.width), blank, transform=shifted, dtype=kind)
                     file.write(values, 1, window=tuple((side.start, side.stop) for side in part.slices))
         draft.replace(output)
     return os.fspath(output)

@@ -123,6 +123,25 @@ def test_we_read_what_we_write(tmp_path, scene, ending):
     assert (again.labels == scene[1].labels).all()
 
 
+@pytest.mark.parametrize("ending", ["tif", "vrt", "zarr", "npy"])
+def test_codes_above_254_make_a_map_of_16_bits(tmp_path, scene, ending):
+    (arguments, job), out = scene, tmp_path / f"b.{ending}"
+    codes = np.array([111, 211, 255, 312, 523] + [65535] * 251, np.uint16)
+    classes = [{"name": name, "value": int(codes[i]), "color": f"#10{i}0ff"} for i, name in enumerate(NAMES)]
+    (legend := tmp_path / "legend.json").write_text(json.dumps({"classes": classes}))
+    rasters.run("label", *(legend if str(it).endswith("legend.json") else it for it in arguments), "-o", out)
+    if ending == "npy":
+        assert np.load(out).dtype == np.uint16 and (np.load(out) == codes[job.labels]).all()
+        return
+    with rasterio.open(f'ZARR:"{out}":/labels' if ending == "zarr" else out) as raster:
+        assert raster.dtypes == ("uint16",) and raster.nodata == 65535 and (raster.read(1) == codes[job.labels]).all()
+        assert ending == "zarr" or (raster.colormap(1)[523] == (16, 64, 255, 255) and raster.tags()["CLASS_523"] == "road")
+    if ending == "tif":
+        assert cog_validate(out, quiet=True)[0] and set(np.unique(rasterio.open(out, overview_level=1).read())) == {111, 255, 523, 65535}
+    again = jobs.label(arguments[0], "--scores", "logits", "--smoothing", 0, "--legend", legend, "--pins", out)
+    assert (again.labels == codes[job.labels]).all()
+
+
 PLACES = {
     "none": {"crs": None, "transform": None},
     "degrees": {"crs": CRS.from_epsg(4326), "transform": Affine(1e-4, 0, 15, 0, -1e-4, 47)},

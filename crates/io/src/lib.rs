@@ -25,8 +25,8 @@ pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
-    BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, Hidden, LabelFile, OutputError, Staged,
-    colour, export, leftovers,
+    BeliefFile, CertificateFile, CodeTable, Finished, GraphLabelFile, GraphMarginalFile, Hidden, LabelFile,
+    OutputError, Staged, colour, export, leftovers,
 };
 pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use size::Size;

@@ -1,8 +1,9 @@
 //! Scores maps against their annotations, in strips, so that their size does not matter.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread;
 
+use seamline_io::CodeTable;
 use seamline_learn::{Counts, LabelWindow, PatchCounter, Scores};
 use seamline_model::{Image, InputError, Label, Pixels, Rect, UNLABELED};
 use seamline_raster::{ImageFile, Legend};
@@ -14,26 +15,28 @@ const WINDOW_COLUMNS: usize = 512;
 /// A raster or an array of class codes.
 struct ClassMap<'a> {
     image: Arc<dyn Image>,
-    legend: Option<&'a Legend>,
+    classes: &'a Classes,
+}
+
+/// Numbers the classes, whose codes may be too large for a label.
+struct Classes {
+    legend: Option<Legend>,
+    /// The code of each label: the legend's, or else those that have been met so far.
+    codes: Mutex<Vec<u16>>,
 }
 
 /// Scores each map against the annotations beside it, and pools the counts.
 pub fn evaluate(pairs: &[[String; 2]], legend: Option<&str>, threads: usize) -> Result<Scores, InputError> {
-    let legend = legend.map(|name| Legend::read(name, None)).transpose()?;
+    let classes = Classes::new(legend.map(|name| Legend::read(name, None)).transpose()?);
     let mut counts = Counts::default();
     for [map, truth] in pairs {
         let (map, truth) = (ImageFile::named(map)?, ImageFile::named(truth)?);
         map.check_same_grid(&truth)?;
-        let map = ClassMap::open(&map, legend.as_ref())?;
-        let truth = ClassMap::open(&truth, legend.as_ref())?;
+        let map = ClassMap::open(&map, &classes)?;
+        let truth = ClassMap::open(&truth, &classes)?;
         count_map(&map, &truth, threads, &mut counts)?;
     }
-    let name_of = |value: Label| {
-        let legend = legend.as_ref()?;
-        let class = legend.classes_by_value(legend.names().len())[usize::from(value)]?;
-        legend.names().nth(class.into()).map(str::to_owned)
-    };
-    Ok(counts.scores(name_of))
+    Ok(counts.scores(classes.listed()))
 }
 
 fn count_map(map: &ClassMap, truth: &ClassMap, threads: usize, counts: &mut Counts) -> Result<(), InputError> {
@@ -85,35 +88,61 @@ fn count_parts(map: &ClassMap, truth: &ClassMap, parts: &[Rect]) -> Result<(Coun
     Ok((counts, windows))
 }
 
+impl Classes {
+    fn new(legend: Option<Legend>) -> Classes {
+        let codes = legend.as_ref().map_or(Vec::new(), |legend| legend.codes().0[..legend.names().len()].to_vec());
+        Classes { legend, codes: Mutex::new(codes) }
+    }
+
+    /// A pixel that is annotated only with a group of classes cannot be right or wrong, and is left unlabeled.
+    fn label(&self, value: f32) -> Option<Label> {
+        let code = Some(value as u16).filter(|&code| f32::from(code) == value)?;
+        let mut codes = self.codes.lock().unwrap();
+        if let Some(label) = codes.iter().position(|&known| known == code) {
+            return Some(label as Label);
+        }
+        let is_group = self.legend.as_ref().is_some_and(|legend| legend.codes().0.contains(&code));
+        if is_group || code == u16::from(UNLABELED) || code == CodeTable::WIDE_NODATA {
+            return Some(UNLABELED);
+        }
+        if self.legend.is_some() || codes.len() == usize::from(UNLABELED) {
+            return None;
+        }
+        codes.push(code);
+        Some((codes.len() - 1) as Label)
+    }
+
+    /// Each label with its code and its name, in the order of the codes. No data counts as one more.
+    fn listed(self) -> Vec<(Label, u16, Option<String>)> {
+        let codes = self.codes.into_inner().unwrap();
+        let table = CodeTable::new(&codes);
+        let name = |label: Label| Some(self.legend.as_ref()?.names().nth(label.into())?.to_owned());
+        let labels = (0..UNLABELED).take(codes.len()).chain([UNLABELED]);
+        let mut listed: Vec<_> = labels.map(|label| (label, table.code(label), name(label))).collect();
+        listed.sort_by_key(|&(_, code, _)| code);
+        listed
+    }
+}
+
 impl<'a> ClassMap<'a> {
-    fn open(file: &ImageFile, legend: Option<&'a Legend>) -> Result<ClassMap<'a>, InputError> {
+    fn open(file: &ImageFile, classes: &'a Classes) -> Result<ClassMap<'a>, InputError> {
         let image = file.open()?;
         if image.bands() != 1 {
             let (name, bands) = (file.name(), image.bands());
             return Err(InputError::Invalid(format!("{name} has {bands} bands; give one band of class codes")));
         }
-        Ok(ClassMap { image, legend })
+        Ok(ClassMap { image, classes })
     }
 
-    /// A pixel that is annotated only with a group of classes cannot be right or wrong, and is left unlabeled.
     fn read(&self, rect: Rect) -> Result<LabelWindow, InputError> {
         let mut pixels = Pixels::default();
         self.image.read(rect, &mut pixels)?;
-        let codes = self.legend.map(|legend| (legend.codes().0, legend.names().len()));
-        let label_of = |value: f32| {
-            let code = Some(value as u16).filter(|&code| f32::from(code) == value)?;
-            match &codes {
-                Some((codes, classes)) if codes[..*classes].contains(&code) => Label::try_from(code).ok(),
-                Some((codes, _)) => (codes.contains(&code) || code == u16::from(UNLABELED)).then_some(UNLABELED),
-                None => Label::try_from(code).ok(),
-            }
-        };
         let mut labels = Vec::with_capacity(rect.area());
-        // Neighbours mostly agree, so the last answer saves most searches of the legend.
-        let mut last = (f32::from(UNLABELED), UNLABELED);
+        // Neighbours mostly agree, so the last answer saves most searches.
+        let mut last = (f32::NAN, UNLABELED);
         for (index, (&value, &is_valid)) in pixels.values.iter().zip(&pixels.valid).enumerate() {
             if is_valid && value != last.0 {
-                last = (value, label_of(value).ok_or_else(|| self.unknown(value, rect, index))?);
+                last = (value, self.classes.label(value).ok_or_else(|| self.unknown(value, rect, index))?);
             }
             labels.push(if is_valid { last.1 } else { UNLABELED });
         }
@@ -122,9 +151,11 @@ impl<'a> ClassMap<'a> {
 
     fn unknown(&self, value: f32, rect: Rect, index: usize) -> InputError {
         let (row, column) = (rect.top + (index / rect.width) as u64, rect.left + (index % rect.width) as u64);
-        let fix = match self.legend {
+        let fix = match self.classes.legend {
             Some(_) => "give it to a class or a group of the legend, or make it 255",
-            None => "give codes from 0 to 254, and 255 or no data where there is no class",
+            None => {
+                "give at most 255 different whole numbers from 0 to 65534, and 255 or no data where there is no class"
+            }
         };
         InputError::Invalid(format!("{} has the code {value} at row {row}, column {column}; {fix}", self.image.name()))
     }

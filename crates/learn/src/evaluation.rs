@@ -71,7 +71,7 @@ pub struct Scores {
 #[derive(Serialize)]
 pub struct ClassScores {
     /// Its code in the map.
-    pub value: Label,
+    pub value: u16,
     /// Its name, if there is a legend.
     pub name: Option<String>,
     /// The pixels that are annotated so.
@@ -201,32 +201,27 @@ impl Counts {
         self.cracks.add(other.cracks);
     }
 
-    /// The scores, with the classes named by their codes.
-    pub fn scores(&self, name_of: impl Fn(Label) -> Option<String>) -> Scores {
+    /// The scores. `all_classes` has the label, the code and the name of each class, in the order in which to list them.
+    pub fn scores(&self, all_classes: Vec<(Label, u16, Option<String>)>) -> Scores {
         let count =
             |annotation: Label, label: Label| self.confusion[usize::from(annotation) * CODES + usize::from(label)];
         let mut classes = Vec::new();
+        let mut labels = Vec::new();
         let mut right_of_all = Share::default();
-        for value in 0..=Label::MAX {
-            let right = count(value, value);
-            let recall = Share { part: right, whole: (0..=Label::MAX).map(|label| count(value, label)).sum() };
-            let precision = Share { part: right, whole: (0..=Label::MAX).map(|truth| count(truth, value)).sum() };
-            right_of_all.add(recall);
-            if let Some(iou) = (Share { part: right, whole: recall.whole + precision.whole - right }).ratio() {
-                let (name, pixels) = (name_of(value), recall.whole);
-                classes.push(ClassScores {
-                    value,
-                    name,
-                    pixels,
-                    iou,
-                    precision: precision.ratio(),
-                    recall: recall.ratio(),
-                });
+        for (label, value, name) in all_classes {
+            let right = count(label, label);
+            let annotated = Share { part: right, whole: (0..=Label::MAX).map(|other| count(label, other)).sum() };
+            let labeled = Share { part: right, whole: (0..=Label::MAX).map(|truth| count(truth, label)).sum() };
+            right_of_all.add(annotated);
+            if let Some(iou) = (Share { part: right, whole: annotated.whole + labeled.whole - right }).ratio() {
+                let (precision, recall) = (labeled.ratio(), annotated.ratio());
+                classes.push(ClassScores { value, name, pixels: annotated.whole, iou, precision, recall });
+                labels.push(label);
             }
         }
         let precision = self.drawn.ratio().unwrap_or(0.0);
         let recall = self.annotated.ratio().unwrap_or(0.0);
-        let row = |truth: &ClassScores| classes.iter().map(|class| count(truth.value, class.value)).collect();
+        let row = |&truth: &Label| labels.iter().map(|&label| count(truth, label)).collect();
         Scores {
             accuracy: right_of_all.ratio(),
             mean_iou: (!classes.is_empty())
@@ -235,7 +230,7 @@ impl Counts {
             patches: self.patches as f64 / self.pixels as f64 * 1e6,
             boxiness: self.cracks.ratio().unwrap_or(0.0),
             annotated_pixels: right_of_all.whole,
-            confusion: classes.iter().map(row).collect(),
+            confusion: labels.iter().map(row).collect(),
             classes,
         }
     }

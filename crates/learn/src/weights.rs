@@ -69,6 +69,23 @@ impl Weights {
         crate::training::digest(&self.vector()).to_string()
     }
 
+    /// The same model with its classes in another order. For each new class, `sources` says which old one it is. One
+    /// that is none is never predicted.
+    pub fn reordered(self, sources: &[Option<usize>]) -> Weights {
+        let class = |source: &Option<usize>| match source {
+            Some(old) => self.classes[*old].clone(),
+            None => Linear::absent(self.recipe.features()),
+        };
+        let penalty = self.penalty.as_ref().map(|table| {
+            let entry = |first: usize, second: usize| match sources[first].zip(sources[second]) {
+                Some((first, second)) => table[first][second],
+                None => f32::from(first != second),
+            };
+            (0..sources.len()).map(|first| (0..sources.len()).map(|second| entry(first, second)).collect()).collect()
+        });
+        Weights { classes: sources.iter().map(class).collect(), penalty, ..self }
+    }
+
     /// Whether the parts fit each other, and every number is within its limits.
     pub fn is_sound(&self) -> bool {
         let labels = self.classes.len();

@@ -1,6 +1,6 @@
 //! What the classes are called, how they are coded and drawn, and which are akin.
 
-use seamline_io::Codes;
+use seamline_io::{CodeTable, Codes};
 use seamline_model::{InputError, Label, UNLABELED};
 use serde::{Deserialize, Serialize};
 
@@ -69,12 +69,6 @@ impl Legend {
                 "class {class} needs a name of 1 to {NAME_BYTES_MAX} bytes, and at most {DEPTH_MAX} levels of groups"
             ));
         }
-        if let Some(class) = self.classes.iter().find(|class| class.value >= Some(UNLABELED.into())) {
-            let (name, value) = (&class.name, class.value.unwrap_or_default());
-            return Err(format!(
-                "the class {name:?} has the value {value}, but maps hold bytes; give it one from 0 to 254"
-            ));
-        }
         if let Some((group, _)) = self.coded_groups().zip(self.members()).find(|(_, members)| members.is_empty()) {
             let name = &group.name;
             return Err(format!("the group {name:?} has no class; give some class \"group\": {name:?}, or remove it"));
@@ -85,6 +79,12 @@ impl Legend {
         }
         let names: Vec<_> = self.names().chain(self.coded_groups().map(|group| &*group.name)).collect();
         for (later, code) in codes.iter().enumerate() {
+            if *code == CodeTable::WIDE_NODATA {
+                return Err(format!(
+                    "{:?} has the value {code}, which means no data; give it a lower one",
+                    names[later]
+                ));
+            }
             if let Some(earlier) = codes[..later].iter().position(|other| other == code) {
                 let (first, second) = (names[earlier], names[later]);
                 return Err(format!("{first:?} and {second:?} both have the value {code}; give each its own"));
@@ -93,34 +93,44 @@ impl Legend {
         Ok(())
     }
 
-    /// A class's code in maps. Any other number, such as that for no data, stays as it is.
-    pub fn value(&self, class: Label) -> u8 {
-        self.classes.get(usize::from(class)).and_then(|class| class.value).map_or(class, |value| value as u8)
+    /// The codes of the classes in maps.
+    pub fn code_table(&self) -> CodeTable {
+        CodeTable::new(&self.codes().0[..self.classes.len()])
     }
 
-    /// Turns classes into their codes.
-    pub fn to_values(&self, mut labels: Vec<Label>) -> Vec<u8> {
-        if self.classes.iter().any(|class| class.value.is_some()) {
-            labels.iter_mut().for_each(|label| *label = self.value(*label));
+    /// For each code from 0 to the greatest, the one of so many classes that has it.
+    pub fn classes_by_code(&self, classes: usize) -> Vec<Option<Label>> {
+        let (codes, mut table) = (self.code_table(), Vec::new());
+        for class in (0..=Label::MAX).take(classes) {
+            let code = usize::from(codes.code(class));
+            table.resize(table.len().max(code + 1), None);
+            table[code] = Some(class);
         }
-        labels
+        table
     }
 
     /// For each code from 0 to the greatest, the name and the colour of its class. A code without one has no name.
     pub(crate) fn palette(&self, classes: usize) -> Vec<(&str, [u8; 3])> {
-        let by_value = self.classes_by_value(classes);
-        let used = by_value.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         let entry = |class: Label| (self.names().nth(class.into()).unwrap_or_default(), self.colour(class));
-        by_value[..used].iter().map(|class| class.map_or(("", [0; 3]), entry)).collect()
+        self.classes_by_code(classes).into_iter().map(|class| class.map_or(("", [0; 3]), entry)).collect()
     }
 
-    /// The class that has each code in maps.
-    pub fn classes_by_value(&self, classes: usize) -> [Option<Label>; 256] {
-        let mut table = [None; 256];
-        for class in (0..=Label::MAX).take(classes) {
-            table[usize::from(self.value(class))] = Some(class);
-        }
-        table
+    /// For each of its classes, the same class in an earlier legend: the one of that name, or else one that has been
+    /// renamed, and so has the same code and a name that is gone.
+    pub fn find_in(&self, earlier: &Legend) -> Vec<Option<usize>> {
+        let (Codes(codes), Codes(earlier_codes)) = (self.codes(), earlier.codes());
+        let is_gone = |old: usize| self.names().all(|name| name != earlier.classes[old].name);
+        let find = |(class, code): (&Class, u16)| {
+            let namesakes: Vec<usize> =
+                (0..earlier.classes.len()).filter(|&old| earlier.classes[old].name == class.name).collect();
+            let same_code = (0..earlier.classes.len()).find(|&old| earlier_codes[old] == code);
+            match namesakes[..] {
+                [] => same_code.filter(|&old| is_gone(old)),
+                [only] => Some(only),
+                _ => same_code.filter(|old| namesakes.contains(old)),
+            }
+        };
+        self.classes.iter().zip(codes).map(find).collect()
     }
 
     /// The codes of the classes in annotations, and then those of the groups.
@@ -211,6 +221,18 @@ mod tests {
     fn penalty(groups: &[&str]) -> Option<Vec<u32>> {
         let classes = groups.iter().map(|&group| Class { group: group.into(), ..Class::default() }).collect();
         Legend { classes, groups: Vec::new() }.penalty()
+    }
+
+    #[test]
+    fn a_class_is_found_by_its_name_and_else_by_its_code() {
+        let legend = |classes: &[(&str, u16)]| {
+            let class =
+                |&(name, code): &(&str, u16)| Class { name: name.into(), value: Some(code), ..Class::default() };
+            Legend { classes: classes.iter().map(class).collect(), groups: Vec::new() }
+        };
+        let earlier = legend(&[("oak", 1), ("pine", 2), ("lake", 3), ("other", 4), ("other", 5)]);
+        let later = legend(&[("water", 3), ("other", 5), ("pine", 1), ("oak", 7), ("ice", 2)]);
+        assert_eq!(later.find_in(&earlier), [Some(2), Some(4), Some(1), Some(0), None]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::num::NonZero;
 
+use seamline_io::CodeTable;
 use seamline_learn::{ClassScores, Scores};
 use seamline_model::{InputError, UNLABELED};
 
@@ -82,7 +83,7 @@ fn summary(scores: &Scores) -> String {
 fn name(class: &ClassScores) -> String {
     match &class.name {
         Some(name) => name.clone(),
-        None if class.value == UNLABELED => "no data".into(),
+        None if [UNLABELED.into(), CodeTable::WIDE_NODATA].contains(&class.value) => "no data".into(),
         None => format!("class {}", class.value),
     }
 }

@@ -43,8 +43,12 @@ impl<T: Value> ArrayFile<T> {
 
     /// Writes values that follow each other in C order, from the one at `place`.
     pub fn write_at(&self, place: u64, values: &[T]) -> Result<(), OutputError> {
-        let offset = self.data_offset + place * size_of::<T>() as u64;
-        self.staged.write(|file| file.write_all_at(bytemuck::cast_slice(values), offset))
+        self.write_bytes_at(place, bytemuck::cast_slice(values))
+    }
+
+    /// The same for values that are given as their bytes.
+    pub fn write_bytes_at(&self, place: u64, bytes: &[u8]) -> Result<(), OutputError> {
+        self.staged.write(|file| file.write_all_at(bytes, self.data_offset + place * size_of::<T>() as u64))
     }
 
     pub fn finish(self) -> Result<Finished, OutputError> {

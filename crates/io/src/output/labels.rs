@@ -6,7 +6,7 @@ use seamline_model::{Label, Rect};
 
 use super::array::ArrayFile;
 use super::picture::Picture;
-use super::{Finished, OutputError};
+use super::{CodeTable, Finished, OutputError};
 
 /// Tiles that lie side by side are held up to this size, so that one write covers a row of many of them.
 const STRIP_BYTES_MAX: usize = 4 << 20;
@@ -18,7 +18,7 @@ const STRIP_BYTES_MAX: usize = 4 << 20;
 /// # let folder = tempfile::tempdir().unwrap();
 /// # let path = folder.path().join("labels.npy");
 /// let window = Rect { top: 0, left: 0, height: 2, width: 2 };
-/// let mut file = seamline_io::LabelFile::create(&path, window)?;
+/// let mut file = seamline_io::LabelFile::create(&path, window, seamline_io::CodeTable::new(&[]))?;
 /// file.write(window, &[1, 1, 7, 1])?;
 /// assert!(!path.exists());
 /// file.finish()?.publish()?;
@@ -33,18 +33,27 @@ pub struct LabelFile {
 
 enum Format {
     Array(Strips),
-    Picture(Picture),
+    Picture(Picture, CodeTable),
 }
 
 impl LabelFile {
     /// Claims `path`, which ends in `.npy` or `.png`. Nothing shows there until the file is published.
-    pub fn create(path: &Path, window: Rect) -> Result<LabelFile, OutputError> {
+    pub fn create(path: &Path, window: Rect, codes: CodeTable) -> Result<LabelFile, OutputError> {
         let format = match path.extension().map(|ending| ending.to_ascii_lowercase()) {
             Some(ending) if ending == "npy" => {
-                let file = ArrayFile::create(path, &[window.height as u64, window.width as u64])?;
-                Format::Array(Strips { file, width: window.width as u64, strip: Rect::default(), rows: Vec::new() })
+                let shape = [window.height as u64, window.width as u64];
+                let file = if codes.is_wide() {
+                    CodeFile::Words(ArrayFile::create(path, &shape)?)
+                } else {
+                    CodeFile::Bytes(ArrayFile::create(path, &shape)?)
+                };
+                Format::Array(Strips { file, codes, width: shape[1], strip: Rect::default(), rows: Vec::new() })
             }
-            Some(ending) if ending == "png" => Format::Picture(Picture::create(path, window.height, window.width)?),
+            Some(ending) if ending == "png" => {
+                // A picture has room for 256 colours, so with wide codes it shows the labels themselves.
+                let codes = if codes.is_wide() { CodeTable::new(&[]) } else { codes };
+                Format::Picture(Picture::create(path, window.height, window.width)?, codes)
+            }
             _ => {
                 let fix = "end it in .tif, .vrt or .zarr for a map, .npy for an array, or .png for a picture";
                 return Err(OutputError::Unusable(format!("{} has no known format; {fix}", path.display())));
@@ -57,7 +66,7 @@ impl LabelFile {
     pub fn step(&self) -> usize {
         match &self.format {
             Format::Array(_) => 1,
-            Format::Picture(picture) => picture.step(),
+            Format::Picture(picture, _) => picture.step(),
         }
     }
 
@@ -71,7 +80,10 @@ impl LabelFile {
         let place = Rect { top: part.top - self.window.top, left: part.left - self.window.left, ..part };
         match &mut self.format {
             Format::Array(strips) => strips.write(place, rows)?,
-            Format::Picture(picture) => picture.paint(place, rows),
+            Format::Picture(picture, codes) => {
+                let rows: Vec<_> = rows.map(|row| codes.encode(row)).collect();
+                picture.paint(place, rows.iter().map(Vec::as_slice));
+            }
         }
         Ok(())
     }
@@ -80,14 +92,20 @@ impl LabelFile {
     pub fn finish(self) -> Result<Finished, OutputError> {
         assert_eq!(self.written, self.window.area() as u64, "a partial labeling must never be published");
         match self.format {
-            Format::Array(mut strips) => strips.flush().and_then(|()| strips.file.finish()),
-            Format::Picture(picture) => picture.finish(),
+            Format::Array(strips) => strips.finish(),
+            Format::Picture(picture, _) => picture.finish(),
         }
     }
 }
 
+enum CodeFile {
+    Bytes(ArrayFile<u8>),
+    Words(ArrayFile<u16>),
+}
+
 struct Strips {
-    file: ArrayFile<Label>,
+    file: CodeFile,
+    codes: CodeTable,
     width: u64,
     /// The pixels that are held in `rows` and not yet written.
     strip: Rect,
@@ -109,7 +127,21 @@ impl Strips {
     }
 
     fn flush(&mut self) -> Result<(), OutputError> {
-        let mut rows = (self.strip.top..).zip(self.rows.drain(..));
-        rows.try_for_each(|(y, row)| self.file.write_at(y * self.width + self.strip.left, &row))
+        for (y, row) in (self.strip.top..).zip(self.rows.drain(..)) {
+            let place = y * self.width + self.strip.left;
+            match &self.file {
+                CodeFile::Bytes(file) => file.write_bytes_at(place, &self.codes.encode(&row))?,
+                CodeFile::Words(file) => file.write_bytes_at(place, &self.codes.encode(&row))?,
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<Finished, OutputError> {
+        self.flush()?;
+        match self.file {
+            CodeFile::Bytes(file) => file.finish(),
+            CodeFile::Words(file) => file.finish(),
+        }
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod array;
 mod beliefs;
 mod certificate;
+mod codes;
 mod export;
 mod graph;
 mod labels;
@@ -12,6 +13,7 @@ mod staged;
 
 pub use beliefs::BeliefFile;
 pub use certificate::CertificateFile;
+pub use codes::CodeTable;
 pub use export::export;
 pub use graph::{GraphLabelFile, GraphMarginalFile};
 pub use labels::LabelFile;

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use seamline_model::{Image, InputError, Label, Pixels, Rect, Scene, UNLABELED};
 use serde::{Deserialize, Serialize};
 
+use crate::CodeTable;
+
 /// The numbers in a file of annotations, in the order of what they stand for: the classes, and then any groups. Without
-/// any, each number stands for itself. Unless it is among them, 255 means unlabeled.
+/// any, each number stands for itself. Unless it is among them, 255 means unlabeled, and 65,535 always does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Codes(pub Vec<u16>);
 
@@ -71,8 +73,8 @@ impl Scene for Annotated {
         self.annotations.read(rect, &mut pixels)?;
         for (at, (label, &value)) in labels.iter_mut().zip(&pixels.values).enumerate() {
             let code = Some(value as usize).filter(|&code| code as f32 == value);
-            let meaning =
-                if pixels.valid[at] { code.and_then(|code| *self.meanings.get(code)?) } else { Some(UNLABELED) };
+            let is_given = pixels.valid[at] && value != f32::from(CodeTable::WIDE_NODATA);
+            let meaning = if is_given { code.and_then(|code| *self.meanings.get(code)?) } else { Some(UNLABELED) };
             *label = meaning.ok_or_else(|| {
                 let place = [rect.top + (at / rect.width) as u64, rect.left + (at % rect.width) as u64];
                 InputError::Invalid(format!("{} holds {value} at {place:?}; {}", self.annotations.name(), self.fix))

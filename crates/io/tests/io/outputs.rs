@@ -5,7 +5,7 @@ use std::io::BufReader;
 use std::path::Path;
 
 use fastrand::Rng;
-use seamline_io::{LabelFile, OutputError};
+use seamline_io::{CodeTable, LabelFile, OutputError};
 use seamline_model::{Label, Rect, Shape, Tiling};
 
 fn label(y: u64, x: u64) -> Label {
@@ -25,7 +25,7 @@ fn write(path: &Path, window: Rect, edge: u64, shuffled: bool) -> usize {
     if shuffled {
         Rng::with_seed(1).shuffle(&mut tiles);
     }
-    let mut file = LabelFile::create(path, window).unwrap();
+    let mut file = LabelFile::create(path, window, CodeTable::new(&[])).unwrap();
     tiles.into_iter().for_each(|tile| file.write(tile, &labels(tile, 1)).unwrap());
     let step = file.step();
     file.finish().unwrap().publish().unwrap();
@@ -71,7 +71,7 @@ fn nothing_shows_until_a_file_is_published() {
     let folder = tempfile::tempdir().unwrap();
     let (path, window) = (folder.path().join("labels.npy"), Rect { top: 0, left: 0, height: 9, width: 9 });
     fs::write(&path, "old").unwrap();
-    let mut file = LabelFile::create(&path, window).unwrap();
+    let mut file = LabelFile::create(&path, window, CodeTable::new(&[])).unwrap();
     file.write(window, &labels(window, 1)).unwrap();
     let finished = file.finish().unwrap();
     assert_eq!(names_in(&folder), ["labels.npy"]);
@@ -93,6 +93,6 @@ fn a_link_is_written_through() {
 fn an_output_larger_than_its_disk_is_refused_at_once() {
     let folder = tempfile::tempdir().unwrap();
     let window = Rect { top: 0, left: 0, height: 1 << 30, width: 1 << 30 };
-    let refusal = LabelFile::create(&folder.path().join("labels.npy"), window).err();
+    let refusal = LabelFile::create(&folder.path().join("labels.npy"), window, CodeTable::new(&[])).err();
     assert!(matches!(refusal, Some(OutputError::NoRoom { needed, .. }) if needed.0 > 1 << 60));
 }

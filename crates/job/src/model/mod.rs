@@ -128,7 +128,7 @@ impl Model {
             return Scenes::describe(model, reading, settings).map(Model::Scenes);
         }
         if let Some(weights) = &reading.weights {
-            return Weighted::describe(model, reading.map.guide.as_deref(), weights).map(Model::Weighted);
+            return Weighted::describe(model, &reading.map, weights).map(Model::Weighted);
         }
         if model.starts_with("mosaic:") {
             return model.parse().map(Model::Mosaic);

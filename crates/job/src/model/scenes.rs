@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use seamline_io::Parcels;
-use seamline_learn::{LearnConfig, Plan, Weights};
+use seamline_learn::{LearnConfig, Plan};
 use seamline_model::{InputError, Scene};
 use seamline_raster::{ImageFile, Legend, SceneFiles};
 use serde::{Deserialize, Serialize};
@@ -64,7 +64,13 @@ impl Scenes {
             legend = Legend::read(name, settings.contains_key("labels").then_some(config.labels))?;
             config.labels = legend.names().len();
         }
-        let weights = reading.weights.as_deref().map(read_weights).transpose()?.map(|(weights, _)| weights);
+        let earlier = reading.weights.as_deref().map(read_weights).transpose()?;
+        let digest = earlier.as_ref().map(|(weights, _)| weights.digest());
+        // Without a legend on both sides, classes are known only by their order.
+        let weights = earlier.map(|(weights, its_legend)| match its_legend.names().len().min(legend.names().len()) {
+            0 => weights,
+            _ => weights.reordered(&legend.find_in(&its_legend)),
+        });
         let source = SceneSource::describe(scenes, &legend)?;
         let opened = source.open()?;
         let plan = Plan::survey(&opened, &config, &legend.members(), weights.as_ref(), seamline_io::chosen_isa()?)?;
@@ -78,7 +84,7 @@ impl Scenes {
             "files": source.record(),
             "class_pixels": plan.class_pixels,
             "start": plan.choice(),
-            "warm_start": weights.as_ref().filter(|_| plan.is_warm()).map(Weights::digest),
+            "warm_start": digest.filter(|_| plan.is_warm()),
         });
         Ok(Scenes { source, survey: Survey { plan: plan.into(), legend, record } })
     }

@@ -10,6 +10,7 @@ use seamline_model::{Image, InputError, Shape};
 use seamline_raster::{FeatureFiles, ImageFile, Legend, Raster, with_holes};
 use serde::{Deserialize, Serialize};
 
+use super::map::MapReading;
 use super::packed::Packed;
 use crate::{About, Form, Map, Opened, SceneSource};
 
@@ -73,9 +74,20 @@ impl Weighted {
         Ok(Weighted { image, name, shape, weights: weights.into(), weights_digest, legend: Legend::default() })
     }
 
-    pub(crate) fn describe(image: &str, guide: Option<&str>, weights: &Path) -> Result<Weighted, InputError> {
-        let (weights, legend) = read_weights(weights)?;
-        Ok(Weighted { legend, ..Weighted::new(ImageSource::Files(FeatureFiles::describe(image, guide)?), weights)? })
+    /// A legend that has the weights' own classes in another order puts them in that order.
+    pub(crate) fn describe(image: &str, reading: &MapReading, weights: &Path) -> Result<Weighted, InputError> {
+        let (mut weights, mut legend) = read_weights(weights)?;
+        if let Some(name) = &reading.legend {
+            let given = Legend::read(name, Some(weights.classes.len()))?;
+            let sources = given.find_in(&legend);
+            let is_permutation = (0..sources.len()).all(|old| sources.contains(&Some(old)));
+            if is_permutation {
+                weights = weights.reordered(&sources);
+            }
+            legend = given;
+        }
+        let image = ImageSource::Files(FeatureFiles::describe(image, reading.guide.as_deref())?);
+        Ok(Weighted { legend, ..Weighted::new(image, weights)? })
     }
 
     pub(crate) fn about(&self) -> About {

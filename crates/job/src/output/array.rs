@@ -23,7 +23,7 @@ enum File {
 pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling) -> Claimed {
     let window = to.window.unwrap_or(tiling.shape().rect());
     let file = match task.goal() {
-        Goal::Label => File::Labels(LabelFile::create(&to.path, window)?),
+        Goal::Label => File::Labels(LabelFile::create(&to.path, window, model.map.legend.code_table())?),
         _ => File::Marginals(BeliefFile::create(&to.path, window, tiling.shape().labels)?),
     };
     Ok(Box::new(ArraySink { to: to.clone(), tiling, window, map: model.map.clone(), file }))
@@ -38,10 +38,7 @@ impl Sink for ArraySink {
         let (rect, labels, garbled) =
             (self.tiling.rect(tile), self.tiling.shape().labels, || garbled(&self.to.path, tile));
         match &mut self.file {
-            File::Labels(file) => {
-                let classes = self.map.decode_labels(output, rect).ok_or_else(garbled)?;
-                file.write(rect, &self.map.legend.to_values(classes))
-            }
+            File::Labels(file) => file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
             File::Marginals(file) => {
                 file.write(rect, &self.map.decode_beliefs(output, rect, labels).ok_or_else(garbled)?)
             }

@@ -182,7 +182,7 @@ impl Canvas<'_> {
             let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
             return match conditionals {
                 Some(conditionals) => self.gather(conditionals, rect, &labels, emit),
-                None => self.encode(rect, &model.map.legend.to_values(labels), emit),
+                None => self.encode(rect, &labels, emit),
             };
         }
         let classes = tiling.shape().labels;

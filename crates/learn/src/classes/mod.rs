@@ -49,7 +49,7 @@ impl Linear {
         self.weights.len() == features && self.entries().all(|entry| entry.is_finite())
     }
 
-    fn absent(features: usize) -> Linear {
+    pub(crate) fn absent(features: usize) -> Linear {
         Linear { bias: ABSENT, weights: vec![0.0; features] }
     }
 

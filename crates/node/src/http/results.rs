@@ -105,7 +105,7 @@ pub(super) struct Wanted {
     window: Option<String>,
 }
 
-/// A window of the best labeling, one byte a pixel, row by row.
+/// A window of the best labeling, row by row, with a byte a pixel or two for wide codes.
 pub(super) async fn labels(
     Looking(service): Looking,
     Job(job): Job,
@@ -122,8 +122,12 @@ pub(super) async fn labels(
         let advice = format!("ask for a window of at most {WINDOW_PIXELS_MAX} pixels, or use seamline fetch");
         return Err(Error::Invalid(advice));
     }
-    let headers =
-        [("seamline-round", best.round.to_string()), ("seamline-shape", format!("{}x{}", window.height, window.width))];
+    let codes = best.model.map.legend.code_table();
+    let headers = [
+        ("seamline-round", best.round.to_string()),
+        ("seamline-shape", format!("{}x{}", window.height, window.width)),
+        ("seamline-dtype", if codes.is_wide() { "uint16" } else { "uint8" }.to_owned()),
+    ];
     let decoder = Decoder::wait(&service, job, best.round, &best).await;
     let decode = move |decoder: &Decoder| {
         let mut labels = vec![0; window.area()];
@@ -132,7 +136,7 @@ pub(super) async fn labels(
             copy_overlap(&best.model.map.decode_labels(output, tile).ok_or_else(garbled)?, tile, &mut labels, window);
             Ok(())
         })?;
-        Ok(best.model.map.legend.to_values(labels))
+        Ok(codes.encode(&labels))
     };
     let labels = decoder.run(decode).await?;
     Ok((headers, decoder.answer(labels).await?))

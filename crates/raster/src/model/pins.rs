@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use seamline_io::CodeTable;
 use seamline_model::{Grid, InputError, Patch, Pixels, Rect, UNLABELED};
 use serde::{Deserialize, Serialize};
 
@@ -31,12 +32,16 @@ impl Pins {
         let Ok(least) = i16::try_from(above_floor(grid.strength_max() * penalty_max)) else {
             return invalid("cannot hold pixels against edges as strong as this model's; scale the model down");
         };
-        let classes = legend.classes_by_value(labels);
+        let classes = legend.classes_by_code(labels);
+        let is_255_free = !matches!(classes.get(usize::from(UNLABELED)), Some(Some(_))) || labels > UNLABELED.into();
         let amend = move |rect: Rect, patch: &mut Patch| {
             let mut pins = Pixels::default();
             image.read(rect, &mut pins)?;
             for (i, (scores, &pin)) in patch.scores.chunks_exact_mut(labels).zip(&pins.values).enumerate() {
-                if !pins.valid[i] || pin < 0.0 || pin == f32::from(UNLABELED) || (has_holes && holes::is_hole(scores)) {
+                let is_free = pin < 0.0
+                    || pin == f32::from(CodeTable::WIDE_NODATA)
+                    || (is_255_free && pin == f32::from(UNLABELED));
+                if !pins.valid[i] || is_free || (has_holes && holes::is_hole(scores)) {
                     continue;
                 }
                 let Some(&Some(class)) = classes.get(pin as usize).filter(|_| pin.fract() == 0.0) else {

@@ -47,6 +47,13 @@ pub(crate) struct Listed {
     version: Option<String>,
 }
 
+impl Listed {
+    /// An object with a version that no store has given out.
+    pub fn in_no_version(name: &str) -> Listed {
+        Listed { name: name.to_owned(), version: Some(format!("\"{}\"", "0".repeat(32))) }
+    }
+}
+
 impl Remote {
     pub fn to_read(url: &str) -> io::Result<Remote> {
         access::url_to_read(url).and_then(|()| Remote::new(url, Use::Read))

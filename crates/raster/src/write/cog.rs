@@ -184,6 +184,10 @@ fn image(product: &Product, height: usize, width: usize) -> ImageBuilder {
         .into_iter()
         .fold(image, |image, it| image.tag(Tag::new(GDAL_NODATA, TagValue::Ascii(it.into()))));
     let Content::Labels(classes) = content else { return image.sample_type::<f32>() };
+    if product.has_wide_codes() {
+        // A palette would have 65,536 entries in each level, so the colours are in the sidecar.
+        return image.sample_type::<u16>();
+    }
     let mut palette = product.legend.palette(classes);
     palette.resize(256, ("", [0; 3]));
     let [red, green, blue] = [0, 1, 2].map(|i| palette.iter().map(|(_, colour)| 257 * u16::from(colour[i])).collect());

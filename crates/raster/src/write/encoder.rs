@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pyramid::{self, Pyramid};
 use super::quilt::Quilt;
-use super::{Attempt, Content, Output, zarr};
+use super::{Attempt, Output, Product, zarr};
 use crate::{Format, rects};
 
 /// A part of a result, ready to be stored.
@@ -28,7 +28,7 @@ pub struct Encoder {
     piece: Rect,
     /// Where the first pixel of the file that the blocks are for lies in the result.
     file_origin: (u64, u64),
-    content: Content,
+    product: Product,
     layout: Layout,
 }
 
@@ -50,13 +50,13 @@ impl Encoder {
             }
             Format::Zarr => Layout::Zarr(Quilt::new(piece, product.chunk_side(), product.content), output.attempt),
         };
-        Encoder { piece, file_origin, content: product.content, layout }
+        Encoder { piece, file_origin, product: product.clone(), layout }
     }
 
     /// Takes the pixels of `rect`, and gives the blocks that they complete. What lies outside the piece is left out.
     /// `rect` is in the coordinates of a larger image, in which the result begins at `origin`.
     pub fn add<T: bytemuck::Pod>(&mut self, rect: Rect, origin: (u64, u64), values: &[T]) -> io::Result<Vec<Block>> {
-        let pixel_bytes = self.content.pixel_bytes();
+        let pixel_bytes = self.product.content.pixel_bytes();
         let mut values: &[u8] = bytemuck::cast_slice(values);
         assert_eq!(values.len(), rect.area() * pixel_bytes, "values for each pixel");
         let piece = Rect { top: origin.0 + self.piece.top, left: origin.1 + self.piece.left, ..self.piece };
@@ -75,7 +75,7 @@ impl Encoder {
             Layout::Zarr(quilt, attempt) => {
                 let mut blocks = Vec::new();
                 quilt.add(part, values, |Rect { top, left, .. }, chunk| {
-                    let bytes = zarr::encode_chunk(&chunk, self.content, *attempt).into();
+                    let bytes = zarr::encode_chunk(&chunk, &self.product, *attempt).into();
                     blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
                     Ok(())
                 })?;

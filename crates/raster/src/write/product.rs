@@ -24,7 +24,7 @@ pub type Provenance = serde_json::Map<String, serde_json::Value>;
 /// What each pixel of a result holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Content {
-    /// One of so many classes, as a byte.
+    /// One of so many classes, as a byte. The file holds its [code](seamline_io::CodeTable).
     Labels(usize),
     /// An `f32` for each of so many classes.
     Marginals(usize),
@@ -83,10 +83,16 @@ impl Product {
         Product { height: rect.height, width: rect.width, georef, ..self.clone() }
     }
 
+    /// Whether the file holds labels, and needs 16 bits for each.
+    pub(super) fn has_wide_codes(&self) -> bool {
+        matches!(self.content, Content::Labels(_)) && self.legend.code_table().is_wide()
+    }
+
     /// As GDAL writes it.
     pub(super) fn nodata(&self) -> Option<&'static str> {
         match self.content {
-            Content::Labels(classes) => (self.has_holes && classes <= NO_CLASS.into()).then_some("255"),
+            Content::Labels(classes) if classes > NO_CLASS.into() => None,
+            Content::Labels(_) => self.has_holes.then_some(if self.has_wide_codes() { "65535" } else { "255" }),
             _ => self.has_holes.then_some("nan"),
         }
     }

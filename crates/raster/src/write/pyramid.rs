@@ -55,7 +55,7 @@ impl Pyramid {
         let extent = quilt.extent;
         let mut halves = Vec::new();
         quilt.add(rect, values, |block, values| {
-            let bytes = compress(self.product.content, &values).map_err(io::Error::other)?.into();
+            let bytes = compress(&self.product, &values).map_err(io::Error::other)?.into();
             blocks.push(Block(BlockKind::Compressed { level, top: block.top, left: block.left, bytes }));
             if has_overview {
                 let part = block.intersection(extent).expect("a block has pixels");
@@ -80,7 +80,8 @@ pub(super) fn predictor(content: Content) -> Predictor {
 }
 
 /// Deflate, which everything reads.
-fn compress(content: Content, values: &[u8]) -> tiff_writer::Result<Vec<u8>> {
+fn compress(product: &Product, values: &[u8]) -> tiff_writer::Result<Vec<u8>> {
+    let (content, codes) = (product.content, product.legend.code_table());
     let options = |deflate_level| BlockEncodingOptions {
         byte_order: ByteOrder::LittleEndian,
         compression: Compression::Deflate,
@@ -92,7 +93,10 @@ fn compress(content: Content, values: &[u8]) -> tiff_writer::Result<Vec<u8>> {
         deflate_level,
     };
     match content {
-        Content::Labels(_) => compress_block(values, options(Some(6)), 0),
+        Content::Labels(_) if codes.is_wide() => {
+            compress_block(&values.iter().map(|&label| codes.code(label)).collect::<Vec<_>>(), options(Some(6)), 0)
+        }
+        Content::Labels(_) => compress_block(&codes.encode(values), options(Some(6)), 0),
         // The low bits of a probability are noise, and repay no effort.
         _ => compress_block(&floats(values), options(Some(2)), 0),
     }

@@ -100,21 +100,17 @@ fn index(output: &Output, provenance: &Provenance) -> String {
 
 fn band(output: &Output, number: usize) -> String {
     let (product, side) = (&output.product, output.product.content.block());
-    let kind = if let Content::Labels(_) = product.content { "Byte" } else { "Float32" };
+    let kind = match product.content {
+        Content::Labels(_) if product.has_wide_codes() => "UInt16",
+        Content::Labels(_) => "Byte",
+        Content::Marginals(_) | Content::Confidence => "Float32",
+    };
     let mut text = format!("<VRTRasterBand dataType=\"{kind}\" band=\"{number}\">\n{}", xml::categories(product));
     text.extend(
         xml::band_names(product).get(number - 1).map(|name| format!("<Description>{}</Description>\n", escape(name))),
     );
     text.extend(product.nodata().map(|nodata| format!("<NoDataValue>{nodata}</NoDataValue>\n")));
-    if let Content::Labels(classes) = product.content {
-        let colours = product.legend.palette(classes).into_iter().map(|(_, colour)| colour);
-        text += "<ColorInterp>Palette</ColorInterp>\n<ColorTable>\n";
-        text.extend(
-            colours
-                .map(|[red, green, blue]| format!("<Entry c1=\"{red}\" c2=\"{green}\" c3=\"{blue}\" c4=\"255\"/>\n")),
-        );
-        text += "</ColorTable>\n";
-    }
+    text += &xml::colour_table(product);
     let folder = escape(&relative_folder(&output.place, output.attempt));
     for piece @ Rect { top, left, height, width } in product.pieces() {
         let name = piece_name(piece);

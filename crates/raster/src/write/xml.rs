@@ -12,7 +12,8 @@ pub(super) fn items(product: &Product, provenance: &Provenance) -> Vec<(String, 
     let text = |value: &serde_json::Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     let made = provenance.iter().map(|(key, value)| (format!("SEAMLINE_{}", key.to_uppercase()), text(value)));
     let is_coded = matches!(product.content, Content::Labels(_));
-    let number = |class: u8| if is_coded { product.legend.value(class) } else { class };
+    let codes = product.legend.code_table();
+    let number = |class: u8| if is_coded { codes.code(class) } else { class.into() };
     let names = (0..=u8::MAX).zip(product.legend.names());
     made.chain(names.map(|(class, name)| (format!("CLASS_{}", number(class)), name.into()))).collect()
 }
@@ -31,14 +32,25 @@ pub(super) fn tiff_metadata(product: &Product, provenance: &Provenance) -> Strin
     format!("<GDALMetadata>\n{all}</GDALMetadata>\n")
 }
 
-/// The `.aux.xml` of a TIFF, if it needs one: for the names of classes, or for a CRS that its keys cannot say.
+/// The `.aux.xml` of a TIFF, if it needs one: for the names of classes, the colours of wide codes, or a CRS that its keys cannot say.
 pub(super) fn sidecar(product: &Product) -> Option<String> {
     let crs = product.georef.crs.as_ref().filter(|_| product.georef.to_keys().is_none());
     let (crs, categories) =
         (crs.map_or(String::new(), |crs| format!("<SRS>{}</SRS>\n", escape(crs))), categories(product));
+    let colours = if product.has_wide_codes() { colour_table(product) } else { String::new() };
     (!crs.is_empty() || !categories.is_empty()).then(|| {
-        format!("<PAMDataset>\n{crs}<PAMRasterBand band=\"1\">\n{categories}</PAMRasterBand>\n</PAMDataset>\n")
+        format!("<PAMDataset>\n{crs}<PAMRasterBand band=\"1\">\n{categories}{colours}</PAMRasterBand>\n</PAMDataset>\n")
     })
+}
+
+/// The colours of a band of labels, or nothing.
+pub(super) fn colour_table(product: &Product) -> String {
+    let Content::Labels(classes) = product.content else { return String::new() };
+    let entry = |(_, [red, green, blue]): (&str, [u8; 3])| {
+        format!("<Entry c1=\"{red}\" c2=\"{green}\" c3=\"{blue}\" c4=\"255\"/>\n")
+    };
+    let entries: String = product.legend.palette(classes).into_iter().map(entry).collect();
+    format!("<ColorInterp>Palette</ColorInterp>\n<ColorTable>\n{entries}</ColorTable>\n")
 }
 
 /// The names that QGIS shows in the legend of a band of labels, or nothing.

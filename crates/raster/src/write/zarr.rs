@@ -70,7 +70,9 @@ fn result_array(product: &Product) -> Value {
     let side = product.chunk_side();
     match content {
         Content::Labels(_) => {
-            array(&[height, width], &[side, side], "|u1", json!(product.nodata().map(|_| super::NO_CLASS)))
+            let codes = product.legend.code_table();
+            let nodata = product.nodata().map(|_| codes.code(super::NO_CLASS));
+            array(&[height, width], &[side, side], if codes.is_wide() { "<u2" } else { "|u1" }, json!(nodata))
         }
         Content::Marginals(classes) => array(&[classes, height, width], &[classes, side, side], "<f4", json!("NaN")),
         Content::Confidence => array(&[height, width], &[side, side], "<f4", json!("NaN")),
@@ -78,10 +80,15 @@ fn result_array(product: &Product) -> Value {
 }
 
 /// Takes a chunk of the result's array pixel by pixel.
-pub(super) fn encode_chunk(values: &[u8], content: Content, attempt: Attempt) -> Vec<u8> {
-    let Content::Marginals(classes) = content else { return gzip(values, attempt) };
-    let pixels = values.len() / content.pixel_bytes();
-    gzip(&interleave(values, size_of::<f32>(), [classes, pixels, 1], [1, classes, 0]), attempt)
+pub(super) fn encode_chunk(values: &[u8], product: &Product, attempt: Attempt) -> Vec<u8> {
+    match product.content {
+        Content::Labels(_) => gzip(&product.legend.code_table().encode(values), attempt),
+        Content::Marginals(classes) => {
+            let pixels = values.len() / product.content.pixel_bytes();
+            gzip(&interleave(values, size_of::<f32>(), [classes, pixels, 1], [1, classes, 0]), attempt)
+        }
+        Content::Confidence => gzip(values, attempt),
+    }
 }
 
 /// The header is that of RFC 1952, section 2.3.
@@ -191,7 +198,8 @@ fn attributes(product: &Product) -> Value {
     }
     if let Content::Labels(classes) = product.content {
         let colours = (0..=255).take(classes).map(|class| product.legend.colour(class));
-        attributes["class_values"] = (0..=255).take(classes).map(|class| product.legend.value(class)).collect();
+        let codes = product.legend.code_table();
+        attributes["class_values"] = (0..=255).take(classes).map(|class| codes.code(class)).collect();
         attributes["class_colors"] =
             colours.map(|[red, green, blue]| format!("#{red:02x}{green:02x}{blue:02x}")).collect();
     }

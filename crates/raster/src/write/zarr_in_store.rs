@@ -6,6 +6,7 @@
 //! Every file is copied to its name from the [attempt's folder](super::attempt), so no late write can land. But the old
 //! result must be deleted, and a later one takes its names again. So each file is deleted only in the version in which
 //! it was listed, and no two attempts [write the same bytes](super::zarr), since a version in S3 is a digest of those.
+//! A store that knows no such deletion keeps the old chunks, until the next map but one overwrites them.
 
 use std::io;
 
@@ -17,6 +18,7 @@ use super::{Attempt, Commit, Output, Provenance};
 use crate::place::{Listed, Place};
 
 const FOLDER_PREFIX: &str = "unfinished-";
+const PROBE: &str = "probe";
 
 /// The files of a group's metadata, by path, as its `.zmetadata` has them.
 type Consolidated = Map<String, Value>;
@@ -143,10 +145,28 @@ fn sweep(store: &Place) -> io::Result<()> {
         let is_index = name == ".zmetadata" && !metadata.is_empty();
         !(is_index || attempt_of(name).is_some() || metadata.contains_key(name) || is_chunk(&metadata, name))
     });
+    if files.is_empty() {
+        return Ok(());
+    }
+    if !heeds_versions(store)? {
+        // An array that is gone must not show. If this deletion comes late, a later map fails to open, but is not wrong.
+        files.retain(|file| file.name.contains("/."));
+    }
     // By `.zattrs` the next writer knows the rest as ours, so it goes last.
     let (attributes, rest) = files.into_iter().partition(|file| file.name == ".zattrs");
     store.remove_unless_changed(rest)?;
     store.remove_unless_changed(attributes)
+}
+
+/// Whether the store refuses to delete a file in a version that it does not have.
+fn heeds_versions(store: &Place) -> io::Result<bool> {
+    let folder = folder(store, Attempt::new(None));
+    let probe = folder.join(PROBE);
+    probe.put(&mut io::empty())?;
+    let asked = folder.remove_unless_changed(vec![Listed::in_no_version(PROBE)]);
+    let has_survived = asked.and_then(|()| probe.text().map_err(io::Error::other));
+    probe.remove()?;
+    Ok(has_survived?.is_some())
 }
 
 /// Whether a file is a chunk of one of the arrays that the metadata describes.

@@ -11,6 +11,7 @@ mod poison;
 mod replay;
 mod reports;
 mod results;
+mod voters;
 
 use std::sync::Arc;
 
@@ -31,6 +32,9 @@ use crate::world::{Alarm, World};
 
 /// No step of a scenario waits longer than this.
 const PATIENCE: Micros = 600 * SECOND;
+
+/// How long a node stays down that only the calm brings back.
+const FOR_GOOD: Micros = 10_000 * SECOND;
 
 const HARDWARE: Hardware = Hardware {
     slowness_percent: 100,
@@ -141,6 +145,10 @@ impl World {
     fn conclude(&mut self) -> Result<(), Violation> {
         self.settle()?;
         self.clean_up()
+    }
+
+    fn has_reached(&self, what: &str) -> bool {
+        self.cluster.chronicle.reached.contains(what)
     }
 
     fn leader(&self) -> usize {

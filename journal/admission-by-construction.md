@@ -38,8 +38,14 @@ The scenario for this found two older ways past `--disk`. Folding wrote results 
 up, and one segment of 8 MiB could be most of a small disk, which left no room to empty it. Folds now wait for room, and a segment is
 at most a thirty-second of the disk.
 
-**Not done.** When fewer machines than replicas have room, all jobs pause, and not only the one that has outgrown its estimate. A dry
-run does not say how many bytes will be read.
+**The sample was unsteady.** The full survey's dry run asked for 1,017 GiB, and its submission a moment later for 858. Sampling stopped
+after 4 s, which on a slow machine left a handful of tiles, and one cloud among those decided the mean. Their number now follows from the
+program's own guess at a tile's time, so the same job always gets the same figure. Most of that disk was for states, which a large cluster
+[no longer logs](the-cost-of-a-round.md) in an ordinary job.
+
+The bytes to read are the sizes of the files, which pinning the input has seen anyway.
+
+**Not done.** When fewer machines than replicas have room, all jobs pause, and not only the one that has outgrown its estimate.
 
 ## The slow start
 

@@ -1,7 +1,7 @@
 //! Solving a few tiles of a large job, to learn how much disk and time its own data will take.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use seamline_model::{InputError, Program, Record, Step, TileId, Turn, inbox};
@@ -10,10 +10,11 @@ use seamline_protocol::{Outline, Sample};
 /// A smaller job is not worth sampling: the program's own guess can be far off and still fit.
 const TILES_MIN: u32 = 4096;
 
-/// So many tiles are solved, unless time runs out after the first few.
-const SAMPLES_MAX: u64 = 48;
+/// As many tiles are solved as the program expects to take this long, within these limits. The clock has no say, so
+/// that a submission gets the same estimate of its disk as its dry run did.
+const PLANNED_MICROS: u64 = 2_500_000;
 const SAMPLES_MIN: u64 = 4;
-const TIME_MAX: Duration = Duration::from_secs(4);
+const SAMPLES_MAX: u64 = 64;
 
 /// A tile that keeps a state after round 1 is a hard one. It is taken to log so many more records like that round's,
 /// and its state to double.
@@ -28,13 +29,11 @@ pub(crate) fn is_worthwhile(outline: &Outline) -> bool {
 pub(crate) fn take(program: &dyn Program) -> Result<Sample, InputError> {
     // The first call may have to start a process.
     open(program, TileId(0))?;
-    let began = Instant::now();
+    let count = (PLANNED_MICROS / program.needs().tile_micros.max(1)).clamp(SAMPLES_MIN, SAMPLES_MAX);
     let mut sum = Sample::default();
-    let mut count = 0;
-    while count < SAMPLES_MIN || (count < SAMPLES_MAX && began.elapsed() < TIME_MAX) {
-        count += 1;
+    for number in 1..=count {
         // Multiples of the golden ratio leave no large gap, wherever they are cut off.
-        let fraction = count.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let fraction = number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         let sample = solve(program, TileId(((fraction * u64::from(program.tiles())) >> 32) as u32))?;
         sum.state_bytes += sample.state_bytes;
         sum.log_bytes += sample.log_bytes;

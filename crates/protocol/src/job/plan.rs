@@ -47,6 +47,8 @@ const WORST_SHARD_BYTES_MAX: u64 = 256 << 20;
 const SHARDS_IN_TRANSIT: u64 = 6;
 /// A tile's log is taken to hold so many usual records, its result included.
 const USUAL_RECORDS_LOGGED: u64 = 3;
+/// A tile that keeps a state is taken to work for so many rounds in all.
+const USUAL_AWAKE_ROUNDS: u32 = 64;
 /// What is usual is a mean over many tiles. So many of any job's tiles are counted for the worst data.
 const WORST_TILES: u32 = 64;
 /// Beyond this many shards the leader's work for a round would begin to show.
@@ -269,7 +271,8 @@ impl Plan {
         }
         let guessed = self.usual_record_bytes().saturating_mul(USUAL_RECORDS_LOGGED);
         let log = self.outline.sample.map_or(guessed, |sample| sample.log_bytes);
-        let state = if self.resumable { self.expected_state_bytes() } else { 0 };
+        let logs_states = self.resumable && self.replay_rounds <= USUAL_AWAKE_ROUNDS;
+        let state = if logs_states { self.expected_state_bytes() } else { 0 };
         let bytes = log.saturating_add(state).saturating_mul(self.tiles_max());
         self.with_worst_tiles(bytes.saturating_add(bytes / 4), self.worst_copy_disk())
     }

@@ -22,7 +22,7 @@ pub struct LogCopy {
 
 pub fn key(of: ShardId, head: &Head) -> Key {
     match head.kind {
-        Kind::Plain | Kind::Snapshot => Key::Entry { of, round: head.round, form: Form::Single },
+        Kind::Quiet | Kind::Plain | Kind::Snapshot => Key::Entry { of, round: head.round, form: Form::Single },
         Kind::Base => Key::Entry { of, round: head.round, form: Form::Base },
         Kind::Results => Key::Result(of),
     }
@@ -37,21 +37,43 @@ impl LogCopy {
         }
         let mut unwanted = Vec::new();
         if head.kind.is_folded() {
-            let later = self.entries.split_off(&(head.round + 1));
-            unwanted.extend(std::mem::replace(&mut self.entries, later).values().map(|(head, _)| key(of, head)));
-            self.next = self.next.max(head.round + 1);
+            // Rounds that were run ahead of a job's end count for nothing.
+            let is_last = head.kind == Kind::Results;
+            let replaced = self.entries.extract_if(.., |&round, _| round <= head.round || is_last);
+            unwanted.extend(replaced.map(|(_, (head, _))| key(of, &head)));
+            self.next = if is_last { head.round + 1 } else { self.next.max(head.round + 1) };
+        } else if head.round < self.next {
+            return if self.entries.contains_key(&head.round) { Vec::new() } else { vec![key(of, &head)] };
         }
         self.entries.insert(head.round, (head, bytes));
-        while self.entries.contains_key(&self.next) && !self.is_forked() {
-            self.next += 1;
+        while let Some(round) = self.successor().filter(|_| !self.is_forked()).map(|head| head.round) {
+            if let Some(quiet) = self.last_before(self.next).filter(|last| last.kind == Kind::Quiet).cloned() {
+                unwanted.push(key(of, &quiet));
+                self.entries.remove(&quiet.round);
+            }
+            self.next = round + 1;
         }
         unwanted
     }
 
+    fn last_before(&self, round: Round) -> Option<&Head> {
+        self.entries.range(..round).next_back().map(|(_, (head, _))| head)
+    }
+
+    /// The entry for the first round that is missing, if it is here.
+    fn successor(&self) -> Option<&Head> {
+        self.entries.range(self.next..).next().map(|(_, (head, _))| head).filter(|head| head.covers(self.next))
+    }
+
     /// Whether the next entry is here, but follows other records than these. Only a changed input can do that.
     fn is_forked(&self) -> bool {
-        let last = self.next.checked_sub(1).and_then(|last| self.entries.get(&last));
-        last.zip(self.entries.get(&self.next)).is_some_and(|((last, _), (next, _))| next.parent != last.mark.digest)
+        let Some((last, next)) = self.last_before(self.next).zip(self.successor()) else { return false };
+        next.parent != last.mark.digest
+    }
+
+    /// Whether the shard was asleep when the copy last heard of it.
+    pub fn is_asleep(&self) -> bool {
+        self.last_before(self.next).is_some_and(|last| last.kind == Kind::Quiet)
     }
 
     fn base(&self) -> Option<&Head> {
@@ -71,7 +93,7 @@ impl LogCopy {
     /// The keys of the entries that are needed to know a round.
     pub fn keys_through(&self, of: ShardId, round: Round) -> Vec<Key> {
         let needed = self.log(0).take_while(|(head, _)| head.round <= round || head.kind.is_folded());
-        needed.map(|(head, _)| key(of, head)).collect()
+        needed.filter(|(head, _)| head.kind != Kind::Quiet).map(|(head, _)| key(of, head)).collect()
     }
 
     /// Drops a damaged entry, and says whether it was part of the copy.
@@ -79,16 +101,12 @@ impl LogCopy {
         let Some((&round, (head, _))) = self.entries.iter().find(|(_, (head, _))| key(of, head) == lost) else {
             return false;
         };
-        self.next = if head.kind.is_folded() { 0 } else { self.next.min(round) };
+        if round < self.next {
+            self.next = head.since;
+        }
         self.reported = None;
         self.entries.remove(&round);
         true
-    }
-
-    /// Drops the entries after a round that the copy has, and gives their keys.
-    pub fn cut_after(&mut self, of: ShardId, round: Round) -> Vec<Key> {
-        self.next = round + 1;
-        self.entries.split_off(&self.next).values().map(|(head, _)| key(of, head)).collect()
     }
 
     /// Whether the leader has had the marks of all rounds before `end`, and so has checked them.
@@ -105,7 +123,8 @@ impl LogCopy {
             let last = end.checked_sub(1)?;
             return self.base().is_none_or(|base| base.kind != Kind::Results).then_some((last, Kind::Results));
         }
-        let (mut bytes, mut point) = (0, None);
+        let mut bytes = 0;
+        let mut point = None;
         for (rounds, (head, length)) in (1..).zip(self.log(self.folded())) {
             bytes += length;
             let is_long = bytes >= plan.log_bytes() || rounds >= 2 * plan.replay_rounds;
@@ -119,12 +138,77 @@ impl LogCopy {
     /// What the leader has to know, given the number of saved rounds. Marks begin at the last of those.
     pub fn report(&self, of: ShardId, saved: Round) -> CopyReport {
         let first = saved.max(self.folded()).saturating_sub(1);
-        let (from, mut last) = match self.reported.filter(|&reported| reported > first) {
-            Some(reported) => (reported, self.entries.get(&(reported - 1)).map(|(head, _)| &head.mark)),
-            None => (first, None),
-        };
-        let changes = self.log(from).filter(|(head, _)| last.replace(&head.mark) != Some(&head.mark));
-        let marks = changes.map(|(head, _)| (head.round, head.mark.clone())).collect();
+        let reported = self.reported.filter(|&reported| reported > first);
+        let from = reported.unwrap_or(first);
+        let unreported = reported.unwrap_or(first + 1);
+        let mut last = self.last_before(unreported.min(self.next)).map(|head| &head.mark);
+        let mut marks = Vec::new();
+        if reported.is_none() && first < self.next {
+            marks.extend(last.map(|mark| (first, mark.clone())));
+        }
+        for (head, _) in self.log(unreported) {
+            if last != Some(&head.mark) {
+                marks.push((head.round, head.mark.clone()));
+            }
+            last = Some(&head.mark);
+        }
         CopyReport { of, folded: self.folded(), next: self.next, from, marks, forked: self.is_forked() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::JobId;
+    use crate::job::entry::Mark;
+    use crate::job::plan::RunId;
+
+    const OF: ShardId = ShardId { run: RunId { job: JobId(1), attempt: 0 }, shard: 0 };
+
+    fn head(kind: Kind, since: Round, round: Round, parent: u64, digest: u64) -> Head {
+        Head { since, round, kind, parent, mark: Mark { digest, ..Mark::default() } }
+    }
+
+    /// A shard that works in rounds 0 and 9, and of whose sleep in between a replica hears twice.
+    fn heads() -> [Head; 4] {
+        [
+            head(Kind::Plain, 0, 0, 0, 1),
+            head(Kind::Quiet, 1, 3, 1, 1),
+            head(Kind::Quiet, 1, 7, 1, 1),
+            head(Kind::Plain, 1, 9, 1, 2),
+        ]
+    }
+
+    #[test]
+    fn a_sleep_leaves_no_entry_behind_in_whatever_order_they_come() {
+        let heads = heads();
+        for order in [[0, 1, 2, 3], [3, 2, 1, 0], [0, 3, 1, 2], [2, 0, 1, 3]] {
+            let mut copy = LogCopy::default();
+            let mut unwanted: Vec<Key> = order.iter().flat_map(|&at| copy.insert(OF, heads[at].clone(), 1)).collect();
+            unwanted.sort();
+            assert_eq!(unwanted, [key(OF, &heads[1]), key(OF, &heads[2])]);
+            assert_eq!((copy.next, copy.log(0).count()), (10, 2));
+        }
+    }
+
+    #[test]
+    fn a_round_in_a_gap_has_the_mark_of_the_entry_before_and_is_lost_with_the_entry_after() {
+        let mut copy = LogCopy::default();
+        for head in heads() {
+            copy.insert(OF, head, 1);
+        }
+        let marks: Vec<_> = copy.report(OF, 5).marks.iter().map(|(round, mark)| (*round, mark.digest)).collect();
+        assert_eq!(marks, [(4, 1), (9, 2)]);
+        assert!(copy.lose(OF, key(OF, &heads()[3])));
+        assert_eq!(copy.next, 1);
+    }
+
+    #[test]
+    fn a_sleep_that_another_run_worked_through_is_a_fork() {
+        let mut copy = LogCopy::default();
+        for head in [head(Kind::Plain, 0, 0, 0, 1), head(Kind::Plain, 1, 2, 1, 5), head(Kind::Quiet, 1, 7, 1, 1)] {
+            copy.insert(OF, head, 1);
+        }
+        assert!(copy.next == 3 && copy.report(OF, 0).forked);
     }
 }

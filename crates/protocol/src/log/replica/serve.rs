@@ -7,7 +7,7 @@ use seamline_model::{Round, TileId};
 
 use super::{LogCopy, Replica, key};
 use crate::api::{Address, Update};
-use crate::job::entry::{self, Entry, Kind};
+use crate::job::entry::{self, Entry, Head, Kind};
 use crate::job::plan::ShardId;
 use crate::job::result::{ShardResult, shards_with_reports};
 use crate::runtime::context::Context;
@@ -18,14 +18,15 @@ use crate::transport::message::{
 };
 
 const READS_MAX: usize = 4096;
-const BORDER_ROUNDS_MAX: usize = 16;
+const BORDER_ROUNDS_MAX: Round = 16;
 
 /// Why part of a log is being read.
 #[derive(PartialEq, Eq)]
 pub enum Purpose {
     /// And whether there is more than is being read.
     Log(Address, LogRequest, bool),
-    Borders(Address, SeamRound),
+    /// And the last round to give.
+    Borders(Address, SeamRound, Round),
     Outputs(Address, OutputsRequest),
     /// The same, from a result.
     OutputsOfResult(Address, OutputsRequest),
@@ -33,6 +34,7 @@ pub enum Purpose {
     Result(Address, ShardId),
     Fold {
         of: ShardId,
+        round: Round,
         best: Round,
         kind: Kind,
     },
@@ -51,9 +53,10 @@ impl Replica {
 
     /// Gives a neighbour that is being made again the borders of one saved round after another.
     pub fn want_borders(&mut self, cx: &mut Context, storage: &mut Storage, to: Address, seam: SeamRound) {
-        let Some(copy) = self.copies.get(&seam.of).filter(|copy| copy.folded() <= seam.round) else { return };
-        let keys = copy.log(seam.round).take(BORDER_ROUNDS_MAX).map(|(head, _)| key(seam.of, head)).collect();
-        self.read(cx, storage, keys, Purpose::Borders(to, seam));
+        let has_round = |copy: &&LogCopy| (copy.folded()..copy.next).contains(&seam.round);
+        let Some(copy) = self.copies.get(&seam.of).filter(has_round) else { return };
+        let last = seam.round.saturating_add(BORDER_ROUNDS_MAX).min(copy.next) - 1;
+        self.read(cx, storage, copy.keys_through(seam.of, last), Purpose::Borders(to, seam, last));
     }
 
     /// A log may have been made again, so it is not served before the leader has checked its marks. A result always is.
@@ -106,11 +109,11 @@ impl Replica {
         let (Some(purpose), Some(log)) = (self.reads.remove(&id), log) else { return };
         match purpose {
             Purpose::Log(to, request, more) => cx.send_log(&to, LogAnswer { request, entries: log, more }),
-            Purpose::Borders(to, seam) => {
-                let Some(plan) = world.plan(seam.of.run.job) else { return };
-                for (round, body) in log.iter().filter_map(|entry| Some((entry.head.round, entry.body()?))) {
-                    let told = body.written.iter().flat_map(|written| written.told());
-                    let borders = told.filter(|border| plan.shard_of(border.to) == seam.to).collect();
+            Purpose::Borders(to, seam, last) => {
+                let Some((plan, mut sent)) = world.plan(seam.of.run.job).zip(entry::sent_borders(&log)) else { return };
+                for round in seam.round..=last {
+                    let mut borders = sent.remove(&round).unwrap_or_default();
+                    borders.retain(|border| plan.shard_of(border.to) == seam.to);
                     cx.send(&to, Message::Borders(SeamRound { round, ..seam }, borders));
                 }
             }
@@ -129,9 +132,9 @@ impl Replica {
                     cx.send(&to, Message::Result(of, log[0].clone()));
                 }
             }
-            Purpose::Fold { of, best, kind } => {
+            Purpose::Fold { of, round, best, kind } => {
                 let folded = match kind {
-                    Kind::Results => make_result(world, of, &log, best),
+                    Kind::Results => make_result(world, of, &log, round, best),
                     _ => entry::fold(&log, best),
                 };
                 if let Some(folded) = folded.filter(|_| self.copies.contains_key(&of)) {
@@ -170,9 +173,9 @@ fn send_outputs(cx: &mut Context, to: &Address, request: &OutputsRequest, all: O
     cx.send(to, Message::Outputs(request.id, request.of.shard, outputs.ok_or(Absent::Folded)));
 }
 
-fn make_result(world: &World, of: ShardId, log: &[Entry], best_round: Round) -> Option<Entry> {
+fn make_result(world: &World, of: ShardId, log: &[Entry], round: Round, best_round: Round) -> Option<Entry> {
     let has_reports = shards_with_reports(world.plan(of.run.job)?.shards).any(|shard| shard == of.shard);
     let reports = if has_reports { world.all_reports(of.run)? } else { Vec::new() };
     let result = ShardResult { best_round, outputs: entry::outputs(log, best_round)?, reports };
-    Some(result.seal(of, log.last()?.head.clone()))
+    Some(result.seal(of, Head { round, ..log.last()?.head.clone() }))
 }

@@ -1,0 +1,74 @@
+//! A value, written as a change to the one before it.
+//!
+//! From one round to the next a tile often changes only one end of a border or an output: the labels stay while their
+//! receipt changes, or the pixels' messages stay while the coarse ones change. So the log leaves out the bytes with which
+//! both values begin and end. A general delta coder saves no more, since the parts that do change are compressed.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// How many bytes two values share at their start, and of the others at their end.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Overlap {
+    prefix: usize,
+    suffix: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Patch {
+    overlap: Overlap,
+    middle: Bytes,
+}
+
+impl Overlap {
+    pub fn of(old: &[u8], new: &[u8]) -> Overlap {
+        let is_same = |(old, new): &(&u8, &u8)| old == new;
+        let prefix = old.iter().zip(new).take_while(is_same).count();
+        let suffix = old[prefix..].iter().rev().zip(new[prefix..].iter().rev()).take_while(is_same).count();
+        Overlap { prefix, suffix }
+    }
+
+    /// The patch that leads to `new`, which has this overlap with the old value.
+    pub fn patch(self, new: &Bytes) -> Patch {
+        Patch { overlap: self, middle: new.slice(self.prefix..new.len() - self.suffix) }
+    }
+}
+
+impl Patch {
+    /// A patch that needs no old value.
+    pub fn whole(value: &Bytes) -> Patch {
+        Overlap::default().patch(value)
+    }
+
+    /// The new value, unless the old one is too short to be the one that the patch was made for.
+    pub fn apply(&self, old: &[u8]) -> Option<Bytes> {
+        let (prefix, rest) = old.split_at_checked(self.overlap.prefix)?;
+        let suffix = &rest[rest.len().checked_sub(self.overlap.suffix)?..];
+        if prefix.is_empty() && suffix.is_empty() {
+            return Some(self.middle.clone());
+        }
+        Some([prefix, &self.middle, suffix].concat().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_patch_has_only_what_lies_between_the_shared_ends() {
+        let cases = [
+            ("", "new", "new"),
+            ("same", "same", ""),
+            ("1:labels", "12:labels", "2"),
+            ("pixels+coarse", "pixels", ""),
+            ("aaa", "aaaaa", "aa"),
+            ("old", "", ""),
+        ];
+        for (old, new, middle) in cases {
+            let patch = Overlap::of(old.as_bytes(), new.as_bytes()).patch(&Bytes::from(new));
+            assert_eq!((patch.apply(old.as_bytes()), patch.middle), (Some(new.into()), middle.into()));
+        }
+        assert_eq!(Overlap::of(b"same", b"same").patch(&Bytes::from("same")).apply(b"sam"), None);
+    }
+}

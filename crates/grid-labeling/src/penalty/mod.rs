@@ -67,7 +67,9 @@ pub(crate) fn span(table: Option<&[u32]>) -> u32 {
 impl<W: Word> Penalty<W> {
     /// Recognises the structure of a table, whose [`span`] must fit in a word.
     pub fn new(table: Option<&[u32]>, labels: usize) -> Self {
-        let Some(table) = table else { return Penalty { floor: 0, step: 1, largest: W::of(1), median: 1, table: None } };
+        let Some(table) = table else {
+            return Penalty { floor: 0, step: 1, largest: W::of(1), median: 1, table: None };
+        };
         let (floor, largest) = (table.iter().copied().min().unwrap_or(0), span(Some(table)));
         let at = |x: usize, y: usize| table[x * labels + y] - floor;
         if (0..labels).all(|x| (0..labels).all(|y| at(x, y) == if x == y { 0 } else { largest })) || largest == 0 {

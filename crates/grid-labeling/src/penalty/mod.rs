@@ -44,8 +44,8 @@ pub(crate) struct Penalty<W> {
     pub step: u32,
     /// The largest reduced penalty.
     pub largest: W,
-    /// The median one between two labels. A few pairs that are all but forbidden say nothing of how faint scores are.
-    pub median: u32,
+    /// The same, but at most four times the median. Pairs that are all but forbidden say nothing of how faint scores are.
+    pub largest_usual: u32,
     /// `None` for Potts.
     table: Option<Table<W>>,
 }
@@ -68,12 +68,12 @@ impl<W: Word> Penalty<W> {
     /// Recognises the structure of a table, whose [`span`] must fit in a word.
     pub fn new(table: Option<&[u32]>, labels: usize) -> Self {
         let Some(table) = table else {
-            return Penalty { floor: 0, step: 1, largest: W::of(1), median: 1, table: None };
+            return Penalty { floor: 0, step: 1, largest: W::of(1), largest_usual: 1, table: None };
         };
         let (floor, largest) = (table.iter().copied().min().unwrap_or(0), span(Some(table)));
         let at = |x: usize, y: usize| table[x * labels + y] - floor;
         if (0..labels).all(|x| (0..labels).all(|y| at(x, y) == if x == y { 0 } else { largest })) || largest == 0 {
-            return Penalty { floor, step: largest, largest: W::of(1), median: 1, table: None };
+            return Penalty { floor, step: largest, largest: W::of(1), largest_usual: 1, table: None };
         }
         let is_symmetric = (0..labels).all(|x| (0..x).all(|y| at(x, y) == at(y, x)));
         let ways = if is_symmetric { &[Way::Forward][..] } else { &[Way::Forward, Way::Backward] };
@@ -88,7 +88,7 @@ impl<W: Word> Penalty<W> {
             has_zero_diagonal: diagonal_max == 0,
             tree: Tree::recognise(labels, largest, at),
         };
-        Penalty { floor, step: 1, largest: W::of(largest), median, table: Some(table) }
+        Penalty { floor, step: 1, largest: W::of(largest), largest_usual: largest.min(4 * median), table: Some(table) }
     }
 
     /// The same penalty between groups of labels, with rows that `merge` makes of its own. `None` for Potts.

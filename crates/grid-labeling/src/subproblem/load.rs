@@ -192,7 +192,7 @@ impl<'a, W: Word> Loader<'a, W> {
         let strength = sum(&across) + sum(&down);
         let in_use = |strengths: &[u32]| strengths.iter().map(|&strength| u32::from(strength > 0)).sum::<u32>();
         let edges = in_use(&across) + in_use(&down);
-        let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.median;
+        let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest_usual;
         let Screened { palette, costs, is_blank, ceiling } = screen(units.isa, scores, cap, choice);
 
         // The edges to the left and above are those of other blocks.

@@ -84,7 +84,7 @@ pub(super) struct Screened {
     pub ceiling: i64,
 }
 
-/// `cap` is what a mean edge of the block charges for a typical change of label, in the model's units.
+/// `cap` is what a mean edge of the block can usually charge, in the model's units.
 pub(super) fn screen(isa: Isa, scores: Scores<'_>, cap: u32, choice: Choice<'_>) -> Screened {
     match scores.labels.div_ceil(CHUNK) {
         ..=1 => vectorised!(isa, S => Screening::<1>::run::<S>(scores, cap, choice)),

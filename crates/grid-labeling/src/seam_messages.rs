@@ -6,6 +6,8 @@
 //! The code may lower a seam message. That leaves more with the pixel, so the tile's bound still holds. Where it is told
 //! that a label may lie anywhere in a range, it lists as few labels as it can, and those in round numbers.
 
+use std::array::from_fn;
+
 use serde::{Deserialize, Serialize};
 
 use crate::penalty::{VECTORS_MAX, level};
@@ -118,31 +120,47 @@ impl SeamMessages {
 /// Gives one depth to as many labels as can have it, and to each of the others the roundest that it can have.
 #[inline(always)]
 fn simplify<S: Simd, W: Word>(depths: &mut [Lanes<W>], deepest: &[Lanes<W>], labels: usize, depth_max: u32) {
-    let guess = |step: u64| W::of((u64::from(depth_max) * step / COMMONS) as u32);
-    // The depth that suits the last label suits most, as a rule. With that one tried first, the others soon lose.
-    let first = (0..COMMONS).find(|&step| guess(step) >= depths.as_flattened()[labels - 1]).unwrap_or(COMMONS);
-    let (mut common, mut misfits) = (W::ZERO, (u32::MAX, [0; VECTORS_MAX]));
-    'guesses: for guess in (first..=COMMONS).chain(0..first).map(guess) {
-        let (depth, mut count, mut masks) = (W::In::<S>::splat(guess), 0, [0; VECTORS_MAX]);
-        for (i, (least, most)) in depths.iter().zip(deepest).enumerate() {
-            let (least, most) = (W::In::<S>::load(least), W::In::<S>::load(most));
-            // Both parts are 0 just where the depth lies in the range.
-            let outside = least.min(depth).xor(least).or(depth.min(most).xor(depth));
-            masks[i] = !outside.equal(Vector::splat(W::ZERO)) & sparse::in_use(i, labels);
-            count += masks[i].count_ones();
-            if count >= misfits.0 {
-                continue 'guesses;
-            }
+    let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
+    let guesses: Lanes<W> = from_fn(|step| W::of((u64::from(depth_max) * COMMONS.min(step as u64) / COMMONS) as u32));
+    // 1 in the lane of each guess that lies outside a range. Both parts are 0 just where it lies inside.
+    let misfits = |least: W, most: W| {
+        let guesses = load(&guesses);
+        guesses.min(splat(least)).xor(splat(least)).or(guesses.min(splat(most)).xor(guesses)).min(splat(W::of(1)))
+    };
+    // Most labels were in one lane of their block, and have the same range as the last label.
+    let usual = (depths.as_flattened()[labels - 1], deepest.as_flattened()[labels - 1]);
+    let mut unusual = [0; VECTORS_MAX];
+    let mut counts = splat(W::ZERO);
+    let mut usual_labels = labels as u32;
+    for (i, (least, most)) in depths.iter().zip(deepest).enumerate() {
+        let differences = load(least).xor(splat(usual.0)).or(load(most).xor(splat(usual.1)));
+        unusual[i] = !differences.equal(splat(W::ZERO)) & sparse::in_use(i, labels);
+        for lane in ones(unusual[i]) {
+            counts = counts.add(misfits(least[lane], most[lane]));
+            usual_labels -= 1;
         }
-        (common, misfits) = (guess, (count, masks));
     }
-    for ((lanes, deepest), mask) in depths.iter_mut().zip(deepest).zip(misfits.1) {
-        let least = std::mem::replace(lanes, [common; LANES]);
+    let counts = counts.add(misfits(usual.0, usual.1).mul(splat(W::of(usual_labels))));
+    // Of the best guesses, the first from the last label's least depth on, or else the first of all.
+    let best = counts.equal(splat(counts.least()));
+    let deep_enough = best & (!load(&guesses).below(splat(usual.0)) | u16::MAX << COMMONS);
+    let common = guesses[(if deep_enough != 0 { deep_enough } else { best }).trailing_zeros() as usize];
+
+    let depth = |least: W, most: W| {
+        let (least, most) = (least.get(), most.get());
+        // The highest bit in which the range's ends differ is the last that is needed.
+        let spare = || ((least - 1) ^ most).ilog2();
+        match (least..=most).contains(&common.get()) {
+            true => common,
+            false if least == 0 || most <= least => W::of(least),
+            false => W::of(most >> spare() << spare()),
+        }
+    };
+    let usual_depth = depth(usual.0, usual.1);
+    for ((lanes, deepest), mask) in depths.iter_mut().zip(deepest).zip(unusual) {
+        let least = std::mem::replace(lanes, [usual_depth; LANES]);
         for lane in ones(mask) {
-            let (least, most) = (least[lane].get(), deepest[lane].get());
-            // The highest bit in which the range's ends differ is the last that is needed.
-            let spare = || ((least - 1) ^ most).ilog2();
-            lanes[lane] = W::of(if least == 0 || most <= least { least } else { most >> spare() << spare() });
+            lanes[lane] = depth(least[lane], deepest[lane]);
         }
     }
 }

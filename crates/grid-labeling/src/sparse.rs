@@ -53,7 +53,7 @@ fn exceptions<S: Simd, W: Word>(vectors: &[Lanes<W>], i: usize, lanes: usize, co
 /// Those of the first `lanes` words that lie in vector `i`, as a mask.
 #[inline(always)]
 pub(crate) fn in_use(i: usize, lanes: usize) -> u16 {
-    ((1u32 << lanes.saturating_sub(i * LANES).min(LANES)) - 1) as u16
+    if (i + 1) * LANES <= lanes { u16::MAX } else { (1 << lanes.saturating_sub(i * LANES)) - 1 }
 }
 
 /// Appends messages of `n` vectors each: a bit for each that says whether it repeats, and then those that do not.

@@ -11,7 +11,7 @@ use crate::simd::{LANES, Word};
 use crate::subproblem::Subproblem;
 
 /// Labelings are compared this many pixels at a time, since most of them agree.
-const RUN: usize = 64;
+const RUN: usize = 16;
 
 /// One of a pixel's edges inside the subproblem.
 #[derive(Clone, Copy)]
@@ -23,9 +23,14 @@ struct Arm<W> {
 
 /// The pixels at which two labelings differ.
 fn differences(one: &[Label], other: &[Label]) -> Vec<usize> {
-    let runs = (0..).step_by(RUN).zip(one.chunks(RUN).zip(other.chunks(RUN))).filter(|(_, (one, other))| one != other);
-    let pixels = runs.flat_map(|(start, (run, _))| start..start + run.len());
-    pixels.filter(|&pixel| one[pixel] != other[pixel]).collect()
+    let (runs, others) = (one.as_chunks::<RUN>().0, other.as_chunks::<RUN>().0);
+    let mut pixels = Vec::new();
+    let mut compare = |range: std::ops::Range<usize>| pixels.extend(range.filter(|&pixel| one[pixel] != other[pixel]));
+    for i in (0..runs.len()).filter(|&i| runs[i] != others[i]) {
+        compare(i * RUN..(i + 1) * RUN);
+    }
+    compare(runs.len() * RUN..one.len());
+    pixels
 }
 
 /// Pixels are numbered row by row.

@@ -128,18 +128,40 @@ pub(crate) trait Vector<W: Copy>: Copy {
         Self::load(&lanes)
     }
 
-    /// A function that gives lane `i` the word `sources[i]` of so many vectors. It pays if it is called many times.
+    /// For each of `K` lists of equally many vectors: the words at the `sources`.
     #[inline(always)]
-    fn gatherer(sources: Lanes<u8>, _vectors: usize) -> impl Fn(&[Lanes<W>]) -> Self {
-        #[inline(always)]
-        move |vectors| Self::load(&gather(vectors, sources))
+    fn gather<const K: usize>(sources: &Sources, lists: [&[Lanes<W>]; K]) -> [Self; K] {
+        let mut gathered = [Self::load(&lists[0][0]); K];
+        for (gathered, list) in gathered.iter_mut().zip(lists) {
+            *gathered = Self::load(&sources.gather(list));
+        }
+        gathered
     }
 }
 
-/// The plain twin of [`Vector::gatherer`].
-#[inline(always)]
-fn gather<W: Copy>(vectors: &[Lanes<W>], sources: Lanes<u8>) -> Lanes<W> {
-    sources.map(|source| vectors.as_flattened()[usize::from(source)])
+/// For each lane of a vector, a place among the words of some others.
+#[derive(Clone, Copy)]
+pub(crate) struct Sources {
+    places: Lanes<u16>,
+    /// A bit for each run of eight words that may have one of the places.
+    eights: u32,
+}
+
+impl Sources {
+    #[inline(always)]
+    pub fn new(places: Lanes<u8>, vectors: usize) -> Sources {
+        let eights = match vectors {
+            ..=2 => (1 << (2 * vectors)) - 1,
+            _ => places.iter().fold(0, |eights, place| eights | 1 << (place / 8)),
+        };
+        Sources { places: places.map(u16::from), eights }
+    }
+
+    /// The plain twin of [`Vector::gather`].
+    #[inline(always)]
+    fn gather<W: Copy>(&self, vectors: &[Lanes<W>]) -> Lanes<W> {
+        self.places.map(|place| vectors.as_flattened()[usize::from(place)])
+    }
 }
 
 /// [`CHUNK`] signed scores in registers. Sums wrap.
@@ -164,6 +186,21 @@ pub(crate) fn ones(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
         lane
     })
 }
+
+/// `sized!(n, [1, 2] => expression)` has a copy of the expression for each of those values of `n`, in which it is a
+/// constant, and one for all others. Loops over `n` vectors are then unrolled, and their indices proven.
+macro_rules! sized {
+    ($n:ident, [$($size:literal),*] => $body:expr) => {
+        match $n {
+            $($size => {
+                let $n = $size;
+                $body
+            })*
+            _ => $body,
+        }
+    };
+}
+pub(crate) use sized;
 
 /// The least word in some vectors.
 #[inline(always)]
@@ -204,7 +241,8 @@ mod tests {
         let sources = [a, b, x.half().lanes(), y.half().lanes(), x.add(y).lanes()];
         for count in 1..=sources.len() {
             let places = c.map(|word| word as u8 % (count * LANES) as u8);
-            vectors.push(W::In::<S>::gatherer(places, count)(&sources[..count]));
+            let lists = [&sources[..count], &sources[sources.len() - count..]];
+            vectors.extend(W::In::<S>::gather(&Sources::new(places, count), lists));
         }
         (vectors.into_iter().map(Vector::lanes).collect(), x.least(), [x.min(y).equal(x), x.min(y).below(x)])
     }

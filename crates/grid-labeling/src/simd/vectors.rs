@@ -63,8 +63,8 @@ impl<S: Simd> Vector<u16> for u16x16<S> {
 
     #[cfg(target_arch = "x86_64")]
     #[inline(always)]
-    fn gatherer(sources: Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> Self {
-        super::x86::gatherer(sources, vectors)
+    fn gather<const K: usize>(sources: &super::Sources, lists: [&[Lanes<u16>]; K]) -> [Self; K] {
+        super::x86::gather(sources, lists)
     }
 }
 

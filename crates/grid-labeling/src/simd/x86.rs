@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 use fearless_simd::{SimdInto, kernel, u16x16};
 
-use super::{LANES, Lanes, Simd, Vector, gather, ones};
+use super::{LANES, Lanes, Simd, Sources, Vector, ones};
 
 kernel!(
     #[inline(always)]
@@ -22,54 +22,46 @@ kernel!(
     }
 );
 
-/// See [`Vector::gatherer`].
+/// See [`Vector::gather`].
 ///
 /// AVX2 picks bytes from eight words at a time, so it needs a shuffle for each eight that a source lies in.
-/// AVX-512 picks from four vectors at a time, or else from one, into the lanes whose source lies there.
+/// AVX-512 picks from four vectors at a time, or else from one, into the lanes whose source lies there or further on.
 #[inline(always)]
-pub fn gatherer<S: Simd>(sources: Lanes<u8>, vectors: usize) -> impl Fn(&[Lanes<u16>]) -> u16x16<S> {
+pub fn gather<S: Simd, const K: usize>(sources: &Sources, lists: [&[Lanes<u16>]; K]) -> [u16x16<S>; K] {
     let (level, splat) = (S::proof().level(), u16x16::<S>::splat);
-    let places = u16x16::<S>::load(&sources.map(u16::from));
-    let mut shuffles = [(0, splat(0).into()); LANES];
-    let mut count = 0;
-    let mut masks = [0; LANES];
-    if level.as_avx512().is_some() {
-        for (vector, mask) in masks[..vectors].iter_mut().enumerate() {
-            *mask = !places.below(splat((vector * LANES) as u16));
+    let places = u16x16::<S>::load(&sources.places);
+    let vectors = lists[0].len();
+    let mut gathered = [splat(0); K];
+    if let Some(avx512) = level.as_avx512() {
+        let mask = |first: usize| if first == 0 { !0 } else { !places.below(splat((first * LANES) as u16)) };
+        for first in (0..vectors / 4).map(|four| 4 * four) {
+            for k in 0..K {
+                let four = lists[k][..vectors][first..].first_chunk().expect("there are four");
+                gathered[k] =
+                    permute_four(avx512, gathered[k].into(), mask(first), places.into(), four).simd_into(S::proof());
+            }
+        }
+        for i in vectors / 4 * 4..vectors {
+            for k in 0..K {
+                let lanes = &lists[k][..vectors][i];
+                gathered[k] = permute(avx512, gathered[k].into(), mask(i), places.into(), lanes).simd_into(S::proof());
+            }
+        }
+    } else if let Some(avx2) = level.as_avx2() {
+        for eight in ones(sources.eights) {
+            // The two bytes of each place among these eight. Any other place gets bytes that give 0.
+            let bytes = places.sub(splat(8 * eight as u16)).min(splat(8)).mul(splat(0x0202)).add(splat(0x7170));
+            for k in 0..K {
+                let words = &lists[k][..vectors].as_flattened().as_chunks().0[eight];
+                gathered[k] = gathered[k].or(shuffle(avx2, words, bytes.into()).simd_into(S::proof()));
+            }
         }
     } else {
-        let in_use = || sources.iter().fold(0u32, |eights, source| eights | 1 << (source / 8));
-        for eight in ones(if vectors == 1 { 0b11 } else { in_use() }) {
-            // The two bytes of each place among these eight. Any other place gets bytes that give 0.
-            let place = places.sub(splat(8 * eight as u16)).min(splat(8));
-            shuffles[count] = (eight, place.mul(splat(0x0202)).add(splat(0x7170)).into());
-            count += 1;
+        for k in 0..K {
+            gathered[k] = Vector::load(&sources.gather(lists[k]));
         }
     }
-    #[inline(always)]
-    move |vectors| {
-        let level = S::proof().level();
-        if let Some(avx512) = level.as_avx512() {
-            let (fours, others) = vectors.as_chunks::<4>();
-            let mut all = places.into();
-            for (i, four) in fours.iter().enumerate() {
-                all = permute_four(avx512, all, if i == 0 { !0 } else { masks[4 * i] }, places.into(), four);
-            }
-            for (i, lanes) in (4 * fours.len()..).zip(others) {
-                all = permute(avx512, all, if i == 0 { !0 } else { masks[i] }, places.into(), lanes);
-            }
-            all.simd_into(S::proof())
-        } else if let Some(avx2) = level.as_avx2() {
-            let eights = vectors.as_flattened().as_chunks().0;
-            let mut all = u16x16::<S>::splat(0);
-            for &(eight, bytes) in &shuffles[..count] {
-                all = all.or(shuffle(avx2, &eights[eight], bytes).simd_into(S::proof()));
-            }
-            all
-        } else {
-            Vector::load(&gather(vectors, sources))
-        }
-    }
+    gathered
 }
 
 kernel!(

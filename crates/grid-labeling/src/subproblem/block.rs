@@ -5,7 +5,8 @@ use std::ops::Range;
 use seamline_model::{Label, Rect, Side};
 use serde::{Deserialize, Serialize};
 
-use super::palette::Palette;
+use super::EDGE;
+use super::palette::{Palette, Run};
 use crate::penalty::{Penalty, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Word, prefetch};
 use crate::units::Units;
@@ -65,6 +66,16 @@ pub(crate) struct Block<W> {
     pub input: Input,
     /// Until it first wakes, a block that was kept whole has no costs, and no strengths but those on its sides.
     pub unread: Option<Unread>,
+    /// What its last rounding chose, if it has had one.
+    pub rounded: Option<Box<Rounded>>,
+}
+
+/// A block's labels as a rounding left them. It adds up their costs while those are in the cache, so that
+/// [measuring](super::Subproblem::measure) need only read those of the pixels that have changed since.
+pub(crate) struct Rounded {
+    pub labels: [[Label; EDGE]; EDGE],
+    /// In the model's units.
+    pub costs: i64,
 }
 
 /// What is known of a block's part of the model.
@@ -120,6 +131,7 @@ impl<W: Word> Block<W> {
             is_awake: false,
             input: Input::default(),
             unread: None,
+            rounded: None,
         }
     }
 
@@ -224,10 +236,15 @@ impl<W: Word> Block<W> {
 
     /// The edges that cross a side.
     #[inline(always)]
+    pub fn run(&self, side: Side) -> Run {
+        let step = if side.is_upright() { self.width + 1 } else { 1 };
+        Run { first: self.edge(self.pixel_along(side, 0), side), step, count: self.length(side) }
+    }
+
+    /// The same, one by one.
+    #[inline(always)]
     pub fn edges_along(&self, side: Side) -> impl Iterator<Item = usize> + Clone + use<W> {
-        let (first, step) =
-            (self.edge(self.pixel_along(side, 0), side), if side.is_upright() { self.width + 1 } else { 1 });
-        (0..self.length(side)).map(move |i| first + i * step)
+        self.run(side).iter()
     }
 
     #[inline(always)]

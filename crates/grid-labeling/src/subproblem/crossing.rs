@@ -8,13 +8,20 @@ use seamline_model::LABELS_MAX;
 
 use super::EDGE;
 use super::block::Block;
-use super::palette::{Palette, Place, Translation, batch};
+use super::palette::{Palette, Run, TOGETHER, Translation};
 use crate::penalty::{Contenders, Penalty, Rows, VECTORS_MAX, Way, level};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones, sized};
 use crate::units::Units;
 
 /// An outgoing message, the strength of its edge, and the edge's place among the receiver's messages.
-type Edge<'a, W> = Place<'a, W>;
+type Edge<'a, W> = (&'a [Lanes<W>], W, usize);
+
+/// The messages that are sent over one side of a block, and the strengths of their edges.
+#[derive(Clone, Copy)]
+pub(super) struct Outgoing<'a, W> {
+    pub messages: (&'a [Lanes<W>], Run),
+    pub strengths: (&'a [W], Run),
+}
 
 /// The edges from one block to the one beside it.
 pub(super) struct Crossing<'a, W> {
@@ -33,15 +40,31 @@ impl<'a, W: Word> Crossing<'a, W> {
         Crossing { units, penalty, sender: &sender.palette, receiver, way }
     }
 
-    /// As [`Penalty::send`], for up to a block's side of `edges`. Returns the sum of the constants taken off.
+    /// As [`Penalty::send`], to the `places` among the receiver's `messages`. Returns the sum of the constants taken off.
     #[inline(always)]
-    pub fn send<'b, S: Simd>(&self, edges: impl Iterator<Item = Edge<'b, W>>, messages: &mut [Lanes<W>]) -> i64 {
-        let (edges, count) = batch(edges);
-        let Some(rows) = self.penalty.rows(self.way) else {
-            Translation::new(self.sender, self.receiver).apply_batch::<S>(&edges[..count], messages);
-            return 0;
-        };
-        self.send_by_table::<S>(rows, &edges[..count], messages)
+    pub fn send<S: Simd>(&self, outgoing: Outgoing<'_, W>, messages: &mut [Lanes<W>], places: Run) -> i64 {
+        S::apart(
+            #[inline(always)]
+            move || {
+                let Outgoing { messages: (sent, sources), strengths: (strengths, edges) } = outgoing;
+                let (m, n) = (self.sender.vectors(), self.receiver.vectors());
+                let Some(rows) = self.penalty.rows(self.way) else {
+                    let translation = Translation::new(self.sender, self.receiver);
+                    // Only a palette of all labels has padding.
+                    let padding = |i| if self.receiver.is_whole() { strengths[edges.at(i)] } else { W::ZERO };
+                    sized!(m, [1, 2, 3, 4] => {
+                        let message = |i| (&sent[sources.at(i) * m..][..m], padding(i));
+                        translation.apply_sized::<S>(places.count, message, |i| places.at(i), messages, [m, n]);
+                    });
+                    return 0;
+                };
+                let mut all = [(&sent[..0], W::ZERO, 0); EDGE];
+                for (i, edge) in all[..places.count].iter_mut().enumerate() {
+                    *edge = (&sent[sources.at(i) * m..][..m], strengths[edges.at(i)], places.at(i));
+                }
+                self.send_by_table::<S>(rows, &all[..places.count], messages)
+            },
+        )
     }
 
     #[inline(always)]
@@ -95,8 +118,14 @@ impl<'a, W: Word> Crossing<'a, W> {
                 diagonals.push(load(diagonal).mul(splat(strength)).add(load(outgoing)).lanes());
             }
         }
-        let places = diagonals.chunks_exact(m).zip(edges).map(|(diagonal, &(_, _, place))| (diagonal, W::MAX, place));
-        Translation::new(self.sender, self.receiver).apply_all::<S>(places, messages);
+        let diagonal = |i| (&diagonals[i * m..][..m], W::MAX);
+        Translation::new(self.sender, self.receiver).apply_sized::<S>(
+            edges.len(),
+            diagonal,
+            |i| edges[i].2,
+            messages,
+            [m, n],
+        );
 
         let merged = self.merge_rows::<S>(rows, &contenders[..edges.len()]);
         let message = &mut [splat(W::ZERO); VECTORS_MAX][..n];
@@ -128,10 +157,19 @@ impl<'a, W: Word> Crossing<'a, W> {
                 None if self.sender.is_whole() => model.row(lane),
                 None => &rows.rest,
             };
-            places.push((row, self.penalty.largest, lane));
+            places.push((row, lane));
         }
         let mut merged = vec![[W::ZERO; LANES]; lanes * self.receiver.vectors()];
-        Translation::from_labels(self.units.labels, self.receiver).apply_all::<S>(places.iter().copied(), &mut merged);
+        // The last row is repeated to fill a group, since a group takes less time than one row alone.
+        let place = |i: usize| places[i.min(places.len() - 1)];
+        let count = if self.receiver.is_whole() { places.len() } else { places.len().next_multiple_of(TOGETHER) };
+        let row = |i| (place(i).0, self.penalty.largest);
+        Translation::from_labels(self.units.labels, self.receiver).apply_all::<S>(
+            count,
+            row,
+            |i| place(i).1,
+            &mut merged,
+        );
         merged
     }
 }
@@ -205,8 +243,10 @@ mod tests {
                     let table = sender.merge::<S, u16>(&units.penalty, labels);
                     let block = Block { table, ..Block::empty(shape.rect(), sender.clone()) };
                     let crossing = Crossing::new(&block, &receiver, way, &units);
-                    let edge = [(&outgoing[..], STRENGTH, 0)].into_iter();
-                    [crossing.send::<S>(edge, &mut across), crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
+                    // The one message is sent often enough to take both the fast way and the way of what is left over.
+                    let run = Run { first: 0, step: 0, count: TOGETHER + usize::from(way == Way::Forward) };
+                    let edges = Outgoing { messages: (&outgoing, run), strengths: (&[STRENGTH], run) };
+                    [crossing.send::<S>(edges, &mut across, run) / run.count as i64, crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
                 });
                 prop_assert!(is_right(&receiver, &across, constants[0]) && is_right(&sender, &inside, constants[1]));
                 prop_assert_eq!(&*first.get_or_insert(across.clone()), &across, "the padding differs under {}", isa);

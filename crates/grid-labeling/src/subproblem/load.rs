@@ -116,9 +116,9 @@ impl<'a, W: Word> Loader<'a, W> {
             let translation = Translation::new(&old.palette, &block.palette);
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
                 // Lanes beyond the last label start as the rest too: with a table, the cap may be more than is due.
-                let messages = edges.messages.chunks_exact(old.vectors()).enumerate();
-                let messages = messages.map(|(edge, old)| (old, old[old.len() - 1][LANES - 1], edge));
-                translation.apply_all::<S>(messages, &mut new.messages);
+                let m = old.vectors();
+                let message = |edge| (edges.message(edge, m), edges.message(edge, m)[m - 1][LANES - 1]);
+                translation.apply_all::<S>(edges.strengths.len(), message, |edge| edge, &mut new.messages);
             }
         });
         subproblem.blocks[index] = block;
@@ -251,8 +251,8 @@ impl<'a, W: Word> Loader<'a, W> {
             let translation = Translation::from_labels(self.units.labels, &block.palette);
             let mut own: [Vec<Lanes<W>>; 3] = std::array::from_fn(|_| vec![[W::ZERO; LANES]; block.length(side) * n]);
             vectorised!(self.units.isa, S => for (own, theirs) in own.iter_mut().zip([&beyond.multipliers, &beyond.steering]) {
-                let theirs = theirs[block.offset(side) * all..].chunks_exact(all).take(block.length(side));
-                translation.apply_all::<S>(theirs.enumerate().map(|(edge, lanes)| (lanes, W::ZERO, edge)), own);
+                let message = |edge| (&theirs[(block.offset(side) + edge) * all..][..all], W::ZERO);
+                translation.apply_all::<S>(block.length(side), message, |edge| edge, own);
             });
             let [multipliers, steering, seam_messages] = own;
             block.rims[side as usize] = Some(Rim { multipliers, steering, seam_messages });

@@ -5,10 +5,11 @@
 
 use seamline_model::{Label, Side};
 
-use super::block::Block;
+use super::block::{Block, axis};
+use super::palette::Run;
 use super::{EDGE, Subproblem};
 use crate::penalty::{VECTORS_MAX, level};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, sized, vectorised};
 
 /// A labeling's energy and local gap, by block. A block's energy includes the edges to its left and above, but no seam.
 pub(crate) struct LocalGaps {
@@ -33,6 +34,19 @@ impl LocalGaps {
     }
 }
 
+impl<W: Word> Block<W> {
+    /// The sum over a run of vectors in this block's lanes, of each one's word at its label.
+    #[inline(always)]
+    fn sum_at<V: Word>(&self, vectors: &[Lanes<V>], run: Run, labels: &[Label]) -> i64 {
+        let (words, lanes) = (vectors.as_flattened(), self.vectors() * LANES);
+        let mut sum = 0;
+        for (i, &label) in labels[..run.count].iter().enumerate() {
+            sum += words[run.at(i) * lanes + self.palette.lane(label)].wide();
+        }
+        sum
+    }
+}
+
 impl<W: Word> Subproblem<'_, W> {
     /// Brings `local_gap` up to date after the blocks that are awake have been swept or labeled anew.
     pub fn measure(&self, labels: &[Label], local_gap: &mut LocalGaps) {
@@ -47,47 +61,56 @@ impl<W: Word> Subproblem<'_, W> {
 
     #[inline(always)]
     fn measure_block<S: Simd>(&self, index: usize, labels: &[Label]) -> (i64, i64) {
-        let label =
-            |block: &Block<W>, (y, x): (usize, usize)| labels[(block.top + y) * self.rect.width + block.left + x];
-        let at = |block: &Block<W>, pixel, lanes: &[Lanes<W>]| {
-            lanes.as_flattened()[block.palette.lane(label(block, pixel))].wide()
-        };
         let block = &self.blocks[index];
-        let (mut energy, mut messages) = (self.energy_inside(block, labels), 0);
+        let mut energy = self.energy_inside(block, labels);
+        let mut messages = 0;
         for side in Side::ALL {
-            let pixels = (0..block.length(side)).map(|i| (i, block.pixel_along(side, i)));
+            let own = self.labels_along(block, side, labels);
+            let (run, edges) = (block.run(side), &block.edges[axis(side)]);
             match (&block.rims[side as usize], self.beside(index, side)) {
                 (Some(rim), _) => {
                     let n = block.vectors();
-                    for ((_, pixel), (outgoing, steering)) in
-                        pixels.zip(rim.seam_messages.chunks_exact(n).zip(rim.steering.chunks_exact(n)))
-                    {
+                    for (outgoing, steering) in rim.seam_messages.chunks_exact(n).zip(rim.steering.chunks_exact(n)) {
                         let mut least = W::In::<S>::splat(W::MAX);
                         for (outgoing, steering) in outgoing.iter().zip(steering) {
                             least = least.min(W::In::<S>::load(outgoing).add(Vector::load(steering)));
                         }
-                        messages += at(block, pixel, steering) - least.least().wide();
+                        messages -= least.least().wide();
                     }
+                    messages += block.sum_at(&rim.steering, Run::packed(run.count), &own);
                 }
                 (None, Some(other)) if !side.is_first() => {
-                    for (i, pixel) in pixels {
-                        let other = &self.blocks[other];
-                        let first = other.pixel_along(side.opposite(), i);
-                        energy += self.units.penalty.charge(
-                            block.strength(pixel, side),
-                            label(other, first),
-                            label(block, pixel),
-                        );
-                        messages -= at(other, first, other.message(first, side.opposite()));
+                    let other = &self.blocks[other];
+                    let theirs = self.labels_along(other, side.opposite(), labels);
+                    if theirs != own || !self.units.penalty.has_zero_diagonal() {
+                        for ((edge, first), second) in run.iter().zip(theirs).zip(own) {
+                            energy += self.units.penalty.charge(edges.strengths[edge], first, second);
+                        }
                     }
+                    messages -= other.sum_at(&other.edges[axis(side)].messages, other.run(side.opposite()), &theirs);
                 }
-                (None, Some(_)) => {
-                    pixels.for_each(|(_, pixel)| messages += at(block, pixel, block.message(pixel, side)))
-                }
+                (None, Some(_)) => messages += block.sum_at(&edges.messages, run, &own),
                 (None, None) => {}
             }
         }
         (energy, energy + messages - block.bound)
+    }
+
+    /// The labels along one side of a block, and 0 beyond its end.
+    #[inline(always)]
+    fn labels_along(&self, block: &Block<W>, side: Side, labels: &[Label]) -> [Label; EDGE] {
+        let (y, x) = block.pixel_along(side, 0);
+        let labels = &labels[(block.top + y) * self.rect.width + block.left + x..];
+        let mut along = [0; EDGE];
+        if !side.is_upright() && block.width == EDGE {
+            along.copy_from_slice(&labels[..EDGE]);
+            return along;
+        }
+        let step = if side.is_upright() { self.rect.width } else { 1 };
+        for (i, label) in along[..block.length(side)].iter_mut().enumerate() {
+            *label = labels[i * step];
+        }
+        along
     }
 
     #[inline(always)]
@@ -96,23 +119,26 @@ impl<W: Word> Subproblem<'_, W> {
             return unread.energy;
         }
         // With a constant width, rows are compared in an instruction or two.
-        if block.width == EDGE {
-            self.energy_of(block, labels, EDGE)
-        } else {
-            self.energy_of(block, labels, block.width)
-        }
+        let width = block.width;
+        sized!(width, [16] => self.energy_of(block, labels, width))
     }
 
     #[inline(always)]
     fn energy_of(&self, block: &Block<W>, labels: &[Label], width: usize) -> i64 {
-        let lanes = block.vectors() * LANES;
         let (labels, stride) = (&labels[block.top * self.rect.width + block.left..], self.rect.width);
         let row = |y: usize| &labels[y * stride..][..width];
-        let (mut costs, mut edges) = (0, 0);
-        for (y, row_costs) in block.costs.as_flattened().chunks_exact(width * lanes).enumerate() {
-            for (x, &label) in row(y).iter().enumerate() {
-                debug_assert!(block.palette.own_lane(label).is_some(), "a label in use has its own lane");
-                costs += i64::from(row_costs[x * lanes + block.palette.lane(label)]);
+        let row_costs = |y: usize, labels: &[Label]| {
+            let run = Run { first: y * width, step: 1, count: width };
+            debug_assert!(labels.iter().all(|&label| block.palette.own_lane(label).is_some()), "each has its own lane");
+            block.sum_at(&block.costs, run, labels)
+        };
+        let mut costs = block.rounded.as_ref().map_or(0, |rounded| rounded.costs);
+        let mut edges = 0;
+        for y in 0..block.height {
+            match block.rounded.as_ref().map(|rounded| &rounded.labels[y][..width]) {
+                Some(rounded) if rounded == row(y) => {}
+                Some(rounded) => costs += row_costs(y, row(y)) - row_costs(y, rounded),
+                None => costs += row_costs(y, row(y)),
             }
             edges += self.charges(&block.edges[0].strengths[y * (width + 1) + 1..], &row(y)[..width - 1], &row(y)[1..]);
             if y > 0 {
@@ -125,13 +151,17 @@ impl<W: Word> Subproblem<'_, W> {
     /// What a row of edges charges for the labels of their `first` and `second` pixels.
     #[inline(always)]
     fn charges(&self, strengths: &[W], first: &[Label], second: &[Label]) -> i64 {
-        let (penalty, mut sum) = (&self.units.penalty, 0);
-        if first != second || !penalty.has_zero_diagonal() {
-            for ((&first, &second), &strength) in first.iter().zip(second).zip(strengths) {
-                sum += penalty.charge(strength, first, second);
-            }
+        let penalty = &self.units.penalty;
+        if first == second && penalty.has_zero_diagonal() {
+            return 0;
         }
-        sum
+        let edges = first.iter().zip(second).zip(&strengths[..first.len()]);
+        if penalty.is_potts() {
+            // A strength is less than an eighth of 2^31, so a row of them fits. This form is vectorised.
+            let charges = edges.map(|((first, second), strength)| strength.get() * u32::from(first != second));
+            return charges.sum::<u32>().into();
+        }
+        edges.map(|((&first, &second), &strength)| penalty.charge(strength, first, second)).sum()
     }
 
     /// `[edge][vector]` over all labels: what the last sweep sent to the seam on one side.

@@ -6,9 +6,8 @@
 
 use seamline_model::{LABELS_MAX, Label};
 
-use super::EDGE;
 use crate::penalty::{Penalty, Rows, VECTORS_MAX};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word};
+use crate::simd::{LANES, Lanes, Simd, Sources, Vector, Word};
 
 /// Lanes `0..singles.len()` are single labels, in ascending order. The last lane is the rest, unless all are single.
 #[derive(Clone, Debug)]
@@ -103,39 +102,54 @@ impl Palette {
             }
             member = label;
         }
-        let singles = self.singles.iter().map(|&label| usize::from(label));
+        let single = |lane: usize| self.singles.get(lane).map(|&label| usize::from(label));
         let translation = Translation::from_labels(labels, self);
 
         let mut penalties = vec![[W::ZERO; LANES]; n * LANES * n];
-        let own_rows = singles.clone().map(|label| rows.row(label)).chain([&rest[..]]);
-        translation.apply_all::<S>(own_rows.enumerate().map(|(lane, row)| (row, W::ZERO, lane)), &mut penalties);
+        let row = |lane| (single(lane).map_or(&rest[..], |label| rows.row(label)), W::ZERO);
+        translation.apply_all::<S>(n * LANES, row, |lane| lane, &mut penalties);
 
         let mut leads = vec![[W::ZERO; LANES]; n * LANES * n];
-        let own_leads = singles.clone().chain([member]).map(|label| &rows.leads[label * all..][..all]);
-        translation.apply_all::<S>(own_leads.enumerate().map(|(lane, row)| (row, W::ZERO, lane)), &mut leads);
+        let row = |lane| (&rows.leads[single(lane).unwrap_or(member) * all..][..all], W::ZERO);
+        translation.apply_all::<S>(n * LANES, row, |lane| lane, &mut leads);
         leads.chunks_exact_mut(n).for_each(|row| row[n - 1][LANES - 1] = W::ZERO);
 
         let mut diagonal = vec![[largest; LANES]; n];
-        for (word, label) in diagonal.as_flattened_mut().iter_mut().zip(singles) {
-            *word = rows.diagonal.as_flattened()[label];
+        for (word, &label) in diagonal.as_flattened_mut().iter_mut().zip(&self.singles) {
+            *word = rows.diagonal.as_flattened()[usize::from(label)];
         }
         Rows { penalties, leads, diagonal, rest, dense_rows: None, largest }
     }
 }
 
-/// Vectors to translate, the padding that they get, and the place of the result among others of its size.
-pub(crate) type Place<'a, W> = (&'a [Lanes<W>], W, usize);
-
-/// As many places as a block's side has, and the number of them that there were.
-#[inline(always)]
-pub(super) fn batch<'a, W: Word>(places: impl Iterator<Item = Place<'a, W>>) -> ([Place<'a, W>; EDGE], usize) {
-    let (mut batch, mut count) = ([(&[][..], W::ZERO, 0); EDGE], 0);
-    for (slot, place) in batch.iter_mut().zip(places) {
-        *slot = place;
-        count += 1;
-    }
-    (batch, count)
+/// Evenly spaced messages among others of their size, such as those on one side of a block.
+#[derive(Clone, Copy)]
+pub(crate) struct Run {
+    pub first: usize,
+    pub step: usize,
+    pub count: usize,
 }
+
+impl Run {
+    /// So many that lie side by side, from the first on.
+    #[inline(always)]
+    pub fn packed(count: usize) -> Run {
+        Run { first: 0, step: 1, count }
+    }
+
+    #[inline(always)]
+    pub fn at(self, i: usize) -> usize {
+        self.first + i * self.step
+    }
+
+    #[inline(always)]
+    pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
+        (0..self.count).map(move |i| self.at(i))
+    }
+}
+
+/// The messages that are translated together, as many as AVX2 has registers to spare for.
+pub(super) const TOGETHER: usize = 8;
 
 /// Carries vectors from one palette's lanes to another's: each new lane gets the least of those that it overlaps.
 pub(crate) struct Translation<W> {
@@ -203,51 +217,50 @@ impl<W: Word> Translation<W> {
         rest.fill(if self.is_whole { padding } else { self.rest::<S>(old) });
     }
 
-    /// The same for many.
+    /// The same for `count` messages. `old` gives each one's vectors and padding, and `place` its place among the `new`.
     #[inline(always)]
-    pub fn apply_all<'a, S: Simd>(&self, mut places: impl Iterator<Item = Place<'a, W>>, new: &mut [Lanes<W>]) {
-        loop {
-            let (batch, count) = batch(&mut places);
-            self.apply_batch::<S>(&batch[..count], new);
-            if count < batch.len() {
-                return;
-            }
-        }
+    pub fn apply_all<'a, S: Simd>(
+        &self,
+        count: usize,
+        old: impl Fn(usize) -> (&'a [Lanes<W>], W),
+        place: impl Fn(usize) -> usize,
+        new: &mut [Lanes<W>],
+    ) {
+        self.apply_sized::<S>(count, old, place, new, self.vectors);
     }
 
-    /// Most palettes are small, and get a copy of the loops in which their sizes are known.
+    /// The same from `m` vectors to `n`, for a caller that knows either as a constant.
     #[inline(always)]
-    pub fn apply_batch<S: Simd>(&self, places: &[Place<'_, W>], new: &mut [Lanes<W>]) {
-        S::apart(
-            #[inline(always)]
-            || match self.vectors {
-                _ if places.is_empty() => {}
-                [1, 1] => self.apply_sized::<S>(places, new, [1, 1]),
-                [1, n] => self.apply_sized::<S>(places, new, [1, n]),
-                [2, n] => self.apply_sized::<S>(places, new, [2, n]),
-                [3, n] => self.apply_sized::<S>(places, new, [3, n]),
-                [4, n] => self.apply_sized::<S>(places, new, [4, n]),
-                vectors => self.apply_sized::<S>(places, new, vectors),
-            },
-        )
-    }
-
-    /// From `m` vectors to `n`.
-    #[inline(always)]
-    fn apply_sized<S: Simd>(&self, places: &[Place<'_, W>], new: &mut [Lanes<W>], [m, n]: [usize; 2]) {
-        if self.is_whole || S::PLAIN {
-            for &(old, padding, place) in places {
-                self.apply::<S>(old, padding, &mut new[place * n..][..n]);
+    pub fn apply_sized<'a, S: Simd>(
+        &self,
+        count: usize,
+        old: impl Fn(usize) -> (&'a [Lanes<W>], W),
+        place: impl Fn(usize) -> usize,
+        new: &mut [Lanes<W>],
+        [m, n]: [usize; 2],
+    ) {
+        let together = if self.is_whole || S::PLAIN { 0 } else { count / TOGETHER };
+        for (vector, &sources) in self.sources[..n].iter().enumerate() {
+            let sources = Sources::new(sources, m);
+            for first in (0..together).map(|group| group * TOGETHER) {
+                let mut lists = [&[][..]; TOGETHER];
+                for (i, list) in (first..).zip(&mut lists) {
+                    *list = &old(i).0[..m];
+                }
+                let mut singles = W::In::<S>::gather(&sources, lists);
+                if vector + 1 == n {
+                    for k in 0..TOGETHER {
+                        singles[k] = singles[k].with_last(self.rest::<S>(lists[k]));
+                    }
+                }
+                for k in 0..TOGETHER {
+                    new[place(first + k) * n + vector] = singles[k].lanes();
+                }
             }
-            return;
         }
-        for (i, sources) in self.sources[..n].iter().enumerate() {
-            let gather = W::In::<S>::gatherer(*sources, m);
-            for &(old, _, place) in places {
-                let singles = gather(&old[..m]);
-                let lanes = if i + 1 == n { singles.with_last(self.rest::<S>(&old[..m])) } else { singles };
-                new[place * n + i] = lanes.lanes();
-            }
+        for i in together * TOGETHER..count {
+            let (old, padding) = old(i);
+            self.apply::<S>(old, padding, &mut new[place(i) * n..][..n]);
         }
     }
 

@@ -12,36 +12,59 @@ use std::ops::Range;
 
 use seamline_model::{LABELS_MAX, Label, Side};
 
-use super::block::Block;
-use super::pass::by_diagonals;
+use super::block::{Block, Rounded};
+use super::pass::by_wavefronts;
 use super::{EDGE, Subproblem};
 use crate::penalty::{VECTORS_MAX, Way};
-use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, find, least, vectorised};
+use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, find, least, sized, vectorised};
 use crate::units::Units;
 
 impl<W: Word> Subproblem<'_, W> {
     /// Labels the blocks that are awake. Call after a pass that went against `way`.
     ///
     /// Returns each block's *regret*: by how much the rest lane would have been preferred to the labels chosen.
-    pub fn round(&self, way: Way, labels: &mut [Label]) -> Vec<i64> {
+    pub fn round(&mut self, way: Way, labels: &mut [Label]) -> Vec<i64> {
         let mut regrets = vec![0; self.blocks.len()];
         self.round_over(&(0..self.blocks.len()), way, labels, &mut regrets);
         regrets
     }
 
     /// The same for some of the blocks, once those behind them have their labels.
-    pub(super) fn round_over(&self, band: &Range<usize>, way: Way, labels: &mut [Label], regrets: &mut [i64]) {
+    pub(super) fn round_over(&mut self, band: &Range<usize>, way: Way, labels: &mut [Label], regrets: &mut [i64]) {
         let (units, stride) = (self.units, self.rect.width);
         // Any Potts row is a window on this.
         let unlike: [W; 2 * LABELS_MAX] = from_fn(|i| W::of((i != LABELS_MAX).into()));
         vectorised!(units.isa, S => for (index, next) in self.tour(band, way) {
             let (block, next) = (&self.blocks[index], self.blocks[next].prefetch(way));
             let rounding = Rounding { block, units, unlike: &unlike, stride };
-            regrets[index] = match way {
+            let (chosen, regret) = match way {
                 Way::Forward => rounding.choose::<S>(labels, next, Way::Forward),
                 Way::Backward => rounding.choose::<S>(labels, next, Way::Backward),
             };
+            regrets[index] = regret;
+            self.blocks[index].take_labels(&chosen, labels, stride);
         });
+    }
+}
+
+impl<W: Word> Block<W> {
+    /// Writes the labels of the `chosen` lanes among the subproblem's, and [remembers](Rounded) them.
+    #[inline(always)]
+    fn take_labels(&mut self, chosen: &Frame, labels: &mut [Label], stride: usize) {
+        let (width, lanes) = (self.width, self.vectors() * LANES);
+        let mut singles = [0; LABELS_MAX];
+        singles[..self.palette.singles().len()].copy_from_slice(self.palette.singles());
+        let rounded = self.rounded.get_or_insert_with(|| Box::new(Rounded { labels: [[0; EDGE]; EDGE], costs: 0 }));
+        let mut sum = 0;
+        sized!(width, [16] => for (y, costs) in self.costs.as_flattened().chunks_exact(width * lanes).enumerate() {
+            let (row, chosen) = (&mut rounded.labels[y][..width], &chosen[y + 1][1..][..width]);
+            for x in 0..width {
+                row[x] = singles[usize::from(chosen[x])];
+                sum += i64::from(costs[x * lanes + usize::from(chosen[x])]);
+            }
+            labels[(self.top + y) * stride + self.left..][..width].copy_from_slice(row);
+        });
+        rounded.costs = sum;
     }
 }
 
@@ -81,9 +104,9 @@ struct Rounding<'a, W> {
 }
 
 impl<W: Word> Rounding<'_, W> {
-    /// As in a pass, each arm is a copy of the kernel.
+    /// The lanes that it chooses, and its regret. As in a pass, each arm is a copy of the kernel.
     #[inline(always)]
-    fn choose<S: Simd>(&self, labels: &mut [Label], next: Prefetch, way: Way) -> i64 {
+    fn choose<S: Simd>(&self, labels: &[Label], next: Prefetch, way: Way) -> (Frame, i64) {
         let is_plain = self.units.penalty.is_potts() && self.block.rims.iter().all(Option::is_none);
         match (self.block.shape(), is_plain) {
             ([EDGE, EDGE, 1], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 1], true),
@@ -102,12 +125,12 @@ impl<W: Word> Rounding<'_, W> {
     #[inline(always)]
     fn run<S: Simd>(
         &self,
-        labels: &mut [Label],
+        labels: &[Label],
         next: Prefetch,
         way: Way,
         [height, width, n]: [usize; 3],
         is_plain: bool,
-    ) -> i64 {
+    ) -> (Frame, i64) {
         let (Rounding { block, units, .. }, load, splat) = (*self, W::In::<S>::load, W::In::<S>::splat);
         let (costs, singles) = (&block.costs[..height * width * n], block.palette.singles().len());
         let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
@@ -117,7 +140,7 @@ impl<W: Word> Rounding<'_, W> {
         let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
         let (sums, mut regret, mut chosen) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0, self.frame(labels, way));
         let least_change = if is_plain { Some(W::of(1)) } else { units.penalty.least_change() }.filter(|_| !S::PLAIN);
-        by_diagonals::<W>(
+        by_wavefronts::<W, 2>(
             [height, width, n],
             way,
             next,
@@ -185,26 +208,24 @@ impl<W: Word> Rounding<'_, W> {
                 chosen[y + 1][x + 1] = lane as u8;
             },
         );
-        self.write(&chosen, labels);
-        regret
-    }
-
-    fn write(&self, chosen: &Frame, labels: &mut [Label]) {
-        let (block, singles) = (self.block, self.block.palette.singles());
-        for (y, lanes) in chosen[1..=block.height].iter().enumerate() {
-            let row = &mut labels[(block.top + y) * self.stride + block.left..][..block.width];
-            row.iter_mut().zip(&lanes[1..]).for_each(|(label, &lane)| *label = singles[lane as usize]);
-        }
+        (chosen, regret)
     }
 
     /// With the lanes of the pixels behind the block.
     fn frame(&self, labels: &[Label], way: Way) -> Frame {
-        let (block, mut frame) = (self.block, [[0; 2 * EDGE]; EDGE + 2]);
+        let block = self.block;
         let (row, column) = if way == Way::Forward { (0, 0) } else { (block.height + 1, block.width + 1) };
-        for (y, x) in (1..=block.width).map(|x| (row, x)).chain((1..=block.height).map(|y| (y, column))) {
-            // Where the subproblem ends, a seam or a strength of 0 makes any label do.
-            let pixel = ((block.top + y) * self.stride + block.left + x).wrapping_sub(self.stride + 1);
-            frame[y][x] = labels.get(pixel).map_or(0, |&label| block.palette.lane(label) as u8);
+        let corner = (block.top * self.stride + block.left).wrapping_sub(self.stride + 1);
+        // Where the subproblem ends, a seam or a strength of 0 makes any label do.
+        let lane = |y: usize, x: usize| {
+            labels.get(corner.wrapping_add(y * self.stride + x)).map_or(0, |&label| block.palette.lane(label) as u8)
+        };
+        let mut frame = [[0; 2 * EDGE]; EDGE + 2];
+        for x in 1..block.width + 1 {
+            frame[row][x] = lane(row, x);
+        }
+        for y in 1..block.height + 1 {
+            frame[y][column] = lane(y, column);
         }
         frame
     }

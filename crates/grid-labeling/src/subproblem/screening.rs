@@ -13,9 +13,10 @@ use std::array::from_fn;
 use seamline_model::{LABELS_MAX, Label};
 
 use super::EDGE;
-use super::palette::Palette;
+use super::palette::{Palette, TOGETHER};
 use crate::simd::{
-    CHUNK, Chunk, Isa, LANES, Lanes, Narrow, ScoreVector, ScoresIn, Simd, Vector, Wide, ones, vectorised,
+    CHUNK, Chunk, Isa, LANES, Lanes, Narrow, ScoreVector, ScoresIn, Simd, Sources, Vector, Wide, ones, sized,
+    vectorised,
 };
 use crate::sparse::in_use;
 
@@ -33,7 +34,7 @@ const SIZES: [(usize, u64); 7] = [(16, 64), (32, 32), (48, 12), (64, 6), (80, 6)
 const TABLE_CAUTION: u64 = 4;
 
 /// A rival that is far behind on the block's rim may be a sliver of a large area beyond it. Such a pixel counts more.
-const SLIVER_WEIGHT: usize = 4;
+const SLIVER_WEIGHT: u32 = 4;
 
 /// Labels tie if they are within this part of a cap. The border of a square of 64 pixels costs as much for each pixel.
 const TIE_PART: u32 = 16;
@@ -95,13 +96,11 @@ pub(super) fn screen(isa: Isa, scores: Scores<'_>, cap: u32, choice: Choice<'_>)
     }
 }
 
-/// A pixel's part in a sum: each label adds what its score lies above `floor`.
-#[derive(Clone, Copy, Default)]
-struct Term {
-    /// Where the pixel's scores begin.
-    start: u32,
-    floor: i16,
-}
+/// A score for each pixel of a block.
+type Plane = [[i16; EDGE]; EDGE];
+
+/// Some of a block's pixels: for each row, a bit for each column.
+type Pixels = [u16; EDGE];
 
 /// A number for each label.
 type Sums<const C: usize> = [[u32; CHUNK]; C];
@@ -110,7 +109,7 @@ struct Screening<'a, const C: usize> {
     scores: Scores<'a>,
     cap: u32,
     /// Each pixel's best score.
-    best: [[i16; EDGE]; EDGE],
+    best: Plane,
     /// For each cell, its best label on a sample of its pixels.
     winners: [[Label; 2]; 2],
 }
@@ -121,8 +120,8 @@ impl<'a, const C: usize> Screening<'a, C> {
         let mut screening = Self { scores, cap, best: [[0; EDGE]; EDGE], winners: [[0; 2]; 2] };
         screening.find_best::<S>();
         // Every fourth pixel, with every row and column among them, clears nearly all blocks of being blank.
-        let step = if scores.height * scores.width < CELL * CELL { 1 } else { 4 };
-        let is_blank = screening.looks_blank::<S>(step, 3) && screening.looks_blank::<S>(1, 1);
+        let is_sampled = scores.height * scores.width >= CELL * CELL;
+        let is_blank = screening.looks_blank::<S>(is_sampled, 3) && screening.looks_blank::<S>(false, 1);
         let palette = match choice {
             Choice::Given(palette) => palette.clone(),
             Choice::Smallest(demands) => screening.choose::<S>(demands, is_blank),
@@ -182,47 +181,60 @@ impl<'a, const C: usize> Screening<'a, C> {
         corners.map(move |(top, left)| [top..height.min(top + CELL), left..width.min(left + CELL)])
     }
 
-    /// Adds terms to `sums`. No label gains more than `gain_max` in one.
+    /// Adds to each label's sum, `weight` times, what its score lies above the `floors` at some `pixels`. That is at most
+    /// `gain_max` at each. Returns what the best scores would add once.
     ///
     /// A gain is `max(score, floor) - floor`, so the floors can be taken off at the end. The sums wrap meanwhile, and
     /// are carried into 32 bits before their true values could pass 16.
     #[inline(always)]
-    fn add<S: Simd>(&self, terms: &[Term], gain_max: u16, sums: &mut Sums<C>) {
-        for terms in terms.chunks((u16::MAX / gain_max).into()) {
-            let (mut partial, mut floors) = ([ScoresIn::<S>::splat(0); C], 0i16);
-            for term in terms {
-                let (chunks, floor) = (self.chunks(term.start as usize), ScoresIn::<S>::splat(term.floor));
+    fn add<S: Simd>(&self, pixels: Pixels, floors: &Plane, gain_max: u16, weight: u32, sums: &mut Sums<C>) -> u32 {
+        let mut list = [0u8; EDGE * EDGE];
+        let mut count = 0;
+        for (first, rows) in (0..).step_by(4 * EDGE).zip(pixels.as_chunks::<4>().0) {
+            for bit in ones(rows.iter().rev().fold(0, |mask, &row| mask << EDGE | u64::from(row))) {
+                list[count % list.len()] = (first + bit) as u8;
+                count += 1;
+            }
+        }
+        let mut perfect = 0;
+        for pixels in list[..count].chunks((u16::MAX / gain_max).into()) {
+            let mut partial = [ScoresIn::<S>::splat(0); C];
+            let mut all_floors = 0;
+            for &pixel in pixels {
+                let (y, x) = (usize::from(pixel) / EDGE, usize::from(pixel) % EDGE);
+                let (chunks, floor) = (self.chunks(self.start(y, x)), ScoresIn::<S>::splat(floors[y][x]));
                 for i in 0..C {
                     partial[i] = floor.max(ScoreVector::load(&chunks[i])).add(partial[i]);
                 }
-                floors = floors.wrapping_sub(term.floor);
+                all_floors += i32::from(floors[y][x]);
+                perfect += i32::from(self.best[y][x]);
             }
+            perfect -= all_floors;
             for i in 0..C {
-                let gains = partial[i].add(ScoreVector::splat(floors)).chunk();
-                (0..CHUNK).for_each(|lane| sums[i][lane] += u32::from(gains[lane] as u16));
+                let gains = partial[i].add(ScoreVector::splat(-all_floors as i16)).chunk();
+                (0..CHUNK).for_each(|lane| sums[i][lane] += weight * u32::from(gains[lane] as u16));
             }
         }
+        perfect as u32
     }
 
-    /// Finds the cells' winners on one pixel in `step`, and tells whether labels tie there, give or take `leeway` times.
+    /// Finds the cells' winners, on one pixel in four if it `is_sampled`, and tells whether labels tie there, give or take `leeway` times.
     #[inline(always)]
-    fn looks_blank<S: Simd>(&mut self, step: usize, leeway: u32) -> bool {
+    fn looks_blank<S: Simd>(&mut self, is_sampled: bool, leeway: u32) -> bool {
         // No label is further behind than four edges, since more makes no difference.
         let (labels, clip) = (self.scores.labels, (4 * self.cap).clamp(1, u16::MAX.into()) as u16);
         let (mut totals, mut pixels, mut perfect) = ([[0; CHUNK]; C], 0, 0);
+        let mut floors = self.best;
+        floors.as_flattened_mut().iter_mut().for_each(|floor| *floor = floor.saturating_sub_unsigned(clip));
         for [rows, columns] in self.cells() {
-            let (mut terms, mut count) = ([Term::default(); CELL * CELL], 0);
+            let mut sample = [0; EDGE];
             for y in rows.clone() {
-                for x in (columns.start + [0, 2, 3, 1][y % 4] % step..columns.end).step_by(step) {
-                    let floor = self.best[y][x].saturating_sub_unsigned(clip);
-                    terms[count] = Term { start: self.start(y, x) as u32, floor };
-                    count += 1;
-                    perfect += u32::from(self.best[y][x].abs_diff(floor));
-                }
+                let spaced = if is_sampled { 0x1111 << [0, 2, 3, 1][y % 4] } else { u16::MAX };
+                sample[y] = spaced & ((1u32 << columns.end) - (1 << columns.start)) as u16;
+                pixels += u64::from(sample[y].count_ones());
             }
-            pixels += count as u64;
             let mut sums = [[0; CHUNK]; C];
-            self.add::<S>(&terms[..count], clip, &mut sums);
+            perfect += self.add::<S>(sample, &floors, clip, 1, &mut sums);
             let mut top_rank = 0;
             for (label, (&sum, total)) in (0..).zip(sums.as_flattened().iter().zip(totals.as_flattened_mut())) {
                 let sum = if label < labels as u32 { sum } else { 0 };
@@ -248,26 +260,28 @@ impl<'a, const C: usize> Screening<'a, C> {
     #[inline(always)]
     fn claims<S: Simd>(&self, margin: u16, labels: Option<(&[Label], usize)>) -> Sums<C> {
         let (Scores { height, width, words, .. }, cap) = (self.scores, self.cap.clamp(1, REACH_MAX) as u16);
-        let (mut claims, mut terms) = ([[0; CHUNK]; C], [Term::default(); CELL * CELL * SLIVER_WEIGHT]);
-        for [rows, columns] in self.cells() {
-            let (winner, mut count) = (self.winners[rows.start / CELL][columns.start / CELL], 0);
-            for y in rows {
-                for x in columns.clone() {
-                    let rival = labels.map_or(winner, |(labels, stride)| labels[y * stride + x]);
-                    let (start, best) = (self.start(y, x), self.best[y][x]);
-                    let cost = best.wrapping_sub(words[start + usize::from(rival)]) as u16;
-                    let term =
-                        Term { start: start as u32, floor: best.saturating_sub_unsigned(cost.min(cap) + margin) };
-                    // Every pixel is written, and only those that matter are counted: a branch would be mispredicted.
-                    terms[count] = term;
-                    count += usize::from(cost | margin != 0);
-                    if cost > 2 * cap && (y == 0 || x == 0 || y + 1 == height || x + 1 == width) {
-                        terms[count..][..SLIVER_WEIGHT - 1].fill(term);
-                        count += SLIVER_WEIGHT - 1;
-                    }
-                }
+        let (height, width) = (height.min(EDGE), width.min(EDGE));
+        let columns = ((1u32 << width) - 1) as u16;
+        let mut floors = [[0; EDGE]; EDGE];
+        let mut contested = [0; EDGE];
+        let mut slivers = [0; EDGE];
+        for y in 0..height {
+            let mut costs = [0; EDGE];
+            for x in 0..width {
+                let rival = labels.map_or(self.winners[y / CELL][x / CELL], |(labels, stride)| labels[y * stride + x]);
+                costs[x] = self.best[y][x].wrapping_sub(words[self.start(y, x) + usize::from(rival)]) as u16;
             }
-            self.add::<S>(&terms[..count], cap + margin, &mut claims);
+            for x in 0..EDGE {
+                floors[y][x] = self.best[y][x].saturating_sub_unsigned(costs[x].min(cap) + margin);
+            }
+            let (costs, splat) = (Narrow::<S>::load(&costs), Narrow::<S>::splat);
+            let rim = if y == 0 || y + 1 == height { columns } else { 1 | 1 << (width - 1) };
+            contested[y] = columns & !costs.or(splat(margin)).equal(splat(0));
+            slivers[y] = rim & splat(2 * cap).below(costs);
+        }
+        let mut claims = [[0; CHUNK]; C];
+        for (pixels, weight) in [(contested, 1), (slivers, SLIVER_WEIGHT - 1)] {
+            self.add::<S>(pixels, &floors, cap + margin, weight, &mut claims);
         }
         claims
     }
@@ -336,29 +350,34 @@ impl<'a, const C: usize> Screening<'a, C> {
             return costs;
         }
 
-        let (singles, mut rest, mut gatherers) = (palette.singles(), self.mask(), Vec::with_capacity(n));
+        let singles = palette.singles();
+        let mut rest = self.mask();
         for &label in singles {
             rest.as_flattened_mut()[usize::from(label)] = i16::MIN;
         }
-        for i in 0..n {
-            let sources = from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
-            gatherers.push(Narrow::<S>::gatherer(sources, C * CHUNK / LANES));
-        }
-        let (last, others) = gatherers.split_last().expect("a palette has lanes");
+        let places = |i: usize| from_fn(|lane| singles[(i * LANES + lane).min(singles.len() - 1)]);
+        let sources: Vec<_> = (0..n).map(|i| Sources::new(places(i), C * CHUNK / LANES)).collect();
         // Row by row, so that the scores stay in the nearest cache.
-        for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
+        sized!(width, [16] => for (y, row) in costs.chunks_exact_mut(width * n).enumerate() {
             let best = &self.best[y][..width];
-            for x in 0..width {
-                let rest = Self::highest::<S>(self.chunks(self.start(y, x)), &rest, 0);
-                let scores = last(vectors(y, x)).with_last(rest as u16);
-                row[x * n + n - 1] = Narrow::<S>::splat(best[x] as u16).sub(scores).lanes();
-            }
-            for (i, gather) in others.iter().enumerate() {
-                for x in 0..width {
-                    row[x * n + i] = Narrow::<S>::splat(best[x] as u16).sub(gather(vectors(y, x))).lanes();
+            for first in (0..width).step_by(TOGETHER) {
+                // A group that is short makes its last pixel several times.
+                let column = |k: usize| (first + k).min(width - 1);
+                let mut lists = [&[][..]; TOGETHER];
+                for (k, list) in lists.iter_mut().enumerate() {
+                    *list = vectors(y, column(k));
+                }
+                for (i, sources) in sources.iter().enumerate() {
+                    for (k, scores) in Narrow::<S>::gather(sources, lists).into_iter().enumerate() {
+                        row[column(k) * n + i] = Narrow::<S>::splat(best[column(k)] as u16).sub(scores).lanes();
+                    }
                 }
             }
-        }
+            for x in 0..width {
+                let rest = Self::highest::<S>(self.chunks(self.start(y, x)), &rest, 0);
+                row[x * n + n - 1][LANES - 1] = best[x].wrapping_sub(rest) as u16;
+            }
+        });
         costs
     }
 }

@@ -10,10 +10,11 @@ use seamline_model::{Label, Side};
 
 use super::Subproblem;
 use super::block::{Block, axis, way_out};
-use super::crossing::Crossing;
+use super::crossing::{Crossing, Outgoing};
+use super::palette::Run;
 use super::pass::{ahead, pass};
 use crate::penalty::{Penalty, Way, level};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, vectorised};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, sized, vectorised};
 use crate::units::Units;
 
 /// What the seams to the right and below do with the belief that a forward pass drains towards them.
@@ -81,14 +82,15 @@ impl<W: Word> Subproblem<'_, W> {
 
     /// Blocks outside the `band` count as asleep. Only the seams of the `open` ones are [open](Seams::Open).
     fn forward_over(&mut self, band: &Range<usize>, open: Range<usize>) {
-        let (units, mut held) = (self.units, [Vec::new(), Vec::new()]);
+        let units = self.units;
+        let mut held = [Vec::new(), Vec::new()];
         vectorised!(units.isa, S => for (index, next) in self.tour(band, Way::Forward) {
             let next = self.blocks[next].prefetch(Way::Forward);
             self.blocks[index].restore_multipliers();
             for side in ahead(Way::Backward) {
                 match self.pair(band, index, side) {
                     Some((block, Neighbour::Awake(other))) => _ = block.receive::<S>(side, other, units),
-                    Some((block, Neighbour::Asleep(other))) => block.take_debt::<S>(side, other, units),
+                    Some((block, Neighbour::Asleep(other))) => block.take_debt::<S>(side, other, units, &mut held[0]),
                     None => {}
                 }
             }
@@ -113,6 +115,7 @@ impl<W: Word> Subproblem<'_, W> {
 
     fn backward_over(&mut self, band: &Range<usize>) {
         let units = self.units;
+        let mut buffer = Vec::new();
         vectorised!(units.isa, S => for (index, next) in self.tour(band, Way::Backward) {
             let next = self.blocks[next].prefetch(Way::Backward);
             for side in ahead(Way::Forward) {
@@ -124,7 +127,7 @@ impl<W: Word> Subproblem<'_, W> {
             for side in ahead(Way::Backward) {
                 match self.pair(band, index, side) {
                     Some((_, Neighbour::Awake(_))) => {}
-                    Some((block, Neighbour::Asleep(other))) => constants += block.pay_debt::<S>(side, other, units),
+                    Some((block, Neighbour::Asleep(other))) => constants += block.pay_debt::<S>(side, other, units, &mut buffer),
                     None => _ = self.blocks[index].send_to_seam::<S>(side, Seams::Open, &units.penalty),
                 }
             }
@@ -158,26 +161,33 @@ enum Neighbour<'a, W> {
 }
 
 impl<W: Word> Block<W> {
+    /// The messages that a pass has left on one side.
     #[inline(always)]
-    fn read_side(&self, side: Side, messages: &mut Vec<Lanes<W>>) {
-        messages.resize(self.length(side) * self.vectors(), [W::ZERO; LANES]);
-        let (own, n) = (&self.edges[axis(side)].messages, self.vectors());
-        for vector in 0..n {
-            for (i, edge) in self.edges_along(side).enumerate() {
-                messages[i * n + vector] = own[edge * n + vector];
-            }
+    fn outgoing(&self, side: Side) -> Outgoing<'_, W> {
+        let (edges, run) = (&self.edges[axis(side)], self.run(side));
+        Outgoing { messages: (&edges.messages, run), strengths: (&edges.strengths, run) }
+    }
+
+    /// The front of `buffer`, as long as the messages on one side.
+    #[inline(always)]
+    fn room<'a>(&self, side: Side, buffer: &'a mut Vec<Lanes<W>>) -> &'a mut [Lanes<W>] {
+        let length = self.length(side) * self.vectors();
+        if buffer.len() < length {
+            buffer.resize(length, [W::ZERO; LANES]);
         }
+        &mut buffer[..length]
+    }
+
+    #[inline(always)]
+    fn read_side(&self, side: Side, buffer: &mut Vec<Lanes<W>>) {
+        let (run, own) = (self.run(side), &self.edges[axis(side)].messages);
+        copy_run((own, run), (self.room(side, buffer), Run::packed(run.count)), self.vectors());
     }
 
     #[inline(always)]
     fn write_side(&mut self, side: Side, messages: &[Lanes<W>]) {
-        let (edges, n) = (self.edges_along(side), self.vectors());
-        let own = &mut self.edges[axis(side)].messages;
-        for vector in 0..n {
-            for (i, edge) in edges.clone().enumerate() {
-                own[edge * n + vector] = messages[i * n + vector];
-            }
-        }
+        let (run, n) = (self.run(side), self.vectors());
+        copy_run((messages, Run::packed(run.count)), (&mut self.edges[axis(side)].messages, run), n);
     }
 
     /// Takes back what the last sweep sent to the seams.
@@ -241,52 +251,58 @@ impl<W: Word> Block<W> {
     /// The receiver fetches them, because by then both blocks are in the cache.
     #[inline(always)]
     fn receive<S: Simd>(&mut self, side: Side, sender: &Block<W>, units: &Units<W>) -> i64 {
-        let (theirs, m) = (&sender.edges[axis(side)], sender.vectors());
-        let edges = sender.edges_along(side.opposite()).zip(self.edges_along(side)).map(
-            #[inline(always)]
-            |(other, edge)| (theirs.message(other, m), theirs.strengths[other], edge),
-        );
+        let run = self.run(side);
         let crossing = Crossing::new(sender, &self.palette, way_out(side.opposite()), units);
-        crossing.send::<S>(edges, &mut self.edges[axis(side)].messages)
+        crossing.send::<S>(sender.outgoing(side.opposite()), &mut self.edges[axis(side)].messages, run)
     }
 
     /// Takes the complement of the messages that a sleeping block to the left or above has already been sent.
     #[inline(always)]
-    fn take_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, units: &Units<W>) {
+    fn take_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, units: &Units<W>, buffer: &mut Vec<Lanes<W>>) {
         let (theirs, m) = (&sleeper.edges[axis(side)], sleeper.vectors());
-        let mut debts = Vec::new();
-        sleeper.read_side(side.opposite(), &mut debts);
-        for (debt, other) in debts.chunks_exact_mut(m).zip(sleeper.edges_along(side.opposite())) {
+        let debts = sleeper.room(side, buffer);
+        sized!(m, [1, 2] => for (debt, other) in debts.chunks_exact_mut(m).zip(sleeper.edges_along(side.opposite())) {
             let cap = W::In::<S>::splat(units.penalty.cap(theirs.strengths[other]));
-            for lanes in &mut *debt {
-                *lanes = cap.sub(Vector::load(lanes)).lanes();
+            for (debt, sent) in debt.iter_mut().zip(theirs.message(other, m)) {
+                *debt = cap.sub(Vector::load(sent)).lanes();
             }
             level::<S, W>(debt, W::MAX);
-        }
-        let edges = debts.chunks_exact(m).zip(sleeper.edges_along(side.opposite()).zip(self.edges_along(side)));
-        let edges = edges.map(|(debt, (other, edge))| (debt, theirs.strengths[other], edge));
+        });
+        let run = self.run(side);
+        let outgoing = Outgoing { messages: (debts, Run::packed(run.count)), ..sleeper.outgoing(side.opposite()) };
         let crossing = Crossing::new(sleeper, &self.palette, Way::Forward, units);
-        crossing.send::<S>(edges, &mut self.edges[axis(side)].messages);
+        crossing.send::<S>(outgoing, &mut self.edges[axis(side)].messages, run);
     }
 
     /// The least by which the messages that a sleeping block would now be sent exceed those that it has.
     #[inline(always)]
-    fn pay_debt<S: Simd>(&self, side: Side, sleeper: &Block<W>, units: &Units<W>) -> i64 {
-        let (own, theirs, n) = (&self.edges[axis(side)], &sleeper.edges[axis(side)], sleeper.vectors());
-        let mut sent = vec![[W::ZERO; LANES]; self.length(side) * n];
-        let edges = self.edges_along(side).enumerate().map(
-            #[inline(always)]
-            |(i, edge)| (own.message(edge, self.vectors()), own.strengths[edge], i),
-        );
-        let mut constants = Crossing::new(self, &sleeper.palette, Way::Backward, units).send::<S>(edges, &mut sent);
-        for (sent, other) in sent.chunks_exact(n).zip(sleeper.edges_along(side.opposite())) {
+    fn pay_debt<S: Simd>(&self, side: Side, sleeper: &Block<W>, units: &Units<W>, buffer: &mut Vec<Lanes<W>>) -> i64 {
+        let (theirs, n) = (&sleeper.edges[axis(side)], sleeper.vectors());
+        let sent = sleeper.room(side, buffer);
+        let crossing = Crossing::new(self, &sleeper.palette, Way::Backward, units);
+        let mut constants = crossing.send::<S>(self.outgoing(side), sent, Run::packed(self.length(side)));
+        sized!(n, [1, 2] => for (sent, other) in sent.chunks_exact(n).zip(sleeper.edges_along(side.opposite())) {
             let cap = units.penalty.cap(theirs.strengths[other]);
             let mut excess = W::In::<S>::splat(W::MAX);
             for (sent, owed) in sent.iter().zip(theirs.message(other, n)) {
                 excess = excess.min(W::In::<S>::load(sent).add(Vector::splat(cap)).sub(Vector::load(owed)));
             }
             constants += excess.least().wide() - cap.wide();
-        }
+        });
         constants
+    }
+}
+
+/// Copies messages of `n` vectors.
+#[inline(always)]
+fn copy_run<W: Word>((from, sources): (&[Lanes<W>], Run), (to, places): (&mut [Lanes<W>], Run), n: usize) {
+    if sources.step == 1 && places.step == 1 {
+        let length = sources.count * n;
+        return to[places.first * n..][..length].copy_from_slice(&from[sources.first * n..][..length]);
+    }
+    for vector in 0..n {
+        for i in 0..sources.count {
+            to[places.at(i) * n + vector] = from[sources.at(i) * n + vector];
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The ways to make a patch of the mosaic, one of which is chosen at run time. All give the same bits.
 
+use seamline_model::simd::Plain;
 use seamline_model::{Isa, Level, Patch, Rect};
 
 use super::plain::{BANDS, Features, LABELS, SHIFT, Scene};
@@ -41,7 +42,7 @@ fn portable(scene: &Scene) -> Kernel {
             scores.copy_from_slice(&sums[..LABELS]);
         }
     };
-    Box::new(move |scene, rect, patch| rows::fill(scene, rect, patch, classify))
+    Box::new(move |scene, rect, patch| rows::fill(Plain::new(), (scene, rect), patch, classify, rows::strengths))
 }
 
 #[cfg(test)]

@@ -1,10 +1,12 @@
-//! The mosaic's features a row at a time, in loops of fixed length that the compiler turns into vector code.
+//! The mosaic's features a row at a time, in vectors.
 //!
 //! The unit is a cell: the 8 pixels of a row between two corners of the blotches. They share those corners, their
 //! district and their nine candidate sites, so none of these is hashed for each pixel.
 //!
 //! Everything is `inline(always)`, so that it is compiled anew for the instruction set of each caller.
 
+use fearless_simd::prelude::*;
+use fearless_simd::{i16x16, i16x32, u8x32, u32x16};
 use seamline_model::{Label, Patch, Rect};
 
 use super::plain::{
@@ -18,9 +20,16 @@ const _: () = assert!(PARCEL % BLOTCH == 0 && DISTRICT % BLOTCH == 0);
 /// At this noise an error of 1 already moves a feature by 256, so more changes nothing.
 const NOISE_SATURATED: i32 = 256 << 4;
 
-/// Fills a patch that already has the size of `rect`. `classify` turns a row of features into its scores.
+/// Fills a patch that already has the size of `rect`. `classify` turns a row of features into its scores, and
+/// `strengths` does what [the function of that name](strengths) does.
 #[inline(always)]
-pub fn fill(scene: &Scene, rect: Rect, patch: &mut Patch, classify: impl Fn(&[Features], &mut [[i16; LABELS]])) {
+pub fn fill<S: Simd>(
+    simd: S,
+    (scene, rect): (&Scene, Rect),
+    patch: &mut Patch,
+    classify: impl Fn(&[Features], &mut [[i16; LABELS]]),
+    strengths: impl Fn(&[Features], &[Features], &mut [u32]),
+) {
     let (top, left, width) = (rect.top as i64, rect.left as i64, rect.width);
     let mut rows = Rows::new(scene, top - 1, left - 1, left + width as i64);
     let rim = (left - 1 - rows.first_cell * BLOTCH) as usize;
@@ -28,9 +37,9 @@ pub fn fill(scene: &Scene, rect: Rect, patch: &mut Patch, classify: impl Fn(&[Fe
     let mut here = above.clone();
     let (scores, _) = patch.scores.as_chunks_mut::<LABELS>();
 
-    rows.next(&mut above);
+    rows.next(simd, &mut above);
     for y in 0..=rect.height {
-        rows.next(&mut here);
+        rows.next(simd, &mut here);
         let (upper, row) = (&above.as_flattened()[rim..], &here.as_flattened()[rim..]);
         strengths(&upper[1..], &row[1..], &mut patch.along[y * width..][..width]);
         if y < rect.height {
@@ -41,8 +50,9 @@ pub fn fill(scene: &Scene, rect: Rect, patch: &mut Patch, classify: impl Fn(&[Fe
     }
 }
 
+/// The strengths of the edges between two rows of pixels.
 #[inline(always)]
-fn strengths(first: &[Features], second: &[Features], into: &mut [u32]) {
+pub fn strengths(first: &[Features], second: &[Features], into: &mut [u32]) {
     for ((into, first), second) in into.iter_mut().zip(first).zip(second) {
         *into = strength(first, second);
     }
@@ -61,8 +71,6 @@ struct Rows<'a> {
     /// This and the rest have an entry for each cell.
     rivals: Vec<Rivals>,
     noise: Vec<i16>,
-    labels: Vec<[Label; CELL]>,
-    grain: Vec<[u32; CELL * WORDS]>,
 }
 
 impl<'a> Rows<'a> {
@@ -79,34 +87,50 @@ impl<'a> Rows<'a> {
             corners: vec![[[0; BANDS]; 2]; cells + 1],
             rivals: vec![Rivals::default(); cells],
             noise: vec![0; cells],
-            labels: vec![[0; CELL]; cells],
-            grain: vec![[0; CELL * WORDS]; cells],
         }
     }
 
     #[inline(always)]
-    fn next(&mut self, into: &mut [[Features; CELL]]) {
+    fn next<S: Simd>(&mut self, simd: S, into: &mut [[Features; CELL]]) {
         let y = self.y;
         self.y += 1;
         self.move_to(y);
-        self.find_labels(y);
-        self.draw_grain(y);
         let below = y.rem_euclid(BLOTCH) as i16;
+        let row_keys = self.row_keys(GRAIN_SALT, y);
+        // Those of four pixels.
+        let keys = u32x16::from_fn(simd, |i| row_keys[i % WORDS].wrapping_add((i / WORDS) as u32));
+        let vector = |values| i16x16::load_array_ref(simd, values);
+        // Three times the blotches at a corner's column, in eighths.
+        let corner = |[upper, lower]: &[[i16; BANDS]; 2]| {
+            i16x16::load_array_ref(simd, upper) * (3 * (BLOTCH as i16 - below))
+                + i16x16::load_array_ref(simd, lower) * (3 * below)
+        };
+        let mut roads = Roads::new(y, self.first_cell * BLOTCH);
+        let mut right = corner(&self.corners[0]);
         for (cell, into) in into.iter_mut().enumerate() {
-            let (left, right) = (blend(&self.corners[cell], below), blend(&self.corners[cell + 1], below));
-            let grain: &[Features; CELL] = bytemuck::cast_ref(&self.grain[cell]);
+            let labels = roads.pave(self.rivals[cell].next());
+            let left = std::mem::replace(&mut right, corner(&self.corners[cell + 1]));
+            let step = right - left;
+            // Two pixels at a time from here on.
+            let mut blotches = (left << 3).combine((left << 3) + step);
+            let steps = (step << 1).combine(step << 1);
             // error * noise >> 4 in two parts, each of which fits 16 bits.
             let (whole, sixteenths) = (self.noise[cell] >> 4, self.noise[cell] & 15);
-            for x in 0..CELL {
-                let prototype = &self.scene.prototypes[usize::from(self.labels[cell][x])];
-                let blotch = blend(&[left, right], x as i16);
-                let mut features = [0; BANDS];
-                for band in 0..BANDS {
-                    let error = ((blotch[band] * 3) >> 9) + (((i16::from(grain[x][band]) - 128) * 5) >> 4);
-                    let feature = 128 + prototype[band] + error * whole + ((error * sixteenths) >> 4);
-                    features[band] = feature.clamp(0, 255) as u8;
+            for four in 0..CELL / 4 {
+                let x = (self.first_cell + cell as i64) * BLOTCH + 4 * four as i64;
+                let (first, second) = mix_each(keys + x as u32).split();
+                for (pair, grain) in [(2 * four, first), (2 * four + 1, second)] {
+                    let (one, other) = grain.to_bytes().widen();
+                    let grain: i16x32<S> = one.combine(other).bitcast();
+                    let error = (blotches >> 9) + ((grain * 5 - 128 * 5) >> 4);
+                    let prototype = |x: usize| vector(&self.scene.prototypes[usize::from(labels[x])]);
+                    let prototypes = prototype(2 * pair).combine(prototype(2 * pair + 1));
+                    let (one, other) = (prototypes + error * whole + ((error * sixteenths) >> 4)).split();
+                    // Prototypes are features less 128.
+                    let features: u8x32<S> = one.saturating_narrow(other).bitcast();
+                    (features ^ 128).store_slice(into[2 * pair..][..2].as_flattened_mut());
+                    blotches += steps;
                 }
-                into[x] = features;
             }
         }
     }
@@ -137,29 +161,6 @@ impl<'a> Rows<'a> {
         if passes(DISTRICT) {
             for (cell, noise) in (self.first_cell..).zip(&mut self.noise) {
                 *noise = scene.noise(y, cell * BLOTCH).min(NOISE_SATURATED) as i16;
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn find_labels(&mut self, y: i64) {
-        for (cell, (labels, rivals)) in (self.first_cell..).zip(self.labels.iter_mut().zip(&mut self.rivals)) {
-            let (x, least) = (cell * BLOTCH, rivals.next());
-            let (flat, steep) = ((y + (x >> 2)).rem_euclid(389) as i32, (x + (y >> 3)).rem_euclid(467) as i32);
-            let on_road = |place: i32, period: i32| (place < 3) | ((place >= period) & (place < period + 3));
-            for (i, (label, least)) in (0..).zip(labels.iter_mut().zip(least)) {
-                *label = if on_road(flat + (i >> 2), 389) | on_road(steep + i, 467) { 0 } else { least as Label };
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn draw_grain(&mut self, y: i64) {
-        let keys = self.row_keys(GRAIN_SALT, y);
-        let keys: [u32; CELL * WORDS] = std::array::from_fn(|i| keys[i % WORDS].wrapping_add((i / WORDS) as u32));
-        for (cell, grain) in (self.first_cell..).zip(&mut self.grain) {
-            for (word, key) in grain.iter_mut().zip(keys) {
-                *word = mix(key.wrapping_add((cell * BLOTCH) as u32)).to_le();
             }
         }
     }
@@ -210,12 +211,46 @@ impl Rivals {
     }
 }
 
-/// Eight times the values at `step` eighths of the way between two ends.
-#[inline(always)]
-fn blend([first, second]: &[[i16; BANDS]; 2], step: i16) -> [i16; BANDS] {
-    let mut blended = [0; BANDS];
-    for band in 0..BANDS {
-        blended[band] = (BLOTCH as i16 - step) * first[band] + step * second[band];
+/// Where a cell lies within the periods of the two kinds of road, as it moves along a row.
+struct Roads {
+    flat: i32,
+    steep: i32,
+}
+
+impl Roads {
+    const PERIODS: (i32, i32) = (389, 467);
+    const WIDTH: i32 = 3;
+
+    #[inline(always)]
+    fn new(y: i64, x: i64) -> Roads {
+        let flat = (y + (x >> 2)).rem_euclid(Self::PERIODS.0.into()) as i32;
+        Roads { flat, steep: (x + (y >> 3)).rem_euclid(Self::PERIODS.1.into()) as i32 }
     }
-    blended
+
+    /// The labels of a cell with these [keys](Rivals), which are 0 on a road. Then moves on to the next cell.
+    #[inline(always)]
+    fn pave(&mut self, keys: [i32; CELL]) -> [Label; CELL] {
+        let (flat_period, steep_period) = Self::PERIODS;
+        let mut labels = keys.map(|key| key as Label);
+        let (flat_end, steep_end) = (self.flat + CELL as i32 / 4, self.steep + CELL as i32);
+        if self.flat.min(self.steep) < Self::WIDTH || flat_end >= flat_period || steep_end >= steep_period {
+            for (i, label) in (0..).zip(&mut labels) {
+                if ((self.flat + i / 4) % flat_period).min((self.steep + i) % steep_period) < Self::WIDTH {
+                    *label = 0;
+                }
+            }
+            *self = Roads { flat: flat_end % flat_period, steep: steep_end % steep_period };
+        } else {
+            *self = Roads { flat: flat_end, steep: steep_end };
+        }
+        labels
+    }
+}
+
+/// [`mix`] of each lane.
+#[inline(always)]
+fn mix_each<S: Simd>(h: u32x16<S>) -> u32x16<S> {
+    let h = (h ^ (h >> 16)) * 0x7FEB_352D;
+    let h = (h ^ (h >> 15)) * 0x846C_A68B;
+    h ^ (h >> 16)
 }

@@ -7,7 +7,7 @@ use bytemuck::{cast, cast_ref};
 use seamline_model::{Isa, Level, Patch, Rect};
 
 use super::kernel::Kernel;
-use super::plain::{BANDS, FAMILIES, Features, LABELS, SHIFT, SIBLINGS, Scene};
+use super::plain::{BANDS, CONTRAST_STEP, FAMILIES, Features, LABELS, SHIFT, SIBLINGS, STRENGTHS, Scene};
 use super::rows;
 
 /// The fastest kernel that `isa` allows, unless that is below AVX2.
@@ -23,16 +23,36 @@ pub fn kernel(scene: &Scene, isa: Isa) -> Option<Kernel> {
 }
 
 fearless_simd::kernel!(
-    fn fill_avx2(_token: Avx2, weights: &ByFamilies, scene: &Scene, rect: Rect, patch: &mut Patch) {
-        rows::fill(scene, rect, patch, |features, scores| weights.classify(features, scores));
+    fn fill_avx2(token: Avx2, weights: &ByFamilies, scene: &Scene, rect: Rect, patch: &mut Patch) {
+        let classify = |features: &_, scores: &mut _| weights.classify(features, scores);
+        rows::fill(token, (scene, rect), patch, classify, |first, second, into| strengths(first, second, into));
     }
 );
 
 fearless_simd::kernel!(
-    fn fill_avx512(_token: Avx512, weights: &ByBlocks, scene: &Scene, rect: Rect, patch: &mut Patch) {
-        rows::fill(scene, rect, patch, |features, scores| weights.classify(features, scores));
+    fn fill_avx512(token: Avx512, weights: &ByBlocks, scene: &Scene, rect: Rect, patch: &mut Patch) {
+        let classify = |features: &_, scores: &mut _| weights.classify(features, scores);
+        rows::fill(token, (scene, rect), patch, classify, |first, second, into| strengths(first, second, into));
     }
 );
+
+/// As [`rows::strengths`], eight edges at a time.
+#[target_feature(enable = "avx2")]
+fn strengths(first: &[Features], second: &[Features], into: &mut [u32]) {
+    let (eights, rest) = into.as_chunks_mut::<8>();
+    for ((into, first), second) in eights.iter_mut().zip(first.as_chunks::<8>().0).zip(second.as_chunks::<8>().0) {
+        let (first, second): ([__m256i; 4], [__m256i; 4]) = (cast(*first), cast(*second));
+        // Each half of a vector has one edge, whose distance comes in two parts.
+        let parts = |i: usize| _mm256_sad_epu8(first[i], second[i]);
+        let distances =
+            _mm256_hadd_epi32(_mm256_packus_epi32(parts(0), parts(1)), _mm256_packus_epi32(parts(2), parts(3)));
+        let in_order = _mm256_permutevar8x32_epi32(distances, cast([0, 4, 1, 5, 2, 6, 3, 7]));
+        let steps = _mm256_srli_epi32::<{ CONTRAST_STEP.ilog2() as i32 }>(in_order);
+        let steps = _mm256_min_epu32(steps, _mm256_set1_epi32(STRENGTHS.len() as i32 - 1));
+        *into = cast(_mm256_permutevar8x32_epi32(cast(STRENGTHS), steps));
+    }
+    rows::strengths(&first[8 * eights.len()..], &second[8 * eights.len()..], rest);
+}
 
 /// AVX2 multiplies bytes twice as fast as words, but only into sums of 16 bits, which whole weights would overflow.
 /// So a score is split: its family's part is summed once for all siblings in 32 bits, and the class's own part, whose
@@ -45,7 +65,7 @@ struct ByFamilies {
     shift: __m128i,
 }
 
-/// One family's classes, a lane for each.
+/// One family's classes, a lane for each. The spare lane comes last, or in the last family first.
 #[derive(Clone, Copy)]
 struct Siblings {
     /// For each pair of bands, as bytes.
@@ -74,7 +94,8 @@ struct Pixel {
 
 impl Siblings {
     fn new(scene: &Scene, family: usize) -> Siblings {
-        let labels: [usize; 16] = from_fn(|lane| family * SIBLINGS as usize + lane % SIBLINGS as usize);
+        let spare = if family == LAST_FAMILY { SIBLINGS as usize - 1 } else { 0 };
+        let labels: [usize; 16] = from_fn(|lane| family * SIBLINGS as usize + (lane + spare) % SIBLINGS as usize);
         let mean = scene.family_mean(family);
         let own = |label: usize, band: usize| i32::from(scene.prototypes[label][band]) - mean[band];
         // A half of eight bands spans at most 8 * 24 * 255 = 48,960.
@@ -106,31 +127,39 @@ impl ByFamilies {
 
     #[target_feature(enable = "avx2")]
     fn classify(&self, features: &[Features], scores: &mut [[i16; LABELS]]) {
+        let mut words = [[0; BANDS / 2]; BATCH];
         let mut pixels = [Pixel::default(); BATCH];
         for (features, scores) in features.chunks(BATCH).zip(scores.chunks_mut(BATCH)) {
-            for (features, pixel) in features.iter().zip(&mut pixels) {
-                *pixel = self.prepare(features);
+            // Each step is a loop of its own. What is broadcast then comes from memory, which takes no shuffle.
+            for ((features, words), pixel) in features.iter().zip(&mut words).zip(&mut pixels) {
+                *words = cast(_mm256_cvtepu8_epi16(cast(*features)));
+                pixel.pairs = cast(twice(_mm256_cvtepu16_epi32(cast(*features))));
             }
-            // One family's weights fit in the registers. Its store reaches a score into the next, which puts that right.
-            for (family, &own) in self.own[..LAST_FAMILY].iter().enumerate() {
-                for (pixel, scores) in pixels.iter().zip(&mut *scores) {
-                    scores[family * SIBLINGS as usize..][..16].copy_from_slice(&self.siblings(&own, pixel, family));
-                }
+            for (words, pixel) in words[..features.len()].iter().zip(&mut pixels) {
+                self.sum_families(words, pixel);
             }
-            let own = self.own[LAST_FAMILY];
             for (pixel, scores) in pixels.iter().zip(scores) {
-                let last = self.siblings(&own, pixel, LAST_FAMILY);
-                scores[LAST_FAMILY * SIBLINGS as usize..].copy_from_slice(&last[..SIBLINGS as usize]);
+                let pairs = pixel.pairs.map(|pair| _mm256_set1_epi32(pair));
+                // Hidden from the compiler, which would otherwise copy all the weights to the stack.
+                let own = std::hint::black_box(&self.own);
+                // A family's store reaches a score into the next, which puts that right. The last reaches back instead.
+                scores[LABELS - 16..].copy_from_slice(&self.siblings(&own[LAST_FAMILY], &pairs, pixel, LAST_FAMILY));
+                let kept = scores[LAST_FAMILY * SIBLINGS as usize];
+                for (family, own) in own[..LAST_FAMILY].iter().enumerate() {
+                    scores[family * SIBLINGS as usize..][..16]
+                        .copy_from_slice(&self.siblings(own, &pairs, pixel, family));
+                }
+                scores[LAST_FAMILY * SIBLINGS as usize] = kept;
             }
         }
     }
 
     #[target_feature(enable = "avx2")]
     #[inline]
-    fn siblings(&self, own: &Siblings, pixel: &Pixel, family: usize) -> [i16; 16] {
+    fn siblings(&self, own: &Siblings, pairs: &[__m256i; BANDS / 2], pixel: &Pixel, family: usize) -> [i16; 16] {
         let mut halves = [_mm256_add_epi16(own.starts[0], _mm256_set1_epi32(pixel.low[family])), own.starts[1]];
         for pair in 0..BANDS / 2 {
-            let products = _mm256_maddubs_epi16(_mm256_set1_epi32(pixel.pairs[pair]), own.weights[pair]);
+            let products = _mm256_maddubs_epi16(pairs[pair], own.weights[pair]);
             halves[pair / 4] = _mm256_add_epi16(halves[pair / 4], products);
         }
         let sum = _mm256_srl_epi16(_mm256_avg_epu16(halves[0], halves[1]), self.shift);
@@ -139,20 +168,25 @@ impl ByFamilies {
 
     #[target_feature(enable = "avx2")]
     #[inline]
-    fn prepare(&self, features: &Features) -> Pixel {
-        let pairs: [i32; BANDS / 2] = cast(_mm256_cvtepu8_epi16(cast(*features)));
-        let twice = |words| _mm256_blend_epi16::<0b1010_1010>(words, _mm256_slli_epi32::<16>(words));
+    fn sum_families(&self, words: &[i32; BANDS / 2], pixel: &mut Pixel) {
         let [mut high, mut low] = [[_mm256_setzero_si256(); 2]; 2];
         for (eight, weights) in self.shared.iter().enumerate() {
             let mut sum = _mm256_setzero_si256();
-            for (&pair, &weights) in pairs.iter().zip(weights) {
+            for (&pair, &weights) in words.iter().zip(weights) {
                 sum = _mm256_add_epi32(sum, _mm256_madd_epi16(_mm256_set1_epi32(pair), weights));
             }
             high[eight] = twice(_mm256_srai_epi32::<{ SHIFT as i32 }>(sum));
             low[eight] = twice(_mm256_and_si256(sum, _mm256_set1_epi32((1 << SHIFT) - 1)));
         }
-        Pixel { pairs: cast(twice(_mm256_cvtepu16_epi32(cast(*features)))), high: cast(high), low: cast(low) }
+        (pixel.high, pixel.low) = (cast(high), cast(low));
     }
+}
+
+/// The low 16 bits of each 32, twice over.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn twice(words: __m256i) -> __m256i {
+    _mm256_shuffle_epi8(words, cast(from_fn::<u8, 32, _>(|byte| (byte % 16 / 4 * 4 + byte % 2) as u8)))
 }
 
 /// The first label of a block of `length` scores. The last block overlaps the one before, so every store is whole.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::EDGE;
 use super::palette::{Palette, Run};
 use crate::penalty::{Penalty, Way};
-use crate::simd::{LANES, Lanes, Prefetch, Word, prefetch};
+use crate::simd::{LANES, Lanes, Prefetch, Word, prefetch, sized};
 use crate::units::Units;
 
 /// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
@@ -169,8 +169,9 @@ impl<W: Word> Block<W> {
     pub fn has_all_edges(&self, way: Way) -> bool {
         let ([across, down], skipped) = (&self.edges, usize::from(way == Way::Forward));
         let is_whole = |strengths: &[W]| strengths.iter().fold(true, |all, &strength| all & (strength != W::ZERO));
-        across.strengths.chunks_exact(self.width + 1).all(|row| is_whole(&row[skipped..][..self.width]))
-            && is_whole(&down.strengths[skipped * self.width..][..self.height * self.width])
+        let width = self.width;
+        sized!(width, [16] => across.strengths.chunks_exact(width + 1).all(|row| is_whole(&row[skipped..][..width])))
+            && is_whole(&down.strengths[skipped * width..][..self.height * width])
     }
 
     /// What the lanes of its last vector cost besides [`Block::costs`]. See [`Units::padding`].

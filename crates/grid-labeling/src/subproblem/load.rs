@@ -14,7 +14,7 @@ use super::palette::{Palette, Translation};
 use super::screening::{Choice, Demands, OVERRUN, Scores, Screened, screen};
 use super::{Beyond, EDGE, Subproblem};
 use crate::penalty::Way;
-use crate::simd::{LANES, Lanes, Word, vectorised};
+use crate::simd::{LANES, Lanes, Word, sized, vectorised};
 use crate::units::Units;
 
 /// The blocks in one read of the model.
@@ -166,14 +166,16 @@ impl<'a, W: Word> Loader<'a, W> {
     fn build(&self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> Block<W> {
         let (units, Rect { height, width, .. }) = (self.units, place);
         let (y, x) = ((place.top - self.part.top) as usize, (place.left - self.part.left) as usize);
-        let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1));
-        let down = window(&self.patch.along, self.part.width, (y, x), (height + 1, width));
+        let mut buffers = [[0; EDGE * (EDGE + 1)]; 2];
+        let [across, down] = &mut buffers;
+        let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1), across);
+        let down = window(&self.patch.along, self.part.width, (y, x), (height + 1, width), down);
         let stride = self.part.width * units.labels;
         let words = &self.patch.scores[y * stride + x * units.labels..];
         let mut hash = 0;
         if self.grid.can_change() {
             let rows = words.chunks(stride).take(height).map(|row| cast_slice(&row[..width * units.labels]));
-            let parts = [cast_slice(&across), cast_slice(&down)].into_iter().chain(rows);
+            let parts = [cast_slice(across), cast_slice(down)].into_iter().chain(rows);
             hash = parts.map(XxHash3_64::oneshot).fold(0, mix);
         }
 
@@ -188,21 +190,23 @@ impl<'a, W: Word> Loader<'a, W> {
         };
         let choice = if let Wish::Same(palette) = wish { Choice::Given(palette) } else { Choice::Smallest(demands) };
         let scores = Scores { words, stride, height, width, labels: units.labels };
-        let sum = |strengths: &[u32]| strengths.iter().map(|&strength| u64::from(strength)).sum::<u64>();
-        let strength = sum(&across) + sum(&down);
-        let in_use = |strengths: &[u32]| strengths.iter().map(|&strength| u32::from(strength > 0)).sum::<u32>();
-        let edges = in_use(&across) + in_use(&down);
-        let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest.get();
+        // No strength is above 2^20, so a block's add up within 32 bits.
+        let (strength, edges) = vectorised!(units.isa, _S => {
+            let sum = |strengths: &[u32]| strengths.iter().sum::<u32>();
+            let in_use = |strengths: &[u32]| strengths.iter().map(|&strength| u32::from(strength > 0)).sum::<u32>();
+            (sum(across) + sum(down), in_use(across) + in_use(down))
+        });
+        let cap = strength.div_ceil(edges.max(1)) * units.penalty.step * units.penalty.largest.get();
         let Screened { palette, costs, is_blank, ceiling } = screen(units.isa, scores, cap, choice);
 
         // The edges to the left and above are those of other blocks.
-        let others = across.iter().step_by(width + 1).map(|&left| u64::from(left)).sum::<u64>() + sum(&down[..width]);
-        let ceiling = ceiling - (strength - others) as i64 * i64::from(units.penalty.floor);
+        let others = across.iter().step_by(width + 1).chain(&down[..width]).sum::<u32>();
+        let ceiling = ceiling - i64::from(strength - others) * i64::from(units.penalty.floor);
         let mut block =
             Block { costs, input: Input { ceiling, hash, is_blank }, is_awake: true, ..Block::empty(place, palette) };
         vectorised!(units.isa, S => {
             block.table = block.palette.merge::<S, W>(&units.penalty, units.labels);
-            for (edges, strengths) in block.edges.iter_mut().zip([&across, &down]) {
+            for (edges, strengths) in block.edges.iter_mut().zip([across, down]) {
                 for (own, &strength) in edges.strengths.iter_mut().zip(strengths) {
                     *own = units.strength(strength);
                 }
@@ -271,11 +275,17 @@ fn pieces(rect: Rect, height: usize, width: usize) -> impl Iterator<Item = Rect>
     (rect.top..rect.bottom()).step_by(height).flat_map(row).filter_map(move |piece| piece.intersection(rect))
 }
 
-#[inline(always)]
-fn window(array: &[u32], stride: usize, (y, x): (usize, usize), (height, width): (usize, usize)) -> Vec<u32> {
-    let mut window = Vec::with_capacity(height * width);
-    for row in y..y + height {
-        window.extend_from_slice(&array[row * stride + x..][..width]);
-    }
+/// Copies a rectangle of an array into the front of `buffer`.
+fn window<'a>(
+    array: &[u32],
+    stride: usize,
+    (y, x): (usize, usize),
+    (height, width): (usize, usize),
+    buffer: &'a mut [u32],
+) -> &'a [u32] {
+    let window = &mut buffer[..height * width];
+    sized!(width, [16, 17] => for (row, copy) in (y..).zip(window.chunks_exact_mut(width)) {
+        copy.copy_from_slice(&array[row * stride + x..][..width]);
+    });
     window
 }

@@ -67,74 +67,76 @@ pub(super) fn pass<S: Simd, W: Word, const IS_FORWARD: bool>(
         return pass_plain::<S, W>(block, units, way());
     }
     // Each arm is a copy of the kernel with its loops unrolled, its branches decided and its indices proven.
-    // The less work a pixel is, the more rows it takes to keep the processor busy.
     let (shape, is_potts, is_even) = (block.shape(), units.penalty.is_potts(), block.is_even[way() as usize]);
     macro_rules! kernels {
-        ($($shape:pat, $is_potts:literal, $is_even:pat => $known:expr, $rows:literal;)*) => {
+        ($($shape:pat, $is_potts:literal, $is_even:pat => $known:expr;)*) => {
             match (shape, is_potts, is_even) {
                 $(($shape, $is_potts, $is_even) => S::apart(
                     #[inline(always)]
-                    move || pass_fast::<S, W, $is_potts, $rows>(block, units, way(), next, $known),
+                    move || pass_fast::<S, W, $is_potts>(block, units, way(), next, $known),
                 ),)*
             }
         };
     }
     kernels! {
-        [EDGE, EDGE, 1], true, true => ([EDGE, EDGE, 1], true), 8;
-        [EDGE, EDGE, 2], true, true => ([EDGE, EDGE, 2], true), 4;
-        [EDGE, EDGE, 3], true, true => ([EDGE, EDGE, 3], true), 2;
-        [EDGE, EDGE, 4], true, true => ([EDGE, EDGE, 4], true), 2;
-        [EDGE, EDGE, 5], true, true => ([EDGE, EDGE, 5], true), 2;
-        [EDGE, EDGE, 6], true, true => ([EDGE, EDGE, 6], true), 2;
-        [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], false), 4;
-        [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], false), 4;
-        [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], false), 2;
-        [EDGE, EDGE, 1], false, true => ([EDGE, EDGE, 1], true), 4;
-        [EDGE, EDGE, 2], false, true => ([EDGE, EDGE, 2], true), 2;
-        [EDGE, EDGE, 1], false, _ => ([EDGE, EDGE, 1], false), 4;
-        [EDGE, EDGE, 2], false, _ => ([EDGE, EDGE, 2], false), 2;
-        [EDGE, EDGE, 3], false, _ => ([EDGE, EDGE, 3], false), 2;
-        [EDGE, EDGE, 4], false, _ => ([EDGE, EDGE, 4], false), 2;
-        [EDGE, EDGE, 5], false, _ => ([EDGE, EDGE, 5], false), 2;
-        _, true, _ => (shape, false), 2;
-        _, false, _ => (shape, false), 2;
+        [EDGE, EDGE, 1], true, true => ([EDGE, EDGE, 1], true);
+        [EDGE, EDGE, 2], true, true => ([EDGE, EDGE, 2], true);
+        [EDGE, EDGE, 3], true, true => ([EDGE, EDGE, 3], true);
+        [EDGE, EDGE, 4], true, true => ([EDGE, EDGE, 4], true);
+        [EDGE, EDGE, 5], true, true => ([EDGE, EDGE, 5], true);
+        [EDGE, EDGE, 6], true, true => ([EDGE, EDGE, 6], true);
+        [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], false);
+        [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], false);
+        [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], false);
+        [EDGE, EDGE, 1], false, true => ([EDGE, EDGE, 1], true);
+        [EDGE, EDGE, 2], false, true => ([EDGE, EDGE, 2], true);
+        [EDGE, EDGE, 1], false, _ => ([EDGE, EDGE, 1], false);
+        [EDGE, EDGE, 2], false, _ => ([EDGE, EDGE, 2], false);
+        [EDGE, EDGE, 3], false, _ => ([EDGE, EDGE, 3], false);
+        [EDGE, EDGE, 4], false, _ => ([EDGE, EDGE, 4], false);
+        [EDGE, EDGE, 5], false, _ => ([EDGE, EDGE, 5], false);
+        _, true, _ => (shape, false);
+        _, false, _ => (shape, false);
     }
 }
 
-/// Visits pixels in a skewed *wavefront* of `ROWS` rows, each one pixel behind the row before it. That gives the same
-/// result as row by row, and the processor can overlap the rows, since none waits for another. The rows lie at fixed
-/// distances, so they share their index arithmetic. Meanwhile `next` is brought into the cache.
+/// The pixels of a full block, diagonal by diagonal.
+const DIAGONALS: [u8; EDGE * EDGE] = {
+    let (mut order, mut count, mut i) = ([0; EDGE * EDGE], 0, 0);
+    while count < order.len() {
+        let (diagonal, y) = (i / EDGE, i % EDGE);
+        if y <= diagonal && diagonal - y < EDGE {
+            order[count] = (y * EDGE + diagonal - y) as u8;
+            count += 1;
+        }
+        i += 1;
+    }
+    order
+};
+
+/// Visits pixels diagonal by diagonal. That gives the same result as row by row, and the processor can overlap
+/// the pixels of one diagonal, since none waits for another. Meanwhile `next` is brought into the cache.
 #[inline(always)]
-pub(super) fn by_wavefronts<W, const ROWS: usize>(
+pub(super) fn by_diagonals<W>(
     [height, width, n]: [usize; 3],
     way: Way,
     mut next: Prefetch,
     mut visit: impl FnMut(usize, usize),
 ) {
-    for band in 0..EDGE / ROWS {
-        for front in 0..EDGE + ROWS - 1 {
-            if front < EDGE {
-                next.step::<W>(ROWS * n);
+    for i in 0..DIAGONALS.len() / 2 {
+        next.step::<W>(2 * n);
+        for i in [2 * i, 2 * i + 1] {
+            let pixel = usize::from(DIAGONALS[if way == Way::Forward { i } else { DIAGONALS.len() - 1 - i }]);
+            if pixel / EDGE < height && pixel % EDGE < width {
+                visit(pixel / EDGE, pixel % EDGE);
             }
-            macro_rules! rows {
-                ($($row:literal)*) => {$(
-                    if const { $row < ROWS } && front.wrapping_sub($row) < EDGE {
-                        let (y, x) = (band * ROWS + $row, front - $row);
-                        let (y, x) = if way == Way::Forward { (y, x) } else { (EDGE - 1 - y, EDGE - 1 - x) };
-                        if y < height && x < width {
-                            visit(y, x);
-                        }
-                    }
-                )*};
-            }
-            rows!(0 1 2 3 4 5 6 7);
         }
     }
 }
 
 /// `IS_POTTS` is a constant so that the code for tables is never even expanded in the copies that have no use for it.
 #[inline(always)]
-fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool, const ROWS: usize>(
+fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     block: &mut Block<W>,
     units: &Units<W>,
     way: Way,
@@ -151,7 +153,7 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool, const ROWS: usize>(
     let is_simple = !IS_POTTS && penalty.has_zero_diagonal() && n <= SIMPLE_VECTORS_MAX;
     let rows = penalty.rows(way).filter(|_| is_simple).map(|rows| rows.sized(n));
     let (mut constants, shares) = (0, &mut [[scale[0]; 2]; VECTORS_MAX][..n]);
-    by_wavefronts::<W, ROWS>(
+    by_diagonals::<W>(
         [height, width, n],
         way,
         next,

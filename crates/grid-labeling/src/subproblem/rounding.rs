@@ -13,7 +13,7 @@ use std::ops::Range;
 use seamline_model::{LABELS_MAX, Label, Side};
 
 use super::block::{Block, Rounded};
-use super::pass::by_wavefronts;
+use super::pass::by_diagonals;
 use super::{EDGE, Subproblem};
 use crate::penalty::{VECTORS_MAX, Way};
 use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, find, least, sized, vectorised};
@@ -140,7 +140,7 @@ impl<W: Word> Rounding<'_, W> {
         let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
         let (sums, mut regret, mut chosen) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0, self.frame(labels, way));
         let least_change = if is_plain { Some(W::of(1)) } else { units.penalty.least_change() }.filter(|_| !S::PLAIN);
-        by_wavefronts::<W, 2>(
+        by_diagonals::<W>(
             [height, width, n],
             way,
             next,

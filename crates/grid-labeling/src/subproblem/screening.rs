@@ -96,6 +96,12 @@ pub(super) fn screen(isa: Isa, scores: Scores<'_>, cap: u32, choice: Choice<'_>)
     }
 }
 
+/// The same as `saturating_sub_unsigned`, in a form that is vectorised.
+#[inline(always)]
+fn lowered(score: i16, by: u16) -> i16 {
+    ((score ^ i16::MIN) as u16).saturating_sub(by) as i16 ^ i16::MIN
+}
+
 /// A score for each pixel of a block.
 type Plane = [[i16; EDGE]; EDGE];
 
@@ -225,7 +231,7 @@ impl<'a, const C: usize> Screening<'a, C> {
         let (labels, clip) = (self.scores.labels, (4 * self.cap).clamp(1, u16::MAX.into()) as u16);
         let (mut totals, mut pixels, mut perfect) = ([[0; CHUNK]; C], 0, 0);
         let mut floors = self.best;
-        floors.as_flattened_mut().iter_mut().for_each(|floor| *floor = floor.saturating_sub_unsigned(clip));
+        floors.as_flattened_mut().iter_mut().for_each(|floor| *floor = lowered(*floor, clip));
         for [rows, columns] in self.cells() {
             let mut sample = [0; EDGE];
             for y in rows.clone() {
@@ -272,7 +278,7 @@ impl<'a, const C: usize> Screening<'a, C> {
                 costs[x] = self.best[y][x].wrapping_sub(words[self.start(y, x) + usize::from(rival)]) as u16;
             }
             for x in 0..EDGE {
-                floors[y][x] = self.best[y][x].saturating_sub_unsigned(costs[x].min(cap) + margin);
+                floors[y][x] = lowered(self.best[y][x], costs[x].min(cap) + margin);
             }
             let (costs, splat) = (Narrow::<S>::load(&costs), Narrow::<S>::splat);
             let rim = if y == 0 || y + 1 == height { columns } else { 1 | 1 << (width - 1) };

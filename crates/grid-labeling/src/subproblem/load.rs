@@ -190,18 +190,17 @@ impl<'a, W: Word> Loader<'a, W> {
         };
         let choice = if let Wish::Same(palette) = wish { Choice::Given(palette) } else { Choice::Smallest(demands) };
         let scores = Scores { words, stride, height, width, labels: units.labels };
-        // No strength is above 2^20, so a block's add up within 32 bits.
         let (strength, edges) = vectorised!(units.isa, _S => {
-            let sum = |strengths: &[u32]| strengths.iter().sum::<u32>();
+            let sum = |strengths: &[u32]| strengths.iter().map(|&strength| u64::from(strength)).sum::<u64>();
             let in_use = |strengths: &[u32]| strengths.iter().map(|&strength| u32::from(strength > 0)).sum::<u32>();
             (sum(across) + sum(down), in_use(across) + in_use(down))
         });
-        let cap = strength.div_ceil(edges.max(1)) * units.penalty.step * units.penalty.largest.get();
+        let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest.get();
         let Screened { palette, costs, is_blank, ceiling } = screen(units.isa, scores, cap, choice);
 
         // The edges to the left and above are those of other blocks.
-        let others = across.iter().step_by(width + 1).chain(&down[..width]).sum::<u32>();
-        let ceiling = ceiling - i64::from(strength - others) * i64::from(units.penalty.floor);
+        let others = across.iter().step_by(width + 1).chain(&down[..width]).map(|&other| u64::from(other)).sum::<u64>();
+        let ceiling = ceiling - (strength - others) as i64 * i64::from(units.penalty.floor);
         let mut block =
             Block { costs, input: Input { ceiling, hash, is_blank }, is_awake: true, ..Block::empty(place, palette) };
         vectorised!(units.isa, S => {

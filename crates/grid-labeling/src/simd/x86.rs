@@ -27,6 +27,7 @@ kernel!(
 /// AVX2 picks bytes from eight words at a time, so it needs a shuffle for each eight that a source lies in.
 /// AVX-512 picks from four vectors at a time, or else from one, into the lanes whose source lies there or further on.
 #[inline(always)]
+#[allow(clippy::needless_range_loop, reason = "several arrays are indexed alike")]
 pub fn gather<S: Simd, const K: usize>(sources: &Sources, lists: [&[Lanes<u16>]; K]) -> [u16x16<S>; K] {
     let (level, splat) = (S::proof().level(), u16x16::<S>::splat);
     let places = u16x16::<S>::load(&sources.places);

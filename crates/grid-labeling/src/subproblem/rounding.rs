@@ -221,11 +221,11 @@ impl<W: Word> Rounding<'_, W> {
             labels.get(corner.wrapping_add(y * self.stride + x)).map_or(0, |&label| block.palette.lane(label) as u8)
         };
         let mut frame = [[0; 2 * EDGE]; EDGE + 2];
-        for x in 1..block.width + 1 {
-            frame[row][x] = lane(row, x);
+        for (x, own) in (1..).zip(&mut frame[row][1..][..block.width]) {
+            *own = lane(row, x);
         }
-        for y in 1..block.height + 1 {
-            frame[y][column] = lane(y, column);
+        for (y, own) in (1..).zip(&mut frame[1..][..block.height]) {
+            own[column] = lane(y, column);
         }
         frame
     }

@@ -18,6 +18,10 @@ const MARGIN_BYTES: u64 = 256 << 20;
 /// Too short a time for freed memory to fill the margin.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+/// How long freed memory is kept for reuse, far from the limit. The allocator's own second had the kernel clear a
+/// raster's blocks again and again, which took up to a seventh of a job's time.
+const KEEP_MILLISECONDS: std::ffi::c_long = 15_000;
+
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
 
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
@@ -30,7 +34,7 @@ pub fn keep_within(memory_bytes: u64) {
     const NO_BLOCK_IS_LARGER_KIB: std::ffi::c_long = 4 << 20;
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, NO_BLOCK_IS_LARGER_KIB);
     std::thread::spawn(move || {
-        let usual_delay = mimalloc::option_get(PURGE_DELAY);
+        mimalloc::option_set(PURGE_DELAY, KEEP_MILLISECONDS);
         let margin = (memory_bytes / 4).min(MARGIN_BYTES).max(memory_bytes / 8);
         let mut is_keeping = true;
         while let Some(bytes) = resident_bytes() {
@@ -39,7 +43,7 @@ pub fn keep_within(memory_bytes: u64) {
                 stop_keeping();
             } else if !is_keeping && bytes < memory_bytes - margin - margin / 4 {
                 is_keeping = true;
-                mimalloc::option_set(PURGE_DELAY, usual_delay);
+                mimalloc::option_set(PURGE_DELAY, KEEP_MILLISECONDS);
             }
             std::thread::sleep(LOOK_EVERY);
         }

@@ -10,7 +10,7 @@ use super::EDGE;
 use super::block::Block;
 use super::palette::{Palette, Run, TOGETHER, Translation};
 use crate::penalty::{Contenders, Penalty, Rows, VECTORS_MAX, Way, level};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones, sized};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones};
 use crate::units::Units;
 
 /// An outgoing message, the strength of its edge, and the edge's place among the receiver's messages.
@@ -21,6 +21,19 @@ type Edge<'a, W> = (&'a [Lanes<W>], W, usize);
 pub(super) struct Outgoing<'a, W> {
     pub messages: (&'a [Lanes<W>], Run),
     pub strengths: (&'a [W], Run),
+}
+
+impl<'a, W: Word> Outgoing<'a, W> {
+    /// That of the `i`th edge, in so many vectors.
+    #[inline(always)]
+    fn message(self, i: usize, vectors: usize) -> &'a [Lanes<W>] {
+        &self.messages.0[self.messages.1.at(i) * vectors..][..vectors]
+    }
+
+    #[inline(always)]
+    fn strength(self, i: usize) -> W {
+        self.strengths.0[self.strengths.1.at(i)]
+    }
 }
 
 /// The edges from one block to the one beside it.
@@ -43,28 +56,42 @@ impl<'a, W: Word> Crossing<'a, W> {
     /// As [`Penalty::send`], to the `places` among the receiver's `messages`. Returns the sum of the constants taken off.
     #[inline(always)]
     pub fn send<S: Simd>(&self, outgoing: Outgoing<'_, W>, messages: &mut [Lanes<W>], places: Run) -> i64 {
+        let (m, n) = (self.sender.vectors(), self.receiver.vectors());
+        if let Some(rows) = self.penalty.rows(self.way) {
+            let mut all = [(&[][..], W::ZERO, 0); EDGE];
+            for (i, edge) in all[..places.count].iter_mut().enumerate() {
+                *edge = (outgoing.message(i, m), outgoing.strength(i), places.at(i));
+            }
+            return self.send_by_table::<S>(rows, &all[..places.count], messages);
+        }
+        // Most palettes are small, and get a copy of the loops in which their sizes are known.
         S::apart(
             #[inline(always)]
-            move || {
-                let Outgoing { messages: (sent, sources), strengths: (strengths, edges) } = outgoing;
-                let (m, n) = (self.sender.vectors(), self.receiver.vectors());
-                let Some(rows) = self.penalty.rows(self.way) else {
-                    let translation = Translation::new(self.sender, self.receiver);
-                    // Only a palette of all labels has padding.
-                    let padding = |i| if self.receiver.is_whole() { strengths[edges.at(i)] } else { W::ZERO };
-                    sized!(m, [1, 2, 3, 4] => {
-                        let message = |i| (&sent[sources.at(i) * m..][..m], padding(i));
-                        translation.apply_sized::<S>(places.count, message, |i| places.at(i), messages, [m, n]);
-                    });
-                    return 0;
-                };
-                let mut all = [(&sent[..0], W::ZERO, 0); EDGE];
-                for (i, edge) in all[..places.count].iter_mut().enumerate() {
-                    *edge = (&sent[sources.at(i) * m..][..m], strengths[edges.at(i)], places.at(i));
-                }
-                self.send_by_table::<S>(rows, &all[..places.count], messages)
+            || match [m, n] {
+                [1, 1] => self.translate::<S, 1>(outgoing, messages, places, [1, 1]),
+                [1, 2] => self.translate::<S, 2>(outgoing, messages, places, [1, 2]),
+                [2, 1..=2] => self.translate::<S, 2>(outgoing, messages, places, [2, n]),
+                [..=4, ..=4] => self.translate::<S, 4>(outgoing, messages, places, [m, n]),
+                _ => self.translate::<S, VECTORS_MAX>(outgoing, messages, places, [m, n]),
             },
-        )
+        );
+        0
+    }
+
+    /// Under Potts, from `m` vectors to `n`.
+    #[inline(always)]
+    fn translate<S: Simd, const VECTORS: usize>(
+        &self,
+        outgoing: Outgoing<'_, W>,
+        messages: &mut [Lanes<W>],
+        places: Run,
+        [m, n]: [usize; 2],
+    ) {
+        // Only a palette of all labels has padding.
+        let padding = |i| if self.receiver.is_whole() { outgoing.strength(i) } else { W::ZERO };
+        let message = |i| (outgoing.message(i, m), padding(i));
+        let translation = Translation::<W, VECTORS>::between(self.sender, self.receiver);
+        translation.apply_sized::<S>(places.count, message, |i| places.at(i), messages, [m, n]);
     }
 
     #[inline(always)]
@@ -238,17 +265,20 @@ mod tests {
 
             let mut first = None;
             for isa in Isa::available() {
-                let (mut across, mut inside) = (vec![[0; LANES]; receiver.vectors()], outgoing.clone());
+                // The one message is sent often enough to take both the fast way and the way of what is left over.
+                let same = Run { first: 0, step: 0, count: TOGETHER + 1 };
+                let mut across = vec![[0; LANES]; same.count * receiver.vectors()];
+                let mut inside = outgoing.clone();
                 let constants = vectorised!(isa, S => {
                     let table = sender.merge::<S, u16>(&units.penalty, labels);
                     let block = Block { table, ..Block::empty(shape.rect(), sender.clone()) };
                     let crossing = Crossing::new(&block, &receiver, way, &units);
-                    // The one message is sent often enough to take both the fast way and the way of what is left over.
-                    let run = Run { first: 0, step: 0, count: TOGETHER + usize::from(way == Way::Forward) };
-                    let edges = Outgoing { messages: (&outgoing, run), strengths: (&[STRENGTH], run) };
-                    [crossing.send::<S>(edges, &mut across, run) / run.count as i64, crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
+                    let edges = Outgoing { messages: (&outgoing, same), strengths: (&[STRENGTH], same) };
+                    let all = crossing.send::<S>(edges, &mut across, Run::packed(same.count));
+                    [all / same.count as i64, crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
                 });
-                prop_assert!(is_right(&receiver, &across, constants[0]) && is_right(&sender, &inside, constants[1]));
+                prop_assert!(across.chunks(receiver.vectors()).all(|message| is_right(&receiver, message, constants[0])));
+                prop_assert!(is_right(&sender, &inside, constants[1]));
                 prop_assert_eq!(&*first.get_or_insert(across.clone()), &across, "the padding differs under {}", isa);
             }
         }

@@ -50,8 +50,9 @@ impl<'a, W: Word> Loader<'a, W> {
     ///
     /// The blocks that it reads are awake: the blank ones, and those whose kept term of the bound is of no use.
     pub fn load(&mut self, state: &'a [u8], labels: Option<&[Label]>) -> Result<Subproblem<'a, W>, InputError> {
-        let (mut subproblem, mut at) =
-            (Subproblem { units: self.units, rect: self.rect, blocks: Vec::new(), state }, 0);
+        let blocks = Vec::with_capacity(self.rect.height.div_ceil(EDGE) * self.rect.width.div_ceil(EDGE));
+        let mut subproblem = Subproblem { units: self.units, rect: self.rect, blocks, state };
+        let mut at = 0;
         if state.is_empty() {
             self.grid.expect(self.rect);
         }

@@ -179,7 +179,8 @@ impl<W: Word> Subproblem<'_, W> {
     /// The same for the lowest seam messages that lose nothing against the multipliers that the round began with. What
     /// lies between the two is the belief that the seam is given, which counts only if the other side disagrees.
     pub fn least_seam_messages(&self, side: Side) -> Vec<[W; LANES]> {
-        let (mut all, mut buffer) = (Vec::new(), [[W::ZERO; LANES]; VECTORS_MAX]);
+        let mut all = Vec::with_capacity(self.along(side).count() * self.units.vectors());
+        let mut buffer = [[W::ZERO; LANES]; VECTORS_MAX];
         vectorised!(self.units.isa, S => for (block, (y, x)) in self.along(side).map(|pixel| self.locate(pixel)) {
             let (Some(rim), n) = (&block.rims[side as usize], block.vectors()) else { continue };
             let (edge, lows) = (if side.is_upright() { y } else { x }, &mut buffer[..n]);

@@ -132,7 +132,7 @@ impl<W: Word> Subproblem<'_, W> {
 
     /// `[edge][vector]` over all labels: the messages on one side of some pixels.
     pub fn messages(&self, pixels: impl Iterator<Item = (usize, usize)>, side: Side) -> Vec<Lanes<W>> {
-        let mut all = Vec::new();
+        let mut all = Vec::with_capacity(pixels.size_hint().0 * self.units.vectors());
         for (block, pixel) in pixels.map(|pixel| self.locate(pixel)) {
             let start = all.len();
             all.resize(start + self.units.vectors(), [W::ZERO; LANES]);

@@ -152,12 +152,14 @@ impl Run {
 pub(super) const TOGETHER: usize = 8;
 
 /// Carries vectors from one palette's lanes to another's: each new lane gets the least of those that it overlaps.
-pub(crate) struct Translation<W> {
+///
+/// One is made for every side of a block in every pass. It has room for `VECTORS`, so that most can be small.
+pub(crate) struct Translation<W, const VECTORS: usize = VECTORS_MAX> {
     /// For each single label of the new palette, its old lane.
-    sources: [Lanes<u8>; VECTORS_MAX],
+    sources: [Lanes<u8>; VECTORS],
     singles: usize,
     /// All ones in the old lanes that do not overlap the new rest lane.
-    outside_rest: [Lanes<W>; VECTORS_MAX],
+    outside_rest: [Lanes<W>; VECTORS],
     /// Of the old palette and the new.
     vectors: [usize; 2],
     is_identity: bool,
@@ -167,9 +169,7 @@ pub(crate) struct Translation<W> {
 impl<W: Word> Translation<W> {
     #[inline(always)]
     pub fn new(old: &Palette, new: &Palette) -> Self {
-        // The old rest overlaps the new one, whatever has left it.
-        let old_lanes = old.singles.len() + usize::from(!old.is_whole);
-        Self::by(|label| old.lane(label), old.singles.len(), old_lanes, new)
+        Self::between(old, new)
     }
 
     /// From the lanes of all labels.
@@ -177,31 +177,37 @@ impl<W: Word> Translation<W> {
     pub fn from_labels(labels: usize, new: &Palette) -> Self {
         Self::by(usize::from, labels, labels, new)
     }
+}
+
+impl<W: Word, const VECTORS: usize> Translation<W, VECTORS> {
+    /// Neither palette may have more vectors than there is room for.
+    #[inline(always)]
+    pub fn between(old: &Palette, new: &Palette) -> Self {
+        // The old rest overlaps the new one, whatever has left it.
+        let old_lanes = old.singles.len() + usize::from(!old.is_whole);
+        Self::by(|label| old.lane(label), old.singles.len(), old_lanes, new)
+    }
 
     #[inline(always)]
     fn by(old_lane: impl Fn(Label) -> usize, old_singles: usize, old_lanes: usize, new: &Palette) -> Self {
-        let mut translation = Translation {
-            sources: [[0; LANES]; VECTORS_MAX],
-            singles: new.singles.len(),
-            outside_rest: [[W::ZERO; LANES]; VECTORS_MAX],
-            vectors: [old_singles.div_ceil(LANES), new.vectors()],
-            is_identity: new.is_whole && old_singles == new.singles.len(),
-            is_whole: new.is_whole,
-        };
-        let (sources, mask) = (translation.sources.as_flattened_mut(), translation.outside_rest.as_flattened_mut());
-        for (source, &label) in sources.iter_mut().zip(&new.singles) {
-            *source = old_lane(label) as u8;
-            mask[usize::from(*source)] = W::MAX;
+        let vectors = [old_singles.div_ceil(LANES), new.vectors()];
+        let mut sources = [[0; LANES]; VECTORS];
+        let mut outside_rest = [[W::ZERO; LANES]; VECTORS];
+        let (places, mask) = (sources.as_flattened_mut(), outside_rest.as_flattened_mut());
+        for (place, &label) in places.iter_mut().zip(&new.singles) {
+            *place = old_lane(label) as u8;
+            mask[usize::from(*place)] = W::MAX;
         }
         if old_lanes > old_singles {
             mask[old_singles] = W::ZERO;
         } else {
             // Lanes beyond the last label overlap nothing.
-            mask[old_singles..translation.vectors[0] * LANES].fill(W::MAX);
+            mask[old_singles..vectors[0] * LANES].fill(W::MAX);
         }
         // The rest lane is gathered with the others, from wherever that is cheap, and then overwritten.
-        sources[new.vectors() * LANES - 1] = sources[new.singles.len() - 1];
-        translation
+        places[new.vectors() * LANES - 1] = places[new.singles.len() - 1];
+        let is_identity = new.is_whole && old_singles == new.singles.len();
+        Translation { sources, singles: new.singles.len(), outside_rest, vectors, is_identity, is_whole: new.is_whole }
     }
 
     /// Lanes beyond the last label get `padding`, unless the palettes are the same.

@@ -27,7 +27,7 @@ pub fn fill<S: Simd>(
     simd: S,
     (scene, rect): (&Scene, Rect),
     patch: &mut Patch,
-    classify: impl Fn(&[Features], &mut [[i16; LABELS]]),
+    mut classify: impl FnMut(&[Features], &mut [[i16; LABELS]]),
     strengths: impl Fn(&[Features], &[Features], &mut [u32]),
 ) {
     let (top, left, width) = (rect.top as i64, rect.left as i64, rect.width);

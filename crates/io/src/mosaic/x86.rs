@@ -24,7 +24,8 @@ pub fn kernel(scene: &Scene, isa: Isa) -> Option<Kernel> {
 
 fearless_simd::kernel!(
     fn fill_avx2(token: Avx2, weights: &ByFamilies, scene: &Scene, rect: Rect, patch: &mut Patch) {
-        let classify = |features: &_, scores: &mut _| weights.classify(features, scores);
+        let mut pixels = [Pixel::default(); BATCH];
+        let classify = |features: &_, scores: &mut _| weights.classify(features, &mut pixels, scores);
         rows::fill(token, (scene, rect), patch, classify, |first, second, into| strengths(first, second, into));
     }
 );
@@ -78,14 +79,19 @@ struct Siblings {
 
 const LAST_FAMILY: usize = FAMILIES as usize - 1;
 
+const fn first_label(family: usize) -> usize {
+    family * SIBLINGS as usize
+}
+
 /// The pixels that are scored together. Their scores stay in the nearest cache.
 const BATCH: usize = 32;
 
-/// What all of a pixel's scores start from. Each entry is 16 bits twice over, which a load alone can broadcast.
+/// What all of a pixel's scores start from. A load alone can broadcast 32 bits, so what has 16 is there twice over.
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
 struct Pixel {
-    /// Its features, two bytes at a time.
+    /// Its features, two at a time: as words, and as bytes.
+    words: [i32; BANDS / 2],
     pairs: [i32; BANDS / 2],
     /// Each family's sum, shifted, and the bits that were shifted out.
     high: [i32; 16],
@@ -95,7 +101,7 @@ struct Pixel {
 impl Siblings {
     fn new(scene: &Scene, family: usize) -> Siblings {
         let spare = if family == LAST_FAMILY { SIBLINGS as usize - 1 } else { 0 };
-        let labels: [usize; 16] = from_fn(|lane| family * SIBLINGS as usize + (lane + spare) % SIBLINGS as usize);
+        let labels: [usize; 16] = from_fn(|lane| first_label(family) + (lane + spare) % SIBLINGS as usize);
         let mean = scene.family_mean(family);
         let own = |label: usize, band: usize| i32::from(scene.prototypes[label][band]) - mean[band];
         // A half of eight bands spans at most 8 * 24 * 255 = 48,960.
@@ -126,17 +132,15 @@ impl ByFamilies {
     }
 
     #[target_feature(enable = "avx2")]
-    fn classify(&self, features: &[Features], scores: &mut [[i16; LABELS]]) {
-        let mut words = [[0; BANDS / 2]; BATCH];
-        let mut pixels = [Pixel::default(); BATCH];
+    fn classify(&self, features: &[Features], pixels: &mut [Pixel; BATCH], scores: &mut [[i16; LABELS]]) {
         for (features, scores) in features.chunks(BATCH).zip(scores.chunks_mut(BATCH)) {
             // Each step is a loop of its own. What is broadcast then comes from memory, which takes no shuffle.
-            for ((features, words), pixel) in features.iter().zip(&mut words).zip(&mut pixels) {
-                *words = cast(_mm256_cvtepu8_epi16(cast(*features)));
+            for (features, pixel) in features.iter().zip(&mut *pixels) {
+                pixel.words = cast(_mm256_cvtepu8_epi16(cast(*features)));
                 pixel.pairs = cast(twice(_mm256_cvtepu16_epi32(cast(*features))));
             }
-            for (words, pixel) in words[..features.len()].iter().zip(&mut pixels) {
-                self.sum_families(words, pixel);
+            for pixel in &mut pixels[..features.len()] {
+                self.sum_families(pixel);
             }
             for (pixel, scores) in pixels.iter().zip(scores) {
                 let pairs = pixel.pairs.map(|pair| _mm256_set1_epi32(pair));
@@ -144,12 +148,15 @@ impl ByFamilies {
                 let own = std::hint::black_box(&self.own);
                 // A family's store reaches a score into the next, which puts that right. The last reaches back instead.
                 scores[LABELS - 16..].copy_from_slice(&self.siblings(&own[LAST_FAMILY], &pairs, pixel, LAST_FAMILY));
-                let kept = scores[LAST_FAMILY * SIBLINGS as usize];
-                for (family, own) in own[..LAST_FAMILY].iter().enumerate() {
-                    scores[family * SIBLINGS as usize..][..16]
-                        .copy_from_slice(&self.siblings(own, &pairs, pixel, family));
+                let kept = scores[first_label(LAST_FAMILY)];
+                macro_rules! unrolled {
+                    ($($family:literal)*) => {$(
+                        let siblings = self.siblings(&own[$family], &pairs, pixel, $family);
+                        scores[first_label($family)..][..16].copy_from_slice(&siblings);
+                    )*};
                 }
-                scores[LAST_FAMILY * SIBLINGS as usize] = kept;
+                unrolled!(0 1 2 3 4 5 6 7 8 9 10);
+                scores[first_label(LAST_FAMILY)] = kept;
             }
         }
     }
@@ -168,11 +175,11 @@ impl ByFamilies {
 
     #[target_feature(enable = "avx2")]
     #[inline]
-    fn sum_families(&self, words: &[i32; BANDS / 2], pixel: &mut Pixel) {
+    fn sum_families(&self, pixel: &mut Pixel) {
         let [mut high, mut low] = [[_mm256_setzero_si256(); 2]; 2];
         for (eight, weights) in self.shared.iter().enumerate() {
             let mut sum = _mm256_setzero_si256();
-            for (&pair, &weights) in words.iter().zip(weights) {
+            for (&pair, &weights) in pixel.words.iter().zip(weights) {
                 sum = _mm256_add_epi32(sum, _mm256_madd_epi16(_mm256_set1_epi32(pair), weights));
             }
             high[eight] = twice(_mm256_srai_epi32::<{ SHIFT as i32 }>(sum));

@@ -17,6 +17,9 @@ const WINDOWS_ALONG: usize = 8;
 const WINDOW: usize = 64;
 const READERS_MAX: u64 = 4;
 
+/// Adding this leaves a whole number in a float's low bits. Unlike a cast, that is vectorised.
+const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Guide {
     pub raster: Raster,
@@ -72,17 +75,53 @@ impl Guide {
     ) -> Result<(), InputError> {
         let (rim, bands, mut pixels) = (rect.grown(1, image.extent()), image.bands(), Pixels::default());
         image.read(rim, &mut pixels)?;
-        fill_edges(rect, rim, patch, |_, first, second| {
-            let unlikeness = 1.0 + squared_distance(&pixels, bands, first, second).unwrap_or(0.0) * self.sharpness;
-            (f64::from(strength) / (unlikeness * unlikeness) + 0.5) as u32
-        });
+        let [across, down] = crate::isa().run(
+            #[inline(always)]
+            || [self.strengths(&pixels, bands, 1, strength), self.strengths(&pixels, bands, rim.width, strength)],
+        );
+        fill_edges(
+            rect,
+            rim,
+            patch,
+            |_, first, second| if second - first == rim.width { down[first] } else { across[first] },
+        );
         Ok(())
+    }
+
+    /// The strength between each pixel and the one `step` after it. Each loop is plain enough to be vectorised.
+    #[inline(always)]
+    fn strengths(&self, pixels: &Pixels, bands: usize, step: usize, strength: u32) -> Vec<u32> {
+        let count = pixels.valid.len().saturating_sub(step);
+        let mut squares = vec![0.0; count];
+        let (firsts, seconds) = (&pixels.values, &pixels.values[(step * bands).min(pixels.values.len())..]);
+        match bands {
+            1 => squared_distances(firsts, seconds, 1, &mut squares),
+            3 => squared_distances(firsts, seconds, 3, &mut squares),
+            4 => squared_distances(firsts, seconds, 4, &mut squares),
+            _ => squared_distances(firsts, seconds, bands, &mut squares),
+        }
+        let (firsts, seconds) = (&pixels.valid[..count], &pixels.valid[pixels.valid.len() - count..]);
+        let mut strengths = vec![0; count];
+        for i in 0..count {
+            let unlikeness = 1.0 + if firsts[i] & seconds[i] { squares[i] } else { 0.0 } * self.sharpness;
+            let rounded = (f64::from(strength) / (unlikeness * unlikeness) + 0.5).floor();
+            strengths[i] = (rounded + NO_ROOM_FOR_FRACTIONS).to_bits() as u32;
+        }
+        strengths
+    }
+}
+
+#[inline(always)]
+fn squared_distances(firsts: &[f32], seconds: &[f32], bands: usize, squares: &mut [f64]) {
+    for ((square, first), second) in squares.iter_mut().zip(firsts.chunks_exact(bands)).zip(seconds.chunks_exact(bands))
+    {
+        *square = first.iter().zip(second).map(|(&a, &b)| f64::from(a) - f64::from(b)).map(|it| it * it).sum();
     }
 }
 
 #[inline(always)]
 fn squared_distance(pixels: &Pixels, bands: usize, first: usize, second: usize) -> Option<f64> {
-    let pixel = |i: usize| pixels.values[i * bands..][..bands].iter().map(|&value| f64::from(value));
-    let square = |(a, b): (f64, f64)| (a - b) * (a - b);
-    (pixels.valid[first] && pixels.valid[second]).then(|| pixel(first).zip(pixel(second)).map(square).sum())
+    let mut square = [0.0];
+    squared_distances(&pixels.values[first * bands..], &pixels.values[second * bands..], bands, &mut square);
+    (pixels.valid[first] && pixels.valid[second]).then_some(square[0])
 }

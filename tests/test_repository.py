@@ -22,7 +22,7 @@ MAY_USE = {
     "job": {"learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
     "node": {"model", "grid-labeling", "protocol", "io", "job"},
     "cli": {"learn", "model", "grid-labeling", "io", "job", "node"},
-    "python": {"model", "io", "raster", "cli"},
+    "python": {"model", "io", "raster", "job", "node", "cli"},
     "sim": {"model", "grid-labeling", "protocol", "io", "job"},
 }
 

@@ -1,11 +1,7 @@
 // What the page can do besides looking: log in, cancel a job, and download labels.
 
-import { request } from "./api.js";
+import { LOGIN_KEY, login, ownPage, request } from "./api.js";
 import { element, hasEnded } from "./tables.js";
-
-// A cookie goes with any page's requests, to any port of the host. Local storage is this page's alone, so the CSRF
-// token that is kept there shows the node that a request comes from here.
-const LOGIN_KEY = "seamline-login";
 
 // A node decodes no more for one request.
 const DOWNLOAD_PIXELS_MAX = 2048 * 2048;
@@ -19,9 +15,6 @@ export async function logOut() {
   await request("session", { method: "DELETE" });
   localStorage.removeItem(LOGIN_KEY);
 }
-
-// The `name`, `role` and `csrf` token of whoever logged in at this node's page.
-const login = () => JSON.parse(localStorage.getItem(LOGIN_KEY) ?? "{}");
 
 export class Actions {
   #job = null;
@@ -57,7 +50,7 @@ export class Actions {
 
   async #cancel() {
     this.#askToConfirm(false);
-    await request(`jobs/${this.#job.job}/cancel`, { method: "POST", headers: { "Seamline-CSRF": login().csrf } });
+    await request(`jobs/${this.#job.job}/cancel`, { method: "POST", headers: ownPage() });
   }
 
   async #download() {

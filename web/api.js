@@ -7,6 +7,15 @@ class Refusal extends Error {
   }
 }
 
+// A cookie goes with any page's requests, to any port of the host. Local storage is this page's alone, so the CSRF
+// token that is kept there shows the node that a request comes from here.
+export const LOGIN_KEY = "seamline-login";
+
+// The `name`, `role` and `csrf` token of whoever logged in at this node's page.
+export const login = () => JSON.parse(localStorage.getItem(LOGIN_KEY) ?? "{}");
+
+export const ownPage = () => ({ "Seamline-CSRF": login().csrf ?? "" });
+
 export const sleep = (milliseconds) => new Promise((wake) => setTimeout(wake, milliseconds));
 
 export async function request(path, options = {}) {

@@ -1,7 +1,7 @@
 // A job's best saved round and the tiles of its next, to pan and zoom. A node sends one byte a dot, and the colours
 // are put on here.
 
-import { get, request } from "./api.js";
+import { get, ownPage, request } from "./api.js";
 import { COLOURS, imageOf } from "./progress.js";
 import { element, number } from "./tables.js";
 
@@ -20,20 +20,28 @@ function gapColour(shade) {
   return from.map((value, channel) => value + way * (to[channel] - value));
 }
 
+async function sketch(path, colourOf) {
+  const image = new ImageData(SIDE, SIDE);
+  new Uint8Array(await (await request(path)).arrayBuffer()).forEach((value, dot) => {
+    if (value !== NOTHING) image.data.set([...colourOf(value), 255], 4 * dot);
+  });
+  return image;
+}
+
+async function photograph(path) {
+  const response = await request(path, { headers: ownPage() });
+  return new ImageData(new Uint8ClampedArray(await response.arrayBuffer()), SIDE, SIDE);
+}
+
 // At zoom 0 a dot is a pixel of the grid, and at each zoom below it twice as many.
 const Sketches = L.GridLayer.extend({
   options: { minZoom: -32, maxNativeZoom: 0, updateWhenZooming: false, keepBuffer: 1 },
 
   createTile({ x, y, z }, done) {
-    const { path, layer, colourOf } = this.options;
     const canvas = element("canvas", { width: SIDE, height: SIDE });
     const step = 2 ** -z;
     const paint = async () => {
-      const response = await request(`${path}?layer=${layer}&top=${y * SIDE * step}&left=${x * SIDE * step}&step=${step}`);
-      const image = new ImageData(SIDE, SIDE);
-      new Uint8Array(await response.arrayBuffer()).forEach((value, dot) => {
-        if (value !== NOTHING) image.data.set([...colourOf(value), 255], 4 * dot);
-      });
+      const image = await this.options.picture(`top=${y * SIDE * step}&left=${x * SIDE * step}&step=${step}`);
       canvas.getContext("2d").putImageData(image, 0, 0);
     };
     paint().then(() => done(null, canvas), (error) => done(error, canvas));
@@ -45,6 +53,7 @@ export class Atlas {
   #job = null;
   #layers = [];
   #tiles = null;
+  #guide = null;
   #shown = {};
   #isBusy = false;
 
@@ -52,6 +61,9 @@ export class Atlas {
     this.parts = parts;
     this.map = L.map(parts.map, { crs: L.CRS.Simple, maxZoom: 4, zoomSnap: 0, attributionControl: false });
     parts.gap.onchange = () => this.#show(this.#shown);
+    parts.guide.onchange = () => this.#showGuide();
+    parts.opacity.oninput = () => this.#fadeLabels();
+    this.map.on("zoomend", () => this.#fadeLabels());
   }
 
   // Brings the labels up to date, unless they are still loading: a fast job must not starve them.
@@ -63,8 +75,9 @@ export class Atlas {
     this.#isBusy = false;
     if (!best || job.job !== this.#job.job) return;
     const isNew = best.round !== this.#shown.round;
-    if (!this.#shown.classes) this.#explain(best);
+    const isFirst = !this.#shown.classes;
     this.#shown = { ...best, job: job.job, saved: job.saved_round };
+    if (isFirst) this.#explain(best);
     if (isNew) this.#show(this.#shown);
   }
 
@@ -106,6 +119,7 @@ export class Atlas {
     this.#shown = { saved: 0 };
     this.#layers.splice(0).forEach((layer) => layer.remove());
     this.#tiles?.remove();
+    this.#showGuide();
     atlas.hidden = !job.grid;
     if (!job.grid) return;
     const { height, width } = job.grid.shape;
@@ -124,19 +138,52 @@ export class Atlas {
     gap.checked &&= goal === "label";
     gap.parentElement.hidden = goal !== "label";
     legend.replaceChildren(...classes.map(legendEntry));
+    this.#showGuide();
+  }
+
+  // The image is the same in every round, so it is loaded once.
+  #showGuide() {
+    const { guide, guideSwitch } = this.parts;
+    const { job, height, width, guide_step_max: stepMax } = this.#shown;
+    guideSwitch.hidden = !stepMax;
+    this.#guide?.remove();
+    this.#guide = null;
+    if (stepMax && guide.checked) {
+      this.#guide = new Sketches({
+        picture: (part) => photograph(`jobs/${job}/guide?${part}`),
+        bounds: [[0, 0], [-height, width]],
+        minZoom: -Math.log2(stepMax),
+        zIndex: 0,
+      });
+      this.#guide.on("tileerror", ({ error }) => (this.parts.guideNote.textContent = `No image: ${error.message}`));
+      this.#guide.addTo(this.map);
+    }
+    this.#fadeLabels();
+  }
+
+  #fadeLabels() {
+    const { guideNote, opacity } = this.parts;
+    const isShown = this.#guide !== null && Math.round(this.map.getZoom()) >= this.#guide.options.minZoom;
+    opacity.hidden = !isShown;
+    guideNote.textContent = this.#guide && !isShown ? "Zoom in to see it." : "";
+    this.#layers[0]?.setOpacity(isShown ? opacity.value : 1);
   }
 
   // The old layers stay until the new have loaded, so that the map does not blink.
   #show({ job, round, height, width, classes }) {
-    const common = { path: `jobs/${job}/rounds/${round}/sketch`, bounds: [[0, 0], [-height, width]] };
-    const labels = new Sketches({ ...common, layer: "labels", colourOf: (label) => classes[label].colour });
-    const gap = new Sketches({ ...common, layer: "gap", colourOf: gapColour, opacity: 0.85 });
+    const layer = (name, colourOf, opacity) => {
+      const picture = (part) => sketch(`jobs/${job}/rounds/${round}/sketch?layer=${name}&${part}`, colourOf);
+      return new Sketches({ picture, opacity, bounds: [[0, 0], [-height, width]] });
+    };
+    const labels = layer("labels", (label) => classes[label].colour, 1);
+    const gap = layer("gap", gapColour, 0.85);
     const old = this.#layers;
     this.#layers = this.parts.gap.checked ? [labels, gap] : [labels];
     labels.once("load", () => old.forEach((layer) => layer.remove()));
     labels.once("remove", () => old.forEach((layer) => layer.remove()));
     labels.once("tileerror", () => (this.#shown.saved = this.#shown.round = null));
     this.#layers.forEach((layer) => layer.addTo(this.map));
+    this.#fadeLabels();
     this.parts.gapScale.hidden = !this.parts.gap.checked;
     this.parts.shown.textContent = `Round ${round}, ${height.toLocaleString("en")} × ${width.toLocaleString("en")} pixels`;
   }

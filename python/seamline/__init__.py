@@ -3,8 +3,8 @@
     result = seamline.label(logits, scores="logits", smoothing=1.5)     # logits is (classes, y, x)
     result.labels, result.gap
 
-Each call runs the command of the same name in this process, so it gives the same bits as the program, and each of
-that command's flags is a keyword.
+Each call runs the same code as the program's command of that name, so it gives the same bits, and each of that
+command's flags is a keyword.
 """
 import importlib
 from types import ModuleType

@@ -2,20 +2,23 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Any, Literal
 
-from ._command import Event, Progress, events, flags, text
-from ._errors import BadInput
-from ._jobs import checked, say_what_goes_on
-from ._models import Model, Scenes, Stage
+from . import _native
+from ._calls import Event, Progress, events, wait
+from ._jobs import checked, rounds_among, say_what_goes_on
+from ._models import Model, Scenes, Stage, window_text
 from ._results import Labeling, Marginals, Result, Weights
 
 if TYPE_CHECKING:
     from ._options import Place
 
 Goal = Literal["label", "marginals", "learn"]
+State = Literal["queued", "running", "paused", "publishing", "done", "cancelled", "failed"]
+
+RESULT_OF_GOAL: dict[Goal, type[Result]] = {"label": Labeling, "marginals": Marginals, "learn": Weights}
 
 
 @dataclass(frozen=True)
@@ -33,34 +36,33 @@ class Client:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
         with Stage() as stage:
-            words = stage.words(model, options | self._access())
-            *_, submitted = events([known(goal), "--json", "--detach", *flags({"output": output}), *words], progress)
-        return Job(self, submitted["job"])
+            keywords = stage.keywords(model, options | self._access() | {"output": output})
+            return Job(self, wait(_native.run(goal, keywords | {"detach": True}), progress))
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
         with Stage() as stage:
-            *_, estimate = events([known(goal), "--json", "--dry-run", *stage.words(model, options | self._access())])
+            keywords = stage.keywords(model, options | self._access())
+            estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}))
         return estimate
 
-    def jobs(self, *, user: str | None = None, mine: bool = False, state: str | list[str] | None = None) -> list[Event]:
+    def jobs(self, *, user: str | None = None, mine: bool = False, state: State | Sequence[State] = ()) -> list[Event]:
         """The status of every job that the cluster remembers, or of some, oldest first."""
-        return list(self._events("jobs", *flags({"user": user, "mine": mine, "state": state})))
+        return wait(self._cluster().jobs(user, mine, [state] if isinstance(state, str) else state))
 
     def nodes(self) -> list[Event]:
         """Every node, with whether it is `up`, and its threads, memory and disk."""
-        return list(self._events("nodes"))
+        return wait(self._cluster().nodes())
 
     def job(self, name: str) -> Job:
         """A job that was submitted before, by anybody. Give its name, its key, or the start of its id."""
-        (status,) = self._events("status", "--", name)
-        return Job(self, status["job"])
+        return Job(self, wait(self._cluster().status(name))["job"])
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}
 
-    def _events(self, verb: str, *rest: str, progress: Progress = False) -> Iterator[Event]:
-        return events([verb, "--json", *flags({"cluster": self.address, "token_file": self.token_file}), *rest], progress)
+    def _cluster(self) -> _native.Cluster:
+        return _native.Cluster(os.fspath(self.address) if self.address else None, self.token_file)
 
 
 @dataclass(frozen=True)
@@ -73,56 +75,49 @@ class Job:
 
     def status(self) -> Event:
         """Its `state`, with the `reason` if it waits, its `saved_round`, and that round's `report`."""
-        (status,) = self._events("status")
-        return status
+        return wait(self.client._cluster().status(self.name))
 
     def watch(self, first_round: int = 1) -> Iterator[Event]:
         """Its events to the end, each round once and in order. Raises `Failed` unless the last is `done`."""
-        return self._events("watch", {"from": first_round})
+        yield from events(self.client._cluster().watch(self.name, first_round))
 
     def log(self) -> list[Event]:
         """What the nodes have lately logged about it: each line's `time`, `node` and `text`."""
-        return list(self._events("log"))
+        return wait(self.client._cluster().log(self.name))
 
     def cancel(self) -> Event:
         """Stops it, and gives its status. What it has saved can still be fetched."""
-        (status,) = self._events("cancel")
-        return status
+        return wait(self.client._cluster().cancel(self.name))
 
     def forget(self) -> None:
         """Removes a job that has ended, with its results and its uploaded input."""
-        list(self._events("forget"))
+        wait(self.client._cluster().forget(self.name))
 
     def fetch(
-        self, output: Place | None = None, *, window: tuple[int, int, int, int] | None = None, progress: Progress = None
+        self,
+        output: Place | None = None,
+        *,
+        window: tuple[int, int, int, int] | None = None,
+        confidence: Place | None = None,
+        progress: Progress = None,
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
-        status = self.status()
-        keys = status["report"] or {}
-        kind: type[Result] = Weights if "objective" in keys else Marginals if "log_z_bound" in keys else Labeling
+        kind = RESULT_OF_GOAL[self.status()["goal"]]
+        part = None if window is None else window_text(window)
         with Stage() as stage:
             file = stage.path(kind.ENDING) if output is None else output
-            options = {"output": file, "window": window and "{},{},{}x{}".format(*window)}
-            *_, report = self._events("fetch", options, progress)
-            content = kind._load(stage.path(kind.ENDING), None) if output is None else None
-        ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
-        return kind(report | ending, [], None if output is None else text(output), content)
+            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part), progress)
+            report, status = answer["best"]["report"], answer["best"]["status"]
+            ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
+            return kind._of(answer, report | ending, file, is_kept=output is not None)
 
     def result(self, output: Place | None = None, *, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""
+        seen: list[Event] = []
         try:
-            said = list(self._events("watch", progress=progress))
+            wait(self.client._cluster().watch(self.name, 1), progress, seen)
         except KeyboardInterrupt as interrupt:
             say_what_goes_on(interrupt, self.name)
             raise
-        rounds = [event for event in said if event["event"] == "round"]
-        return checked(replace(self.fetch(output, progress=progress), report=said[-1], rounds=rounds), stacklevel=3)
-
-    def _events(self, verb: str, options: dict[str, Any] | None = None, progress: Progress = False) -> Iterator[Event]:
-        return self.client._events(verb, *flags(options or {}), "--", self.name, progress=progress)
-
-
-def known(goal: str) -> str:
-    if goal not in ("label", "marginals", "learn"):
-        raise BadInput(f"there is no goal {goal!r}; choose label, marginals or learn")
-    return goal
+        result = replace(self.fetch(output, progress=progress), report=seen[-1], rounds=rounds_among(seen))
+        return checked(result, stacklevel=3)

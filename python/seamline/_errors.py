@@ -19,6 +19,3 @@ class Refused(Error):
 
 class NotConverged(UserWarning):
     """The job stalled or reached its round limit. Its result is the best that it found, and its bound is true."""
-
-
-BY_EXIT_CODE: dict[int, type[Error]] = {1: Failed, 2: BadInput, 3: Refused}

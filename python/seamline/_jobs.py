@@ -2,19 +2,19 @@
 from __future__ import annotations
 
 import warnings
-from typing import TYPE_CHECKING, Any, TypeVar
+from dataclasses import replace
+from typing import TYPE_CHECKING, Any
 
-from ._command import Event, Progress, events, text
+from . import _native
+from ._calls import Event, Progress, wait
 from ._errors import NotConverged
 from ._models import Model, Scenes, Stage
-from ._results import Labeling, Marginals, Result, Weights
+from ._results import Kind, Labeling, Marginals, Weights
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
     from ._options import LabelOptions, LearnOptions, MarginalsOptions, Place
-
-Kind = TypeVar("Kind", bound=Result)
 
 
 def label(
@@ -47,17 +47,19 @@ def learn(
 def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress, options: dict[str, Any]) -> Kind:
     with Stage() as stage:
         file = stage.path(kind.ENDING) if output is None else output
-        said: list[Event] = []
+        seen: list[Event] = []
         try:
-            for event in events([goal, "--json", f"--output={text(file)}", *stage.words(model, options)], progress):
-                said.append(event)
+            answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file})), progress, seen)
         except KeyboardInterrupt as interrupt:
-            if said and said[0]["event"] == "submitted":
-                say_what_goes_on(interrupt, said[0]["job"])
+            if seen and seen[0]["event"] == "submitted":
+                say_what_goes_on(interrupt, seen[0]["job"])
             raise
-        rounds = [event for event in said if event["event"] == "round"]
-        content = kind._load(stage.path(kind.ENDING), stage.like) if output is None else None
-        return checked(kind(said[-1], rounds, output and text(output), content), stacklevel=4)
+        result = kind._of(answer, seen[-1], file, is_kept=output is not None, like=stage.like)
+        return checked(replace(result, rounds=rounds_among(seen)), stacklevel=4)
+
+
+def rounds_among(events: list[Event]) -> list[Event]:
+    return [event for event in events if event["event"] == "round"]
 
 
 def say_what_goes_on(interrupt: KeyboardInterrupt, job: str) -> None:

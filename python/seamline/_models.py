@@ -1,4 +1,4 @@
-"""Models made of arrays, and their way to a command, which knows models only by name."""
+"""Models made of arrays, and their way to the engine, which knows models only by name."""
 from __future__ import annotations
 
 import json
@@ -15,7 +15,6 @@ from numpy.typing import ArrayLike
 
 from . import _native
 from ._arrays import first_bands, georeference, numbers
-from ._command import flags, text
 from ._errors import BadInput, Error
 from ._lazy import as_lazy
 from ._polygons import is_polygons, rasterize
@@ -24,13 +23,8 @@ from ._results import Weights
 # The keywords that take a raster, and so an array too.
 RASTERS = ("guide", "pins")
 
-# The flags that are no keywords, and what to do instead.
-NO_KEYWORDS = {
-    "detach": "use Client.submit",
-    "dry_run": "use Client.estimate",
-    "help": "see help(seamline)",
-    "json": "every result has its events",
-}
+# The engine's options that have a call of their own here.
+NO_KEYWORDS = {"detach": "use Client.submit", "dry_run": "use Client.estimate"}
 
 
 @dataclass(frozen=True)
@@ -129,7 +123,7 @@ Scenes = Union[str, os.PathLike[str], Scene, Graph, Iterable[Scene], Iterable[Gr
 
 
 class Stage:
-    """Keeps a call's arrays where its command finds them, until the call ends."""
+    """Keeps a call's arrays where the engine finds them, until the call ends."""
 
     def __init__(self) -> None:
         self.like: Any = None
@@ -162,8 +156,8 @@ class Stage:
         self._folder = self._folder or Path(tempfile.mkdtemp(prefix="seamline-"))
         return self._folder / f"{name}{ending}"
 
-    def words(self, model: Any, options: dict[str, Any]) -> list[str]:
-        """The end of a command line."""
+    def keywords(self, model: Any, options: dict[str, Any]) -> dict[str, Any]:
+        """A job's options, with a name in the place of each array. None stands for an option's default."""
         for key in NO_KEYWORDS.keys() & options:
             raise BadInput(f"{key}= is not a keyword; {NO_KEYWORDS[key]}")
         name = self._name_model(model, "model")
@@ -171,19 +165,19 @@ class Stage:
             self._is_temporary = True
             pins = rasterize(options["pins"], name, self.path(".tif", "pins"), legend=options.get("legend"))
             options = options | {"pins": pins}
-        named = {key: self._name_option(key, value) for key, value in options.items()}
+        named = {key: self._name_option(key, value) for key, value in options.items() if value is not None}
         if self._is_temporary and options.get("cluster"):
             # The job may outlive the call.
             named["upload"] = True
-        return [*flags(named), "--", name]
+        return named | {"model": name}
 
     def raster(self, value: Any, name: str) -> str:
         """The name by which the engine reads a raster of one band or several."""
-        return text(value) if isinstance(value, (str, os.PathLike)) else self._lend(first_bands(value), name, (2, 3))
+        return os.fspath(value) if isinstance(value, (str, os.PathLike)) else self._lend(first_bands(value), name, (2, 3))
 
     def _name_model(self, model: Any, name: str) -> str:
         if isinstance(model, (str, os.PathLike)):
-            return text(model)
+            return os.fspath(model)
         self._is_temporary = True
         if isinstance(model, (Grid, Graph, Scene)):
             model.save(self.path("", name))
@@ -206,16 +200,21 @@ class Stage:
                 return value.output
             self._is_temporary = True
             value.save(self.path(".json", key))
-            return self.path(".json", key)
+            return str(self.path(".json", key))
         if isinstance(value, dict) and key in ("legend", "weights"):
             self._is_temporary = True
             self.path(".json", key).write_text(json.dumps(value))
-            return self.path(".json", key)
-        if value is None or isinstance(value, (str, os.PathLike)):
-            return value
+            return str(self.path(".json", key))
+        if isinstance(value, (str, os.PathLike)):
+            return os.fspath(value)
         if key in RASTERS:
             return self.raster(value, key)
-        return self._name_model(value, key) if key == "validate" else value
+        if key == "validate":
+            return self._name_model(value, key)
+        plain = np.asarray(value).tolist()
+        if key == "window":
+            return window_text(plain)
+        return ",".join(map(str, plain)) if key == "bbox" and isinstance(plain, list) else plain
 
     def _lend(self, value: Any, name: str, dimensions: tuple[int, ...]) -> str:
         """The solver reads the array where it lies, whatever its strides. A lazy one is computed into a file first."""
@@ -232,6 +231,13 @@ class Stage:
         nodata = known.get("_FillValue", known.get("nodata"))
         self._loans[name] = _native.Loan(array[None] if array.ndim == 2 else array, nodata, *georeference(value))
         return self._loans[name].name
+
+
+def window_text(window: Any) -> str:
+    """(top, left, height, width), as the engine spells it."""
+    if np.shape(window) != (4,):
+        raise BadInput(f"window= is {window}; give (top, left, height, width)")
+    return "{},{},{}x{}".format(*window)
 
 
 def last_bands(value: Any, name: str) -> np.ndarray[Any, Any]:

@@ -46,7 +46,7 @@ class InferenceOptions(Options, total=False):
     guide: Union[Place, ArrayLike]
     pins: Union[Place, ArrayLike]
     legend: Union[Place, dict[str, Any]]
-    window: str
+    window: Union[tuple[int, int, int, int], str]
     bbox: Sequence[float]
     evidence: Place
     confidence: Place

@@ -17,7 +17,7 @@ import numpy as np
 
 from . import _native
 from ._chunks import Array, ChunkedArray, Window, windows
-from ._command import Progress, log
+from ._calls import Progress, log
 from ._errors import BadInput, Error, Failed
 from ._models import Stage
 from ._networks import Network, as_function, for_sending

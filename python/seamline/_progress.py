@@ -19,8 +19,11 @@ class Display:
     def show(self, event: dict[str, Any]) -> None:
         kind = event.get("event")
         if kind == "step":
-            full = round(BAR_WIDTH * event["done"])
-            self.step = f"{event['step']} {'━' * full}{'─' * (BAR_WIDTH - full)} {event['done']:4.0%}"
+            self.step = bar(event["step"], event["done"])
+        elif kind == "progress":
+            self.step = bar(f"round {event['saved_round'] + 1}", event["progress"])
+        elif kind == "publishing":
+            self.step = bar("publishing", event["progress"])
         elif kind == "round":
             self.standing = standing(event)
         elif kind in ("paused", "queued", "resumed"):
@@ -36,6 +39,11 @@ class Display:
     def clear(self) -> None:
         if self.width:
             self.draw("")
+
+
+def bar(step: str, done: float) -> str:
+    full = round(BAR_WIDTH * done)
+    return f"{step} {'━' * full}{'─' * (BAR_WIDTH - full)} {done:4.0%}"
 
 
 def standing(report: dict[str, Any]) -> str:

@@ -5,28 +5,52 @@ import json
 import os
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, ClassVar
+from typing import Any, ClassVar, TypeVar
 
 import numpy as np
 
-from ._command import Event
+from . import _native, _picture
+from ._calls import Event
+from ._chunks import Array
+from ._errors import BadInput
+
+Kind = TypeVar("Kind", bound="Result")
+
+RASTER_ENDINGS = (".tif", ".tiff", ".vrt", ".zarr")
+SHOWN_VALUES_MAX = 1 << 28
+"""A result in a file is not read for a picture if it has more numbers than this."""
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(frozen=True, eq=False, repr=False)
 class Result:
     report: Event
     """The `done` event, or the `round` event that a fetched result belongs to. CONTRACT.md gives the keys."""
-    rounds: list[Event] = field(repr=False)
-    """Every `round` event, if the job was followed."""
     output: str | None
     """Where it was written, if `output=` said."""
-    _content: Any = field(repr=False)
+    _content: Any
+    _answer: dict[str, Any]
+    """What the engine knows of it."""
+    rounds: list[Event] = field(default_factory=list)
+    """Every `round` event, if the job was followed."""
 
     ENDING: ClassVar[str] = ".npy"
+    FIGURES: ClassVar[tuple[str, ...]] = ()
+
+    @classmethod
+    def _of(cls: type[Kind], answer: dict[str, Any], report: Event, file: Any, is_kept: bool, like: Any = None) -> Kind:
+        """The result that has just been written to a file. Unless that is kept, its content is read now."""
+        if is_kept:
+            return cls(report, os.fspath(file), None, answer)
+        return cls(report, None, cls._load(Path(file), like), answer)
 
     @classmethod
     def _load(cls, file: Path, like: Any) -> Any:
         raise NotImplementedError
+
+    def __repr__(self) -> str:
+        figures = {key: self.report.get(key) for key in ("status", "round", *self.FIGURES)} | {"output": self.output}
+        shown = ", ".join(f"{key}={value!r}" for key, value in figures.items() if value is not None)
+        return f"{type(self).__name__}({shown})"
 
     @property
     def status(self) -> str | None:
@@ -50,18 +74,94 @@ class Result:
         raise AttributeError(f"the result is in {self.output}; leave out output= to get it in memory")
 
 
+class Map(Result):
+    """A result with a value for each pixel or variable. A notebook shows a grid's classes as a picture."""
+
+    @property
+    def crs(self) -> str | None:
+        """The input's coordinate reference system, as an EPSG code or as WKT."""
+        return _native.georeference(self._answer)[0]
+
+    @property
+    def geotransform(self) -> tuple[float, ...] | None:
+        """From pixels to that CRS, in GDAL's order. `Affine.from_gdal(*it)` is rasterio's `transform`."""
+        transform = _native.georeference(self._answer)[1]
+        return None if transform is None else tuple(transform)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes a .npy, or for a grid a .tif, .vrt or .zarr with the input's georeference and legend.
+
+        It is the file that `output=` would have given, and a raster may be at a URL.
+        """
+        values = np.asarray(self._held())
+        values = np.ascontiguousarray(np.moveaxis(values, 0, 2) if values.ndim == 3 else values)
+        name = os.fspath(path)
+        if name.endswith(".npy"):
+            np.save(name, values)
+        elif is_raster(name):
+            _native.save_raster(self._answer, self.report, values.tobytes(), name)
+        else:
+            raise BadInput(f"{name} cannot be saved; end it in .tif, .vrt, .zarr or .npy, or give it as output=")
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Array:
+        return np.array(self._held(), dtype) if copy else np.asarray(self._held(), dtype)
+
+    def _repr_png_(self) -> bytes | None:
+        classes = _native.classes(self._answer)
+        sample = self._sample() if classes else None
+        if sample is None:
+            return None
+        if sample.ndim == 3:
+            codes = np.array([code for code, _ in classes])
+            sample = np.where(np.isnan(sample[0]), 255, codes[sample.argmax(0)])
+        return _picture.png(sample, classes)
+
+    def _sample(self) -> Array | None:
+        """Evenly spaced rows and columns, few enough for a picture. None if they would take long to read."""
+        if self.output is None or self.output.endswith(self.ENDING):
+            values = np.asarray(self._held()) if self.output is None else np.load(self.output, mmap_mode="r")
+            values = np.moveaxis(values, 2, 0) if self.output and values.ndim == 3 else values
+            step = _picture.step_for(*values.shape[-2:])
+            return values[..., ::step, ::step]
+        if not is_raster(self.output):
+            return None
+        reader = _native.Reader(self.output)
+        bands, height, width = reader.shape
+        if bands * height * width > SHOWN_VALUES_MAX:
+            return None
+        step = _picture.step_for(height, width)
+        rows = []
+        for top in range(0, height, step):
+            row, is_valid = reader.read(top, 0, 1, width)
+            pixels = np.frombuffer(row, np.float32).reshape(width, bands)
+            rows.append(np.where(np.frombuffer(is_valid, bool)[:, None], pixels, np.nan)[::step].copy())
+        sample = np.stack(rows)
+        return np.nan_to_num(sample[..., 0], nan=255) if bands == 1 else np.moveaxis(sample, 2, 0)
+
+
+def is_raster(name: str) -> bool:
+    return name.rstrip("/").lower().endswith(RASTER_ENDINGS)
+
+
 def places(like: Any) -> Any:
     """The coordinates of an xarray, but for those of its bands."""
     return like.isel({like.dims[0]: 0}, drop=True).coords
 
 
-class Labeling(Result):
+def fits(like: Any, values: Array) -> bool:
+    """Whether the input was an xarray, and the result covers all of it."""
+    return like is not None and like.shape[-2:] == values.shape[-2:]
+
+
+class Labeling(Map):
     """What `label` gives. NumPy takes it for its `labels`."""
+
+    FIGURES = ("score", "bound", "gap")
 
     @classmethod
     def _load(cls, file: Path, like: Any) -> Any:
         labels = np.load(file)
-        return labels if like is None else type(like)(labels, places(like), like.dims[1:], "labels")
+        return type(like)(labels, places(like), like.dims[1:], "labels") if fits(like, labels) else labels
 
     @property
     def labels(self) -> Any:
@@ -81,18 +181,17 @@ class Labeling(Result):
     def gap(self) -> float | None:
         return self.report["gap"]  # type: ignore[no-any-return]
 
-    def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray[Any, Any]:
-        return np.array(self.labels, dtype) if copy else np.asarray(self.labels, dtype)
 
-
-class Marginals(Result):
+class Marginals(Map):
     """What `marginals` gives. NumPy takes it for its `probabilities`."""
+
+    FIGURES = ("log_z_bound",)
 
     @classmethod
     def _load(cls, file: Path, like: Any) -> Any:
         beliefs = np.load(file)
         beliefs = np.moveaxis(beliefs, 2, 0) if beliefs.ndim == 3 else beliefs
-        if like is None:
+        if not fits(like, beliefs):
             return beliefs
         found = type(like)(beliefs, places(like), ("class", *like.dims[1:]), "probabilities")
         names_classes = like.dims[0] == "class" and "class" in like.coords
@@ -108,14 +207,12 @@ class Marginals(Result):
         """The log of the partition function is no higher."""
         return self.report["log_z_bound"]  # type: ignore[no-any-return]
 
-    def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray[Any, Any]:
-        return np.array(self.probabilities, dtype) if copy else np.asarray(self.probabilities, dtype)
-
 
 class Weights(Result):
     """Give it to `label`, `marginals` or `learn` wherever they take a weights file."""
 
     ENDING = ".json"
+    FIGURES = ("objective",)
 
     @classmethod
     def _load(cls, file: Path, like: Any) -> Any:

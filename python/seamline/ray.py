@@ -26,8 +26,8 @@ from typing import IO, Any
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
+from . import _native
 from ._client import Client
-from ._command import events, flags
 from ._errors import Failed
 from .__main__ import RELAUNCH
 
@@ -91,14 +91,13 @@ def start(
     if not ray.is_initialized():
         ray.init(address="auto")
     home = Path(folder)
-    list(events(["credentials", str(home / "credentials")]))
+    _native.create_credentials(home / "credentials")
     listing = home / "cluster.json"
     known = json.loads(listing.read_text()) if listing.exists() else {"id": os.urandom(8).hex(), "nodes": []}
     founders = known.setdefault("founders", addresses(ray_nodes(), port)[:REPLICAS])
     listing.write_text(json.dumps(known))
     options.setdefault("replicas", len(founders))
-    repeated = [{name: each} for name, value in options.items() for each in (value if type(value) is list else [value])]
-    plan = Plan(known["id"], data, port, founders, [word for option in repeated for word in flags(option)])
+    plan = Plan(known["id"], data, port, founders, flags(options))
     if plan.is_trial or len(founders) < REPLICAS:
         why = f"Ray had fewer than {REPLICAS} hosts when {folder} was founded, so the loss of one can lose jobs"
         warnings.warn(f"{why}; for real work, start with another folder once it has more", stacklevel=2)
@@ -114,6 +113,16 @@ def start(
     cluster = Cluster(Client(home), supervisor)
     wait(cluster, listing, timeout)
     return cluster
+
+
+def flags(options: dict[str, Any]) -> list[str]:
+    """Keywords as flags of `seamline node`. A list repeats its flag."""
+    words = []
+    for name, given in options.items():
+        for value in given if isinstance(given, (list, tuple)) else [given]:
+            if value is not None:
+                words.append(f"--{name.replace('_', '-')}={value}")
+    return words
 
 
 def wait(cluster: Cluster, listing: Path, timeout: float) -> None:
@@ -230,7 +239,7 @@ class Keeper:
         (self.secrets / "cluster.key").write_bytes(key)
         self.data = home / "node"
         own = {"data": self.data, "listen": self.address, "machine": home.name if plan.is_trial else host}
-        own |= {"join": alive[:SEEDS], "cluster_id": plan.cluster_id}
+        own |= {"join": ",".join(alive[:SEEDS]), "cluster_id": plan.cluster_id}
         own |= {"credentials": self.secrets / "cluster.key"}
         self.command = [*RELAUNCH, "node", "--until-stdin-closes", *flags(own), *plan.options]
         self.lock, self.is_stopped, self.restarted = threading.Lock(), False, 0

@@ -4,18 +4,10 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_model::{Image, Pixels, Rect};
 use seamline_raster::{Raster, WriteOnceFolder};
 
-pyo3::import_exception!(seamline._errors, BadInput);
-pyo3::import_exception!(seamline._errors, Failed);
-
-fn raise(error: InputError) -> PyErr {
-    match error {
-        InputError::Invalid(why) | InputError::TooLarge(why) => BadInput::new_err(why),
-        InputError::Changed(why) | InputError::Unreadable(why) => Failed::new_err(why),
-    }
-}
+use crate::{BadInput, Failed, raise};
 
 /// A raster in any format that the engine reads, pinned as it was when it was opened.
 #[pyclass(frozen)]

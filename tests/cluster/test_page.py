@@ -11,6 +11,7 @@ from playwright.sync_api import expect, sync_playwright
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 import jobs
+import rasters
 import rig
 
 COLOURS = [(200, 30, 30), (30, 160, 60), (20, 60, 220), (240, 220, 40)]
@@ -82,6 +83,41 @@ def test_the_page_shows_a_job_its_map_and_the_machines(up, browser, tmp_path):
     browser.get_by_label("Where the gap is").check()
     rig.until(lambda: any(tuple(it[0, 0, :3]) not in COLOURS for it in painted(browser)), "the layer of the gap")
     photograph(browser, "gap")
+
+
+def test_the_guide_is_shown_under_the_map_to_those_who_may_open_a_model(up, browser, tmp_path):
+    cluster = up(3)
+    draw = np.random.default_rng(4)
+    image = draw.integers(0, 256, (3, 300, 700), np.uint8)
+    scores = rasters.write(tmp_path / "scores.tif", draw.normal(size=(4, 300, 700)).astype(np.float32))
+
+    def label(guide, *words):
+        return cluster.ask("label", scores, "--scores", "logits", "--guide", guide, "--max-rounds", 1, "-o", tmp_path / "x.npy", *words)[0]["job"]
+
+    def ask(job, query, token=cluster.token()):
+        return cluster.call(cluster.addresses()[0], "GET", f"jobs/{job}/guide?{query}", headers={"Authorization": f"Bearer {token}"})
+
+    def dots(job, query):
+        return np.moveaxis(np.frombuffer(ask(job, query)[1], np.uint8).reshape(256, 256, 4), 2, 0)
+
+    deep = label(rasters.write(tmp_path / "deep.tif", 1000 + 20 * image[:1].astype(np.uint16)))
+    assert np.abs(dots(deep, "top=0&left=256&step=1")[:3].astype(int) - image[0, :256, 256:512]).max() < 10
+    guide = rasters.write(tmp_path / "guide.tif", image)
+    assert ask(label(guide, "--upload"), "top=0&left=0&step=1")[0].status == 404
+    job = label(guide, "--window", "50,70,200x600")
+    far = dots(job, "top=0&left=0&step=4")
+    assert (far[:3, :50, :150] == image[:, 50:250:4, 70:670:4]).all() and (far[3] == 255).sum() == 50 * 150
+    assert not dots(job, f"top={2**64 - 1}&left=0&step=16").any() and ask(job, "top=0&left=0&step=32")[0].status == 400
+    viewer = rig.succeed("user", "add", "eve", "--role", "viewer", "--cluster", cluster.folder).strip()
+    assert ask(job, "top=0&left=0&step=1", viewer)[0].status == 403
+
+    log_in(browser, cluster.addresses()[1], cluster.token())
+    browser.locator(f"#jobs a[href$='{job}']").click()
+    expect(browser.locator("#shown")).to_contain_text("Round 1, 200 × 600")
+    browser.get_by_label("The image under it").check()
+    corner = np.moveaxis(image[:, 50:250, 70:326], 0, 2)
+    rig.until(lambda: any((canvas[:200, :, :3] == corner).all() for canvas in painted(browser)), "the image")
+    expect(browser.get_by_label("Opacity of the labels")).to_be_visible()
 
 
 def test_a_large_job_is_watched_in_its_first_round_and_cancelled_by_its_owner(up, browser):

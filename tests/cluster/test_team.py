@@ -98,6 +98,22 @@ def test_only_a_job_that_has_ended_and_outlived_its_lifetime_is_forgotten_even_b
     assert [job["job"] for job in cluster.jobs()] == kept
 
 
+def test_the_operators_lifetime_is_for_new_jobs_without_one_of_their_own(up):
+    cluster = up(3)
+
+    def finish(*words):
+        job = cluster.ask("label", "mosaic:64x64", *words, "--detach")[0]["job"]
+        cluster.ask("watch", job)
+        return job
+
+    earlier = finish()
+    cluster.up("--forget-after", "1s")
+    longer = finish("--forget-after", "1h")
+    brief = cluster.ask("label", "mosaic:64x64", "--detach")[0]["job"]
+    rig.until(lambda: brief not in [job["job"] for job in cluster.jobs()], "the job to be forgotten")
+    assert {job["job"]: job["forget_after_seconds"] for job in cluster.jobs()} == {earlier: None, longer: 3600}
+
+
 def test_a_jobs_log_has_the_lines_of_every_node_about_it_and_no_others(up, endless):
     cluster = up(3)
     other = cluster.ask("label", "mosaic:64x64", "--detach")[0]["job"]

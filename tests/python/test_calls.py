@@ -78,6 +78,36 @@ def test_every_flag_has_a_typed_keyword(goal):
     assert {flag.replace("-", "_") for flag in flags - {"help", "json", "output", "detach", "dry-run"}} == set(keywords)
 
 
+@pytest.mark.parametrize(
+    ("keywords", "said"),
+    [
+        ({"tile": 0}, "tile= will not do"),
+        ({"max_rounds": "many"}, "max_rounds= will not do"),
+        ({"memory": "lots"}, "memory= will not do: write a size"),
+        ({"tolerance": float("nan")}, "tolerance= must be a finite number"),
+        ({"tolerance": -1}, "tolerance is -1"),
+        ({"temperature": 2}, "no keyword temperature="),
+        ({"name": "mine"}, "name= is for a job on a cluster; give cluster= too"),
+        ({"sharpness": 2}, "give guide= too"),
+        ({"window": (1, 2)}, "top, left, height, width"),
+    ],
+)
+def test_a_keyword_is_held_to_the_rules_of_its_flag(keywords, said):
+    with pytest.raises(seamline.BadInput, match=said):
+        seamline.label(SMALL, **keywords)
+
+
+def test_the_engines_warning_is_pythons(logits):
+    probabilities = np.exp(logits) / np.exp(logits).sum(0)
+    with pytest.warns(UserWarning, match='give scores="probabilities"'):
+        seamline.label(probabilities, scores="logits")
+
+
+def test_the_stub_of_the_native_module_is_true(tmp_path):
+    said = subprocess.run([sys.executable, "-m", "mypy.stubtest", "seamline._native"], cwd=tmp_path, capture_output=True, text=True)
+    assert said.returncode == 0, said.stdout
+
+
 def test_the_types_hold_and_catch_a_mistake(tmp_path):
     script = "import seamline, seamline.ray\ngap: float | None = seamline.label('a.tif', scores='logits').gap\n"
     (tmp_path / "script.py").write_text(script + "seamline.label('a.tif', scores='guess')\n")

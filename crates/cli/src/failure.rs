@@ -30,7 +30,7 @@ impl Failure {
     }
 
     /// As CONTRACT.md gives it.
-    pub fn exit_code(&self) -> u8 {
+    pub(crate) fn exit_code(&self) -> u8 {
         match self {
             Failure::Failed(_) => 1,
             Failure::BadInput(_) => 2,

@@ -1,6 +1,7 @@
 //! The commands of the `seamline` program. CONTRACT.md gives the part of their interface that others may rely on.
 //!
-//! They are a library so that Python can run the very same ones, and so give the same bits.
+//! The Python package calls the same functions as the commands do, and so gives the same bits. Both fill in
+//! [`JobOptions`], run it for a [`Frontend`] of their own, and get an [`Outcome`] or a [`Failure`].
 
 // `println!` panics when the reader of a pipe has gone. Use `terminal::print` and `terminal::note`.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
@@ -8,6 +9,8 @@
 mod allocator;
 mod commands;
 mod failure;
+mod frontend;
+mod keywords;
 mod report;
 mod signals;
 mod terminal;
@@ -17,9 +20,13 @@ use std::sync::OnceLock;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 
+pub use commands::jobs::Filter;
+pub use commands::results::{Answer, fetch};
+pub use commands::run::{JobOptions, Outcome};
+pub use commands::users::{Login, create_credentials};
 pub use failure::Failure;
-pub use seamline_node::Interrupt;
-pub use terminal::{Host, Line};
+pub use frontend::Frontend;
+pub use keywords::with_keywords;
 
 /// Inference on huge graphical models, with a proof, and the same bits on one core or a thousand machines.
 #[derive(Parser)]
@@ -46,7 +53,9 @@ static RELAUNCH: OnceLock<Vec<OsString>> = OnceLock::new();
 /// Runs the program as the whole process, and gives its exit code. `relaunch` is how to start another like it, if
 /// not by this process's executable.
 pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsString>>) -> u8 {
-    relaunch.map(|words| RELAUNCH.set(words));
+    if let Some(words) = relaunch {
+        RELAUNCH.get_or_init(|| words);
+    }
     let arguments: Vec<_> = arguments.collect();
     let parse = || Arguments::from_arg_matches(&interface().get_matches_from(arguments));
     match std::panic::catch_unwind(|| parse().unwrap_or_else(|error| error.exit()).command.run()) {
@@ -57,24 +66,6 @@ pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsSt
         }
         // The panic has printed its message. To the caller, a bug is one more way to fail.
         Err(_) => 1,
-    }
-}
-
-/// Runs one command on this thread, as a guest of another program, which gets all that it would print.
-pub fn run_hosted(command: Vec<OsString>, host: Host) -> Result<(), Failure> {
-    let arguments = Arguments::try_parse_from([OsString::from("seamline")].into_iter().chain(command));
-    let arguments = arguments.map_err(|error| Failure::BadInput(without_usage(&error)))?;
-    host.around(|| arguments.command.run())
-}
-
-/// What is wrong with a command, on one line, for a host that has no use for the program's usage.
-fn without_usage(error: &clap::Error) -> String {
-    let text = error.to_string();
-    let words: Vec<_> =
-        text.trim_start_matches("error: ").split("\n\n").take(1).flat_map(str::split_whitespace).collect();
-    match error.get(clap::error::ContextKind::SuggestedArg) {
-        Some(similar) => format!("{}; did you mean {similar}?", words.join(" ")),
-        None => words.join(" "),
     }
 }
 

@@ -18,23 +18,21 @@ static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
 static CAUGHT: AtomicI32 = AtomicI32::new(0);
 static LAST_WORDS: Mutex<Option<String>> = Mutex::new(None);
 
-/// What ends this command's waiting: its host's word, or a deferred signal.
+/// What ends this command's waiting: a deferred signal.
 pub fn interrupt() -> Interrupt {
-    terminal::host().map_or_else(|| INTERRUPT.clone(), |host| host.interrupt)
+    INTERRUPT.clone()
 }
 
 /// Sets what the user is told if a signal ends the process, which is what goes on without it.
 pub fn say_if_interrupted(words: impl Into<String>) {
-    if terminal::host().is_none() {
-        *LAST_WORDS.lock().unwrap() = Some(words.into());
-        listen();
-    }
+    *LAST_WORDS.lock().unwrap() = Some(words.into());
+    listen();
 }
 
 /// Does the work of writing to a destination. If that has rasters, a first signal raises the [`interrupt`], and takes
-/// effect when the work has cleared up. A second does not wait. A host's signals are its own affair.
+/// effect when the work has cleared up. A second does not wait.
 pub fn while_writing<T>(to: &Destination, work: impl FnOnce() -> T) -> T {
-    if terminal::host().is_some() || !(to.is_raster() || to.confidence.is_some()) {
+    if !to.is_raster() && to.confidence.is_none() {
         return work();
     }
     listen();

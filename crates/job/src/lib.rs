@@ -20,7 +20,9 @@
 //! | `output` | From the tiles' outputs to a file |
 //! | `evaluate` | How well a finished map matches its annotations |
 //! | `sketch` | From some of them to a small picture |
+//! | `backdrop` | The same of the guide image |
 
+mod backdrop;
 mod contained;
 mod engine;
 mod evaluate;
@@ -33,6 +35,7 @@ mod spec;
 mod task;
 mod upload;
 
+pub use backdrop::{BACKDROP_STEP_MAX, Backdrop};
 pub use engine::engine;
 pub use evaluate::evaluate;
 pub use model::{

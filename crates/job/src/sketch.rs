@@ -12,7 +12,7 @@ use serde::Deserialize;
 use crate::{About, Task};
 
 /// A sketch has this many dots along each side.
-const SIDE: usize = 256;
+pub(crate) const SIDE: usize = 256;
 
 /// The most tiles along a side that one sketch reads, and the most values that it decodes unless one tile has more.
 const TILES_ALONG_MAX: usize = 32;

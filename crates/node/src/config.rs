@@ -1,6 +1,7 @@
 //! What a node is told when it starts, and what a client is told about a cluster.
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,8 @@ pub struct NodeConfig {
     pub memory_bytes: u64,
     /// The disk space that its jobs may count on, if not what is free under `data`.
     pub disk_bytes: Option<u64>,
+    /// The lifetime of the jobs that are submitted to it without one.
+    pub forget_after_seconds: Option<NonZero<u64>>,
 }
 
 /// What a client reads from `DIR/cluster.json`. The file may hold more.

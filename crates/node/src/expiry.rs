@@ -1,4 +1,4 @@
-//! Forgets the jobs whose owners gave them a lifetime. The leader does it, by the same request as any client.
+//! Forgets the jobs whose owners or whose operator gave them a lifetime. The leader does it, by the same request as any client.
 
 use std::time::Duration;
 

@@ -35,7 +35,8 @@ pub enum ImageFile {
 pub struct FeatureFiles {
     /// The features.
     pub features: ImageFile,
-    guide: Option<ImageFile>,
+    /// The guide.
+    pub guide: Option<ImageFile>,
 }
 
 /// Scenes that have been checked, in the order of their names.

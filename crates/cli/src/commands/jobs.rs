@@ -5,12 +5,13 @@ use std::time::{Duration, SystemTime};
 
 use seamline_job::Destination;
 use seamline_node::Client;
-use seamline_node::api::{BestView, Error, JobId, JobView, State, Window};
+use seamline_node::api::{Error, JobId, JobView, State, Window};
 use serde_json::json;
 
-use super::publish;
-use super::users::Login;
+use super::results::{Answer, fetch};
+use super::users::{CLUSTER_VARIABLE, Login};
 use crate::failure::Failure;
+use crate::frontend::Frontend;
 use crate::report::{Reporter, listing};
 use crate::{signals, terminal};
 
@@ -64,26 +65,24 @@ pub enum Command {
     Forget(Forget),
 }
 
-/// The variable that stands in for `--cluster`.
-pub const CLUSTER_VARIABLE: &str = "SEAMLINE_CLUSTER";
-
+/// Which of a cluster's jobs are meant.
 #[derive(clap::Args)]
 pub struct Filter {
     /// Only this user's jobs
     #[arg(long, value_name = "NAME")]
-    user: Option<String>,
+    pub user: Option<String>,
 
     /// Only your own jobs
     #[arg(long, conflicts_with = "user")]
-    mine: bool,
+    pub mine: bool,
 
     /// Only jobs in these states: queued, running, paused, publishing, done, cancelled or failed
     #[arg(long, value_name = "STATE,...", value_delimiter = ',', value_parser = state)]
-    state: Vec<State>,
+    pub state: Vec<State>,
 
     /// Only jobs that were submitted longer ago than this, such as 12h or 30d
     #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
-    older_than: Option<Duration>,
+    pub older_than: Option<Duration>,
 }
 
 #[derive(clap::Args)]
@@ -145,7 +144,7 @@ impl Command {
 
 impl Cluster {
     pub fn connect(&self) -> Result<Client, Failure> {
-        self.login.connect(&self.cluster)
+        self.login.connect(Some(&self.cluster), &Reporter::new(self.json))
     }
 
     fn list(&self, jobs: &[JobView]) -> Result<(), Failure> {
@@ -163,7 +162,8 @@ impl Cluster {
 }
 
 impl Filter {
-    fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
+    /// Their statuses, oldest first.
+    pub fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
         let user = if self.mine { Some(client.me()?.name) } else { self.user.clone() };
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         let mut jobs = client.jobs()?;
@@ -254,17 +254,9 @@ impl Job {
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
         let (client, job) = self.find()?;
         let mut reporter = Reporter::new(self.on.json);
-        let whole = Destination { path: output, confidence, window: None };
-        Destination::check_apart(whole.paths(), &[])?;
-        let claim = |best: &BestView| {
-            let window = window.map(|window| window.within(&best.model)).transpose()?;
-            Ok::<_, Failure>(Destination { window, ..whole.clone() }.claim(&best.task, &best.model)?)
-        };
-        let (best, written) = signals::while_writing(&whole, || {
-            let (best, draft) = client.write(job, claim, |done| reporter.step("writing", done))?;
-            publish(draft, &best.report).map(|written| (best, written))
-        })?;
+        let to = Destination { path: output, confidence, window: None };
+        let Answer { files, best, .. } = fetch(&client, job, to, window, &mut reporter)?;
         reporter.event(&best.report)?;
-        reporter.remark(format_args!("wrote {written}, from {}", listing::of_round(&best.report)))
+        reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))
     }
 }

@@ -5,19 +5,20 @@ mod cluster;
 mod evaluate;
 pub mod examples;
 mod export;
-mod jobs;
+pub mod jobs;
 mod node;
-mod run;
-mod users;
+pub mod results;
+pub mod run;
+pub mod users;
 
 use std::num::NonZero;
+use std::str::FromStr;
 use std::sync::Arc;
 
 use clap::Subcommand;
-use seamline_job::{Draft, Goal, Model, Reading, Settings};
+use seamline_job::{Goal, Model, Reading, Settings};
 use seamline_model::{Grid, InputError};
-use seamline_node::Client;
-use serde_json::Value;
+use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
 use run::{files, settings};
@@ -68,9 +69,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
-            Command::Label(arguments) => arguments.run(Goal::Label),
-            Command::Marginals(arguments) => arguments.run(Goal::Marginals),
-            Command::Learn(arguments) => arguments.run(Goal::Learn),
+            Command::Label(arguments) => run::command(Goal::Label, arguments),
+            Command::Marginals(arguments) => run::command(Goal::Marginals, arguments),
+            Command::Learn(arguments) => run::command(Goal::Learn, arguments),
             Command::Evaluate(arguments) => evaluate::run(arguments),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
@@ -105,16 +106,19 @@ fn open_grid(model: &Model, purpose: &str) -> Result<Arc<dyn Grid>, Failure> {
     model.open()?.grid().cloned().ok_or_else(no_grid)
 }
 
-/// Lets Ctrl-C, or the command's host, interrupt a client.
-fn heeding(client: Client) -> Client {
-    client.heeding(crate::signals::interrupt())
+/// A length of time, written such as `12h` or `30d`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Age {
+    seconds: NonZero<u64>,
 }
 
-/// Puts a full draft in place, unless the command is interrupted before all its files are ready. Gives their names.
-fn publish(draft: Draft, report: &Value) -> Result<String, Failure> {
-    let prepared = draft.prepare(report)?;
-    crate::signals::interrupt().check()?;
-    Ok(prepared.commit()?)
+impl FromStr for Age {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Age, String> {
+        let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+        Ok(Age { seconds: NonZero::new(duration.as_secs()).ok_or("give at least a second")? })
+    }
 }
 
 /// The value of `--threads`, which by default is all the cores that this process may use.

@@ -6,10 +6,13 @@ mod summary;
 
 use std::time::{Duration, Instant};
 
+use seamline_job::Destination;
+use seamline_node::Interrupt;
 use serde_json::Value;
 
 use crate::failure::Failure;
-use crate::terminal::{self, Line};
+use crate::frontend::Frontend;
+use crate::{signals, terminal};
 use progress::Progress;
 
 const PROGRESS_EVENT_PERIOD: Duration = Duration::from_millis(900);
@@ -17,7 +20,7 @@ const PROGRESS_EVENT_PERIOD: Duration = Duration::from_millis(900);
 /// A job whose rounds come faster than this needs no `progress` events, and without them two runs print the same lines.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
-/// Follows one job.
+/// The program's frontend, for one job.
 pub struct Reporter {
     json: bool,
     progress: Progress,
@@ -44,14 +47,31 @@ impl Reporter {
         Reporter { is_prompt: true, progress_due: Instant::now() + PROGRESS_EVENT_PERIOD, ..self }
     }
 
-    /// Tells how much of a long step, such as `writing`, is done, from 0 to 1. Cheap enough to call for every tile.
-    pub fn step(&mut self, name: &str, done: f32) {
-        terminal::tell_host(|| Line::Step(name.to_owned(), done));
+    fn progress(&mut self, event: &Value) -> Result<(), Failure> {
+        let round = event["saved_round"].as_u64().unwrap_or(0) + 1;
+        self.step(&format!("round {round}"), event["progress"].as_f64().unwrap_or(0.0) as f32);
+        if !self.json || Instant::now() < self.progress_due || self.last_progress == *event {
+            return Ok(());
+        }
+        self.progress_due = Instant::now() + PROGRESS_EVENT_PERIOD;
+        self.last_progress = event.clone();
+        let mut event = event.clone();
+        event["seconds_left"] = self.progress.time_left().map(|left| left.as_secs()).into();
+        self.progress.aside(|| terminal::print(event))
+    }
+
+    /// Adds a line to the summary, such as the name of a file that was written. With `--json` there is no summary.
+    pub fn remark(&self, line: impl std::fmt::Display) -> Result<(), Failure> {
+        if self.json { Ok(()) } else { self.progress.aside(|| terminal::print(line)) }
+    }
+}
+
+impl Frontend for Reporter {
+    fn step(&mut self, name: &str, done: f32) {
         self.progress.show(name, done);
     }
 
-    /// Takes the next event, a JSON object. Give `done` only once the output is in place.
-    pub fn event(&mut self, event: &Value) -> Result<(), Failure> {
+    fn event(&mut self, event: &Value) -> Result<(), Failure> {
         match event["event"].as_str() {
             Some("round") => {
                 self.progress.set_standing(summary::standing(event));
@@ -74,21 +94,23 @@ impl Reporter {
         })
     }
 
-    fn progress(&mut self, event: &Value) -> Result<(), Failure> {
-        let round = event["saved_round"].as_u64().unwrap_or(0) + 1;
-        self.step(&format!("round {round}"), event["progress"].as_f64().unwrap_or(0.0) as f32);
-        if !self.json || Instant::now() < self.progress_due || self.last_progress == *event {
-            return Ok(());
-        }
-        self.progress_due = Instant::now() + PROGRESS_EVENT_PERIOD;
-        self.last_progress = event.clone();
-        let mut event = event.clone();
-        event["seconds_left"] = self.progress.time_left().map(|left| left.as_secs()).into();
-        self.progress.aside(|| terminal::print(event))
+    fn warn(&mut self, warning: &str) {
+        terminal::note(format_args!("warning: {warning}"));
     }
 
-    /// Adds a line to the summary, such as the name of a file that was written. With `--json` there is no summary.
-    pub fn remark(&self, line: impl std::fmt::Display) -> Result<(), Failure> {
-        if self.json { Ok(()) } else { self.progress.aside(|| terminal::print(line)) }
+    fn notes(&self) -> impl Fn(&str) + Send + Sync + 'static {
+        |line: &str| terminal::note(line)
+    }
+
+    fn interrupt(&self) -> Interrupt {
+        signals::interrupt()
+    }
+
+    fn say_if_interrupted(&self, words: String) {
+        signals::say_if_interrupted(words);
+    }
+
+    fn while_writing<T>(&mut self, to: &Destination, work: impl FnOnce(&mut Self) -> T) -> T {
+        signals::while_writing(to, || work(self))
     }
 }

@@ -7,7 +7,7 @@ use seamline_raster::{Bounds, Georef, Header, Legend, Pins, Provenance, Raster, 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{About, Form, Model, Opened, Window};
+use crate::{About, Backdrop, Form, Model, Opened, Window};
 
 const SMOOTHING: f64 = 1.0;
 /// The smoothing and the sharpness for a guide, if neither is given. An ordinary pair of pixels then costs about as much
@@ -31,7 +31,7 @@ pub struct MapReading {
     pub guide: Option<String>,
 
     /// How readily smoothing gives way at the guide's edges [default: 8; 1 if --smoothing is given]
-    #[arg(long, value_name = "S", requires = "guide", allow_negative_numbers = true)]
+    #[arg(long, value_name = "S", allow_negative_numbers = true)]
     pub sharpness: Option<f64>,
 
     /// The classes' names, colours and groups. Smoothing is weaker between classes of one group
@@ -47,7 +47,7 @@ pub struct MapReading {
     pub window: Option<Window>,
 
     /// Solve only the pixels that this box touches. It is in the raster's own CRS
-    #[arg(long, value_name = "LEFT,BOTTOM,RIGHT,TOP", allow_hyphen_values = true, conflicts_with = "window")]
+    #[arg(long, value_name = "LEFT,BOTTOM,RIGHT,TOP", allow_hyphen_values = true)]
     pub bbox: Option<Bounds>,
 }
 
@@ -90,6 +90,17 @@ impl Map {
 }
 
 impl MapReading {
+    /// Refuses an option that would have no effect.
+    pub(crate) fn check(&self) -> Result<(), InputError> {
+        if self.sharpness.is_some() && self.guide.is_none() {
+            return Err(InputError::Invalid("--sharpness is that of a guide's edges; give --guide too".into()));
+        }
+        if self.window.is_some() && self.bbox.is_some() {
+            return Err(InputError::Invalid("--bbox cannot be used with --window; give one of them".into()));
+        }
+        Ok(())
+    }
+
     /// The model of a raster that has one band for each class.
     pub(crate) fn scored(&self, name: &str) -> Result<Model, InputError> {
         let raster = Raster::describe(name)?;
@@ -175,6 +186,14 @@ impl MapModel {
             about.map.georef = about.map.georef.window(rect.top, rect.left);
         }
         about
+    }
+
+    pub(crate) fn backdrop(&self) -> Option<Backdrop> {
+        let whole = match &self.base {
+            Base::Scores(scored) => Backdrop::of(scored.guide()?),
+            Base::Other(model) => model.backdrop()?,
+        };
+        Some(Backdrop { window: self.window.map_or(whole.window, |Window(rect)| rect), ..whole })
     }
 
     pub(crate) fn files(&self) -> Vec<PathBuf> {

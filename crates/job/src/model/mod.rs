@@ -15,7 +15,7 @@ use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::{Goal, Settings};
+use crate::{Backdrop, Goal, Settings};
 pub use graph::{GraphModel, GraphSurvey, read_graph_weights};
 pub use map::Map;
 use map::{MapModel, MapReading};
@@ -106,6 +106,7 @@ pub enum Form {
 impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
+        reading.map.check()?;
         if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
             return reading.map.scored(model);
         }
@@ -152,6 +153,15 @@ impl Model {
     /// What is legal about it, but probably not what the user meant. This reads a few pixels.
     pub fn warning(&self) -> Option<String> {
         if let Model::Map(map) = self { map.warning() } else { None }
+    }
+
+    /// The image that its edges follow, if that is a raster.
+    pub fn backdrop(&self) -> Option<Backdrop> {
+        match self {
+            Model::Map(map) => map.backdrop(),
+            Model::Weighted(weighted) => weighted.backdrop(),
+            _ => None,
+        }
     }
 
     /// The files that it consists of: none for a formula.

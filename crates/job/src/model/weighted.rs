@@ -11,7 +11,7 @@ use seamline_raster::{FeatureFiles, ImageFile, Legend, Raster, with_holes};
 use serde::{Deserialize, Serialize};
 
 use super::packed::Packed;
-use crate::{About, Form, Map, Opened, SceneSource};
+use crate::{About, Backdrop, Form, Map, Opened, SceneSource};
 
 /// An image, and the weights that score it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +87,12 @@ impl Weighted {
             map,
             ..About::new(self.name.clone(), Form::Grid(self.shape))
         }
+    }
+
+    /// Without a guide, the edges follow the features.
+    pub(crate) fn backdrop(&self) -> Option<Backdrop> {
+        let ImageSource::Files(files) = &self.image else { return None };
+        files.guide.as_ref().unwrap_or(&files.features).raster().map(Backdrop::of)
     }
 
     pub(crate) fn files(&self) -> Vec<PathBuf> {

@@ -117,6 +117,14 @@ impl Draft {
         move || output.piece_writer(rect)
     }
 
+    /// Paints every piece of its one raster from the bytes of all the raster's pixels, row by row.
+    pub fn paint_whole(&self, values: &[u8]) -> Result<(), OutputError> {
+        match (&self.rasters[..], &self.sink) {
+            ([(_, output)], None) => output.write_whole(values),
+            _ => Err(OutputError::Unusable("only a grid's result can be saved as a raster".into())),
+        }
+    }
+
     /// Completes every file, once the sink and all pieces are written. `report` is the event that the result belongs to.
     pub fn prepare(mut self, report: &Value) -> Result<Prepared, OutputError> {
         // The rest of a report is the same wherever the job ran.

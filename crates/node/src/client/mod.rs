@@ -89,9 +89,9 @@ impl Client {
     }
 
     /// Has `explain` told why a call waits for the cluster, whenever one has for some seconds.
-    pub fn explaining(mut self, explain: fn(&str)) -> Client {
+    pub fn explaining(mut self, explain: impl Fn(&str) + Send + Sync + 'static) -> Client {
         if let Place::Cluster(remote) = &mut self.place {
-            remote.explain = explain;
+            remote.explain = Box::new(explain);
         }
         self
     }

@@ -44,7 +44,7 @@ pub(super) struct Remote {
     /// Whether to wait for the cluster for ever, once it has been reached.
     pub is_patient: bool,
     /// Is told why a request has to wait.
-    pub explain: fn(&str),
+    pub explain: Box<dyn Fn(&str) + Send + Sync>,
     has_reached: Cell<bool>,
     /// The reasons that it has been told since a request was last met, and when it was last told one.
     explained: RefCell<(BTreeSet<String>, Option<Instant>)>,
@@ -55,7 +55,7 @@ impl Remote {
         Ok(Remote {
             nodes: Nodes::new(cluster, token)?,
             is_patient: false,
-            explain: |_| (),
+            explain: Box::new(|_| ()),
             has_reached: false.into(),
             explained: RefCell::default(),
         })

@@ -96,8 +96,8 @@ pub(super) struct Looking(pub Service);
 /// The service, acting for a caller who may run jobs. Every handler that changes a job or opens a model takes one.
 pub(super) struct Acting(pub Service);
 
-/// As [`Acting`], but the page's own requests will do too. To cancel is all that they may change.
-pub(super) struct Cancelling(pub Service);
+/// As [`Acting`], but the page's own requests will do too. They may cancel a job, and look at its image.
+pub(super) struct ActingOnPage(pub Service);
 
 /// A caller who is an operator.
 pub(super) struct Operator(pub User);
@@ -118,15 +118,15 @@ impl FromRequestParts<Arc<Host>> for Acting {
     }
 }
 
-impl FromRequestParts<Arc<Host>> for Cancelling {
+impl FromRequestParts<Arc<Host>> for ActingOnPage {
     type Rejection = Error;
 
-    async fn from_request_parts(request: &mut Parts, host: &Arc<Host>) -> Result<Cancelling, Error> {
+    async fn from_request_parts(request: &mut Parts, host: &Arc<Host>) -> Result<ActingOnPage, Error> {
         let user = match request.extensions.get::<Caller>().and_then(|caller| caller.own_page.clone()) {
             Some(user) if user.role >= Role::User => user,
             _ => at_least(Role::User, request)?,
         };
-        Ok(Cancelling(host.acting_for(user)))
+        Ok(ActingOnPage(host.acting_for(user)))
     }
 }
 

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::Hosted;
-use super::caller::{Acting, Cancelling, Looking};
+use super::caller::{Acting, ActingOnPage, Looking};
 use super::extract::{Job, JsonBody};
 use crate::api::{Error, EstimateView, JobRequest, JobView, LogLine, Position};
 
@@ -22,9 +22,12 @@ use crate::api::{Error, EstimateView, JobRequest, JobView, LogLine, Position};
 const LEADER_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) async fn submit(
+    State(host): Hosted,
     Acting(service): Acting,
-    JsonBody(request): JsonBody<JobRequest>,
+    JsonBody(mut request): JsonBody<JobRequest>,
 ) -> Result<Json<JobView>, Error> {
+    // The operator's lifetime becomes the job's own, so its owner sees it, and a later change cannot shorten it.
+    request.forget_after_seconds = request.forget_after_seconds.or(host.config.forget_after_seconds);
     service.submit(request).await.map(Json)
 }
 
@@ -58,7 +61,7 @@ pub(super) async fn log(State(host): Hosted, Job(job): Job) -> Json<Vec<LogLine>
     Json(host.observer.log(job).await)
 }
 
-pub(super) async fn cancel(Cancelling(service): Cancelling, Job(job): Job) -> Result<Json<JobView>, Error> {
+pub(super) async fn cancel(ActingOnPage(service): ActingOnPage, Job(job): Job) -> Result<Json<JobView>, Error> {
     service.cancel(job).await.map(Json)
 }
 

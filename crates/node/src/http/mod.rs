@@ -74,6 +74,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .route("/v1/jobs/{job}/best", get(results::best))
         .route("/v1/jobs/{job}/labels", get(results::labels))
         .route("/v1/jobs/{job}/progress", get(page::progress))
+        .route("/v1/jobs/{job}/guide", get(page::guide))
         .route("/v1/jobs/{job}/map", get(page::map))
         .route("/v1/jobs/{job}/rounds/{round}/sketch", get(page::sketch))
         .route("/v1/jobs/{job}/rounds/{round}/tiles", post(results::tiles))

@@ -7,17 +7,18 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use seamline_job::{Layer, Sketch};
+use seamline_job::{BACKDROP_STEP_MAX, Backdrop, Layer, Sketch, Source, Spec};
 use seamline_model::Round;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Hosted;
-use super::caller::Looking;
+use super::caller::{ActingOnPage, Looking};
 use super::extract::Job;
 use super::results::{Decoder, garbled};
 use crate::activity::{ProgressView, ResourcesView};
-use crate::api::Error;
+use crate::api::{Error, JobId};
+use crate::service::Service;
 
 /// The page shows names that users chose, so nothing may run but its own files.
 const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
@@ -77,7 +78,40 @@ pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json
     let classes = (0..=u8::MAX).zip(names).take(shape.labels);
     let classes: Vec<_> = classes.map(|(class, name)| json!({"name": name, "colour": legend.colour(class)})).collect();
     let (height, width, goal) = (shape.height, shape.width, best.task.goal());
-    Ok(Json(json!({"round": best.round, "goal": goal, "height": height, "width": width, "classes": classes})))
+    let guide_step_max = backdrop(&service, job).await?.map(|_| BACKDROP_STEP_MAX);
+    Ok(Json(
+        json!({"round": best.round, "goal": goal, "height": height, "width": width, "classes": classes, "guide_step_max": guide_step_max}),
+    ))
+}
+
+/// An uploaded model has none: only the strengths of its edges were sent.
+async fn backdrop(service: &Service, job: JobId) -> Result<Option<Backdrop>, Error> {
+    match Spec::decode(&service.best_as_saved(job).await?.spec)?.source {
+        Source::Shared(model) => Ok(model.backdrop()),
+        Source::Uploaded(_) => Ok(None),
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct WantedOfGuide {
+    top: u64,
+    left: u64,
+    step: u32,
+}
+
+/// This opens one of the job's inputs, which a viewer may not have a node do.
+pub(super) async fn guide(
+    ActingOnPage(service): ActingOnPage,
+    Job(job): Job,
+    Query(WantedOfGuide { top, left, step }): Query<WantedOfGuide>,
+) -> Result<impl IntoResponse, Error> {
+    let best = service.best(job).await?;
+    let backdrop = backdrop(&service, job).await?;
+    let backdrop = backdrop.ok_or_else(|| Error::NotFound(format!("job {job} has no guide that the nodes read")))?;
+    let decoder = Decoder::wait(&service, job, best.round, &best).await;
+    let picture = decoder.run(move |_| Ok(backdrop.paint([top, left], step)?)).await?;
+    decoder.answer(picture).await
 }
 
 #[derive(Deserialize)]

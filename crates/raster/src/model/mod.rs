@@ -133,7 +133,12 @@ impl Scored {
 
     /// The scores and the guide.
     pub fn rasters(&self) -> impl Iterator<Item = &Raster> {
-        std::iter::once(&self.raster).chain(self.guide.as_ref().map(|guide| &guide.raster))
+        std::iter::once(&self.raster).chain(self.guide())
+    }
+
+    /// The image whose edges smoothing gives way at.
+    pub fn guide(&self) -> Option<&Raster> {
+        self.guide.as_ref().map(|guide| &guide.raster)
     }
 
     /// `Some(k)` if the grid is in steps of 2^-k nats. Whole numbers are used as they are, just as a folder's are.

@@ -215,11 +215,12 @@ impl Header {
     }
 
     /// The memory that it takes to read so many pixels as floats.
-    pub(crate) fn pixels_bytes(&self, pixels: usize) -> u64 {
+    pub fn pixels_bytes(&self, pixels: usize) -> u64 {
         (pixels * self.bands * size_of::<f32>()) as u64
     }
 
-    pub(crate) fn extent(&self) -> Rect {
+    /// The rectangle of all its pixels.
+    pub fn extent(&self) -> Rect {
         Rect { top: 0, left: 0, height: self.height as usize, width: self.width as usize }
     }
 }

@@ -203,6 +203,21 @@ impl Output {
         Ok(PieceWriter { output: self.clone(), piece, cog: cog.map_err(|cause| self.failed(cause))?, overview: None })
     }
 
+    /// Encodes and stores every piece, from the bytes of all the product's pixels.
+    pub fn write_whole(&self, values: &[u8]) -> Result<(), OutputError> {
+        let extent = self.product.extent();
+        if values.len() != extent.area() * self.product.content.pixel_bytes() {
+            return Err(OutputError::Unusable(format!("the values for {} have the wrong size", self.place)));
+        }
+        for piece in self.product.pieces() {
+            let blocks = self.encoder(piece)?.add(extent, (0, 0), values).map_err(|cause| self.failed(cause))?;
+            let mut writer = self.piece_writer(piece)?;
+            blocks.into_iter().try_for_each(|block| writer.add(block))?;
+            writer.finish()?;
+        }
+        Ok(())
+    }
+
     /// Does all that can be done unseen. Every piece must have been finished.
     pub fn prepare(&self, provenance: &Provenance) -> Result<Prepared, OutputError> {
         let commit = match (self.format, &self.place) {

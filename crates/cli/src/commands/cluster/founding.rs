@@ -7,6 +7,7 @@ use seamline_node::etcd::{Creation, order_creation};
 
 use crate::commands::users::{Login, make_credentials};
 use crate::failure::Failure;
+use crate::report::Reporter;
 use crate::report::listing;
 use crate::terminal::{note, print};
 
@@ -60,7 +61,7 @@ impl Create {
 
 impl Recover {
     pub fn run(self) -> Result<(), Failure> {
-        let client = self.login.connect(&self.cluster)?;
+        let client = self.login.connect(Some(&self.cluster), &Reporter::new(false))?;
         let RecoverView { recovered, survivors } = client.recover()?;
         if !recovered {
             note("A quorum of etcd answers, so nothing was changed.");

@@ -196,6 +196,7 @@ fn node_config(arguments: &Arguments) -> Result<NodeConfig, Failure> {
         niceness: arguments.niceness,
         memory_bytes: options.memory_bytes(),
         disk_bytes: options.disk.map(|size| size.0),
+        forget_after_seconds: options.forget_after.map(|age| age.seconds),
     })
 }
 

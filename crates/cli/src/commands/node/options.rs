@@ -10,6 +10,7 @@ use seamline_node::etcd::{EtcdConfig, Program};
 use seamline_node::trust::foreign_config;
 use serde::{Deserialize, Serialize};
 
+use crate::commands::Age;
 use crate::failure::Failure;
 
 /// The options that `cluster up` hands on to every node.
@@ -30,6 +31,10 @@ pub struct Options {
     /// How many machines hold each shard; the same on every node [default: 3]
     #[arg(long, value_name = "N")]
     pub replicas: Option<NonZero<u32>>,
+
+    /// The lifetime of a new job whose owner gives it none, such as 30d; the same on every node [default: for ever]
+    #[arg(long, value_name = "AGE")]
+    pub forget_after: Option<Age>,
 
     /// Let jobs read under this folder or URL. What they may not read, their client uploads [default: nowhere]
     #[arg(long, value_name = "ROOT")]
@@ -77,6 +82,7 @@ impl Options {
             memory: self.memory.or(other.memory),
             disk: self.disk.or(other.disk),
             replicas: self.replicas.or(other.replicas),
+            forget_after: self.forget_after.or(other.forget_after),
             allow_read: either(self.allow_read, other.allow_read),
             allow_write: either(self.allow_write, other.allow_write),
             etcd: either(self.etcd, other.etcd),
@@ -94,6 +100,7 @@ impl Options {
             self.memory.map(|size| format!("--memory={}", size.0)),
             self.disk.map(|size| format!("--disk={}", size.0)),
             self.replicas.map(|replicas| format!("--replicas={replicas}")),
+            self.forget_after.map(|age| format!("--forget-after={}s", age.seconds)),
         ];
         let texts = numbers.into_iter().flatten().chain(self.etcd.iter().map(|url| format!("--etcd={url}")));
         let texts = texts.chain(self.allow_read.iter().map(|root| format!("--allow-read={root}")));

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use clap::Arg;
 use seamline_job::Destination;
+use serde::Deserialize;
 
 /// What any of them comes to.
 #[derive(Default)]
@@ -47,7 +48,8 @@ SCENES is one of:
   scenes:NxHxW,seed=S    N made-up scenes, of 180 classes or ,labels=L
   regions:N,seed=S       A made-up region graph of N parcels, likewise";
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default)]
 #[group(skip)]
 pub struct Label {
     /// What to label: see below
@@ -59,15 +61,16 @@ pub struct Label {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of how sure each label is, from 0 to 1
-    #[arg(long, value_name = "MAP.tif", requires = "output")]
+    #[arg(long, value_name = "MAP.tif")]
     confidence: Option<PathBuf>,
 
     /// For a grid that fits in memory, also write the multipliers that prove the bound to tools/check.py
-    #[arg(long, value_name = "CERT.npz", conflicts_with = "detach")]
+    #[arg(long, value_name = "CERT.npz")]
     certificate: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default)]
 #[group(skip)]
 pub struct Marginals {
     /// Whose marginals to find: see below
@@ -79,22 +82,24 @@ pub struct Marginals {
     output: Option<PathBuf>,
 
     /// For a grid, also write a map of each pixel's greatest probability
-    #[arg(long, value_name = "MAP.tif", requires = "output")]
+    #[arg(long, value_name = "MAP.tif")]
     confidence: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default)]
 #[group(skip)]
 pub struct Learn {
     /// What to learn from: see below
-    scenes: String,
+    #[arg(value_name = "SCENES")]
+    model: String,
 
     /// Where the weights go, for `label --weights` and `marginals --weights`
     #[arg(short, long, value_name = "W.json", required_unless_present_any = NO_OUTPUT)]
     output: Option<PathBuf>,
 
     /// Then label these held-out scenes, and report accuracy and IoU by class
-    #[arg(long, value_name = "SCENES", conflicts_with = "detach")]
+    #[arg(long, value_name = "SCENES")]
     validate: Option<String>,
 }
 
@@ -121,7 +126,7 @@ impl From<Marginals> for Files {
 }
 
 impl From<Learn> for Files {
-    fn from(Learn { scenes, output, validate }: Learn) -> Files {
-        Files { model: scenes, output, validate, ..Files::default() }
+    fn from(Learn { model, output, validate }: Learn) -> Files {
+        Files { model, output, validate, ..Files::default() }
     }
 }

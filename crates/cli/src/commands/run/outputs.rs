@@ -10,9 +10,9 @@ use serde_json::Value;
 
 use super::certificate::Certificate;
 use super::files::Files;
-use crate::commands::publish;
+use crate::commands::results::{Answer, publish};
 use crate::failure::Failure;
-use crate::report::Reporter;
+use crate::frontend::Frontend;
 
 pub struct Outputs {
     draft: Draft,
@@ -35,24 +35,35 @@ impl Outputs {
     }
 
     /// Reads the result of a job that has ended.
-    pub fn fill(self, client: &Client, job: JobId, reporter: &mut Reporter) -> Result<Outputs, Failure> {
+    pub fn fill(self, client: &Client, job: JobId, frontend: &mut impl Frontend) -> Result<Filled, Failure> {
         let removed = || Failure::Failed(format!("the result of job {job} was removed while it was being fetched"));
         let mut claimed = Some(self.draft);
         let only_draft = |_: &BestView| claimed.take().ok_or_else(removed);
-        let (_, draft) = client.write(job, only_draft, |done| reporter.step("writing", done))?;
-        Ok(Outputs { draft, certificate: self.certificate })
+        let (best, draft) = client.write(job, only_draft, |done| frontend.step("writing", done))?;
+        Ok(Filled { best, draft, certificate: self.certificate })
     }
+}
 
-    /// Puts the files in place, and returns a line that says so.
-    pub fn publish(self, done: &Value, reporter: &mut Reporter) -> Result<String, Failure> {
-        let Some(certificate) = self.certificate else {
-            return Ok(format!("wrote {}", publish(self.draft, done)?));
-        };
-        reporter.step("certifying", 0.0);
-        let path = certificate.path.clone();
-        let proof = certificate.finish(done)?;
-        let written = publish(self.draft, done)?;
-        proof.publish()?;
-        Ok(format!("wrote {written} and {}", path.display()))
+/// The same, once the result is in them.
+pub struct Filled {
+    best: BestView,
+    draft: Draft,
+    certificate: Option<Certificate>,
+}
+
+impl Filled {
+    /// Makes the certificate, if one is wanted, and puts the files in place.
+    pub fn publish(self, done: &Value, frontend: &mut impl Frontend) -> Result<Answer, Failure> {
+        let mut proof = None;
+        if let Some(certificate) = self.certificate {
+            frontend.step("certifying", 0.0);
+            proof = Some((certificate.path.clone(), certificate.finish(done)?));
+        }
+        let mut files = publish(self.draft, done, frontend)?;
+        if let Some((path, proof)) = proof {
+            proof.publish()?;
+            files += &format!(" and {}", path.display());
+        }
+        Ok(Answer { files, best: self.best, window: None })
     }
 }

@@ -1,31 +1,33 @@
 //! The flags that decide a job's answer. Each is a setting of the same name, and its default is the task's own.
 
+use std::num::NonZero;
+
 use seamline_job::Settings;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 /// What every job takes.
-#[derive(clap::Args, Serialize)]
+#[derive(clap::Args, Serialize, Deserialize)]
 struct Common {
     /// Stop after this many rounds at the latest [default: 1000; 3000 to label a region graph; 200 to learn]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    max_rounds: Option<u32>,
+    #[arg(long, value_name = "N")]
+    max_rounds: Option<NonZero<u32>>,
 
     /// A tile's height and width in pixels, or a region graph's variables in it. One larger than the model gives
     /// the unsplit solver [default: by the model]
-    #[arg(long, value_name = "SIZE", value_parser = clap::value_parser!(u64).range(1..))]
-    tile: Option<u64>,
+    #[arg(long, value_name = "SIZE")]
+    tile: Option<NonZero<u64>>,
 }
 
-#[derive(clap::Args, Serialize)]
+#[derive(clap::Args, Serialize, Deserialize)]
 pub struct Label {
     /// The gap to prove, between the labeling and the best that there can be [default: 0.001, which is 0.1%]
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
 
     /// Give up after this many rounds in which the gap has hardly closed [default: a few dozen]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    patience: Option<u32>,
+    #[arg(long, value_name = "N")]
+    patience: Option<NonZero<u32>>,
 
     /// Add regions over short frustrated cycles of a region graph, where the bound would otherwise stay loose
     #[arg(long, num_args = 0, default_missing_value = "true")]
@@ -40,7 +42,7 @@ pub struct Label {
     common: Common,
 }
 
-#[derive(clap::Args, Serialize)]
+#[derive(clap::Args, Serialize, Deserialize)]
 pub struct Marginals {
     /// The marginals are those of exp(score / T), in the model's own units [default: 1]
     #[arg(long, value_name = "T", value_parser = positive, allow_negative_numbers = true)]
@@ -60,7 +62,7 @@ pub struct Marginals {
     common: Common,
 }
 
-#[derive(clap::Args, Serialize)]
+#[derive(clap::Args, Serialize, Deserialize)]
 pub struct Learn {
     /// The number of classes. Annotations run from 0 to L - 1, and 255 means unlabeled
     #[arg(long, value_name = "L", required_unless_present = "legend")]
@@ -105,7 +107,7 @@ pub struct Learn {
     common: Common,
 }
 
-/// The flags that were given.
+/// The options that were given.
 pub fn given(flags: &impl Serialize) -> Settings {
     let Ok(Value::Object(mut settings)) = serde_json::to_value(flags) else { unreachable!("flags are named") };
     settings.retain(|_, value| !value.is_null());

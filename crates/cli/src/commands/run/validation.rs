@@ -16,7 +16,7 @@ use seamline_node::api::{Input, JobRequest};
 use serde_json::Value;
 
 use crate::failure::Failure;
-use crate::report::Reporter;
+use crate::frontend::Frontend;
 
 /// Learned graphs with many labels can anneal for hundreds of rounds, which mostly improves the bound.
 const GRAPH_ROUNDS: u32 = 20;
@@ -41,9 +41,9 @@ impl Validation {
     }
 
     /// Scores the weights in a file.
-    pub fn run(self, weights: &Path, client: &Client, reporter: &mut Reporter) -> Result<Value, Failure> {
+    pub fn run(self, weights: &Path, client: &Client, frontend: &mut impl Frontend) -> Result<Value, Failure> {
         match self {
-            Validation::Scenes(source) => score_on_scenes(source, weights, client, reporter),
+            Validation::Scenes(source) => score_on_scenes(source, weights, client, frontend),
             Validation::Graphs(source) => score_on_graphs(*source, weights, client),
         }
     }
@@ -54,12 +54,12 @@ fn score_on_scenes(
     source: SceneSource,
     weights: &Path,
     client: &Client,
-    reporter: &mut Reporter,
+    frontend: &mut impl Frontend,
 ) -> Result<Value, Failure> {
     let ((weights, _), scenes) = (read_weights(weights)?, source.open()?);
     let mut confusion = Confusion::new(weights.classes.len());
     for (index, scene) in scenes.iter().enumerate() {
-        reporter.step("validating", index as f32 / scenes.len() as f32);
+        frontend.step("validating", index as f32 / scenes.len() as f32);
         let model = Model::Weighted(Weighted::new(ImageSource::Scene(source.clone(), index), weights.clone())?);
         let about = model.about();
         let tiling = Task::new(Goal::Label, &Settings::new(), &about)?.tiling(&about).expect("an image has tiles");

@@ -1,0 +1,49 @@
+//! Writing a job's result to files.
+
+use seamline_job::{Destination, Draft};
+use seamline_model::Rect;
+use seamline_node::Client;
+use seamline_node::api::{BestView, JobId, Window};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::failure::Failure;
+use crate::frontend::Frontend;
+
+/// A result that has been written.
+#[derive(Serialize, Deserialize)]
+pub struct Answer {
+    /// The names of its files, for people.
+    pub files: String,
+    /// Its round, and what is known of its job and its model.
+    pub best: BestView,
+    /// The part of the grid that was written, if not all.
+    pub window: Option<Rect>,
+}
+
+/// Writes the best answer that a job has saved so far, or a window of it.
+pub fn fetch(
+    client: &Client,
+    job: JobId,
+    mut to: Destination,
+    window: Option<Window>,
+    frontend: &mut impl Frontend,
+) -> Result<Answer, Failure> {
+    Destination::check_apart(to.paths(), &[])?;
+    frontend.while_writing(&to.clone(), |frontend| {
+        let claim = |best: &BestView| {
+            to.window = window.map(|window| window.within(&best.model)).transpose()?;
+            Ok::<_, Failure>(to.claim(&best.task, &best.model)?)
+        };
+        let (best, draft) = client.write(job, claim, |done| frontend.step("writing", done))?;
+        let files = publish(draft, &best.report, frontend)?;
+        Ok(Answer { files, best, window: to.window })
+    })
+}
+
+/// Puts a full draft in place, unless the frontend interrupts before all its files are ready. Gives their names.
+pub fn publish(draft: Draft, report: &Value, frontend: &impl Frontend) -> Result<String, Failure> {
+    let prepared = draft.prepare(report)?;
+    frontend.interrupt().check()?;
+    Ok(prepared.commit()?)
+}

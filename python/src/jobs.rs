@@ -1,0 +1,98 @@
+//! Jobs and clusters.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use pythonize::depythonize;
+use seamline_cli::{Failure, Filter, Frontend, JobOptions, Login, Outcome};
+use seamline_job::{Destination, Window};
+use seamline_node::Client;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::call::{Call, Caller};
+use crate::{BadInput, raise};
+
+/// Runs a job with these keywords. A dry run fails if the job would be refused.
+#[pyfunction]
+pub fn run(goal: &Bound<'_, PyAny>, keywords: &Bound<'_, PyAny>) -> PyResult<Call> {
+    let options = JobOptions::from_keywords(read(goal, "goal")?, read(keywords, "a keyword")?).map_err(raise)?;
+    Call::start(move |caller| match options.run(caller)? {
+        Outcome::Estimated(estimate) if estimate.refusal.is_some() => {
+            Err(Failure::Refused(estimate.refusal.unwrap_or_default()))
+        }
+        outcome => Ok(outcome),
+    })
+}
+
+/// Makes a cluster's credentials in a folder, unless it has some.
+#[pyfunction]
+pub fn create_credentials(folder: PathBuf) -> PyResult<()> {
+    seamline_cli::create_credentials(&folder).map_err(raise)
+}
+
+pub fn read<T: DeserializeOwned>(value: &Bound<'_, PyAny>, name: &str) -> PyResult<T> {
+    depythonize(value).map_err(|why| BadInput::new_err(format!("{name} will not do: {why}")))
+}
+
+/// Where a cluster is, and who is asking. Each call has a connection of its own, so any thread may make one.
+#[pyclass(frozen)]
+pub struct Cluster {
+    address: Option<String>,
+    login: Login,
+}
+
+impl Cluster {
+    fn call<T: Serialize>(
+        &self,
+        work: impl FnOnce(&Client, &mut Caller) -> Result<T, Failure> + Send + 'static,
+    ) -> PyResult<Call> {
+        let address = self.address.clone();
+        let login = self.login.clone();
+        Call::start(move |caller| work(&login.connect(address.as_deref(), caller)?, caller))
+    }
+}
+
+/// A `job` is a name, a key, or the start of an id.
+#[pymethods]
+impl Cluster {
+    #[new]
+    fn new(address: Option<String>, token_file: Option<PathBuf>) -> Cluster {
+        Cluster { address, login: Login { token_file } }
+    }
+
+    fn nodes(&self) -> PyResult<Call> {
+        self.call(|client, _| Ok(client.nodes()?))
+    }
+
+    fn jobs(&self, user: Option<String>, mine: bool, states: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let filter = Filter { user, mine, state: read(states, "state=")?, older_than: None };
+        self.call(move |client, _| filter.apply(client))
+    }
+
+    fn status(&self, job: String) -> PyResult<Call> {
+        self.call(move |client, _| Ok(client.status(client.find(&job)?)?))
+    }
+
+    fn log(&self, job: String) -> PyResult<Call> {
+        self.call(move |client, _| Ok(client.log(client.find(&job)?)?))
+    }
+
+    fn cancel(&self, job: String) -> PyResult<Call> {
+        self.call(move |client, _| Ok(client.cancel(client.find(&job)?)?))
+    }
+
+    fn forget(&self, job: String) -> PyResult<Call> {
+        self.call(move |client, _| Ok(client.forget(client.find(&job)?)?))
+    }
+
+    fn watch(&self, job: String, first_round: u32) -> PyResult<Call> {
+        self.call(move |client, caller| client.follow(client.find(&job)?, first_round, |event| caller.event(event)))
+    }
+
+    fn fetch(&self, job: String, path: PathBuf, confidence: Option<PathBuf>, window: Option<&str>) -> PyResult<Call> {
+        let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
+        let to = Destination { path, confidence, window: None };
+        self.call(move |client, caller| seamline_cli::fetch(client, client.find(&job)?, to, window, caller))
+    }
+}

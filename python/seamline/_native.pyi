@@ -1,18 +1,24 @@
 import os
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, final
 
 _T = TypeVar("_T", covariant=True)
 _Json = dict[str, Any]
 _Path = str | os.PathLike[str]
 
+__all__ = [
+    "Call", "Cluster", "Folder", "Loan", "Reader", "__version__", "classes", "create_credentials", "georeference", "main", "run",
+    "save_raster",
+]
 __version__: str
 
+@final
 class Call(Iterator[_Json], Generic[_T]):
     def __next__(self) -> _Json: ...
     def result(self) -> _T: ...
     def interrupt(self) -> None: ...
 
+@final
 class Cluster:
     def __new__(cls, address: str | None, token_file: _Path | None) -> Cluster: ...
     def nodes(self) -> Call[list[_Json]]: ...
@@ -24,11 +30,13 @@ class Cluster:
     def watch(self, job: str, first_round: int) -> Call[None]: ...
     def fetch(self, job: str, path: _Path, confidence: _Path | None, window: str | None) -> Call[_Json]: ...
 
+@final
 class Loan:
     def __new__(cls, array: Any, nodata: float | None, crs: str | None, transform: Sequence[float] | None) -> Loan: ...
     @property
     def name(self) -> str: ...
 
+@final
 class Reader:
     name: str
     version: str
@@ -38,6 +46,7 @@ class Reader:
     def __new__(cls, name: str) -> Reader: ...
     def read(self, top: int, left: int, height: int, width: int) -> tuple[bytes, bytes]: ...
 
+@final
 class Folder:
     name: str
     def __new__(cls, name: str) -> Folder: ...

@@ -1,6 +1,7 @@
 //! The flags that decide a job's answer. Each is a setting of the same name, and its default is the task's own.
 
 use std::num::NonZero;
+use std::ops::Not;
 
 use seamline_job::Settings;
 use serde::{Deserialize, Serialize};
@@ -30,8 +31,9 @@ pub struct Label {
     patience: Option<NonZero<u32>>,
 
     /// Add regions over short frustrated cycles of a region graph, where the bound would otherwise stay loose
-    #[arg(long, num_args = 0, default_missing_value = "true")]
-    tighten: Option<bool>,
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Not::not")]
+    tighten: bool,
 
     /// Leave the tiles unconnected, to show what the seams are worth
     #[arg(long = "no-multipliers", hide = true, num_args = 0, default_missing_value = "false")]
@@ -82,8 +84,9 @@ pub struct Learn {
     class_weights: Option<Vec<f64>>,
 
     /// Also learn a penalty for each pair of neighbouring classes. An edge then takes L times as long
-    #[arg(long, num_args = 0, default_missing_value = "true")]
-    learn_penalty: Option<bool>,
+    #[arg(long)]
+    #[serde(default, skip_serializing_if = "Not::not")]
+    learn_penalty: bool,
 
     /// Take local features over this many windows, of 3, 9, 27 and 81 pixels [default: by the bands and classes]
     #[arg(long, value_name = "N")]

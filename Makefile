@@ -4,6 +4,7 @@
 #   make demo     installs Seamline into .venv, labels a satellite image, and shows the map
 #   make test     formatting, lints, Rust tests with the doc examples, and the Python tests from outside
 #   make wheel    installs the Python package into .venv, as `pip install .` would anywhere
+#   make dist     builds a wheel for other machines into out/dist, and tries it without Rust
 #   make bench    the benchmarks that need one machine; BENCHES=one_thread picks some
 
 BENCHES := one_thread pixel_cost smooth_logits full_table peak_memory border_bytes hard_scenes cold_files rasters_in rasters_out local_cluster failover
@@ -13,7 +14,7 @@ export PYTHON := $(CURDIR)/.venv/bin/python
 RUST_TESTS := cargo test --workspace --locked
 PYTHON_TESTS := "$(PYTHON)" -m pytest -n auto --maxprocesses 16 --dist worksteal -rs tests
 
-.PHONY: all build demo test lint build-tests test-rust test-python wheel bench clean
+.PHONY: all build demo test lint build-tests test-rust test-python wheel dist bench clean
 # Only `make test` builds side by side, once it has installed what is needed. Cargo must not take its four jobs for the cores.
 ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
@@ -61,6 +62,10 @@ test-python: all wheel
 wheel: .venv/requirements.txt
 	@$(NEED) compiler
 	"$(PYTHON)" -m pip install --quiet --disable-pip-version-check --force-reinstall --no-deps .
+
+dist:
+	@$(NEED) compiler venv
+	bash tools/wheel.sh
 
 bench: all .venv/requirements.txt
 	"$(PYTHON)" -m pip install --quiet --disable-pip-version-check -r benches/requirements.txt

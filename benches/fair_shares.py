@@ -95,7 +95,7 @@ def run(cluster, seed, a):
     tokens, owner = [cluster.add_user(f"user{n}") for n in range(USERS)], cluster.add_user("owner", "--priority", a.priority)
     models = [f"mosaic:{side}x{side},seed={seed}" for side in SIDES]
     idle = {model: sorted(cluster.label(model, tokens[0]) for _ in range(3))[1] for model in models}
-    side = cluster.largest_side()
+    side = a.side or cluster.largest_side()
     huge = [cluster.ask("label", f"mosaic:{side}x{side},seed={seed + n}", "--detach", token=owner)[0]["job"] for n in range(8)]
     while not cluster.progress(huge):
         time.sleep(0.5)
@@ -116,6 +116,7 @@ if __name__ == "__main__":
     cli.add_argument("--threads", type=int, default=2, help="of each node")
     cli.add_argument("--memory", default="4GiB", help="of each node")
     cli.add_argument("--priority", default="normal", help="the huge job's")
+    cli.add_argument("--side", type=int, help="the huge job's, to give two builds the same one; by default the largest that is admitted")
     cli.add_argument("--seconds", type=float, default=60)
     a = cli.parse_args()
     seeds, shares = bench.seeds(a), []

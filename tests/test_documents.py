@@ -4,6 +4,7 @@ Only the pages that are to be run from the top of a clone find its scripts there
 
 A block that is only indented is not run. That is for what needs other machines, or the reader's own data.
 """
+import json
 import os
 import re
 import subprocess
@@ -72,7 +73,7 @@ def test_the_index_has_every_page():
 
 
 def test_the_http_api_has_every_route():
-    routes = re.findall(r'\.route\("([^"]+)"', (ROOT / "crates/node/src/http/mod.rs").read_text())
+    routes = json.loads((ROOT / "docs/openapi.json").read_text())["paths"]
     paths = [re.sub(r"\{(\w+)\}", lambda name: name[1].upper(), route) for route in routes]
     page = (ROOT / "docs/http-api.md").read_text()
     assert paths and not [path for path in paths if not re.search(f" {path}[`?]", page)]

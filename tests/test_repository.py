@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 
+import licences
+
 ROOT = Path(__file__).resolve().parent.parent
 
 # The crates that each crate may depend on. A new crate must find its place here.
@@ -20,7 +22,7 @@ MAY_USE = {
     "io": {"model"},
     "raster": {"model", "io"},
     "job": {"learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
-    "node": {"model", "grid-labeling", "protocol", "io", "job"},
+    "node": {"model", "protocol", "io", "job"},
     "cli": {"learn", "model", "grid-labeling", "io", "job", "node"},
     "python": {"model", "io", "raster", "job", "node", "cli"},
     "sim": {"model", "grid-labeling", "protocol", "io", "job"},
@@ -130,6 +132,18 @@ def test_no_file_names_a_path_on_somebodys_machine():
 def test_every_crate_comes_from_the_public_registry():
     origins = set(re.findall(r'^source = "(.*)"', (ROOT / "Cargo.lock").read_text(), re.MULTILINE))
     assert origins == {"registry+https://github.com/rust-lang/crates.io-index"}
+
+
+def test_every_library_has_a_permissive_licence():
+    found = {package["name"]: package["license"] or "none" for package in licences.libraries()}
+    assert "zstd-sys" in found and not {name: licence for name, licence in found.items() if not licences.is_permissive(licence)}
+    assert not any(map(licences.is_permissive, ["GPL-3.0", "MIT AND MPL-2.0", "(MIT OR ISC) AND LGPL-2.1", "none"]))
+
+
+def test_the_release_has_one_version():
+    version = re.search(r'^version = "(.*)"', (ROOT / "Cargo.toml").read_text(), re.MULTILINE)[1]
+    assert f"\nversion: {version}\n" in (ROOT / "CITATION.cff").read_text()
+    assert re.search(r"^## (\d\S*)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1] == version
 
 
 def test_no_build_is_tied_to_the_processor_that_made_it():

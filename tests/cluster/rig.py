@@ -103,7 +103,7 @@ class Cluster:
         with contextlib.closing(http.client.HTTPConnection(address)) as connection:
             connection.connect()
             with contextlib.suppress(ConnectionError):
-                connection.request(method, "/v1/" + path, body if body is None or isinstance(body, bytes) else json.dumps(body), headers)
+                connection.request(method, path if path.startswith("/") else "/v1/" + path, body if body is None or isinstance(body, bytes) else json.dumps(body), headers)
             response = connection.getresponse()
             return response, response.read()
 

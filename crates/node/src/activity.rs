@@ -41,7 +41,7 @@ struct Activity {
 }
 
 /// What a node's process really uses. Two of these give its load: the change in `cpu_seconds` over that in `up_seconds`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, utoipa::ToSchema)]
 pub(crate) struct ResourcesView {
     address: String,
     up_seconds: f64,
@@ -50,8 +50,9 @@ pub(crate) struct ResourcesView {
 }
 
 /// How far a job's tiles have come in the first round that is not saved.
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 pub(crate) struct ProgressView {
+    #[schema(value_type = u32)]
     round: Round,
     done: usize,
     working: usize,

@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use bytemuck::{Pod, pod_read_unaligned};
 use half::f16;
-use npyz::{TypeChar, TypeStr};
 use seamline_model::Isa;
 
 /// A kind of number.
@@ -44,19 +43,20 @@ macro_rules! with_type {
 }
 
 impl Element {
-    pub(crate) fn of(kind: &TypeStr) -> Option<Element> {
-        Some(match (kind.type_char(), kind.size_field()) {
-            (TypeChar::Int, 1) => Element::I8,
-            (TypeChar::Int, 2) => Element::I16,
-            (TypeChar::Int, 4) => Element::I32,
-            (TypeChar::Int, 8) => Element::I64,
-            (TypeChar::Uint | TypeChar::Bool, 1) => Element::U8,
-            (TypeChar::Uint, 2) => Element::U16,
-            (TypeChar::Uint, 4) => Element::U32,
-            (TypeChar::Uint, 8) => Element::U64,
-            (TypeChar::Float, 2) => Element::F16,
-            (TypeChar::Float, 4) => Element::F32,
-            (TypeChar::Float, 8) => Element::F64,
+    /// The one that NumPy calls `u1`, `f4` and so on.
+    pub(crate) fn of(code: &str) -> Option<Element> {
+        Some(match code {
+            "i1" => Element::I8,
+            "i2" => Element::I16,
+            "i4" => Element::I32,
+            "i8" => Element::I64,
+            "u1" | "b1" => Element::U8,
+            "u2" => Element::U16,
+            "u4" => Element::U32,
+            "u8" => Element::U64,
+            "f2" => Element::F16,
+            "f4" => Element::F32,
+            "f8" => Element::F64,
             _ => return None,
         })
     }
@@ -66,7 +66,7 @@ impl Element {
         let (kind, bits) = name.split_at(name.find(|it: char| it.is_ascii_digit())?);
         let (_, letter) = [("int", 'i'), ("uint", 'u'), ("float", 'f')].into_iter().find(|known| known.0 == kind)?;
         let bits = bits.parse::<u32>().ok().filter(|bits| bits % 8 == 0)?;
-        Element::of(&format!("<{letter}{}", bits / 8).parse().ok()?)
+        Element::of(&format!("{letter}{}", bits / 8))
     }
 
     /// Whether it can hold fractions.

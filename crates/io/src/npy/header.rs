@@ -1,6 +1,5 @@
-//! The header of a `.npy` file. npyz parses it; what it would take on trust is checked here first.
+//! The header of a `.npy` file, such as `{'descr': '<i2', 'fortran_order': False, 'shape': (480, 640, 5), }`.
 
-use npyz::{DType, Endianness, NpyHeader, Order};
 use seamline_model::InputError;
 
 use super::Element;
@@ -9,6 +8,8 @@ use crate::Blob;
 /// NumPy itself refuses longer headers, and more axes.
 const TEXT_BYTES_MAX: usize = 10_000;
 const AXES_MAX: usize = 64;
+
+const QUOTES: [char; 2] = ['\'', '"'];
 
 pub struct Header {
     pub shape: Vec<u64>,
@@ -37,18 +38,15 @@ impl Header {
             _ => return Err("is not a .npy file; write it with numpy.save".to_owned()),
         };
         let text = start[text_offset..].get(..text_bytes as usize).ok_or_else(damaged)?;
-        // The parser of Python literals recurses, and takes exponential time over nested brackets.
-        if text.iter().filter(|byte| b"{[(".contains(byte)).count() > 2 {
-            return Err(not_numbers("records, or its header is damaged"));
+        let data_offset = (text_offset + text.len()) as u64;
+        let text = str::from_utf8(text).map_err(|_| damaged())?;
+        if value_of(text, "descr").is_some_and(|value| value.starts_with('[')) {
+            return Err(not_numbers("records"));
         }
-        let header = NpyHeader::from_reader(start).map_err(|_| damaged())?;
-        if header.shape().len() > AXES_MAX {
-            return Err(damaged());
-        }
-        let DType::Plain(kind) = header.dtype() else { return Err(not_numbers("records")) };
-        let element = Element::of(&kind).ok_or_else(|| not_numbers(&format!("values of type {kind}")))?;
+        let (kind, fortran, shape) = fields(text).filter(|(.., shape)| shape.len() <= AXES_MAX).ok_or_else(damaged)?;
+        let element = kind.strip_prefix(['<', '>', '|']).and_then(Element::of);
+        let element = element.ok_or_else(|| not_numbers(&format!("values of type {kind}")))?;
 
-        let (shape, data_offset) = (header.shape().to_vec(), (text_offset + text.len()) as u64);
         let claimed = shape.iter().try_fold(element.size() as u64, |bytes, &length| bytes.checked_mul(length));
         let found = file_bytes - data_offset;
         if claimed.is_none_or(|claimed| claimed > found) {
@@ -60,15 +58,8 @@ impl Header {
         if claimed != Some(found) {
             return Err(format!("is longer than its shape {shape:?} needs; write it again with one numpy.save"));
         }
-        let swapped = ![Endianness::Irrelevant, Endianness::of_machine()].contains(&kind.endianness());
-        Ok(Header {
-            shape,
-            element,
-            fortran: header.order() == Order::Fortran,
-            swapped,
-            data_offset,
-            data_bytes: found,
-        })
+        let swapped = kind.starts_with(if cfg!(target_endian = "little") { '>' } else { '<' });
+        Ok(Header { shape, element, fortran, swapped, data_offset, data_bytes: found })
     }
 
     /// The index of the value at a place in the file's order.
@@ -80,4 +71,24 @@ impl Header {
         }
         index
     }
+}
+
+/// The type of the values, whether the first index runs fastest, and the shape.
+fn fields(text: &str) -> Option<(&str, bool, Vec<u64>)> {
+    let text = text.trim().strip_prefix('{')?.strip_suffix('}')?;
+    let (kind, _) = value_of(text, "descr")?.strip_prefix(QUOTES)?.split_once(QUOTES)?;
+    let fortran = match value_of(text, "fortran_order")?.split(',').next()?.trim() {
+        "True" => true,
+        "False" => false,
+        _ => return None,
+    };
+    let (lengths, _) = value_of(text, "shape")?.strip_prefix('(')?.split_once(')')?;
+    let shape = lengths.trim().split_terminator(',').map(|length| length.trim().parse().ok());
+    Some((kind, fortran, shape.collect::<Option<_>>()?))
+}
+
+/// The text from the start of a key's value.
+fn value_of<'a>(text: &'a str, key: &str) -> Option<&'a str> {
+    let (_, rest) = text.split_once(key)?;
+    Some(rest.strip_prefix(QUOTES)?.trim_start().strip_prefix(':')?.trim_start())
 }

@@ -15,20 +15,24 @@ const NAME_CHARACTERS_MAX: usize = 80;
 const SETTING_CHARACTERS_MAX: usize = 200;
 
 /// What tells a job from the others.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default)]
 pub struct Description {
     /// What its user calls it. Several jobs may have one name.
     pub name: Option<String>,
     /// The key that it was submitted with.
     pub key: String,
-    /// Its [lifetime](JobRequest::forget_after_seconds).
+    /// How long after its last round the cluster forgets it, once it has ended.
+    #[schema(value_type = Option<u64>)]
     pub forget_after_seconds: Option<NonZero<u64>>,
     /// What is wanted of the model.
+    #[schema(value_type = String)]
     pub goal: Goal,
     /// How the model is read, and every setting that decides the answer, with the defaults filled in.
+    #[schema(value_type = Object)]
     pub settings: Settings,
     /// If the model is a grid, its size and its tiles.
+    #[schema(value_type = Option<Object>)]
     pub grid: Option<Tiling>,
 }
 

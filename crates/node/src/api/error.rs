@@ -5,7 +5,7 @@ use seamline_protocol::Refusal;
 use serde::{Deserialize, Serialize};
 
 /// On the wire, `{"error": "invalid", "message": "..."}`. Each message names the cause and, if there is one, the fix.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, utoipa::ToSchema)]
 #[serde(tag = "error", content = "message", rename_all = "snake_case")]
 pub enum Error {
     /// The request or its input is wrong, and would be wrong anywhere.

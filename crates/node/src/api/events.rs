@@ -11,10 +11,12 @@ use serde_json::{Value, json};
 use super::Error;
 
 /// How much of a job's stream a reader has seen.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Position {
     /// The first round that it wants.
+    #[param(value_type = u32)]
     pub from: Round,
     /// The number of `recomputed` events that it has seen.
     pub recomputed: u32,

@@ -13,7 +13,7 @@ use super::Description;
 use super::events::{publication, unpublished};
 
 /// A job to run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct JobRequest {
     /// One user's requests with the same key are one job, so a request is safe to repeat.
@@ -23,28 +23,37 @@ pub struct JobRequest {
     pub name: Option<String>,
     /// How long after its last round the cluster is to forget it, once it has ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
     pub forget_after_seconds: Option<NonZero<u64>>,
-    /// What is wanted of the model.
+    /// What is wanted of the model: `label`, `marginals` or `learn`.
     #[serde(default)]
+    #[schema(value_type = String)]
     pub goal: Goal,
-    /// The model.
+    /// The model, named as on the command line.
+    #[schema(value_type = String)]
     pub model: Input,
     /// How to read it, if it is only named. Otherwise how the client read it, to be shown among the job's settings.
     #[serde(default)]
+    #[schema(value_type = Object)]
     pub reading: Reading,
     /// With the model, all that decides the answer.
     #[serde(default)]
+    #[schema(value_type = Object)]
     pub config: Settings,
     /// How many shards carry the tiles.
+    #[schema(value_type = Option<u32>)]
     pub shards: Option<NonZero<u32>>,
     /// How many rounds beyond the last saved one a shard may run. 1 is a barrier.
+    #[schema(value_type = Option<u32>)]
     pub rounds_ahead: Option<NonZero<Round>>,
     /// How much it counts when there is not enough for all, if not as much as its user's jobs usually do.
+    #[schema(value_type = Option<String>)]
     pub priority: Option<Priority>,
     /// The fingerprint of the engine that must run it. By default, that of the node which takes the request.
     pub engine: Option<String>,
     /// Where the cluster is to publish the result, with no client's help. Every node must be able to write there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
     pub output: Option<Destination>,
 }
 
@@ -93,7 +102,7 @@ pub enum Input {
 }
 
 /// Where a job stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum State {
     /// It waits for room.
@@ -120,7 +129,7 @@ impl State {
 }
 
 /// A job at one moment.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct JobView {
     /// Its id.
     pub job: String,
@@ -129,7 +138,8 @@ pub struct JobView {
     pub description: Description,
     /// Who submitted it.
     pub user: String,
-    /// Its priority.
+    /// Its priority: `low`, `normal` or `high`.
+    #[schema(value_type = String)]
     pub priority: Priority,
     /// Its model's name.
     pub model: String,
@@ -138,6 +148,7 @@ pub struct JobView {
     /// Why it is queued, paused or failed.
     pub reason: Option<String>,
     /// The last saved round; 0 before round 1.
+    #[schema(value_type = u32)]
     pub saved_round: Round,
     /// The part of the next round that is done, from 0 to 1.
     pub progress: f64,
@@ -145,6 +156,7 @@ pub struct JobView {
     pub confirmed: bool,
     /// The round that it went on from when the cluster was recovered. Clients may have been shown more before that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u32>)]
     pub recovered_at: Option<Round>,
     /// The `round` event of the last saved round.
     pub report: Option<Value>,
@@ -172,7 +184,7 @@ impl JobView {
 }
 
 /// What a node has logged about a job.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct LogLine {
     /// When, in seconds since 1970, by that node's clock.
     pub time: f64,
@@ -183,11 +195,13 @@ pub struct LogLine {
 }
 
 /// A job's own output.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OutputView {
     /// OUT.
+    #[schema(value_type = String)]
     pub path: PathBuf,
     /// The map of confidence.
+    #[schema(value_type = Option<String>)]
     pub confidence: Option<PathBuf>,
     /// The part that has been written, from 0 to 1.
     pub progress: f64,
@@ -251,7 +265,7 @@ impl From<JobStatus> for JobView {
 }
 
 /// What a job needs over all nodes, beside what they have. The memory is enough for any data; the disk is an estimate.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "event", rename = "estimate")]
 #[allow(missing_docs)]
 pub struct EstimateView {
@@ -292,17 +306,20 @@ impl EstimateView {
 }
 
 /// The best answer that a job has saved so far.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct BestView {
     /// The round that it belongs to.
+    #[schema(value_type = u32)]
     pub round: Round,
     /// That round's event.
     pub report: Value,
     /// The most bytes in one tile's output, which limits how many may be asked for at once.
     pub output_bytes: u64,
     /// What is known of the model.
+    #[schema(value_type = Object)]
     pub model: About,
     /// With the model, all that decided it.
+    #[schema(value_type = Object)]
     pub task: Task,
     /// The job.
     pub status: JobView,

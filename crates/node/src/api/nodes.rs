@@ -4,7 +4,7 @@ use seamline_protocol::{Membership, Usage};
 use serde::{Deserialize, Serialize};
 
 /// What a node says of itself. It asks nobody, so it answers whenever it is alive.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct NodeView {
     /// Its name.
     pub name: String,
@@ -35,7 +35,7 @@ pub struct NodeView {
 }
 
 /// A node, as the leader last described it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct MemberView {
     /// Its name.
     pub name: String,
@@ -58,7 +58,7 @@ pub struct MemberView {
 }
 
 /// What a node that is up is doing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct UsageView {
     /// Its `host:port`.
     pub address: String,

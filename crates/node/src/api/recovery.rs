@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::JobView;
 
 /// The operator's word that the missing voters are gone for good.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct RecoverRequest {
     /// Addresses at which to look for survivors, besides those that the nodes remember.
@@ -13,7 +13,7 @@ pub(crate) struct RecoverRequest {
 }
 
 /// What came of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RecoverView {
     /// False if a quorum answered, so that nothing was changed.
     pub recovered: bool,
@@ -22,7 +22,7 @@ pub struct RecoverView {
 }
 
 /// What a cluster holds once its recovery is over.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RecoveryView {
     /// Every job that a survivor knew. Those with a `recovered_at` may have been further on.
     pub jobs: Vec<JobView>,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::trust::Role;
 
 /// A user to add.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct UserRequest {
     /// Requests with the same key and name give one token, so a request is safe to repeat.
@@ -18,5 +18,6 @@ pub(crate) struct UserRequest {
     pub role: Role,
     /// That of the user's jobs.
     #[serde(default)]
+    #[schema(value_type = String)]
     pub priority: Priority,
 }

@@ -77,7 +77,7 @@ pub enum EtcdConfig {
 }
 
 /// What `GET /v1/etcd` says.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct EtcdReport {
     /// The cluster's identity, unless the node has yet to join one.
     pub identity: Option<String>,

@@ -7,8 +7,9 @@ use axum::Json;
 use axum::extract::{Extension, FromRequestParts, State};
 use axum::http::{HeaderMap, header, request::Parts};
 use axum::response::IntoResponse;
-use serde_json::json;
+use serde::Serialize;
 
+use super::openapi::Nothing;
 use super::{Host, Hosted};
 use crate::api::Error;
 use crate::net::Channel;
@@ -28,6 +29,14 @@ pub(super) struct Caller {
     token: Option<TokenHash>,
     /// The user with their whole role, if a session's request has the CSRF token that was given at its login.
     own_page: Option<User>,
+}
+
+#[derive(Serialize, utoipa::ToSchema)]
+struct Session {
+    name: String,
+    role: Role,
+    /// For the header `Seamline-CSRF`.
+    csrf: String,
 }
 
 /// Finds the user of a request's token, or else of its session.
@@ -62,12 +71,15 @@ fn cookie_name(host: &Host) -> String {
     format!("seamline-{}", host.config.cluster)
 }
 
+/// Who the caller is.
+#[utoipa::path(get, path = "/v1/session", responses((status = OK, body = User)))]
 pub(super) async fn me(Extension(caller): Extension<Caller>) -> Json<User> {
     Json(caller.user)
 }
 
 /// Gives a browser a session for its token, which the page then need not keep. The session's CSRF token is given
 /// only here, so that whoever has only the cookie cannot come by it.
+#[utoipa::path(post, path = "/v1/session", responses((status = OK, body = Session)))]
 pub(super) async fn log_in(
     State(host): Hosted,
     Extension(caller): Extension<Caller>,
@@ -75,13 +87,18 @@ pub(super) async fn log_in(
 ) -> Result<impl IntoResponse, Error> {
     let hash = caller.token.ok_or_else(|| Error::Unauthorized("to log in takes a token".into()))?;
     let session = host.registry.open_session(&hash, SESSION_TIME);
-    let mut answer = json!(caller.user);
-    answer["csrf"] = host.registry.csrf_token(&session).to_string().into();
+    let answer = Session {
+        name: caller.user.name,
+        role: caller.user.role,
+        csrf: host.registry.csrf_token(&session).to_string(),
+    };
     Ok((set_cookie(&host, channel, &session, SESSION_TIME), Json(answer)))
 }
 
+/// Takes a browser's cookie away.
+#[utoipa::path(delete, path = "/v1/session", responses((status = OK, body = Nothing)))]
 pub(super) async fn log_out(State(host): Hosted, Extension(channel): Extension<Channel>) -> impl IntoResponse {
-    (set_cookie(&host, channel, "", Duration::ZERO), Json(json!({})))
+    (set_cookie(&host, channel, "", Duration::ZERO), Json(Nothing {}))
 }
 
 fn set_cookie(host: &Host, channel: Channel, value: &str, age: Duration) -> [(header::HeaderName, String); 1] {

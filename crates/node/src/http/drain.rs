@@ -4,17 +4,20 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
-use serde_json::{Value, json};
 
 use super::Hosted;
 use super::caller::Operator;
+use super::openapi::Nothing;
 use crate::api::Error;
 
 /// etcd lets a voter go only while three are left.
 const VOTERS_LEFT_MIN: usize = 3;
 
+/// For operators: has this node hand over its work and stop.
+///
 /// Answers at once. A node with nobody to hand over to would wait for ever, so it refuses.
-pub(super) async fn drain(State(host): Hosted, Operator(operator): Operator) -> Result<Json<Value>, Error> {
+#[utoipa::path(post, path = "/v1/node/drain", responses((status = OK, body = Nothing)))]
+pub(super) async fn drain(State(host): Hosted, Operator(operator): Operator) -> Result<Json<Nothing>, Error> {
     let (config, membership) = (&host.config, host.driver.membership().await);
     let others = membership.members.iter().filter(|member| member.up && *member.profile.address != config.address);
     let machines: BTreeSet<&str> = others.map(|member| member.profile.machine.as_str()).collect();
@@ -28,5 +31,5 @@ pub(super) async fn drain(State(host): Hosted, Operator(operator): Operator) -> 
     }
     tracing::info!(user = operator.name, "asked to drain");
     host.asked_to_drain.notify_one();
-    Ok(Json(json!({})))
+    Ok(Json(Nothing {}))
 }

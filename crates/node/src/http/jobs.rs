@@ -10,17 +10,20 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::time::timeout;
 
 use super::Hosted;
 use super::caller::{Acting, ActingOnPage, Looking};
 use super::extract::{Job, JsonBody};
+use super::openapi::{Binary, Nothing};
 use crate::api::{Error, EstimateView, JobRequest, JobView, LogLine, Position};
 
 /// A stream begins after so long even if the leader has not said where the job stands. It may have a pause to tell of.
 const LEADER_WAIT: Duration = Duration::from_secs(1);
 
+/// Starts or queues a job, and answers once no crash can lose it.
+#[utoipa::path(post, path = "/v1/jobs", request_body = JobRequest, responses((status = OK, body = JobView)))]
 pub(super) async fn submit(
     State(host): Hosted,
     Acting(service): Acting,
@@ -31,6 +34,8 @@ pub(super) async fn submit(
     service.submit(request).await.map(Json)
 }
 
+/// What a job would need. It starts nothing.
+#[utoipa::path(post, path = "/v1/estimate", request_body = JobRequest, responses((status = OK, body = EstimateView)))]
 pub(super) async fn estimate(
     Acting(service): Acting,
     JsonBody(request): JsonBody<JobRequest>,
@@ -38,38 +43,61 @@ pub(super) async fn estimate(
     service.estimate(request).await.map(Json)
 }
 
+/// Whether this one node can read a job's model, and write its output.
+#[utoipa::path(post, path = "/v1/check", request_body = JobRequest, responses((status = OK, body = Nothing)))]
 pub(super) async fn check(
     Acting(service): Acting,
     JsonBody(request): JsonBody<JobRequest>,
-) -> Result<Json<Value>, Error> {
-    service.prepare(request).await.map(|_| Json(json!({})))
+) -> Result<Json<Nothing>, Error> {
+    service.prepare(request).await.map(|_| Json(Nothing {}))
 }
 
+/// Keeps a piece of an uploaded model, and gives its hash. This is for the program's own use.
+#[utoipa::path(
+    post, path = "/v1/blobs", request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = String, content_type = "application/json"))
+)]
 pub(super) async fn put_blob(Acting(service): Acting, content: Bytes) -> Result<Json<String>, Error> {
     service.put_blob(content).await.map(|blob| Json(blob.to_string()))
 }
 
-pub(super) async fn list(Looking(service): Looking) -> Result<Json<Vec<JobView>>, Error> {
+/// The status of every job that is remembered, oldest first.
+#[utoipa::path(get, path = "/v1/jobs", responses((status = OK, body = Vec<JobView>)))]
+pub(super) async fn list_jobs(Looking(service): Looking) -> Result<Json<Vec<JobView>>, Error> {
     service.jobs().await.map(Json)
 }
 
+/// Where a job stands.
+#[utoipa::path(get, path = "/v1/jobs/{job}", responses((status = OK, body = JobView)))]
 pub(super) async fn status(Looking(service): Looking, Job(job): Job) -> Result<Json<JobView>, Error> {
     service.status(job).await.map(Json)
 }
 
+/// What the nodes that are up remember having logged about a job.
+#[utoipa::path(get, path = "/v1/jobs/{job}/log", responses((status = OK, body = Vec<LogLine>)))]
 pub(super) async fn log(State(host): Hosted, Job(job): Job) -> Json<Vec<LogLine>> {
     Json(host.observer.log(job).await)
 }
 
+/// Stops a job, unless it has ended. What it has saved can still be fetched.
+#[utoipa::path(post, path = "/v1/jobs/{job}/cancel", responses((status = OK, body = JobView)))]
 pub(super) async fn cancel(ActingOnPage(service): ActingOnPage, Job(job): Job) -> Result<Json<JobView>, Error> {
     service.cancel(job).await.map(Json)
 }
 
-pub(super) async fn forget(Acting(service): Acting, Job(job): Job) -> Result<Json<Value>, Error> {
-    service.forget(job).await.map(|()| Json(json!({})))
+/// Forgets a job that has ended, with its results and its uploaded input.
+#[utoipa::path(delete, path = "/v1/jobs/{job}", responses((status = OK, body = Nothing)))]
+pub(super) async fn forget(Acting(service): Acting, Job(job): Job) -> Result<Json<Nothing>, Error> {
+    service.forget(job).await.map(|()| Json(Nothing {}))
 }
 
+/// A job's events until it ends, one JSON object a line.
+///
 /// An error before the first event has its own status. A later one only ends the stream, and the reader resumes it.
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/events", params(Position),
+    responses((status = OK, body = String, content_type = "application/x-ndjson"))
+)]
 pub(super) async fn events(
     Looking(service): Looking,
     Job(job): Job,
@@ -102,6 +130,8 @@ fn without_stale_progress(
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[tokio::test]

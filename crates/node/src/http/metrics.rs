@@ -21,6 +21,11 @@ const STORE_WAIT: Duration = Duration::from_secs(3);
 
 type Labels = Vec<(&'static str, String)>;
 
+/// Figures for Prometheus.
+#[utoipa::path(
+    get, path = "/metrics",
+    responses((status = OK, body = String, content_type = "application/openmetrics-text"))
+)]
 pub(super) async fn scrape(State(host): Hosted, Looking(service): Looking) -> impl IntoResponse {
     let (node, mut registry) = (host.describe().await, Registry::with_prefix("seamline"));
     add_node(&mut registry, &node);

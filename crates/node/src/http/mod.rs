@@ -6,6 +6,7 @@ mod extract;
 mod gate;
 mod jobs;
 mod metrics;
+mod openapi;
 mod page;
 mod recovery;
 mod results;
@@ -15,9 +16,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::{DefaultBodyLimit, State};
-use axum::routing::{delete, get, post};
+use axum::routing::get;
 use axum::{Json, Router, middleware};
 use tokio::sync::Notify;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 use self::caller::Looking;
 use crate::NodeConfig;
@@ -51,34 +54,38 @@ type Hosted = State<Arc<Host>>;
 
 pub(crate) fn routes(host: Host) -> Router {
     let host = Arc::new(host);
-    Router::new()
-        .route("/metrics", get(metrics::scrape))
-        .route("/v1/node", get(node))
-        .route("/v1/node/drain", post(drain::drain))
-        .route("/v1/nodes", get(nodes))
-        .route("/v1/usage", get(usage))
-        .route("/v1/resources", get(page::resources))
-        .route("/v1/etcd", get(etcd))
-        .route("/v1/recovery", get(recovery::outcome).post(recovery::recover))
-        .route("/v1/session", get(caller::me).post(caller::log_in).delete(caller::log_out))
-        .route("/v1/users", get(users::list).post(users::add))
-        .route("/v1/users/{name}", delete(users::revoke))
-        .route(BLOBS_PATH, post(jobs::put_blob))
-        .route("/v1/check", post(jobs::check))
-        .route("/v1/estimate", post(jobs::estimate))
-        .route("/v1/jobs", get(jobs::list).post(jobs::submit))
-        .route("/v1/jobs/{job}", get(jobs::status).delete(jobs::forget))
-        .route("/v1/jobs/{job}/cancel", post(jobs::cancel))
-        .route("/v1/jobs/{job}/events", get(jobs::events))
-        .route("/v1/jobs/{job}/log", get(jobs::log))
-        .route("/v1/jobs/{job}/best", get(results::best))
-        .route("/v1/jobs/{job}/labels", get(results::labels))
-        .route("/v1/jobs/{job}/progress", get(page::progress))
-        .route("/v1/jobs/{job}/guide", get(page::guide))
-        .route("/v1/jobs/{job}/map", get(page::map))
-        .route("/v1/jobs/{job}/rounds/{round}/sketch", get(page::sketch))
-        .route("/v1/jobs/{job}/rounds/{round}/tiles", post(results::tiles))
-        .route("/v1/jobs/{job}/rounds/{round}/pieces", post(results::piece))
+    let (router, operations) = OpenApiRouter::new()
+        .routes(routes!(metrics::scrape))
+        .routes(routes!(node))
+        .routes(routes!(drain::drain))
+        .routes(routes!(nodes))
+        .routes(routes!(usage))
+        .routes(routes!(page::resources))
+        .routes(routes!(etcd))
+        .routes(routes!(recovery::outcome, recovery::recover))
+        .routes(routes!(caller::me, caller::log_in, caller::log_out))
+        .routes(routes!(users::list_users, users::add_user))
+        .routes(routes!(users::revoke_user))
+        .routes(routes!(jobs::put_blob))
+        .routes(routes!(jobs::check))
+        .routes(routes!(jobs::estimate))
+        .routes(routes!(jobs::list_jobs, jobs::submit))
+        .routes(routes!(jobs::status, jobs::forget))
+        .routes(routes!(jobs::cancel))
+        .routes(routes!(jobs::events))
+        .routes(routes!(jobs::log))
+        .routes(routes!(results::best))
+        .routes(routes!(results::labels))
+        .routes(routes!(page::progress))
+        .routes(routes!(page::guide))
+        .routes(routes!(page::map))
+        .routes(routes!(page::sketch))
+        .routes(routes!(results::tiles))
+        .routes(routes!(results::piece))
+        .split_for_parts();
+    let description = Json(openapi::describe(operations));
+    router
+        .route("/openapi.json", get(description))
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
         .layer(DefaultBodyLimit::disable()) // The gate has limits of its own.
         .layer(middleware::from_fn_with_state(host.clone(), gate::pass))
@@ -111,18 +118,26 @@ impl Host {
     }
 }
 
+/// What this node says of itself. It asks nobody, so it shows whether the node is alive.
+#[utoipa::path(get, path = "/v1/node", responses((status = OK, body = NodeView)))]
 async fn node(State(host): Hosted) -> Json<NodeView> {
     Json(host.describe().await)
 }
 
+/// What each node that is up is doing.
+#[utoipa::path(get, path = "/v1/usage", responses((status = OK, body = Vec<UsageView>)))]
 async fn usage(Looking(service): Looking) -> Result<Json<Vec<UsageView>>, Error> {
     service.usage().await.map(Json)
 }
 
+/// What this node knows of etcd and its voters.
+#[utoipa::path(get, path = "/v1/etcd", responses((status = OK, body = EtcdReport)))]
 async fn etcd(State(host): Hosted) -> Json<EtcdReport> {
     Json(host.etcd.report())
 }
 
+/// Every node, as the leader last described it.
+#[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = Vec<MemberView>)))]
 async fn nodes(State(host): Hosted) -> Json<Vec<MemberView>> {
     Json(MemberView::all(host.driver.membership().await))
 }

@@ -9,12 +9,12 @@ use axum::routing::get;
 use axum::{Json, Router};
 use seamline_job::{BACKDROP_STEP_MAX, Backdrop, Layer, Sketch, Source, Spec};
 use seamline_model::Round;
-use serde::Deserialize;
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize};
 
 use super::Hosted;
 use super::caller::{ActingOnPage, Looking};
 use super::extract::Job;
+use super::openapi::Binary;
 use super::results::{Decoder, garbled};
 use crate::activity::{ProgressView, ResourcesView};
 use crate::api::{Error, JobId};
@@ -55,11 +55,14 @@ pub(super) fn files() -> Router {
     })
 }
 
+/// The processor time and the memory of each node's process.
+#[utoipa::path(get, path = "/v1/resources", responses((status = OK, body = Vec<ResourcesView>)))]
 pub(super) async fn resources(State(host): Hosted) -> Json<Vec<ResourcesView>> {
     Json(host.observer.resources().await)
 }
 
 /// Which tiles have done the next round. This is progress and not output: no label is shown before it is saved.
+#[utoipa::path(get, path = "/v1/jobs/{job}/progress", responses((status = OK, body = Option<ProgressView>)))]
 pub(super) async fn progress(
     State(host): Hosted,
     Looking(service): Looking,
@@ -69,19 +72,40 @@ pub(super) async fn progress(
     Ok(Json(host.observer.progress(job, grid).await))
 }
 
+#[derive(Serialize, utoipa::ToSchema)]
+pub(super) struct MapView {
+    round: u32,
+    goal: String,
+    height: u64,
+    width: u64,
+    classes: Vec<ClassView>,
+    /// The greatest step at which its guide image can be had, if it has one.
+    guide_step_max: Option<u32>,
+}
+
+#[derive(Serialize, utoipa::ToSchema)]
+struct ClassView {
+    name: String,
+    /// Red, green and blue.
+    colour: [u8; 3],
+}
+
 /// The size and the classes of the best result so far, and the round that it belongs to.
-pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json<Value>, Error> {
+#[utoipa::path(get, path = "/v1/jobs/{job}/map", responses((status = OK, body = MapView)))]
+pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json<MapView>, Error> {
     let best = service.best(job).await?;
     let shape = best.model.shape().ok_or_else(|| Error::Invalid(format!("the result of job {job} is not a grid")))?;
     let legend = &best.model.map.legend;
     let names = legend.names().map(str::to_owned).chain((legend.names().len()..).map(|class| format!("class {class}")));
     let classes = (0..=u8::MAX).zip(names).take(shape.labels);
-    let classes: Vec<_> = classes.map(|(class, name)| json!({"name": name, "colour": legend.colour(class)})).collect();
-    let (height, width, goal) = (shape.height, shape.width, best.task.goal());
-    let guide_step_max = backdrop(&service, job).await?.map(|_| BACKDROP_STEP_MAX);
-    Ok(Json(
-        json!({"round": best.round, "goal": goal, "height": height, "width": width, "classes": classes, "guide_step_max": guide_step_max}),
-    ))
+    Ok(Json(MapView {
+        round: best.round,
+        goal: best.task.goal().to_string(),
+        height: shape.height,
+        width: shape.width,
+        classes: classes.map(|(class, name)| ClassView { name, colour: legend.colour(class) }).collect(),
+        guide_step_max: backdrop(&service, job).await?.map(|_| BACKDROP_STEP_MAX),
+    }))
 }
 
 /// An uploaded model has none: only the strengths of its edges were sent.
@@ -92,7 +116,8 @@ async fn backdrop(service: &Service, job: JobId) -> Result<Option<Backdrop>, Err
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub(super) struct WantedOfGuide {
     top: u64,
@@ -100,7 +125,13 @@ pub(super) struct WantedOfGuide {
     step: u32,
 }
 
+/// 256 x 256 dots of a job's guide image, as red, green, blue and opacity.
+///
 /// This opens one of the job's inputs, which a viewer may not have a node do.
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/guide", params(WantedOfGuide),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn guide(
     ActingOnPage(service): ActingOnPage,
     Job(job): Job,
@@ -114,15 +145,24 @@ pub(super) async fn guide(
     decoder.answer(picture).await
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Wanted {
+    /// `labels` or `gap`.
+    #[param(value_type = String)]
     layer: Layer,
     top: u64,
     left: u64,
+    #[param(value_type = u32)]
     step: NonZero<u32>,
 }
 
+/// 256 x 256 bytes: the label of every `step`-th pixel, or its tile's gap.
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/rounds/{round}/sketch", params(Wanted),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn sketch(
     Looking(service): Looking,
     Job(job): Job,

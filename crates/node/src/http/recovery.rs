@@ -9,6 +9,11 @@ use super::caller::Operator;
 use super::extract::JsonBody;
 use crate::api::{Error, JobView, RecoverRequest, RecoverView, RecoveryView};
 
+/// For operators: recovers the cluster, unless a quorum answers.
+#[utoipa::path(
+    post, path = "/v1/recovery", request_body = RecoverRequest,
+    responses((status = OK, body = RecoverView))
+)]
 pub(super) async fn recover(
     State(host): Hosted,
     Operator(operator): Operator,
@@ -20,6 +25,8 @@ pub(super) async fn recover(
     Ok(Json(RecoverView { recovered: identity.is_some(), survivors }))
 }
 
+/// For operators: waits for a recovery to end, and gives what the cluster then holds.
+#[utoipa::path(get, path = "/v1/recovery", responses((status = OK, body = RecoveryView)))]
 pub(super) async fn outcome(State(host): Hosted, _: Operator) -> Result<Json<RecoveryView>, Error> {
     match host.driver.ask(Request::Recovery).await {
         Reply::Recovery(recovery) => {

@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use super::caller::Looking;
 use super::extract::{Job, JsonBody};
 use super::gate::Paid;
+use super::openapi::Binary;
 use crate::api::{BestView, Error, JobId, Window};
 use crate::quota::Share;
 use crate::service::Service;
@@ -25,10 +26,17 @@ use crate::trust::Role;
 /// The most pixels that a node decodes for one request. A client that wants more takes tiles and decodes them itself.
 const WINDOW_PIXELS_MAX: usize = 2048 * 2048;
 
+/// A job's best saved round, which is then kept while it is being read.
+#[utoipa::path(get, path = "/v1/jobs/{job}/best", responses((status = OK, body = BestView)))]
 pub(super) async fn best(Looking(service): Looking, Job(job): Job) -> Result<Json<BestView>, Error> {
     service.best(job).await.map(Json)
 }
 
+/// The encoded outputs of some tiles. This is for the program's own use.
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/rounds/{round}/tiles", request_body = Vec<u32>,
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn tiles(
     Looking(service): Looking,
     Job(job): Job,
@@ -81,6 +89,10 @@ pub(super) fn garbled() -> Error {
 }
 
 /// Paints one piece of a raster that the caller will publish.
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/rounds/{round}/pieces", request_body = Object,
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn piece(
     Looking(service): Looking,
     Job(job): Job,
@@ -99,13 +111,19 @@ pub(super) async fn piece(
     Ok((Extension(Paid::with(turn)), Body::from_stream(frames)))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Wanted {
+    /// TOP,LEFT,HxW. By default the whole grid, which may have up to 2048 x 2048 pixels.
     window: Option<String>,
 }
 
 /// A window of the best labeling, one byte a pixel, row by row.
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/labels", params(Wanted),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn labels(
     Looking(service): Looking,
     Job(job): Job,

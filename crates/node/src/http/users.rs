@@ -2,35 +2,48 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use serde_json::{Value, json};
+use serde::Serialize;
 
 use super::Hosted;
 use super::caller::Operator;
 use super::extract::JsonBody;
+use super::openapi::Nothing;
 use crate::api::{Error, UserRequest};
 use crate::trust::User;
 
-pub(super) async fn list(State(host): Hosted, _: Operator) -> Result<Json<Vec<User>>, Error> {
+#[derive(Serialize, utoipa::ToSchema)]
+pub(super) struct NewUser {
+    /// It is not stored, and cannot be shown again.
+    token: String,
+}
+
+/// For operators: all users.
+#[utoipa::path(get, path = "/v1/users", responses((status = OK, body = Vec<User>)))]
+pub(super) async fn list_users(State(host): Hosted, _: Operator) -> Result<Json<Vec<User>>, Error> {
     host.registry.list().await.map(Json)
 }
 
-pub(super) async fn add(
+/// For operators: adds a user, and gives their token.
+#[utoipa::path(post, path = "/v1/users", request_body = UserRequest, responses((status = OK, body = NewUser)))]
+pub(super) async fn add_user(
     State(host): Hosted,
     Operator(operator): Operator,
     JsonBody(UserRequest { key, name, role, priority }): JsonBody<UserRequest>,
-) -> Result<Json<Value>, Error> {
+) -> Result<Json<NewUser>, Error> {
     let user = User { name, role, priority, revoked: false };
     let token = host.registry.add(&user, &key).await?;
     tracing::info!(user = user.name, %role, %priority, by = operator.name, "added a user");
-    Ok(Json(json!({"token": token.reveal()})))
+    Ok(Json(NewUser { token: token.reveal() }))
 }
 
-pub(super) async fn revoke(
+/// For operators: revokes a user's token.
+#[utoipa::path(delete, path = "/v1/users/{name}", responses((status = OK, body = Nothing)))]
+pub(super) async fn revoke_user(
     State(host): Hosted,
     Operator(operator): Operator,
     Path(name): Path<String>,
-) -> Result<Json<Value>, Error> {
+) -> Result<Json<Nothing>, Error> {
     host.registry.revoke(&name).await?;
     tracing::info!(user = name, by = operator.name, "revoked a user");
-    Ok(Json(json!({})))
+    Ok(Json(Nothing {}))
 }

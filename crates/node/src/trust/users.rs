@@ -16,7 +16,7 @@ const NAME_BYTES_MAX: usize = 64;
 const ROWS_MAX: usize = 3000;
 
 /// What a user may do. Each role includes those before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// See all jobs, results and nodes.
@@ -29,7 +29,7 @@ pub enum Role {
 }
 
 /// Somebody who was given a token.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct User {
     /// Jobs belong to a name, and so outlast a change of token.
@@ -39,6 +39,7 @@ pub struct User {
     pub role: Role,
     /// That of the user's jobs, which may ask for less.
     #[serde(default)]
+    #[schema(value_type = String)]
     pub priority: Priority,
     /// Whether the token has been taken back.
     #[serde(default)]

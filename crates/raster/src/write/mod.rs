@@ -212,7 +212,7 @@ impl Output {
             return Err(OutputError::Unusable(format!("the values for {} have the wrong size", self.place)));
         }
         for piece in self.product.pieces() {
-            let blocks = self.encoder(piece)?.add(extent, (0, 0), values).map_err(|cause| self.failed(cause))?;
+            let blocks = self.encoder(piece).add(extent, (0, 0), values).map_err(|cause| self.failed(cause))?;
             let mut writer = self.piece_writer(piece)?;
             blocks.into_iter().try_for_each(|block| writer.add(block))?;
             writer.finish()?;

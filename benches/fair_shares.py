@@ -97,7 +97,8 @@ def run(cluster, seed, a):
     idle = {model: sorted(cluster.label(model, tokens[0]) for _ in range(3))[1] for model in models}
     side = a.side or cluster.largest_side()
     huge = [cluster.ask("label", f"mosaic:{side}x{side},seed={seed + n}", "--detach", token=owner)[0]["job"] for n in range(8)]
-    while not cluster.progress(huge):
+    # The first tenth of a job's progress stands for the opening of its tiles, which is far quicker than the rest.
+    while cluster.progress(huge) <= 0.1:
         time.sleep(0.5)
     alone, _ = cluster.pace(huge, lambda: time.sleep(8))
     shared, timed = cluster.pace(huge, lambda: crowd(cluster, tokens, idle, a.seconds, seed))

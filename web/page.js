@@ -61,6 +61,16 @@ async function showJob() {
   if (job.job !== followed.job) return;
   showFigures(part("figures"), job, tiles);
   atlas.showTiles(job, tiles);
+  await showLog();
+}
+
+// Every node is asked for its lines, so that is done only while somebody reads them.
+async function showLog() {
+  if (!part("log").open) return;
+  const { job } = followed;
+  const lines = await get(`jobs/${job}/log`).catch(() => []);
+  const text = lines.map(({ time, node, text }) => `${new Date(1000 * time).toLocaleTimeString("en-GB")}  ${node}  ${text}`);
+  if (job === followed.job) part("log-lines").textContent = text.join("\n") || "The nodes remember nothing about this job.";
 }
 
 function raiseAlarm(lines) {
@@ -109,6 +119,7 @@ part("login").onsubmit = async (event) => {
 };
 part("leave").onclick = () => logOut().then(() => location.reload());
 part("filter").oninput = showJob;
+part("log").ontoggle = showLog;
 window.onhashchange = showJob;
 
 for (;;) {

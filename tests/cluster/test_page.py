@@ -74,6 +74,8 @@ def test_the_page_shows_a_job_its_map_and_the_machines(up, browser, tmp_path):
     expect(browser.locator("#machines .up, #machines .leader")).to_have_count(4)
     expect(browser.locator("#charts .u-label")).to_have_text(["round", "bound", "score", "round", "gap"])
     assert cluster.token() not in browser.content()
+    browser.locator("#log summary").click()
+    expect(browser.locator("#log-lines")).to_contain_text("submitted")
 
     browser.locator("#charts .u-over").first.hover(position={"x": 1, "y": 50})
     expect(browser.locator("#charts .u-value").nth(2)).to_have_text(f"{job.rounds[0]['score']:,}")

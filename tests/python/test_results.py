@@ -1,10 +1,12 @@
 """A result in memory can be saved, knows where it lies, and shows itself in a notebook."""
 import io
+import json
 import pickle
 
 import numpy as np
 import pytest
 import rasterio
+import zarr
 from PIL import Image
 
 import rasters
@@ -23,7 +25,11 @@ def scores(logits, tmp_path_factory):
 
 
 def content(path):
-    return {file.name: file.read_bytes() for file in path.rglob("*") if file.is_file()} if path.is_dir() else path.read_bytes()
+    """A Zarr store's files are signed by the attempt that wrote them, so they differ in bytes that mean nothing."""
+    if path.suffix != ".zarr":
+        return path.read_bytes()
+    store = zarr.open_group(path)
+    return dict(store.attrs), {name: (dict(array.attrs), array[...].tobytes()) for name, array in store.arrays()}
 
 
 def picture(result):
@@ -33,7 +39,7 @@ def picture(result):
 @pytest.mark.parametrize("goal", [seamline.label, seamline.marginals])
 @pytest.mark.parametrize("ending", [".tif", ".zarr"])
 def test_a_saved_result_is_the_file_that_the_job_would_have_written(scores, tmp_path, goal, ending):
-    (tmp_path / "legend.json").write_text(str(LEGEND).replace("'", '"'))
+    (tmp_path / "legend.json").write_text(json.dumps(LEGEND))
     keywords = READ | {"legend": tmp_path / "legend.json"}
     goal(scores, tmp_path / f"written{ending}", **keywords)
     pickle.loads(pickle.dumps(goal(scores, **keywords))).save(tmp_path / f"saved{ending}")

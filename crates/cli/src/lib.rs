@@ -13,6 +13,7 @@ mod frontend;
 mod keywords;
 mod report;
 mod signals;
+mod spelling;
 mod terminal;
 
 use std::ffi::OsString;
@@ -21,12 +22,13 @@ use std::sync::OnceLock;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 pub use commands::jobs::Filter;
+pub use commands::login::Login;
 pub use commands::results::{Answer, fetch};
 pub use commands::run::{JobOptions, Outcome};
-pub use commands::users::{Login, create_credentials};
+pub use commands::users::create_credentials;
 pub use failure::Failure;
 pub use frontend::Frontend;
-pub use keywords::with_keywords;
+pub use spelling::with_keywords;
 
 /// Inference on huge graphical models, with a proof, and the same bits on one core or a thousand machines.
 #[derive(Parser)]

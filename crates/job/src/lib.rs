@@ -22,6 +22,8 @@
 //! | `sketch` | From some of them to a small picture |
 //! | `backdrop` | The same of the guide image |
 
+#![forbid(unsafe_code)]
+
 mod backdrop;
 mod contained;
 mod engine;

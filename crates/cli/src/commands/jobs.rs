@@ -8,8 +8,8 @@ use seamline_node::Client;
 use seamline_node::api::{Error, JobId, JobView, State, Window};
 use serde_json::json;
 
+use super::login::Cluster;
 use super::results::{Answer, fetch};
-use super::users::{CLUSTER_VARIABLE, Login};
 use crate::failure::Failure;
 use crate::frontend::Frontend;
 use crate::report::{Reporter, listing};
@@ -104,20 +104,6 @@ pub struct Forget {
 }
 
 #[derive(clap::Args)]
-pub struct Cluster {
-    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node (or of several, with commas)
-    #[arg(long, value_name = "DIR_OR_URL", env = CLUSTER_VARIABLE)]
-    cluster: String,
-
-    #[command(flatten)]
-    login: Login,
-
-    /// Print one JSON object a line
-    #[arg(long)]
-    pub json: bool,
-}
-
-#[derive(clap::Args)]
 pub struct Job {
     /// The job's name, its key, or the start of its id
     job: String,
@@ -129,8 +115,8 @@ pub struct Job {
 impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
-            Command::Jobs { filter, on } => on.list(&filter.apply(&on.connect()?)?),
-            Command::Nodes(on) => on.list_nodes(),
+            Command::Jobs { filter, on } => list(&on, &filter.apply(&on.connect()?)?),
+            Command::Nodes(on) => on.connect()?.nodes()?.iter().try_for_each(|node| on.show(node, listing::of_node)),
             Command::Drain { node, on } => drain(&on.connect()?, &node),
             Command::Status(job) => job.show_after(Client::status),
             Command::Log(job) => job.log(),
@@ -142,23 +128,11 @@ impl Command {
     }
 }
 
-impl Cluster {
-    pub fn connect(&self) -> Result<Client, Failure> {
-        self.login.connect(Some(&self.cluster), &Reporter::new(self.json))
+fn list(on: &Cluster, jobs: &[JobView]) -> Result<(), Failure> {
+    if on.json {
+        return jobs.iter().try_for_each(|job| terminal::print(json!(job)));
     }
-
-    fn list(&self, jobs: &[JobView]) -> Result<(), Failure> {
-        if self.json { jobs.iter().try_for_each(|job| self.show(job)) } else { terminal::print(listing::of_jobs(jobs)) }
-    }
-
-    fn list_nodes(&self) -> Result<(), Failure> {
-        let line = |node| if self.json { json!(node).to_string() } else { listing::of_node(&node) };
-        self.connect()?.nodes()?.into_iter().map(line).try_for_each(terminal::print)
-    }
-
-    fn show(&self, job: &JobView) -> Result<(), Failure> {
-        terminal::print(if self.json { json!(job).to_string() } else { listing::of_job(job) })
-    }
+    terminal::print(listing::of_jobs(jobs))
 }
 
 impl Filter {
@@ -196,7 +170,7 @@ impl Forget {
         if self.dry_run {
             let mut jobs = client.jobs()?;
             jobs.retain(|job| job.job.parse().is_ok_and(|id| ids.contains(&id)));
-            return self.on.list(&jobs);
+            return list(&self.on, &jobs);
         }
         let mut refusals = Vec::new();
         for id in ids {
@@ -229,13 +203,12 @@ impl Job {
 
     fn show_after(&self, request: fn(&Client, JobId) -> Result<JobView, Error>) -> Result<(), Failure> {
         let (client, job) = self.find()?;
-        self.on.show(&request(&client, job)?)
+        self.on.show(&request(&client, job)?, listing::of_job)
     }
 
     fn log(&self) -> Result<(), Failure> {
         let (client, job) = self.find()?;
-        let text = |line| if self.on.json { json!(line).to_string() } else { listing::of_log_line(&line) };
-        client.log(job)?.into_iter().map(text).try_for_each(terminal::print)
+        client.log(job)?.iter().try_for_each(|line| self.on.show(line, listing::of_log_line))
     }
 
     fn watch(&self, from: u32) -> Result<(), Failure> {

@@ -6,6 +6,7 @@ mod evaluate;
 pub mod examples;
 mod export;
 pub mod jobs;
+pub mod login;
 mod node;
 pub mod results;
 pub mod run;

@@ -45,7 +45,7 @@ impl Header {
         }
         let (kind, fortran, shape) = fields(text).filter(|(.., shape)| shape.len() <= AXES_MAX).ok_or_else(damaged)?;
         let element = kind.strip_prefix(['<', '>', '|']).and_then(Element::of);
-        let element = element.ok_or_else(|| not_numbers(&format!("values of type {kind}")))?;
+        let element = element.ok_or_else(|| not_numbers(&format!("values of type {}", kind.escape_debug())))?;
 
         let claimed = shape.iter().try_fold(element.size() as u64, |bytes, &length| bytes.checked_mul(length));
         let found = file_bytes - data_offset;

@@ -266,9 +266,10 @@ impl From<JobStatus> for JobView {
 
 /// What a job needs over all nodes, beside what they have. The memory is enough for any data; the disk is an estimate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(tag = "event", rename = "estimate")]
 #[allow(missing_docs)]
 pub struct EstimateView {
+    /// Always `estimate`, so that it can be printed among events.
+    pub event: String,
     pub tiles: u32,
     pub shards: u32,
     pub memory_needed_bytes: u64,
@@ -290,6 +291,7 @@ pub struct EstimateView {
 impl EstimateView {
     pub(crate) fn new(tiles: u32, input_bytes: Option<u64>, estimate: Estimate) -> EstimateView {
         EstimateView {
+            event: "estimate".into(),
             tiles,
             shards: estimate.shards,
             memory_needed_bytes: estimate.memory_needed,

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use seamline_node::api::{JobView, RecoverView, RecoveryView};
 use seamline_node::etcd::{Creation, order_creation};
 
-use crate::commands::users::{Login, make_credentials};
+use crate::commands::login::Login;
+use crate::commands::users::make_credentials;
 use crate::failure::Failure;
 use crate::report::Reporter;
 use crate::report::listing;

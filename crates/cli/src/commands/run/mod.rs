@@ -17,8 +17,8 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::describe;
+use super::login::{CLUSTER_VARIABLE, usual_cluster};
 use super::results::Answer;
-use super::users::{CLUSTER_VARIABLE, usual_cluster};
 use crate::failure::Failure;
 use crate::frontend::Frontend;
 use crate::report::{Reporter, listing};

@@ -13,7 +13,7 @@ use serde_json::{Map, Value};
 
 use super::files::{self, Files};
 use super::settings;
-use crate::commands::users::Login;
+use crate::commands::login::Login;
 use crate::commands::{Age, threads_or_all};
 use crate::failure::Failure;
 use crate::keywords::{Keywords, parsed};

@@ -98,6 +98,9 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Fencing a late writer](fencing-a-late-writer.md) | Why a result is moved into place from a folder that its successor can empty |
 | [The nightly run and the first screen](the-nightly-run-and-the-first-screen.md) | How a night publishes, where a warm start fails, and what the README may claim |
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
+| [Typed bindings](typed-bindings.md) | How one struct became both a flag and a keyword, and why that added code |
+| [Finishing the team's tools](finishing-the-teams-tools.md) | The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one |
+| [The first release](the-first-release.md) | The wheel, the licences, the dependencies and the OpenAPI file |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |
 | [The simplifying pass](simplifying.md) | What a second reading removed, and the bugs that it found |

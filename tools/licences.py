@@ -40,8 +40,8 @@ def notices(package):
     """The texts in a crate, with those of any C library that it bundles."""
     files = [path for path in Path(package["manifest_path"]).parent.rglob("*") if NOTICE.fullmatch(path.name) and path.is_file()]
     texts = [path.read_text(errors="replace").strip() for path in sorted(files) if path.suffix not in (".rs", ".py")]
-    # zstd offers the GPL as an alternative to the BSD licence, which is the one that we take.
-    return [text for text in texts if not text.startswith("GNU GENERAL PUBLIC LICENSE")]
+    # zstd offers the GPL as an alternative to its BSD licence. lz4 has it for its command and its tests, which are not built.
+    return [text for text in texts if not re.search("GNU GENERAL PUBLIC LICENSE|GNU General Public License|License: GPL", text)]
 
 
 def main():

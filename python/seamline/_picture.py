@@ -17,14 +17,14 @@ def step_for(height: int, width: int) -> int:
     return -(-max(height, width) // SIDE_MAX)
 
 
-def png(codes: Array, classes: Sequence[tuple[int, bytes]]) -> bytes:
-    """`codes` is (y, x), and `classes` has each one's code and colour. Any other code is transparent."""
+def png(classes: Array, colours: Sequence[bytes]) -> bytes:
+    """`classes` is (y, x). A number that has no colour is transparent."""
     palette = np.zeros((256, 4), np.uint8)
-    for code, colour in classes:
-        palette[code] = (*colour, 255)
-    height, width = codes.shape
+    for index, colour in enumerate(colours):
+        palette[index] = (*colour, 255)
+    height, width = classes.shape
     # Each row begins with a 0, for "no filter". The header says 8 bits a pixel, from a palette.
-    rows = np.pad(codes.astype(np.uint8), [(0, 0), (1, 0)])
+    rows = np.pad(classes.astype(np.uint8), [(0, 0), (1, 0)])
     chunks = {
         b"IHDR": struct.pack(">IIBBBBB", width, height, 8, 3, 0, 0, 0),
         b"PLTE": palette[:, :3].tobytes(),

@@ -16,6 +16,8 @@ from ._errors import BadInput
 
 Kind = TypeVar("Kind", bound="Result")
 
+NO_CLASS = 255
+WIDE_NODATA = 65535
 RASTER_ENDINGS = (".tif", ".tiff", ".vrt", ".zarr")
 SHOWN_VALUES_MAX = 1 << 28
 """A result in a file is not read for a picture if it has more numbers than this."""
@@ -99,7 +101,8 @@ class Map(Result):
         if name.endswith(".npy"):
             np.save(name, values)
         elif is_raster(name):
-            _native.save_raster(self._answer, self.report, values.tobytes(), name)
+            pixels = self._classes_of(values) if isinstance(self, Labeling) else values
+            _native.save_raster(self._answer, self.report, pixels.tobytes(), name)
         else:
             raise BadInput(f"{name} cannot be saved; end it in .tif, .vrt, .zarr or .npy, or give it as output=")
 
@@ -112,9 +115,17 @@ class Map(Result):
         if sample is None:
             return None
         if sample.ndim == 3:
-            codes = np.array([code for code, _ in classes])
-            sample = np.where(np.isnan(sample[0]), 255, codes[sample.argmax(0)])
-        return _picture.png(sample, classes)
+            shown = np.where(np.isnan(sample[0]), NO_CLASS, sample.argmax(0))
+        else:
+            shown = self._classes_of(sample)
+        return _picture.png(shown, [colour for _, colour in classes])
+
+    def _classes_of(self, codes: Array) -> Array:
+        """A map holds the codes that its legend gives the classes. Any other number is taken for no data."""
+        class_of_code = np.full(WIDE_NODATA + 1, NO_CLASS, np.uint8)
+        for index, (code, _) in enumerate(_native.classes(self._answer)):
+            class_of_code[code] = index
+        return class_of_code[codes.astype(np.uint16)]
 
     def _sample(self) -> Array | None:
         """Evenly spaced rows and columns, few enough for a picture. None if they would take long to read."""
@@ -136,7 +147,7 @@ class Map(Result):
             pixels = np.frombuffer(row, np.float32).reshape(width, bands)
             rows.append(np.where(np.frombuffer(is_valid, bool)[:, None], pixels, np.nan)[::step].copy())
         sample = np.stack(rows)
-        return np.nan_to_num(sample[..., 0], nan=255) if bands == 1 else np.moveaxis(sample, 2, 0)
+        return np.nan_to_num(sample[..., 0], nan=WIDE_NODATA) if bands == 1 else np.moveaxis(sample, 2, 0)
 
 
 def is_raster(name: str) -> bool:

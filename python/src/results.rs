@@ -20,14 +20,15 @@ pub fn georeference(answer: &Bound<'_, PyAny>) -> PyResult<(Option<String>, Opti
 
 /// The code and the colour of each of a grid's classes.
 #[pyfunction]
-pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u8, [u8; 3])>> {
+pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {
     let model = read::<Answer>(answer, "the answer")?.best.model;
     let legend = &model.map.legend;
+    let codes = legend.code_table();
     let classes = (0..=u8::MAX).take(model.shape().map_or(0, |shape| shape.labels));
-    Ok(classes.map(|class| (legend.value(class), legend.colour(class))).collect())
+    Ok(classes.map(|class| (codes.code(class), legend.colour(class))).collect())
 }
 
-/// Writes the raster that the job itself would have. `values` are its labels, or its probabilities as (y, x, classes).
+/// Writes the raster that the job itself would have. `values` are its classes, and not their codes, or its probabilities as (y, x, classes).
 #[pyfunction]
 pub fn save_raster(
     python: Python<'_>,

@@ -72,6 +72,14 @@ def test_a_notebook_shows_the_legends_colours_wherever_the_result_is(scores, tmp
     assert repr(result).startswith("Labeling(status='converged', round=")
 
 
+def test_codes_above_a_byte_are_saved_and_shown(scores, tmp_path):
+    legend = {"classes": [entry | {"value": 100 * entry["value"]} for entry in LEGEND["classes"]]}
+    result = seamline.label(scores, **READ | {"legend": legend})
+    result.save(tmp_path / "wide.tif")
+    assert (rasters.read(tmp_path / "wide.tif") == result.labels).all() and result.labels.min() == 1100
+    assert (picture(result) == picture(seamline.label(scores, **READ))).all()
+
+
 def test_a_graph_has_no_picture_and_no_raster(tmp_path):
     result = seamline.label(seamline.Graph([[1.0, 0.0], [0.0, 3.0]]).add_potts([[0, 1]], 0.5))
     assert result._repr_png_() is None and result.crs is None

@@ -45,3 +45,7 @@ With the same huge job and the same seeds (`--side 41688 --seconds 25`):
 So the new build is quicker on two seeds and 9% slower on the third. The larger job does cost something: on seed 11116 it gave 5.95 s, which is 1.05 of the allowance, and the machine's
 processor time shows that the solver's threads were not kept busy. That job has 10,526 shards. In a profile of the protocol's threads under it, the two largest entries were `Run::load` and `Run::with` of the worker, with 12% each.
 We did not find the cause.
+
+The huge job's own pace in the crowd seemed to have fallen from about 43% to 8%. Part of that was the benchmark: the first tenth of a job's progress stands for the quick opening of its tiles, and it fell into the
+time that was measured without the crowd. The benchmark now waits for that tenth. One run of each, on a busy machine with one thread a node, then gave 44% for the old build and 24% for the new. So the huge job does
+get less than before, about an equal share with the three busy users, and some of the small jobs' gain may come from that.

@@ -5,21 +5,20 @@ from pathlib import Path
 
 import jsonschema
 import numpy as np
-import pytest
 
 import rasters
 
 COPY = Path(__file__).resolve().parents[2] / "docs/openapi.json"
 
 
-@pytest.fixture(scope="module")
-def served(calm):
-    response, body = calm.call(calm.addresses()[0], "GET", "/openapi.json")
+def description(cluster):
+    response, body = cluster.call(cluster.addresses()[0], "GET", "/openapi.json")
     assert response.status == 200
     return json.loads(body)
 
 
-def test_the_copy_is_current(served):
+def test_the_copy_is_current(up):
+    served = description(up(1))
     if os.environ.get("SEAMLINE_ANNOUNCE"):
         COPY.write_text(json.dumps(served, indent=1) + "\n")
     assert json.loads(COPY.read_text()) == served, "run this test with SEAMLINE_ANNOUNCE=1"
@@ -35,7 +34,9 @@ def validate(value, schema, api):
     jsonschema.Draft202012Validator(closed(schema) | {"components": api["components"]}).validate(value)
 
 
-def test_every_operation_answers_as_described(calm, served, tmp_path):
+def test_every_operation_answers_as_described(up, tmp_path):
+    cluster = up(4, "--allow-write", tmp_path)
+    served = description(cluster)
     untried = {(method, path) for path, item in served["paths"].items() for method in item if method != "parameters"}
     parts = {"round": 1, "name": "ada"}
 
@@ -47,7 +48,7 @@ def test_every_operation_answers_as_described(calm, served, tmp_path):
         if body is not None and not isinstance(body, bytes):
             validate(body, operation["requestBody"]["content"]["application/json"]["schema"], served)
         target = path.format(**parts) + "?" + "&".join(f"{key}={value}" for key, value in (query or {}).items())
-        response, answer = calm.call(calm.addresses()[0], method.upper(), target, body)
+        response, answer = cluster.call(cluster.addresses()[0], method.upper(), target, body)
         assert response.status == status, answer
         ((kind, content),) = operation["responses"]["200" if status == 200 else "default"]["content"].items()
         assert response.getheader("Content-Type").startswith(kind)

@@ -29,7 +29,7 @@ def content(path):
     if path.suffix != ".zarr":
         return path.read_bytes()
     store = zarr.open_group(path)
-    return dict(store.attrs), {name: (dict(array.attrs), array[...].tobytes()) for name, array in store.arrays()}
+    return store.attrs["seamline"], {name: (dict(array.attrs), array[...].tobytes()) for name, array in store.arrays()}
 
 
 def picture(result):

@@ -64,14 +64,14 @@ pub struct ShardResult {
 impl ShardResult {
     /// Encodes [rescued reports](rescued_reports).
     pub fn seal_reports(of: ShardId, reports: Vec<String>) -> Entry {
-        let head = Head { round: 0, kind: Kind::Results, parent: 0, mark: Mark::default() };
+        let head = Head { since: 0, round: 0, kind: Kind::Results, parent: 0, mark: Mark::default() };
         ShardResult { best_round: 0, outputs: BTreeMap::new(), reports }.seal(of, head)
     }
 
     /// Encodes it as the entry that takes the place of a whole log, whose last entry had this head.
     pub fn seal(&self, of: ShardId, last: Head) -> Entry {
         let content = encode(self);
-        Entry::new(Head { kind: Kind::Results, ..last }, &(checksum(of, &content), content))
+        Entry::new(Head { since: 0, kind: Kind::Results, ..last }, &(checksum(of, &content), content))
     }
 
     /// `None` unless the entry is this very shard's result, as it was sealed.
@@ -178,7 +178,7 @@ mod tests {
     fn a_result_opens_only_unharmed_and_under_its_own_name() {
         let run = RunId { job: JobId(1), attempt: 2 };
         let outputs = BTreeMap::from([(TileId(3), Bytes::from("labels"))]);
-        let head = Head { round: 5, kind: Kind::Plain, parent: 0, mark: Mark::default() };
+        let head = Head { since: 5, round: 5, kind: Kind::Plain, parent: 0, mark: Mark::default() };
         let entry = ShardResult { best_round: 4, outputs: outputs.clone(), reports: vec![] }.seal(run.shard(0), head);
         assert_eq!(ShardResult::open(run.shard(0), &entry).unwrap().outputs, outputs);
         assert!(ShardResult::open(run.shard(1), &entry).is_none());

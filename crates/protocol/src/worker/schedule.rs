@@ -8,7 +8,7 @@ use seamline_model::{Program, Round};
 use super::run::Run;
 use super::runner::{NextStep, Runner};
 use super::spilling::Move;
-use super::{Out, Owner, Worker};
+use super::{Owner, RunningTask, Worker};
 use crate::api::{JobId, Profile};
 use crate::compute::task::{Suspect, Task, Work};
 use crate::job::plan::{Plan, ShardId, job_memory, queue_bytes};
@@ -38,7 +38,7 @@ impl Worker {
     pub(super) fn budget(&self, cx: &Context) -> Budget {
         let Profile { memory, disk, threads, .. } = cx.config.profile;
         let borrowed = || self.helper.lender.iter().map(|lender| &lender.header);
-        let retried = || self.tasks.values().filter_map(Out::retried_job);
+        let retried = || self.tasks.values().filter_map(RunningTask::retried_job);
         let headers = || self.runs.values().map(|run| &run.header).chain(borrowed()).chain(retried());
         let plans = || headers().map(|header| &header.plan);
         let most = |need: fn(&Plan) -> u64| plans().map(need).max().unwrap_or(0);
@@ -156,7 +156,7 @@ impl Worker {
     pub(super) fn start(&mut self, cx: &mut Context, of: ShardId, owner: Owner, program: Arc<dyn Program>, work: Work) {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
-        let task = Out { of, owner, started: cx.now, is_replay };
+        let task = RunningTask { of, owner, started: cx.now, is_replay };
         let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
         // Every node may come to repeat the same turn, so a poison tile must not get at them in this way.
         let suspect = task.retried_job().or(self.runs.get(&of.run.job).filter(is_suspect).map(|run| &run.header));

@@ -28,6 +28,11 @@ takes a job writes the lifetime into it, unless its owner gave one. It shows in 
 likeliest class of one pass over the whole image at every inner pixel. Three ordinary kinds of module failed: weights in float64, weights in bfloat16, and a dict for an output, as torchvision's
 models give. All three work now. This is not part of `make test`, and neither PyTorch 2 nor a GPU has been tried.
 
+## Cancelling on Ray
+`test_on_ray_through_the_death_of_a_worker` once took its whole process down. Ray's log had the cause: after a window had failed, `predict` cancelled the others, one of them was
+sent to a worker all the same, and Ray 2.61 aborted on its reply ("Tried to complete task that was not pending"). A user would have lost their notebook.
+`predict` now cancels nothing, and waits for the few windows that it has sent. The test is unchanged.
+
 ## Small jobs beside a huge one
 The bar is that the slowest 1% of thirty users' small jobs be no slower than at 9374bb4. These are runs of `benches/fair_shares.py`, old and new alternately, on an idle machine of 32 cores.
 

@@ -237,8 +237,10 @@ def on_ray(
             except ray.exceptions.RayError as error:
                 raise Failed(f"Ray could not finish a window; the same call will resume the run: {error}") from error
     finally:
-        for unfinished in pending:
-            ray.cancel(unfinished)
+        # To cancel a task just as it starts can abort this whole process, in Ray 2.61. So the windows that have been sent
+        # are left to finish, and none writes after this call. A second Ctrl-C ends the wait.
+        if pending:
+            ray.wait(pending, num_returns=len(pending))
 
 
 @dataclass(frozen=True)

@@ -63,8 +63,7 @@ export function showJobs(table, jobs, chosen) {
     element(
       "tr",
       { className: job.job === chosen ? "chosen" : "" },
-      ...cells(element("a", { href: `#${job.job}` }, job.job.slice(0, 8)), job.user, date(job), word(stateOf(job))),
-      ...cells(job.saved_round, percent((job.done ?? job.report)?.gap), seconds(elapsed(job))),
+      ...cells(element("a", { href: `#${job.job}` }, job.job.slice(0, 8))),
       element(
         "td",
         { className: "wraps" },
@@ -72,9 +71,10 @@ export function showJobs(table, jobs, chosen) {
         element("span", { className: "model" }, job.model),
         ...(job.reason ? [element("small", {}, job.reason)] : []),
       ),
+      ...cells(job.user, word(stateOf(job)), job.saved_round, percent((job.done ?? job.report)?.gap), seconds(elapsed(job)), date(job)),
     ),
   );
-  fill(table, ["Job", "User", "Submitted", "State", "Round", "Gap", "Time", "Name and model"], rows);
+  fill(table, ["Job", "Name and model", "User", "State", "Round", "Gap", "Time", "Submitted"], rows);
 }
 
 // Each node's last sample of its resources, with the cores that it kept busy since the one before.

@@ -1,30 +1,13 @@
 //! `seamline credentials` and `seamline user`: who may use a cluster.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use seamline_node::Client;
 use seamline_node::api::Priority;
-use seamline_node::trust::{Credentials, Role, Token};
+use seamline_node::trust::{Credentials, Role, User};
 
+use super::login::Cluster;
 use crate::failure::Failure;
 use crate::terminal::{note, print};
-
-/// How every command that talks to a cluster is told who is asking.
-#[derive(clap::Args)]
-pub struct Login {
-    /// A file with your token [default: the token in SEAMLINE_TOKEN, or the operator's in the cluster's folder]
-    // No flag takes the token itself, since anybody can read a command line.
-    #[arg(long, value_name = "FILE", env = "SEAMLINE_TOKEN_FILE")]
-    token_file: Option<PathBuf>,
-}
-
-impl Login {
-    pub fn connect(&self, cluster: &str) -> Result<Client, Failure> {
-        let token = self.token_file.as_deref().map(Token::read).transpose().map_err(Failure::BadInput)?;
-        let client = Client::connect(cluster, token)?.explaining(|why| note(format!("waiting for the cluster: {why}")));
-        Ok(super::heeding(client))
-    }
-}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,15 +22,15 @@ pub enum Command {
         #[arg(long, default_value_t)]
         priority: Priority,
         #[command(flatten)]
-        on: super::jobs::Cluster,
+        on: Cluster,
     },
     /// List the users
-    List(super::jobs::Cluster),
+    List(Cluster),
     /// Take back a user's token. The user's jobs go on, and `add` gives the same name a new token
     Revoke {
         name: String,
         #[command(flatten)]
-        on: super::jobs::Cluster,
+        on: Cluster,
     },
 }
 
@@ -58,18 +41,24 @@ pub fn run(command: Command) -> Result<(), Failure> {
             print(if on.json { serde_json::json!({"name": name, "token": token}).to_string() } else { token })
         }
         Command::Revoke { name, on } => Ok(on.connect()?.revoke_user(&name)?),
-        Command::List(on) => on.connect()?.users()?.iter().try_for_each(|user| {
-            let state = if user.revoked { "revoked".into() } else { format!("{} priority", user.priority) };
-            let line = format!("{:<20} {:<9} {state}", user.name, user.role);
-            print(if on.json { serde_json::json!(user).to_string() } else { line })
-        }),
+        Command::List(on) => on.connect()?.users()?.iter().try_for_each(|user| on.show(user, in_words)),
     }
 }
 
+fn in_words(user: &User) -> String {
+    let state = if user.revoked { "revoked".into() } else { format!("{} priority", user.priority) };
+    format!("{:<20} {:<9} {state}", user.name, user.role)
+}
+
+/// Makes a cluster's key and its operator's token in a folder, unless it has them already.
+pub fn create_credentials(folder: &Path) -> Result<(), Failure> {
+    let unusable = |why| format!("{} cannot hold credentials: {why}; name a new folder", folder.display());
+    Credentials::create(folder).map(drop).map_err(|why| Failure::BadInput(unusable(why)))
+}
+
 pub fn make_credentials(folder: &Path) -> Result<(), Failure> {
+    create_credentials(folder)?;
     let name = folder.display();
-    Credentials::create(folder)
-        .map_err(|why| Failure::BadInput(format!("{name} cannot hold credentials: {why}; name a new folder")))?;
     let token = folder.join(Credentials::TOKEN_FILE);
     note(format!("Give every node `--credentials {name}`, and your own commands `--token-file {}`.", token.display()));
     Ok(())

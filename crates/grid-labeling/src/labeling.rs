@@ -118,8 +118,9 @@ impl Algorithm for Labeling {
     fn expect(&self, tile: TileId, round: Round) {
         // A file's block holds several tiles, and takes as long to fetch as they take to solve.
         const TILES_AHEAD: u32 = 8;
-        let later = TileId(tile.0.saturating_add(TILES_AHEAD));
-        if round == 1 && later.0 < self.tiles() {
+        // The first tiles of a shard follow none that this machine has run, so they can be announced only now.
+        let announced = [tile.0, tile.0.saturating_add(TILES_AHEAD)].map(TileId);
+        for later in announced.into_iter().filter(|later| round == 1 && later.0 < self.tiles()) {
             let rect = self.tiling().rect(later);
             let with_strips = Rect { height: rect.height + opening::REACH, width: rect.width + opening::REACH, ..rect };
             self.grid.expect(with_strips.intersection(self.grid.shape().rect()).expect("it holds the tile"));

@@ -80,7 +80,17 @@ impl Grid for FolderGrid {
     }
 
     fn expect(&self, rect: Rect) {
-        self.arrays.scores.expect(rect);
+        let Arrays { shape, scores, right, down, .. } = &self.arrays;
+        scores.expect(rect);
+        // These are small, but every patch would wait for the disk once for each.
+        let all = shape.rect();
+        for (strengths, edges) in
+            [(right, Rect { width: all.width - 1, ..all }), (down, Rect { height: all.height - 1, ..all })]
+        {
+            if let Some(part) = rect.grown(1, all).intersection(edges) {
+                strengths.expect(part);
+            }
+        }
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {

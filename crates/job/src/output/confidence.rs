@@ -32,6 +32,9 @@ const RUN: usize = 16;
 /// 0.0002 of the exact value, and its file is much smaller.
 const DROPPED_BITS: u32 = 12;
 
+/// If a label leads all others by so many bits, then even 255 of those leave a confidence that rounds to 1.
+const CERTAIN_BITS: f32 = 22.0;
+
 /// The conditional distributions of a grid's pixels.
 pub(super) struct Conditionals {
     grid: Arc<dyn Grid>,
@@ -43,6 +46,8 @@ pub(super) struct Conditionals {
     /// The penalty table by the other end's label and then the pixel's own, for an edge whose first end is the other
     /// and for one whose first end is the pixel. `None` for Potts.
     tables: Option<[Vec<f32>; 2]>,
+    /// For each label, the least by which any other costs more than itself beside it, for an edge of strength 1.
+    margins: Vec<f32>,
     isa: Isa,
 }
 
@@ -53,16 +58,31 @@ struct Labeling<'a> {
     rect: Rect,
 }
 
+/// All that one pixel's confidence depends on.
+struct Pixel<'a> {
+    label: Label,
+    scores: &'a [i16],
+    /// The strength of each edge and the label at its other end: to the left, above, to the right and below.
+    edges: [(u32, Label); 4],
+}
+
 impl Conditionals {
     pub fn new(grid: Arc<dyn Grid>, model: &About) -> Result<Conditionals, InputError> {
         let classes = grid.shape().labels;
-        let tables = grid.penalty().map(|table| {
+        let tables: Option<[Vec<f32>; 2]> = grid.penalty().map(|table| {
             let transposed = (0..table.len()).map(|i| table[i % classes * classes + i / classes] as f32);
             [table.iter().map(|&penalty| penalty as f32).collect(), transposed.collect()]
         });
+        let margin = |own: usize| {
+            let rows = tables.iter().flatten().map(|table: &Vec<f32>| &table[own * classes..][..classes]);
+            let extras =
+                rows.flat_map(|row| (0..classes).filter(|&other| other != own).map(|other| row[other] - row[own]));
+            extras.reduce(f32::min).unwrap_or(1.0)
+        };
+        let margins = (0..classes).map(margin).collect();
         let step = std::f32::consts::LOG2_E / (1u64 << model.fraction_bits.unwrap_or(0)) as f32;
         let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
-        Ok(Conditionals { grid, classes, step, hole, tables, isa: seamline_io::chosen_isa()? })
+        Ok(Conditionals { grid, classes, step, hole, tables, margins, isa: seamline_io::chosen_isa()? })
     }
 
     /// The confidence in each pixel of `rect`. The labels are those of `reach`, which holds its neighbours too.
@@ -92,58 +112,75 @@ impl Conditionals {
         // The lanes beyond the last label add next to nothing to a sum.
         let padded = self.classes.next_multiple_of(LANES);
         let mut local_scores = vec![f32::NEG_INFINITY; RUN * padded];
-        let mut own_labels = [0; RUN];
+        let mut uncertain = Vec::with_capacity(RUN);
         for (row, confidence) in confidence.chunks_exact_mut(part.width).enumerate() {
-            for (run, confidence) in confidence.chunks_mut(RUN).enumerate() {
-                for (i, scores) in local_scores.chunks_exact_mut(padded).take(confidence.len()).enumerate() {
-                    let scores = &mut scores[..self.classes];
-                    own_labels[i] = self.score_locally(part, patch, labeling, (row, run * RUN + i), scores);
+            for first in (0..part.width).step_by(RUN) {
+                for column in first..part.width.min(first + RUN) {
+                    let pixel = self.pixel(part, patch, labeling, row, column);
+                    if Some(pixel.label) == self.hole {
+                        confidence[column] = f32::NAN;
+                    } else if self.is_certain(&pixel) {
+                        confidence[column] = 1.0;
+                    } else {
+                        self.score_locally(&pixel, &mut local_scores[uncertain.len() * padded..][..self.classes]);
+                        uncertain.push((column, pixel.label));
+                    }
                 }
-                for (i, confidence) in confidence.iter_mut().enumerate() {
-                    let scores = &local_scores[i * padded..][..padded];
-                    let is_hole = Some(own_labels[i]) == self.hole;
-                    *confidence = if is_hole { f32::NAN } else { self.probability(scores, own_labels[i]) };
+                for ((column, label), scores) in uncertain.drain(..).zip(local_scores.chunks_exact(padded)) {
+                    confidence[column] = self.probability(scores, label);
                 }
             }
         }
     }
 
-    /// Writes `s(l)` for one pixel of a patch, up to a constant, and gives its label. These are whole numbers below
-    /// 2^24, so they are exact.
     #[inline(always)]
-    fn score_locally(
-        &self,
-        part: Rect,
-        patch: &Patch,
-        Labeling { labels, rect }: Labeling<'_>,
-        (row, column): (usize, usize),
-        scores: &mut [f32],
-    ) -> Label {
-        let pixel = row * part.width + column;
-        widen(&patch.scores[pixel * self.classes..][..self.classes], scores);
+    fn pixel<'a>(&self, part: Rect, patch: &'a Patch, labeling: Labeling<'_>, row: usize, column: usize) -> Pixel<'a> {
+        let Labeling { labels, rect } = labeling;
+        let in_patch = row * part.width + column;
         let at = ((part.top - rect.top) as usize + row) * rect.width + (part.left - rect.left) as usize + column;
-        // Each edge's strength, its other end, and which of the tables is its. An edge to nowhere has strength 0.
-        let edges = [
-            (patch.across[pixel + row], at.wrapping_sub(1), 0),
-            (patch.along[pixel], at.wrapping_sub(rect.width), 0),
-            (patch.across[pixel + row + 1], at + 1, 1),
-            (patch.along[pixel + part.width], at + rect.width, 1),
-        ];
-        for (strength, other_end, table) in edges {
-            if strength == 0 {
-                continue;
-            }
-            let other = usize::from(labels[other_end]);
+        // An edge to nowhere has strength 0.
+        let edge = |strength: u32, other_end: usize| (strength, labels[if strength == 0 { at } else { other_end }]);
+        Pixel {
+            label: labels[at],
+            scores: &patch.scores[in_patch * self.classes..][..self.classes],
+            edges: [
+                edge(patch.across[in_patch + row], at.wrapping_sub(1)),
+                edge(patch.along[in_patch], at.wrapping_sub(rect.width)),
+                edge(patch.across[in_patch + row + 1], at + 1),
+                edge(patch.along[in_patch + part.width], at + rect.width),
+            ],
+        }
+    }
+
+    /// A shortcut for the inside of a patch, which needs no exponentials and changes no result.
+    #[inline(always)]
+    fn is_certain(&self, &Pixel { label, scores, edges }: &Pixel<'_>) -> bool {
+        if edges.iter().any(|&(_, other)| other != label) {
+            return false;
+        }
+        let support =
+            edges.iter().map(|&(strength, _)| strength as f32).sum::<f32>() * self.margins[usize::from(label)];
+        let own = scores[usize::from(label)];
+        // The conversion saturates. Rounding towards 0 may raise the limit by 1, which is taken off first.
+        let limit = (f32::from(own) + support - CERTAIN_BITS / self.step - 1.0) as i16;
+        count_from(scores, limit) == u16::from(own >= limit)
+    }
+
+    /// Writes `s(l)`, up to a constant. These are whole numbers below 2^24, so they are exact.
+    #[inline(always)]
+    fn score_locally(&self, pixel: &Pixel<'_>, scores: &mut [f32]) {
+        widen(pixel.scores, scores);
+        for (side, (strength, other)) in pixel.edges.into_iter().enumerate() {
+            let other = usize::from(other);
             match &self.tables {
                 None => scores[other] += strength as f32,
                 Some(tables) => {
-                    for (score, penalty) in scores.iter_mut().zip(&tables[table][other * self.classes..]) {
+                    for (score, penalty) in scores.iter_mut().zip(&tables[side / 2][other * self.classes..]) {
                         *score -= strength as f32 * penalty;
                     }
                 }
             }
         }
-        labels[at]
     }
 
     #[inline(always)]
@@ -168,7 +205,27 @@ fn rough_exp2(x: f32) -> f32 {
     let x = x.greater(-100.0).lesser(100.0);
     let rounded = x + ROUNDER;
     let fraction = x - (rounded - ROUNDER);
-    (1.0 + fraction * (0.693_282_9 + fraction * (0.242_211 + fraction * 0.055_009_1))) * rounded.bits_up()
+    fraction.mul_add(0.055_009_1, 0.242_211).mul_add(fraction, 0.693_282_9).mul_add(fraction, 1.0) * rounded.bits_up()
+}
+
+/// How many scores are at least `limit`. It goes in whole vectors, and the last leaves out what has been counted.
+#[inline(always)]
+fn count_from(scores: &[i16], limit: i16) -> u16 {
+    let Some(last) = scores.last_chunk::<LANES>() else {
+        return scores.iter().map(|&score| u16::from(score >= limit)).sum();
+    };
+    let (vectors, rest) = scores.as_chunks::<LANES>();
+    let counted = (LANES - rest.len()) as u16;
+    let mut counts = [0u16; LANES];
+    for lane in 0..LANES {
+        counts[lane] = u16::from((last[lane] >= limit) & (lane as u16 >= counted));
+    }
+    for vector in vectors {
+        for lane in 0..LANES {
+            counts[lane] += u16::from(vector[lane] >= limit);
+        }
+    }
+    counts.iter().sum()
 }
 
 /// In whole vectors, of which the last may overlap the one before.
@@ -267,6 +324,21 @@ mod tests {
             patch.across = pixels(0, 1).map(|(y, x)| self.strength((y, x.wrapping_sub(1)), (y, x))).collect();
             patch.along = pixels(1, 0).map(|(y, x)| self.strength((y.wrapping_sub(1), x), (y, x))).collect();
             Ok(())
+        }
+    }
+
+    #[test]
+    fn the_shortcut_is_taken_only_where_the_confidence_is_1() {
+        for (classes, has_table) in [(3, false), (37, false), (37, true)] {
+            let shape = Shape { height: 40, width: 133, labels: classes };
+            let penalty = |i: usize| if i.is_multiple_of(classes + 1) { 1 } else { 3 + noise(i as u64, 4) };
+            let grid = Arc::new(Noise(shape, has_table.then(|| (0..classes * classes).map(penalty).collect())));
+            let labels: Vec<Label> = (0..shape.pixels()).map(|i| (i % shape.width / 50) as Label).collect();
+            let about = About { fraction_bits: Some(3), ..About::new("noise".into(), Form::Grid(shape)) };
+            let quick = Conditionals::new(grid.clone(), &about).unwrap();
+            let plain = Conditionals { margins: vec![-1e9; classes], ..Conditionals::new(grid, &about).unwrap() };
+            let [found, expected] = [quick, plain].map(|it| it.of_labels(shape.rect(), &labels, shape.rect()).unwrap());
+            assert!(found == expected && found.contains(&1.0));
         }
     }
 

@@ -4,9 +4,9 @@
 use std::io;
 use std::ops::Range;
 
+use libdeflater::{CompressionLvl, Compressor};
 use seamline_model::Rect;
-use tiff_core::{ByteOrder, Compression, Predictor};
-use tiff_writer::compress::{BlockEncodingOptions, compress_block};
+use tiff_core::Predictor;
 
 use super::quilt::Quilt;
 use super::{Block, BlockKind, Content, Product};
@@ -55,7 +55,7 @@ impl Pyramid {
         let extent = quilt.extent;
         let mut halves = Vec::new();
         quilt.add(rect, values, |block, values| {
-            let bytes = compress(&self.product, &values).map_err(io::Error::other)?.into();
+            let bytes = compress(&self.product, &values).into();
             blocks.push(Block(BlockKind::Compressed { level, top: block.top, left: block.left, bytes }));
             if has_overview {
                 let part = block.intersection(extent).expect("a block has pixels");
@@ -80,26 +80,36 @@ pub(super) fn predictor(content: Content) -> Predictor {
 }
 
 /// Deflate, which everything reads.
-fn compress(product: &Product, values: &[u8]) -> tiff_writer::Result<Vec<u8>> {
-    let (content, codes) = (product.content, product.legend.code_table());
-    let options = |deflate_level| BlockEncodingOptions {
-        byte_order: ByteOrder::LittleEndian,
-        compression: Compression::Deflate,
-        predictor: predictor(content),
-        samples_per_pixel: content.bands() as u16,
-        row_width_pixels: content.block(),
-        jpeg_options: None,
-        jpeg_sampling: None,
-        deflate_level,
-    };
-    match content {
-        Content::Labels(_) if codes.is_wide() => {
-            compress_block(&values.iter().map(|&label| codes.code(label)).collect::<Vec<_>>(), options(Some(6)), 0)
-        }
-        Content::Labels(_) => compress_block(&codes.encode(values), options(Some(6)), 0),
+fn compress(product: &Product, values: &[u8]) -> Vec<u8> {
+    let (stored, level) = match product.content {
+        Content::Labels(_) => (product.legend.code_table().encode(values), 6),
         // The low bits of a probability are noise, and repay no effort.
-        _ => compress_block(&floats(values), options(Some(2)), 0),
+        content => (predicted(values, content), 1),
+    };
+    let mut compressor = Compressor::new(CompressionLvl::new(level).expect("it is a level"));
+    let mut bytes = vec![0; compressor.zlib_compress_bound(stored.len())];
+    let length = compressor.zlib_compress(&stored, &mut bytes).expect("there is room");
+    bytes[..length].to_vec()
+}
+
+/// TIFF's predictor for floats (Adobe's Technical Note 3). A row has the highest bytes of all its values first and the
+/// lowest last, and each is stored as its difference from the byte one pixel before.
+fn predicted(values: &[u8], content: Content) -> Vec<u8> {
+    let (bands, row_values) = (content.bands(), content.block() * content.bands());
+    let mut stored = vec![0; values.len()];
+    let mut planes = vec![0; 4 * row_values];
+    for (row, stored) in floats(values).chunks_exact(row_values).zip(stored.chunks_exact_mut(planes.len())) {
+        for (plane, shift) in planes.chunks_exact_mut(row_values).zip([24, 16, 8, 0]) {
+            for (byte, value) in plane.iter_mut().zip(row) {
+                *byte = (value.to_bits() >> shift) as u8;
+            }
+        }
+        stored[..bands].copy_from_slice(&planes[..bands]);
+        for ((difference, byte), before) in stored[bands..].iter_mut().zip(&planes[bands..]).zip(&planes) {
+            *difference = byte.wrapping_sub(*before);
+        }
     }
+    stored
 }
 
 fn floats(values: &[u8]) -> Vec<f32> {
@@ -147,6 +157,10 @@ fn commonest(labels: [u8; 4], blank: Option<u8>) -> u8 {
 }
 
 fn mean(values: [f32; 4]) -> f32 {
+    let sum: f32 = values.iter().sum();
+    if !sum.is_nan() {
+        return sum / 4.0;
+    }
     let known = values.into_iter().filter(|value| !value.is_nan());
     let (sum, count) = known.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
     if count > 0.0 { sum / count } else { f32::NAN }

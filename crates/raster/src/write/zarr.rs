@@ -19,7 +19,7 @@ pub(super) const ATTEMPT: &str = "seamline_attempt";
 /// The names that the result's array may have.
 pub(super) const VARIABLES: [&str; 3] = ["labels", "marginals", "confidence"];
 
-const GZIP_LEVEL: i32 = 3;
+const GZIP_LEVEL: i32 = 5;
 
 /// What stands between the indices in a chunk's name.
 #[derive(Clone, Copy)]

@@ -229,12 +229,10 @@ impl Mosaic {
 }
 
 impl Values for Mosaic {
-    /// A file in a store is slow to open, so only those hear of it that are on this machine.
     fn expect(&self, rect: Rect) {
         for number in self.touching(rect) {
             let piece = &self.plan.pieces[number];
-            if let Place::Path(_) = piece.place
-                && let Ok(file) = self.file(number)
+            if let Ok(file) = self.file(number)
                 && let Some(part) = piece.in_mosaic(file.header.extent()).and_then(|shown| shown.intersection(rect))
             {
                 file.values.expect(piece.in_file(part));

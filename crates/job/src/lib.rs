@@ -42,6 +42,7 @@ pub use model::{
     Window, read_graph_weights, read_weights,
 };
 pub use output::{Block, Canvas, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink};
+pub use seamline_raster::rects;
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::{Goal, Settings, Task};

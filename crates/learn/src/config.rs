@@ -109,7 +109,8 @@ impl LearnConfig {
 
     /// Refuses what makes no sense.
     pub(crate) fn check(&self) -> Result<(), InputError> {
-        let (labels, weights) = (self.labels, &self.class_weights);
+        let labels = self.labels;
+        let weights = &self.class_weights;
         let rules = [
             ((2..=LABELS_MAX).contains(&labels), format!("--labels is {labels}; give 2 to {LABELS_MAX} classes")),
             (self.tile() > 0, "the tile size must be at least 1".into()),

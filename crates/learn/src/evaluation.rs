@@ -112,7 +112,8 @@ impl LabelWindow {
 
     /// Whether there is a crack between a pixel and the one that is `step` away.
     fn has_crack(&self, y: isize, x: isize, step: [isize; 2]) -> bool {
-        let (own, other) = (self.at(y, x), self.at(y + step[0], x + step[1]));
+        let own = self.at(y, x);
+        let other = self.at(y + step[0], x + step[1]);
         own != other && own != UNLABELED && other != UNLABELED
     }
 
@@ -165,7 +166,8 @@ impl Counts {
         let drawn_borders = LabelWindow { rect: map.rect, labels }.borders();
         let true_borders = truth.borders();
         for (y, x) in map.positions(part) {
-            let (label, annotation) = (map.at(y, x), truth.at(y, x));
+            let label = map.at(y, x);
+            let annotation = truth.at(y, x);
             if annotation != UNLABELED {
                 self.confusion[usize::from(annotation) * CODES + usize::from(label)] += 1;
             }
@@ -214,7 +216,8 @@ impl Counts {
             let labeled = Share { part: right, whole: (0..=Label::MAX).map(|truth| count(truth, label)).sum() };
             right_of_all.add(annotated);
             if let Some(iou) = (Share { part: right, whole: annotated.whole + labeled.whole - right }).ratio() {
-                let (precision, recall) = (labeled.ratio(), annotated.ratio());
+                let precision = labeled.ratio();
+                let recall = annotated.ratio();
                 classes.push(ClassScores { value, name, pixels: annotated.whole, iou, precision, recall });
                 labels.push(label);
             }
@@ -292,7 +295,8 @@ fn root(parents: &mut [usize], mut node: usize) -> usize {
 
 /// Whether the two were apart.
 fn unite(parents: &mut [usize], one: usize, other: usize) -> bool {
-    let (one, other) = (root(parents, one), root(parents, other));
+    let one = root(parents, one);
+    let other = root(parents, other);
     parents[one.min(other)] = one.max(other);
     one != other
 }

@@ -35,14 +35,14 @@ const GROUP_COST: f32 = 0.1;
 
 /// Which classes each annotation allows. The first annotations are the classes themselves, and groups follow.
 #[derive(Clone, Debug)]
-pub struct Meanings {
+pub struct AllowedClasses {
     pub labels: usize,
     table: Vec<bool>,
 }
 
-impl Meanings {
+impl AllowedClasses {
     /// With the classes in each group.
-    pub fn new(labels: usize, groups: &[Vec<Label>]) -> Meanings {
+    pub fn new(labels: usize, groups: &[Vec<Label>]) -> AllowedClasses {
         let mut table = Vec::new();
         for class in 0..labels {
             table.extend((0..labels).map(|other| other == class));
@@ -50,7 +50,7 @@ impl Meanings {
         for group in groups {
             table.extend((0..labels).map(|class| group.contains(&(class as Label))));
         }
-        Meanings { labels, table }
+        AllowedClasses { labels, table }
     }
 
     /// The number of different annotations.
@@ -72,27 +72,27 @@ impl Meanings {
 
 /// Where an annotated variable lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Place {
+pub enum Position {
     NearBorder,
     Interior,
     /// In a region graph, whose variables are patches already.
     Anywhere,
 }
 
-impl Place {
+impl Position {
     /// What a mistake costs there.
     pub fn cost(self) -> f32 {
         match self {
-            Place::NearBorder => BORDER_COST,
-            Place::Interior => INTERIOR_COST,
-            Place::Anywhere => 1.0,
+            Position::NearBorder => BORDER_COST,
+            Position::Interior => INTERIOR_COST,
+            Position::Anywhere => 1.0,
         }
     }
 }
 
 /// What annotations do to scores.
 pub struct Evidence {
-    pub meanings: Meanings,
+    pub allowed_classes: AllowedClasses,
     objective: Objective,
     /// The cost of a mistake, by annotation.
     costs: Vec<f32>,
@@ -100,12 +100,12 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn new(config: &LearnConfig, groups: &[Vec<Label>]) -> Evidence {
-        let meanings = Meanings::new(config.labels, groups);
+        let allowed_classes = AllowedClasses::new(config.labels, groups);
         let mean = config.class_weights.iter().sum::<f64>() / config.labels as f64;
         let weight = |class: usize| config.class_weights.get(class).map_or(1.0, |weight| (weight / mean) as f32);
         let mut costs: Vec<f32> = (0..config.labels).map(weight).collect();
-        costs.resize(meanings.len(), GROUP_COST);
-        Evidence { meanings, objective: config.objective(), costs }
+        costs.resize(allowed_classes.len(), GROUP_COST);
+        Evidence { allowed_classes, objective: config.objective(), costs }
     }
 
     /// The number of examples, given how many have each annotation. Each counts as much as a mistake on it costs.
@@ -123,7 +123,7 @@ impl Evidence {
     }
 
     /// The nats that an annotation takes from each class that it does not allow.
-    pub fn nats(&self, annotation: usize, place: Place) -> f32 {
+    pub fn nats(&self, annotation: usize, place: Position) -> f32 {
         match self.objective {
             Objective::Errors => EPSILON as f32 * place.cost() * self.costs[annotation],
             Objective::Likelihood => FORBIDDING,

@@ -59,7 +59,9 @@ impl Weights {
 
     /// The text of a weights file, with the legend of its classes and a record of what it was `made_from`.
     pub fn to_json(&self, legend: impl Serialize, made_from: impl Serialize) -> String {
-        let (labels, bands, features) = (self.classes.len(), self.recipe.bands.len(), self.recipe.names());
+        let labels = self.classes.len();
+        let bands = self.recipe.bands.len();
+        let features = self.recipe.names();
         let file = File { format: FORMAT, labels, bands, legend, made_from, features, weights: self };
         readable(&file)
     }
@@ -121,7 +123,8 @@ impl Weights {
 
 /// The text of a weights file. The numbers in a list share a line, so that a table looks like one.
 pub(crate) fn readable(file: &impl Serialize) -> String {
-    let (mut text, mut was_number) = (String::new(), false);
+    let mut text = String::new();
+    let mut was_number = false;
     for line in serde_json::to_string_pretty(file).expect("weights are JSON").lines() {
         let is_number = line.trim_start().starts_with(|first: char| first == '-' || first.is_ascii_digit());
         text.extend(match (was_number, is_number) {

@@ -41,13 +41,13 @@ pub(crate) enum Painted {
 
 /// The painters in use, by job and by whether they paint its confidence.
 #[derive(Default)]
-pub(crate) struct Painters(Mutex<HashMap<(JobId, bool), Weak<SharedEasel>>>);
+pub(crate) struct Painters(Mutex<HashMap<(JobId, bool), Weak<SharedPainter>>>);
 
 /// The first request to need it sets it up, while the others wait.
-type SharedEasel = OnceCell<Easel>;
+type SharedPainter = OnceCell<OpenPainter>;
 
 /// A painter, and the most bytes in one of the outputs that it reads.
-struct Easel {
+struct OpenPainter {
     painter: Painter,
     output_bytes: u64,
 }
@@ -58,12 +58,12 @@ enum Stop {
     Other(Error),
 }
 
-struct Order {
+struct PieceTask {
     service: Service,
     job: JobId,
     round: Round,
     piece: Piece,
-    said: mpsc::Sender<Painted>,
+    sender: mpsc::Sender<Painted>,
 }
 
 impl Service {
@@ -76,13 +76,13 @@ impl Service {
         piece: Piece,
     ) -> Result<(impl Stream<Item = Painted> + use<>, Arc<Share>), Error> {
         let cell = self.painters.of(job, piece.is_confidence());
-        let easel = cell.get_or_try_init(|| self.set_up(job, piece.is_confidence())).await?;
-        let turn = Arc::new(self.quotas.take_painter(&self.user.name, easel.painter.workspace_bytes()).await);
-        let (said, mut heard) = mpsc::channel(1);
-        let order = Order { service: self.clone(), job, round, piece, said };
+        let open = cell.get_or_try_init(|| self.set_up(job, piece.is_confidence())).await?;
+        let turn = Arc::new(self.quotas.take_painter(&self.user.name, open.painter.workspace_bytes()).await);
+        let (sender, mut receiver) = mpsc::channel(1);
+        let task = PieceTask { service: self.clone(), job, round, piece, sender };
         let held = turn.clone();
         let work = spawn_blocking(move || {
-            order.carry_out(cell.get().expect("it has been set up"));
+            task.run(cell.get().expect("it has been set up"));
             drop(held);
             cell
         });
@@ -90,10 +90,10 @@ impl Service {
             let _cell = work.await;
             tokio::time::sleep(KEPT_FOR).await;
         });
-        Ok((stream::poll_fn(move |context| heard.poll_recv(context)), turn))
+        Ok((stream::poll_fn(move |context| receiver.poll_recv(context)), turn))
     }
 
-    async fn set_up(&self, job: JobId, is_confidence: bool) -> Result<Easel, Error> {
+    async fn set_up(&self, job: JobId, is_confidence: bool) -> Result<OpenPainter, Error> {
         let best = self.best_as_saved(job).await?;
         let turn = self.quotas.take_painter(&self.user.name, 0).await;
         let blobs = Arc::new(self.driver.clone());
@@ -102,12 +102,12 @@ impl Service {
             Painter::new(&Spec::decode(&best.spec)?, is_confidence, blobs)
         };
         let painter = spawn_blocking(open).await.map_err(|_| panicked())??;
-        Ok(Easel { painter, output_bytes: best.output_bytes })
+        Ok(OpenPainter { painter, output_bytes: best.output_bytes })
     }
 }
 
 impl Painters {
-    fn of(&self, job: JobId, is_confidence: bool) -> Arc<SharedEasel> {
+    fn of(&self, job: JobId, is_confidence: bool) -> Arc<SharedPainter> {
         let mut painters = self.0.lock().unwrap();
         painters.retain(|_, cell| cell.strong_count() > 0);
         let known = painters.entry((job, is_confidence)).or_default();
@@ -117,45 +117,45 @@ impl Painters {
     }
 }
 
-impl Order {
-    fn carry_out(&self, easel: &Easel) {
-        let outcome = catch_unwind(AssertUnwindSafe(|| self.store_or_send(easel))).unwrap_or_else(|_| Err(panicked()));
-        let _ = self.say(match outcome {
+impl PieceTask {
+    fn run(&self, open: &OpenPainter) {
+        let outcome = catch_unwind(AssertUnwindSafe(|| self.store_or_send(open))).unwrap_or_else(|_| Err(panicked()));
+        let _ = self.send(match outcome {
             Ok(is_stored) => Painted::Finished { is_stored },
             Err(error) => Painted::Failed(serde_json::to_string(&error).expect("an error is JSON")),
         });
     }
 
     /// Says whether the piece was stored from here.
-    fn store_or_send(&self, easel: &Easel) -> Result<bool, Error> {
+    fn store_or_send(&self, open: &OpenPainter) -> Result<bool, Error> {
         if self.piece.store_if_possible {
-            match self.store(easel) {
+            match self.store(open) {
                 Ok(()) => return Ok(true),
                 Err(Stop::Storage(why)) => tracing::debug!(%why, "a piece is sent to its publisher"),
                 Err(Stop::Other(error)) => return Err(error),
             }
         }
-        match self.paint(easel, |block| self.say(Painted::Block(block))) {
+        match self.paint(open, |block| self.send(Painted::Block(block))) {
             Ok(()) => Ok(false),
             Err(Stop::Storage(why)) => Err(Error::Unreadable(why.to_string())),
             Err(Stop::Other(error)) => Err(error),
         }
     }
 
-    fn store(&self, easel: &Easel) -> Result<(), Stop> {
-        let mut writer = easel.painter.piece_writer(&self.piece)?;
-        self.paint(easel, |block| {
+    fn store(&self, open: &OpenPainter) -> Result<(), Stop> {
+        let mut writer = open.painter.piece_writer(&self.piece)?;
+        self.paint(open, |block| {
             writer.add(block)?;
-            self.say(Painted::Stored)
+            self.send(Painted::Stored)
         })?;
         Ok(writer.finish()?)
     }
 
-    fn paint(&self, easel: &Easel, mut emit: impl FnMut(Block) -> Result<(), Stop>) -> Result<(), Stop> {
-        let mut canvas = easel.painter.canvas(&self.piece)?;
+    fn paint(&self, open: &OpenPainter, mut emit: impl FnMut(Block) -> Result<(), Stop>) -> Result<(), Stop> {
+        let mut canvas = open.painter.canvas(&self.piece)?;
         let wanted = canvas.tiles();
         let outputs = |tiles| self.service.gather_unmetered(self.job, self.round, tiles);
-        let mut batches = std::pin::pin!(tiles::batches(&wanted, easel.output_bytes, outputs));
+        let mut batches = std::pin::pin!(tiles::batches(&wanted, open.output_bytes, outputs));
         while let Some(batch) = Handle::current().block_on(batches.next()) {
             for (tile, output) in batch.map_err(Stop::Other)? {
                 canvas.add(tile, &output, &mut emit)?;
@@ -165,8 +165,8 @@ impl Order {
         Ok(())
     }
 
-    fn say(&self, word: Painted) -> Result<(), Stop> {
-        self.said.blocking_send(word).map_err(|_| Stop::Other(Error::Stopped("nobody wants the piece".into())))
+    fn send(&self, message: Painted) -> Result<(), Stop> {
+        self.sender.blocking_send(message).map_err(|_| Stop::Other(Error::Stopped("nobody wants the piece".into())))
     }
 }
 

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::error::Error as AnyError;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use seamline_job::{Destination, Owner};
-use seamline_protocol::{JobId, JobStatus, Node, Publication};
+use seamline_protocol::{JobId, Node, Publication};
 use tokio::runtime::Handle;
 
 use crate::api::{BestView, Error};
@@ -35,9 +36,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A job's publisher, as its supervisor sees it. To drop it is to stop it.
 struct Running {
-    to: Destination,
-    interrupt: Interrupt,
-    percent: Arc<AtomicU8>,
+    publisher: Publisher,
     reported: Instant,
     thread: thread::JoinHandle<()>,
 }
@@ -61,20 +60,21 @@ pub(crate) async fn supervise(service: Service, token: Token) {
         let due = service.driver.look(Node::unpublished).await.flatten();
         let pause = if due.is_some() { LOOK_EVERY } else { LOOK_EVERY_AS_FOLLOWER };
         let due = due.unwrap_or_default();
-        running.retain(|_, publisher| !publisher.thread.is_finished());
-        for (&job, publisher) in &mut running {
+        running.retain(|_, running| !running.thread.is_finished());
+        for (&job, running) in &mut running {
             match due.iter().find(|status| status.job == job).and_then(|status| status.output.as_ref()) {
-                Some(&(_, Publication::Pending(shown))) => publisher.report_progress(&service, job, shown),
-                _ => publisher.interrupt.raise(),
+                Some(&(_, Publication::Pending(shown))) => running.report_progress(shown),
+                _ => running.publisher.interrupt.raise(),
             }
         }
         for status in due {
             let Some(to) = crate::api::destination(&status) else { continue };
             // Jobs with the same output take turns, oldest first.
-            let is_in_the_way = |other: &Running| other.to.paths().any(|path| to.paths().any(|own| own == path));
+            let is_in_the_way =
+                |other: &Running| other.publisher.to.paths().any(|path| to.paths().any(|own| own == path));
             if running.len() < JOBS_AT_ONCE && !running.values().any(is_in_the_way) {
-                match Running::start(&service, &token, &status, to) {
-                    Ok(publisher) => drop(running.insert(status.job, publisher)),
+                match Running::start(&service, &token, status.job, to) {
+                    Ok(started) => drop(running.insert(status.job, started)),
                     Err(error) => tracing::warn!(%error, "cannot start a thread"),
                 }
             }
@@ -84,34 +84,33 @@ pub(crate) async fn supervise(service: Service, token: Token) {
 }
 
 impl Running {
-    fn start(service: &Service, token: &Token, status: &JobStatus, to: Destination) -> std::io::Result<Running> {
-        let interrupt = Interrupt::default();
-        let percent = Arc::new(AtomicU8::new(0));
+    fn start(service: &Service, token: &Token, job: JobId, to: Destination) -> std::io::Result<Running> {
         let publisher = Publisher {
             service: service.clone(),
             runtime: Handle::current(),
             token: token.clone(),
-            job: status.job,
-            to: to.clone(),
-            interrupt: interrupt.clone(),
-            percent: percent.clone(),
+            job,
+            to,
+            interrupt: Interrupt::default(),
+            percent: Arc::default(),
         };
+        let on_its_thread = publisher.clone();
         let thread = thread::Builder::new().name("publisher".into()).spawn(move || {
-            tracing::info!(job = %publisher.job, "this node is publishing");
-            if let Err(error) = publisher.run() {
-                tracing::info!(job = %publisher.job, %error, "publishing is put off");
+            tracing::info!(%job, "this node is publishing");
+            if let Err(error) = on_its_thread.run() {
+                tracing::info!(%job, %error, "publishing is put off");
                 thread::sleep(RETRY_AFTER);
             }
-            tracing::info!(job = %publisher.job, "this node has stopped publishing");
+            tracing::info!(%job, "this node has stopped publishing");
         })?;
-        Ok(Running { to, interrupt, percent, reported: Instant::now(), thread })
+        Ok(Running { publisher, reported: Instant::now(), thread })
     }
 
-    fn report_progress(&mut self, service: &Service, job: JobId, shown: u8) {
-        let percent = self.percent.load(Relaxed);
+    fn report_progress(&mut self, shown: u8) {
+        let percent = self.publisher.percent.load(Relaxed);
         if percent >= shown + REPORT_PERCENT && self.reported.elapsed() >= REPORT_EVERY {
             self.reported = Instant::now();
-            let service = service.clone();
+            let Publisher { service, job, .. } = self.publisher.clone();
             tokio::spawn(async move { service.record(job, Publication::Pending(percent)).await });
         }
     }
@@ -119,7 +118,7 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.interrupt.raise();
+        self.publisher.interrupt.raise();
     }
 }
 
@@ -157,16 +156,16 @@ impl Publisher {
     }
 
     fn publish_persistently(&self, best: &BestView) -> Result<String, String> {
-        let mut tries = 0;
+        let mut tries_left = TRIES;
         loop {
-            let attempt = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.publish(best)));
-            let why = match attempt.unwrap_or_else(|_| Err("that is a bug in Seamline: please report it".into())) {
-                Ok(files) => return Ok(files),
-                Err(why) => why.to_string(),
+            let why = match catch_unwind(AssertUnwindSafe(|| self.publish(best))) {
+                Ok(Ok(files)) => return Ok(files),
+                Ok(Err(why)) => why.to_string(),
+                Err(_) => "that is a bug in Seamline: please report it".to_owned(),
             };
             tracing::info!(job = %self.job, why, "publishing has broken off");
-            tries += 1;
-            if tries == TRIES || self.interrupt.check().is_err() {
+            tries_left -= 1;
+            if tries_left == 0 || self.interrupt.check().is_err() {
                 return Err(why);
             }
             thread::sleep(RETRY_AFTER);

@@ -189,7 +189,7 @@ impl Key {
         cache().remove(self);
     }
 
-    /// Notes that all of the entry has now been read. It stays at least until the thread's tile is done.
+    /// Metadata that all of the entry has now been read. It stays at least until the thread's tile is done.
     pub fn was_read_whole(self) {
         READ_WHOLE.with_borrow_mut(|keys| keys.iter_mut().for_each(|keys| keys.push(self)));
     }
@@ -323,7 +323,8 @@ impl Cache {
 
     /// Drops entries until so many more bytes fit, or none is left. Returns those that may be worth spilling.
     fn trim(&mut self, wanted: u64) -> Vec<Arc<dyn Value>> {
-        let (limit, mut pushed_out) = (self.limit(), Vec::new());
+        let limit = self.limit();
+        let mut pushed_out = Vec::new();
         loop {
             let [spent, large, small] = self.queues.each_ref().map(|queue| queue.bytes);
             let is_full = spent + large + small + self.in_the_making + wanted > limit;

@@ -86,7 +86,8 @@ impl Legend {
                 ));
             }
             if let Some(earlier) = codes[..later].iter().position(|other| other == code) {
-                let (first, second) = (names[earlier], names[later]);
+                let first = names[earlier];
+                let second = names[later];
                 return Err(format!("{first:?} and {second:?} both have the value {code}; give each its own"));
             }
         }
@@ -100,7 +101,8 @@ impl Legend {
 
     /// For each code from 0 to the greatest, the one of so many classes that has it.
     pub fn classes_by_code(&self, classes: usize) -> Vec<Option<Label>> {
-        let (codes, mut table) = (self.code_table(), Vec::new());
+        let codes = self.code_table();
+        let mut table = Vec::new();
         for class in (0..=Label::MAX).take(classes) {
             let code = usize::from(codes.code(class));
             table.resize(table.len().max(code + 1), None);

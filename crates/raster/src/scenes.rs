@@ -123,7 +123,8 @@ impl ImageFile {
         if found == wanted {
             return Ok(());
         }
-        let (name, own) = (other.name(), self.name());
+        let name = other.name();
+        let own = self.name();
         Err(InputError::Invalid(format!(
             "{name} has shape {found:?}, but {own} has [H,W] = {wanted:?}; make them alike"
         )))
@@ -142,7 +143,8 @@ impl FeatureFiles {
     /// Checks a raster of features, or a folder with `features` and perhaps `guide`. A guide that is named comes first.
     pub fn describe(name: &str, guide: Option<&str>) -> Result<FeatureFiles, InputError> {
         let parse = |name: &str| Place::parse(name).map_err(InputError::Invalid);
-        let (place, mut guide) = (parse(name)?, guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?);
+        let place = parse(name)?;
+        let mut guide = guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?;
         if crate::is_raster(name) {
             return FeatureFiles::new(ImageFile::describe(&place)?, guide);
         }

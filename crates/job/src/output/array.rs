@@ -35,8 +35,9 @@ impl Sink for ArraySink {
     }
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
-        let (rect, labels, garbled) =
-            (self.tiling.rect(tile), self.tiling.shape().labels, || garbled(&self.to.path, tile));
+        let rect = self.tiling.rect(tile);
+        let labels = self.tiling.shape().labels;
+        let garbled = || garbled(&self.to.path, tile);
         match &mut self.file {
             File::Labels(file) => file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
             File::Marginals(file) => {

@@ -114,20 +114,20 @@ impl Conditionals {
         let mut local_scores = vec![f32::NEG_INFINITY; RUN * padded];
         let mut uncertain = Vec::with_capacity(RUN);
         for (row, confidence) in confidence.chunks_exact_mut(part.width).enumerate() {
-            for first in (0..part.width).step_by(RUN) {
-                for column in first..part.width.min(first + RUN) {
-                    let pixel = self.pixel(part, patch, labeling, row, column);
+            for (run, confidence) in confidence.chunks_mut(RUN).enumerate() {
+                for (i, confidence) in confidence.iter_mut().enumerate() {
+                    let pixel = self.pixel(part, patch, labeling, row, run * RUN + i);
                     if Some(pixel.label) == self.hole {
-                        confidence[column] = f32::NAN;
+                        *confidence = f32::NAN;
                     } else if self.is_certain(&pixel) {
-                        confidence[column] = 1.0;
+                        *confidence = 1.0;
                     } else {
                         self.score_locally(&pixel, &mut local_scores[uncertain.len() * padded..][..self.classes]);
-                        uncertain.push((column, pixel.label));
+                        uncertain.push((i, pixel.label));
                     }
                 }
-                for ((column, label), scores) in uncertain.drain(..).zip(local_scores.chunks_exact(padded)) {
-                    confidence[column] = self.probability(scores, label);
+                for ((i, label), scores) in uncertain.drain(..).zip(local_scores.chunks_exact(padded)) {
+                    confidence[i] = self.probability(scores, label);
                 }
             }
         }

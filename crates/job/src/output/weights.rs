@@ -27,7 +27,8 @@ struct WeightsSink {
 
 pub(super) fn claim_for_scenes(to: &Destination, config: &LearnConfig, survey: &Survey) -> Claimed {
     let settled = survey.plan().settled(config);
-    let (plan, config) = (survey.plan().clone(), config.clone());
+    let plan = survey.plan().clone();
+    let config = config.clone();
     let legend = Some(survey.legend.clone()).filter(|legend| legend.names().len() > 0);
     let text = move |output: &[u8], made_from| Some(plan.weights(&config, output)?.to_json(&legend, made_from));
     WeightsSink::claim(to, settled, &survey.record, Box::new(text))

@@ -37,7 +37,7 @@ struct Sum {
     length: f32,
     features: Vec<f32>,
     /// How much it counts, from 0 to 1.
-    credit: f32,
+    weight: f32,
 }
 
 impl Moments {
@@ -50,7 +50,7 @@ impl Moments {
             class: run.annotation,
             length: run.examples.len().min(RUN_MAX) as f32,
             features: examples.sum(run),
-            credit: 1.0,
+            weight: 1.0,
         };
         let mut sums: Vec<Sum> = runs.iter().filter(|run| run.annotation < labels).map(sum).collect();
         let means: Vec<f32> = sums.iter().flat_map(|sum| sum.features.iter().map(|it| it / sum.length)).collect();
@@ -59,7 +59,7 @@ impl Moments {
             let scores = evaluate(&moments.discriminants(SHRINKAGE), &means, sums.len(), isa);
             for (sum, scores) in sums.iter_mut().zip(scores.chunks_exact(labels)) {
                 let lead = sum.length * (scores.iter().copied().fold(f32::MIN, f32::max) - scores[sum.class]);
-                sum.credit = 1.0 / (1.0 + math::exp_f32((lead - LEAD).min(LEAD)));
+                sum.weight = 1.0 / (1.0 + math::exp_f32((lead - LEAD).min(LEAD)));
             }
             moments = Moments::of(&sums, labels, examples.width, isa);
         }
@@ -83,9 +83,9 @@ impl Moments {
         let (mut pixels, mut totals) = (vec![0.0; labels], vec![vec![0.0; width]; labels]);
         let mut squared_lengths = 0.0;
         for sum in sums {
-            pixels[sum.class] += f64::from(sum.credit * sum.length);
-            squared_lengths += f64::from(sum.credit * sum.length * sum.length);
-            add_scaled(&mut totals[sum.class], sum.credit.into(), &wide(&sum.features));
+            pixels[sum.class] += f64::from(sum.weight * sum.length);
+            squared_lengths += f64::from(sum.weight * sum.length * sum.length);
+            add_scaled(&mut totals[sum.class], sum.weight.into(), &wide(&sum.features));
         }
         let mean =
             |(total, pixels): (&Vec<f64>, &f64)| total.iter().map(|sum| (sum / pixels.max(1e-9)) as f32).collect();
@@ -98,7 +98,7 @@ impl Moments {
             let mut rows = vec![0.0; batch.len() * lanes];
             for (row, sum) in rows.chunks_exact_mut(lanes).zip(batch) {
                 for ((entry, feature), mean) in row.iter_mut().zip(&sum.features).zip(&means[sum.class]) {
-                    *entry = sum.credit.sqrt() * (feature - sum.length * mean);
+                    *entry = sum.weight.sqrt() * (feature - sum.length * mean);
                 }
             }
             multiply(isa, Strided { values: &rows, steps: (1, lanes) }, &rows, lanes, &mut product);

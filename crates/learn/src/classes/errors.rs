@@ -57,7 +57,8 @@ impl Errors {
 
     /// Sums that hold the classes' gradient and curvatures, times `factor`, and nothing else yet.
     pub fn into_sums(self, factor: f64) -> Sums {
-        let (layout, lanes) = (self.layout, self.sizes.len());
+        let layout = self.layout;
+        let lanes = self.sizes.len();
         let mut sums = Sums::zero(layout.len(), layout.curvatures());
         for (label, class) in sums.gradient[layout.classes()].chunks_exact_mut(layout.features).enumerate() {
             for (sum, total) in class.iter_mut().zip(self.total[label..].iter().step_by(lanes)) {

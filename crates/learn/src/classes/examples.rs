@@ -95,7 +95,8 @@ impl Examples {
 /// The value of each function on each of so many rows of features, as `[row][function]`.
 pub fn evaluate(functions: &[Linear], features: &[f32], rows: usize, isa: Isa) -> Vec<f32> {
     const BATCH: usize = 240;
-    let (width, lanes) = (features.len() / rows.max(1), padded(functions.len().max(1)));
+    let width = features.len() / rows.max(1);
+    let lanes = padded(functions.len().max(1));
     let mut matrix = vec![0.0; width * lanes];
     for (lane, function) in functions.iter().enumerate() {
         matrix.chunks_exact_mut(lanes).zip(&function.weights).for_each(|(row, &weight)| row[lane] = weight);

@@ -10,7 +10,7 @@ mod start;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
-use crate::training::Unknown;
+use crate::training::Parameter;
 use crate::{LearnConfig, Objective};
 pub use errors::Errors;
 pub use examples::{Examples, RUN_MAX};
@@ -71,7 +71,12 @@ pub fn total(counts: &[u64]) -> u64 {
 
 /// The weights and the bias of each class. The prior pulls them towards `centres`, so a class keeps those until its
 /// examples say otherwise. They start from there too, unless `warm` weights know the class.
-pub fn unknowns(centres: &[Linear], warm: Option<&[Linear]>, shape: &LossShape, config: &LearnConfig) -> Vec<Unknown> {
+pub fn parameters(
+    centres: &[Linear],
+    warm: Option<&[Linear]>,
+    shape: &LossShape,
+    config: &LearnConfig,
+) -> Vec<Parameter> {
     // The pull for each pixel of a run. The more classes there are, the fewer polygons each has to learn from. The
     // likelihood needs more, since a single wrong polygon can raise it without limit.
     let labels = centres.len() as f64;
@@ -80,16 +85,16 @@ pub fn unknowns(centres: &[Linear], warm: Option<&[Linear]>, shape: &LossShape, 
         Objective::Likelihood => 1.5 * labels.max(16.0),
     };
     let ridge = (config.regularisation * pull * shape.run()) as f32;
-    let mut unknowns = Vec::new();
+    let mut parameters = Vec::new();
     for (label, class) in centres.iter().enumerate() {
         let start = warm.map(|warm| &warm[label]).filter(|warm| !warm.is_absent()).unwrap_or(class);
         for (&centre, &start) in class.entries().zip(start.entries()) {
-            unknowns.push(if class.is_absent() {
-                Unknown::fixed(centre)
+            parameters.push(if class.is_absent() {
+                Parameter::fixed(centre)
             } else {
-                Unknown { start, centre, ridge, limits: (f32::MIN, f32::MAX) }
+                Parameter { start, centre, ridge, limits: (f32::MIN, f32::MAX) }
             });
         }
     }
-    unknowns
+    parameters
 }

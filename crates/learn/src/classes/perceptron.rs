@@ -7,7 +7,7 @@ use seamline_model::{Isa, math};
 
 use super::Linear;
 use super::examples::{Examples, Run};
-use crate::evidence::Meanings;
+use crate::evidence::AllowedClasses;
 use crate::matrix::{Strided, multiply, padded};
 
 /// Hidden units, a whole number of vectors.
@@ -40,25 +40,28 @@ impl Perceptron {
     pub fn train(
         examples: &Examples,
         runs: &[Run],
-        meanings: &Meanings,
+        allowed_classes: &AllowedClasses,
         decay: f32,
         seed: u64,
         isa: Isa,
     ) -> Perceptron {
-        let (width, labels, mut dice) = (examples.width, meanings.labels, Dice(seed));
+        let width = examples.width;
+        let labels = allowed_classes.labels;
+        let mut random = Random(seed);
         // A few scribbles must not drown in a coarse map, so they fill a fixed part of each batch.
         let members = runs.iter().flat_map(|run| run.examples.clone().map(|example| (example, run.annotation)));
         let (fine, coarse): (Vec<_>, Vec<_>) = members.partition(|&(_, annotation)| annotation < labels);
         let steps = (EPOCHS * (fine.len() + coarse.len())).div_ceil(BATCH).min(STEPS_MAX);
 
         let means = mean_features(examples);
-        let (mut first, mut second) = (Layer::new(width, UNITS, &mut dice), Layer::new(UNITS, labels, &mut dice));
+        let mut first = Layer::new(width, UNITS, &mut random);
+        let mut second = Layer::new(UNITS, labels, &mut random);
         let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0.0); BATCH]);
         for step in 0..steps {
             for (place, annotation) in annotations.iter_mut().enumerate() {
                 let is_fine = coarse.is_empty() || (!fine.is_empty() && place < FINE_MIN);
                 let pool = if is_fine { &fine } else { &coarse };
-                let (example, given) = pool[dice.next() as usize % pool.len()];
+                let (example, given) = pool[random.next() as usize % pool.len()];
                 *annotation = (given, examples.costs[example]);
                 let centred = examples.features(example).iter().zip(&means).map(|(feature, mean)| feature - mean);
                 inputs[place * width..].iter_mut().zip(centred).for_each(|(input, feature)| *input = feature);
@@ -67,7 +70,7 @@ impl Perceptron {
             units.iter_mut().for_each(|unit| *unit = unit.max(0.0));
             let mut slopes = second.forward(&units, isa);
             for (scores, &(annotation, cost)) in slopes.chunks_exact_mut(second.lanes).zip(&annotations) {
-                differentiate(scores, labels, meanings.allowed(annotation));
+                differentiate(scores, labels, allowed_classes.allowed(annotation));
                 scores.iter_mut().for_each(|slope| *slope *= cost);
             }
             let mut back = second.backward(&slopes, isa);
@@ -105,7 +108,8 @@ fn differentiate(scores: &mut [f32], labels: usize, allowed: &[bool]) {
     let (scores, padding) = scores.split_at_mut(labels);
     padding.fill(0.0);
     let top = scores.iter().copied().fold(f32::MIN, f32::max);
-    let (mut all, mut inside) = (0.0, 0.0);
+    let mut all = 0.0;
+    let mut inside = 0.0;
     for (score, &is_allowed) in scores.iter_mut().zip(allowed) {
         *score = math::exp_f32((*score - top).max(-30.0));
         all += *score;
@@ -131,10 +135,11 @@ struct Layer {
 
 impl Layer {
     /// Starts as Glorot and Bengio (2010) advise.
-    fn new(inputs: usize, outputs: usize, dice: &mut Dice) -> Layer {
-        let (lanes, range) = (padded(outputs), (6.0 / (inputs + outputs) as f32).sqrt());
+    fn new(inputs: usize, outputs: usize, random: &mut Random) -> Layer {
+        let lanes = padded(outputs);
+        let range = (6.0 / (inputs + outputs) as f32).sqrt();
         let mut weights: Vec<f32> =
-            (0..inputs * lanes).map(|_| range * (dice.next() as i32 as f32 / i32::MAX as f32)).collect();
+            (0..inputs * lanes).map(|_| range * (random.next() as i32 as f32 / i32::MAX as f32)).collect();
         weights.resize((inputs + 1) * lanes, 0.0);
         Layer { inputs, lanes, moments: [vec![0.0; weights.len()], vec![0.0; weights.len()]], weights }
     }
@@ -189,9 +194,9 @@ impl Layer {
 }
 
 /// Knuth's linear congruential generator for MMIX.
-struct Dice(u64);
+struct Random(u64);
 
-impl Dice {
+impl Random {
     fn next(&mut self) -> u32 {
         self.0 = self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         (self.0 >> 32) as u32

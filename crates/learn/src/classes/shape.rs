@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::discriminant::Moments;
 use super::{Examples, Linear};
 use crate::matrix::{add_scaled, dot, eigen, narrow, wide};
-use crate::training::{Diagonal, Metric, Unknown};
+use crate::training::{Diagonal, Metric, Parameter};
 
 /// The most by which one step may change a run's score.
 const STEP_NATS: f64 = 2.0;
@@ -92,14 +92,17 @@ impl LossShape {
 
 /// The curvatures are `h` for each class, and then a second derivative for each weight of the edges.
 impl Metric for LossShape {
-    fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]) {
-        let (features, labels) = (self.features(), self.means.len());
+    fn solve(&self, curvature: &[f64], parameters: &[Parameter], vector: &mut [f64]) {
+        let features = self.features();
+        let labels = self.means.len();
         let (classes, edges) = vector.split_at_mut(labels * (features + 1));
-        Diagonal.solve(&curvature[labels..], &unknowns[classes.len()..], edges);
+        Diagonal.solve(&curvature[labels..], &parameters[classes.len()..], edges);
         for (label, class) in classes.chunks_exact_mut(features + 1).enumerate() {
             let (weights, bias) = class.split_at_mut(features);
-            let (mean, ridge) = (wide(&self.means[label]), f64::from(unknowns[label * (features + 1)].ridge));
-            let (doubt, stiffness) = (curvature[label], curvature[label] * self.run());
+            let mean = wide(&self.means[label]);
+            let ridge = f64::from(parameters[label * (features + 1)].ridge);
+            let doubt = curvature[label];
+            let stiffness = curvature[label] * self.run();
             // Eliminating the bias leaves `h S + ridge + share * ridge * m m'`: Sherman and Morrison's case.
             let share = stiffness / (stiffness + ridge);
             add_scaled(weights, -share * bias[0], &mean);

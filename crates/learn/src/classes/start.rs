@@ -11,7 +11,7 @@ use super::Linear;
 use super::discriminant::Moments;
 use super::examples::{Examples, FOLDS, Run, evaluate};
 use super::perceptron::Perceptron;
-use crate::evidence::Meanings;
+use crate::evidence::AllowedClasses;
 
 /// In the order of preference.
 const CANDIDATES: [Classifier; 6] = [
@@ -56,7 +56,7 @@ pub struct Start {
 
 /// A classifier's record on some runs.
 #[derive(Default)]
-struct Trials {
+struct Validation {
     /// The examples that are annotated with a class, and those with a group.
     examples: [f64; 2],
     /// Those among them whose run was labeled wrongly.
@@ -66,17 +66,17 @@ struct Trials {
 }
 
 impl Start {
-    pub fn choose(examples: &Examples, meanings: &Meanings, may_add_units: bool, isa: Isa) -> Start {
+    pub fn choose(examples: &Examples, allowed_classes: &AllowedClasses, may_add_units: bool, isa: Isa) -> Start {
         let may_add_units = may_add_units && Perceptron::is_affordable(examples);
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
         let mut candidates: Vec<_> =
-            CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Trials::default())).collect();
+            CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Validation::default())).collect();
         for fold in 0..FOLDS {
             let (seen, held_out) = examples.split(fold);
-            let moments = Moments::robust(examples, &seen, meanings.labels, isa);
-            for (candidate, trials) in &mut candidates {
-                let (hidden, classes) = candidate.fit(examples, &seen, &moments, meanings, 1, isa);
-                trials.add(examples, &held_out, &hidden, &classes, meanings, isa);
+            let moments = Moments::robust(examples, &seen, allowed_classes.labels, isa);
+            for (candidate, validation) in &mut candidates {
+                let (hidden, classes) = candidate.fit(examples, &seen, &moments, allowed_classes, 1, isa);
+                validation.add(examples, &held_out, &hidden, &classes, allowed_classes, isa);
             }
         }
         let (classifier, held_out) = candidates
@@ -84,10 +84,10 @@ impl Start {
             .reduce(|best, next| if next.1.error_rate() < (1.0 - GAIN_MIN) * best.1.error_rate() { next } else { best })
             .expect("there are candidates");
 
-        let moments = Moments::robust(examples, &examples.runs, meanings.labels, isa);
-        let (hidden, mut classes) = classifier.fit(examples, &examples.runs, &moments, meanings, MEMBERS, isa);
-        let mut seen = Trials::default();
-        seen.add(examples, &examples.runs, &hidden, &classes, meanings, isa);
+        let moments = Moments::robust(examples, &examples.runs, allowed_classes.labels, isa);
+        let (hidden, mut classes) = classifier.fit(examples, &examples.runs, &moments, allowed_classes, MEMBERS, isa);
+        let mut seen = Validation::default();
+        seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
         let factor = held_out.calibration();
         classes.iter_mut().for_each(|class| class.scale(factor));
         let choice = Choice { classifier, held_out_error: held_out.error_rate(), training_error: seen.error_rate() };
@@ -98,7 +98,7 @@ impl Start {
 impl Choice {
     /// The part of its errors on new data that the classifier also makes on its own sample. Near 0, it knows the sample
     /// by heart.
-    pub fn honesty(&self) -> f64 {
+    pub fn generalisation(&self) -> f64 {
         ((self.training_error + 0.01) / (self.held_out_error + 0.01)).min(1.0)
     }
 }
@@ -110,14 +110,14 @@ impl Classifier {
         examples: &Examples,
         runs: &[Run],
         moments: &Moments,
-        meanings: &Meanings,
+        allowed_classes: &AllowedClasses,
         members: u64,
         isa: Isa,
     ) -> (Vec<Linear>, Vec<Linear>) {
         match self {
             Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
             Classifier::Perceptron { decay } => {
-                let train = |seed| Perceptron::train(examples, runs, meanings, decay as f32, seed, isa);
+                let train = |seed| Perceptron::train(examples, runs, allowed_classes, decay as f32, seed, isa);
                 let Perceptron { hidden, mut classes } = Perceptron::average((1..=members).map(train).collect());
                 for (class, &pixels) in classes.iter_mut().zip(&moments.pixels) {
                     class.weights.splice(..0, vec![0.0; examples.width]);
@@ -131,18 +131,18 @@ impl Classifier {
     }
 }
 
-impl Trials {
+impl Validation {
     fn add(
         &mut self,
         examples: &Examples,
         runs: &[Run],
         hidden: &[Linear],
         classes: &[Linear],
-        meanings: &Meanings,
+        allowed_classes: &AllowedClasses,
         isa: Isa,
     ) {
-        let labels = meanings.labels;
-        for (kind, annotations) in [0..labels, labels..meanings.len()].into_iter().enumerate() {
+        let labels = allowed_classes.labels;
+        for (kind, annotations) in [0..labels, labels..allowed_classes.len()].into_iter().enumerate() {
             let tried = examples.extended(&Examples::annotated(runs, annotations), hidden, isa);
             // The scores are linear in the features and the hidden units, so a run's mean gives its mean scores.
             let mut rows = Vec::new();
@@ -155,7 +155,7 @@ impl Trials {
                 let (mean, middle) = scores.split_at(labels);
                 let best = (0..labels).max_by(|&a, &b| mean[a].total_cmp(&mean[b])).expect("there are classes");
                 self.examples[kind] += run.examples.len() as f64;
-                if !meanings.allowed(run.annotation)[best] {
+                if !allowed_classes.allowed(run.annotation)[best] {
                     self.errors[kind] += run.examples.len() as f64;
                 }
                 if run.annotation < labels {

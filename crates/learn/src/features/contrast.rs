@@ -65,7 +65,8 @@ impl Contrast {
         isa: Isa,
     ) -> Result<Contrast, InputError> {
         let mut contrast = Contrast { weights: weights_of_bands(sample())?, ..Contrast::default() };
-        let (mut pixels, mut windows) = (Vec::new(), Vec::new());
+        let mut pixels = Vec::new();
+        let mut windows = Vec::new();
         for layers in sample() {
             for edges in contrast.measure(&layers?, isa) {
                 for at in (0..edges.exists.len()).step_by(STRIDE).filter(|&at| edges.exists[at]) {
@@ -214,7 +215,8 @@ fn add_squares(plane: &Plane, direction: Direction, out: i64, weight: f32, sums:
 /// Neighbours mostly share a class, and the variance of their difference is then `s`. Across a boundary it is about 2.
 /// The logarithm of the two cases' odds weighs a squared difference by `1/s - 1/2`: next to nothing for noise.
 fn weights_of_bands(sample: impl Iterator<Item = Result<Layers, InputError>>) -> Result<Vec<f32>, InputError> {
-    let (mut squares, mut edges) = (Vec::new(), 0.0);
+    let mut squares = Vec::new();
+    let mut edges = 0.0;
     for layers in sample {
         let layers = layers?;
         if !layers.guide.is_empty() {

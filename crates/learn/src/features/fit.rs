@@ -60,7 +60,8 @@ fn windows(components: usize, labels: usize, annotated: u64) -> usize {
 /// The bands of some annotated pixels.
 fn values_of(sample: &Sample<'_>) -> Result<Vec<Vec<f32>>, InputError> {
     let bands = sample.bands();
-    let (mut values, mut pixels) = (Vec::new(), Pixels::default());
+    let mut values = Vec::new();
+    let mut pixels = Pixels::default();
     for window in sample.windows((PRODUCTS_MAX / (bands * bands)).clamp(4 * bands, PIXELS_MAX.max(4 * bands))) {
         window.scene.read(window.rect, &mut pixels)?;
         values.extend(window.annotated().map(|(at, _)| pixels.values[at * bands..][..bands].to_vec()));
@@ -71,7 +72,8 @@ fn values_of(sample: &Sample<'_>) -> Result<Vec<Vec<f32>>, InputError> {
 /// Clips only what lies absurdly far out, such as a code for missing data, lest it set the scale.
 fn fit_band(mut values: Vec<f32>) -> Band {
     values.sort_unstable_by(f32::total_cmp);
-    let (tail, last) = (values.len() / 200, values.len() - 1);
+    let tail = values.len() / 200;
+    let last = values.len() - 1;
     let tail = if values[tail] < values[last - tail] { tail } else { 0 };
     let room = 10.0 * (f64::from(values[last - tail]) - f64::from(values[tail]));
     let limit = |value: f32, room: f64| ((f64::from(value) + room) as f32).clamp(f32::MIN / 2.0, f32::MAX / 2.0);

@@ -61,8 +61,10 @@ impl Plane {
         fn add<'a>(a: &'a [f32], b: &'a [f32], c: &'a [f32]) -> impl Iterator<Item = f32> {
             a.iter().zip(b).zip(c).map(|((a, b), c)| a + b + c)
         }
-        let (margin, rows) = (self.margin - reach, self.rows(self.margin, self.margin).collect::<Vec<_>>());
-        let (mut values, mut columns) = (Vec::with_capacity(self.values.len()), Vec::new());
+        let margin = self.margin - reach;
+        let rows = self.rows(self.margin, self.margin).collect::<Vec<_>>();
+        let mut values = Vec::with_capacity(self.values.len());
+        let mut columns = Vec::new();
         for rows in rows.windows(2 * reach + 1) {
             columns.clear();
             columns.extend(add(rows[0], rows[reach], rows[2 * reach]));

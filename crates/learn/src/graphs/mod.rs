@@ -55,7 +55,7 @@ impl GraphLearning {
         let evidence = Evidence::new(config, &[]);
         let trainer = Trainer {
             schedule: config.schedule(),
-            unknowns: plan.unknowns(config),
+            parameters: plan.parameters(config),
             // The graph's own scores are not learned, so they set the scale.
             scale: Scale::NONE,
             metric: Box::new(plan.shape.clone()),

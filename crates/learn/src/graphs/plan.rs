@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::sample::Sample;
 use super::weights::{GraphWeights, Kind, Ramp, Term};
 use crate::classes::{self, Linear, LossShape, Start};
-use crate::evidence::Meanings;
-use crate::training::{Unknown, decode_weights};
+use crate::evidence::AllowedClasses;
+use crate::training::{Parameter, decode_weights};
 use crate::{LearnConfig, Objective};
 
 /// The most nats that one term can make a typical table worth.
@@ -49,10 +49,13 @@ impl GraphPlan {
         warm: Option<&GraphWeights>,
         isa: Isa,
     ) -> Result<GraphPlan, InputError> {
-        let (name, header, labels) = (graph.name(), graph.header(), config.labels);
+        let name = graph.name();
+        let header = graph.header();
+        let labels = config.labels;
         check(name, header, config)?;
         let width = header.variable_features as usize;
-        let (mut sample, mut cut_regions) = (Sample::new(header, labels), 0);
+        let mut sample = Sample::new(header, labels);
+        let mut cut_regions = 0;
         let mut kinds: [Census; 3] = Default::default();
         for tile in (0..header.tiles).map(TileId) {
             let piece = graph.read(tile)?;
@@ -80,7 +83,7 @@ impl GraphPlan {
             },
         };
         let examples = sample.into_examples(&form.standardise);
-        let centres = Start::choose(&examples, &Meanings::new(labels, &[]), false, isa).classes;
+        let centres = Start::choose(&examples, &AllowedClasses::new(labels, &[]), false, isa).classes;
         let shape = LossShape::of(&examples, labels, isa);
         Ok(GraphPlan { form, is_warm: warm.is_some(), centres, shape, class_variables, cut_regions })
     }
@@ -119,14 +122,14 @@ impl GraphPlan {
     }
 
     /// The start, the prior and the limits of each weight.
-    pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
+    pub(super) fn parameters(&self, config: &LearnConfig) -> Vec<Parameter> {
         let warm = self.is_warm.then_some(&self.form.classes[..]);
-        let mut unknowns = classes::unknowns(&self.centres, warm, &self.shape, config);
+        let mut parameters = classes::parameters(&self.centres, warm, &self.shape, config);
         for term in &self.form.terms {
             let start = term.weight.min(TERM_MAX);
-            unknowns.push(Unknown { start, centre: 0.0, ridge: 1.0, limits: (0.0, TERM_MAX) });
+            parameters.push(Parameter { start, centre: 0.0, ridge: 1.0, limits: (0.0, TERM_MAX) });
         }
-        unknowns
+        parameters
     }
 }
 

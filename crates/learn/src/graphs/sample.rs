@@ -30,7 +30,8 @@ impl Sample {
     }
 
     pub fn add(&mut self, piece: &Piece) {
-        let (width, annotations) = (self.moments.len(), &piece.features.annotations);
+        let width = self.moments.len();
+        let annotations = &piece.features.annotations;
         let mut seen = self.class_variables.iter().sum::<u64>() as f64;
         for members in runs(piece) {
             let Some(label) = members.first().map(|&first| annotations[first] as usize) else { continue };

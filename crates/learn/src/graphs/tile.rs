@@ -8,7 +8,7 @@ use seamline_region_graphs::{Border, RegionBelief, Relaxed, Visit, relax};
 use super::weighted::{FRACTION_BITS, NAT};
 use super::{GraphLearning, GraphWeights};
 use crate::classes::Errors;
-use crate::evidence::{Evidence, Place};
+use crate::evidence::{Evidence, Position};
 use crate::matrix::Strided;
 use crate::training::{Sums, Trainer};
 
@@ -21,11 +21,13 @@ pub fn advance(
     turn: Turn<'_, GraphLearning>,
     sweeps: u32,
 ) -> Result<Step<GraphLearning>, InputError> {
-    let (header, vector) = (job.graph.header(), job.trainer.weights(&turn.directive));
+    let header = job.graph.header();
+    let vector = job.trainer.weights(&turn.directive);
     let weights = job.form.with_vector(&vector);
     let given = job.graph.read(turn.tile)?;
     let forbidden = || {
-        let (name, tile) = (job.graph.name(), turn.tile.0);
+        let name = job.graph.name();
+        let tile = turn.tile.0;
         InputError::Invalid(format!(
             "the annotations of {name} are forbidden by a score or table in tile {tile}; mend either"
         ))
@@ -82,8 +84,8 @@ fn add_evidence(piece: &mut Piece, evidence: &Evidence) {
         if label == UNLABELED {
             continue;
         }
-        let units = (f64::from(evidence.nats(label as usize, Place::Anywhere)) * NAT) as Score;
-        for (score, &is_allowed) in scores.iter_mut().zip(evidence.meanings.allowed(label as usize)) {
+        let units = (f64::from(evidence.nats(label as usize, Position::Anywhere)) * NAT) as Score;
+        for (score, &is_allowed) in scores.iter_mut().zip(evidence.allowed_classes.allowed(label as usize)) {
             if !is_allowed && *score != FORBIDDEN {
                 *score -= units;
             }
@@ -93,7 +95,8 @@ fn add_evidence(piece: &mut Piece, evidence: &Evidence) {
 
 /// Sums that hold the classes' part of the gradient.
 fn class_sums(job: &GraphLearning, weights: &GraphWeights, given: &Piece, free: &Relaxed, informed: &Relaxed) -> Sums {
-    let (layout, mut first) = (weights.layout(), 0);
+    let layout = weights.layout();
+    let mut first = 0;
     let beliefs = given.own_variables().iter().map(|variable| {
         let labels = first..first + variable.labels as usize;
         first = labels.end;
@@ -116,7 +119,8 @@ fn add_terms(
     informed: &Relaxed,
     sums: &mut Sums,
 ) {
-    let (layout, unit) = (weights.layout(), (1u64 << job.graph.header().fraction_bits) as f64);
+    let layout = weights.layout();
+    let unit = (1u64 << job.graph.header().fraction_bits) as f64;
     let mut totals = vec![[0.0; 2]; layout.terms];
     let owned = given.regions.iter().enumerate().filter(|(_, region)| region.owner == given.tile);
     for ((place, region), (free, informed)) in owned.zip(free.regions.iter().zip(&informed.regions)) {

@@ -43,7 +43,8 @@ impl GraphWeights {
 
     /// `[own variables][features + 1]`: the standardised features, and a 1 for the bias.
     pub(super) fn inputs(&self, piece: &Piece) -> Vec<f32> {
-        let (width, mut inputs) = (self.standardise.len(), Vec::new());
+        let width = self.standardise.len();
+        let mut inputs = Vec::new();
         for variable in 0..piece.own {
             let features = piece.features.variables[variable * width..].iter().zip(&self.standardise);
             inputs.extend(
@@ -64,8 +65,10 @@ impl GraphWeights {
 
     /// Scores a piece whose own scores have `given_bits`.
     pub(super) fn apply(&self, given: &Piece, given_bits: u32, isa: Isa) -> Piece {
-        let (layout, unit) = (self.layout(), NAT / (1u64 << given_bits) as f64);
-        let (lanes, inputs) = (padded(layout.labels), self.inputs(given));
+        let layout = self.layout();
+        let unit = NAT / (1u64 << given_bits) as f64;
+        let lanes = padded(layout.labels);
+        let inputs = self.inputs(given);
         let mut learned = vec![0.0; given.own * lanes];
         let inputs = Strided { values: &inputs, steps: (layout.features, 1) };
         multiply(isa, inputs, &layout.matrix(&self.vector()), lanes, &mut learned);

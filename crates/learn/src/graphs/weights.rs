@@ -129,7 +129,8 @@ impl GraphWeights {
     }
 
     pub(super) fn layout(&self) -> Layout {
-        let (labels, features) = (self.classes.len(), self.standardise.len() + 1);
+        let labels = self.classes.len();
+        let features = self.standardise.len() + 1;
         Layout { labels, features, terms: self.terms.len(), has_penalty: false }
     }
 

@@ -2,7 +2,7 @@
 
 use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
 
-use crate::evidence::{Meanings, Place};
+use crate::evidence::{AllowedClasses, Position};
 
 /// An unlabeled pixel is part of the model if an annotation lies within so many rows and columns of it. Pixels further
 /// away would change next to nothing, and so a few polygons in a huge scene cost little.
@@ -20,15 +20,16 @@ pub struct Annotations {
 
 impl Annotations {
     /// They are right for the rectangle and for one more pixel on every side.
-    pub fn read(scene: &dyn Scene, rect: Rect, meanings: &Meanings) -> Result<Annotations, InputError> {
+    pub fn read(scene: &dyn Scene, rect: Rect, allowed_classes: &AllowedClasses) -> Result<Annotations, InputError> {
         let around = rect.grown(REACH as u64 + 1, scene.extent());
-        let (labels, width) = (checked(scene, around, meanings)?, around.width);
+        let labels = checked(scene, around, allowed_classes)?;
+        let width = around.width;
         let is_annotated: Vec<bool> = labels.iter().map(|&label| label != UNLABELED).collect();
         let mut is_at_border = vec![false; labels.len()];
         for at in (0..labels.len()).filter(|&at| is_annotated[at]) {
             let right = Some(at + 1).filter(|next| next % width > 0);
             for next in right.into_iter().chain([at + width]).filter(|&next| is_annotated.get(next) == Some(&true)) {
-                if meanings.exclude(labels[at].into(), labels[next].into()) {
+                if allowed_classes.exclude(labels[at].into(), labels[next].into()) {
                     is_at_border[at] = true;
                     is_at_border[next] = true;
                 }
@@ -49,8 +50,8 @@ impl Annotations {
     }
 
     /// Whether it is near an annotated border.
-    pub fn place(&self, y: u64, x: u64) -> Place {
-        if self.is_near_border[self.index(y, x)] { Place::NearBorder } else { Place::Interior }
+    pub fn place(&self, y: u64, x: u64) -> Position {
+        if self.is_near_border[self.index(y, x)] { Position::NearBorder } else { Position::Interior }
     }
 
     fn index(&self, y: u64, x: u64) -> usize {
@@ -73,10 +74,11 @@ fn dilate(mut marks: Vec<bool>, width: usize, reach: usize) -> Vec<bool> {
 }
 
 /// Reads the annotations of a rectangle, and refuses any that means nothing.
-pub fn checked(scene: &dyn Scene, rect: Rect, meanings: &Meanings) -> Result<Vec<Label>, InputError> {
+pub fn checked(scene: &dyn Scene, rect: Rect, allowed_classes: &AllowedClasses) -> Result<Vec<Label>, InputError> {
     let mut read = vec![0; rect.area()];
     scene.annotations(rect, &mut read)?;
-    let Some(at) = read.iter().position(|&label| label != UNLABELED && usize::from(label) >= meanings.len()) else {
+    let Some(at) = read.iter().position(|&label| label != UNLABELED && usize::from(label) >= allowed_classes.len())
+    else {
         return Ok(read);
     };
     let place = [rect.top + (at / rect.width) as u64, rect.left + (at % rect.width) as u64];
@@ -85,7 +87,7 @@ pub fn checked(scene: &dyn Scene, rect: Rect, meanings: &Meanings) -> Result<Vec
          annotations run from 0 to {}, and 255 means unlabeled. For other codes, give --legend",
         scene.name(),
         read[at],
-        meanings.labels,
-        meanings.labels - 1
+        allowed_classes.labels,
+        allowed_classes.labels - 1
     )))
 }

@@ -75,7 +75,7 @@ impl Learning {
         let evidence = Evidence::new(config, &plan.groups);
         let trainer = Trainer {
             schedule: config.schedule(),
-            unknowns: plan.unknowns(config),
+            parameters: plan.parameters(config),
             scale: plan.scale(config),
             metric: Box::new(plan.shape.clone()),
             curvatures: layout.curvatures(),

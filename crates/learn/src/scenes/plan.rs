@@ -9,10 +9,10 @@ use serde_json::{Value, json};
 use super::Sample;
 use super::annotations::{self, Annotations};
 use crate::classes::{self, Choice, Examples, FEW_LABELS, Linear, LossShape, RUN_MAX, Start};
-use crate::evidence::Meanings;
+use crate::evidence::AllowedClasses;
 use crate::features::{Recipe, TERMS};
 use crate::layout::Layout;
-use crate::training::{Scale, Unknown, decode_weights};
+use crate::training::{Parameter, Scale, decode_weights};
 use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX, Weights};
 use crate::{LearnConfig, Objective};
 
@@ -54,27 +54,29 @@ impl Plan {
         isa: Isa,
     ) -> Result<Plan, InputError> {
         config.check()?;
-        let meanings = Meanings::new(config.labels, groups);
-        let sample = Sample::take(scenes, &meanings)?;
+        let allowed_classes = AllowedClasses::new(config.labels, groups);
+        let sample = Sample::take(scenes, &allowed_classes)?;
         // Training only refines a model, and could not make up a class for which it has neither weights nor features.
         let lacks_class =
             |warm: &Weights| warm.classes.iter().zip(&sample.sampled).any(|(it, &n)| it.is_absent() && n > 0);
         let warm = warm.filter(|warm| warm.classes.len() != config.labels || !lacks_class(warm));
         let mut recipe = match warm {
             Some(warm) if warm.classes.len() != config.labels => {
-                let (has, fix) = (warm.classes.len(), "give the same --labels, or start afresh");
+                let has = warm.classes.len();
+                let fix = "give the same --labels, or start afresh";
                 return Err(InputError::Invalid(format!("the weights to start from have {has} classes; {fix}")));
             }
             Some(warm) => warm.recipe.check_bands(&*scenes[0]).map(|()| warm.recipe.clone())?,
             None => Recipe::fit(&sample, config, isa)?,
         };
-        let mut examples = examples_of(&sample, &recipe, &meanings, isa)?;
-        let start = Start::choose(&examples, &meanings, warm.is_none() && config.labels <= FEW_LABELS, isa);
+        let mut examples = examples_of(&sample, &recipe, &allowed_classes, isa)?;
+        let start = Start::choose(&examples, &allowed_classes, warm.is_none() && config.labels <= FEW_LABELS, isa);
         if !start.hidden.is_empty() {
             examples = examples.extended(&Examples::annotated(&examples.runs, 0..config.labels), &start.hidden, isa);
             recipe.hidden = start.hidden;
         }
-        let (mut classes, choice) = (start.classes, start.choice);
+        let mut classes = start.classes;
+        let choice = start.choice;
         // Hidden units were made for the weights that came with them, and no discriminant would do as well.
         if let Some(warm) = warm.filter(|warm| !warm.recipe.hidden.is_empty()) {
             for (class, known) in classes.iter_mut().zip(&warm.classes) {
@@ -123,13 +125,14 @@ impl Plan {
 
     /// Refuses scenes that the weights to come cannot be scored on.
     pub fn check_held_out(&self, scenes: &[Arc<dyn Scene>]) -> Result<(), InputError> {
-        Sample::take(scenes, &Meanings::new(self.labels(), &self.groups))?;
+        Sample::take(scenes, &AllowedClasses::new(self.labels(), &self.groups))?;
         self.start.recipe.check_bands(&*scenes[0])
     }
 
     /// The weights in the first tile's output, or `None` if that is not what it holds.
     pub fn weights(&self, config: &LearnConfig, output: &[u8]) -> Option<Weights> {
-        let (layout, vector) = (self.layout(config), decode_weights(output));
+        let layout = self.layout(config);
+        let vector = decode_weights(output);
         let recipe = self.start.recipe.clone();
         (vector.len() == layout.len()).then(|| Weights::from_vector(recipe, layout, &vector)).filter(Weights::is_sound)
     }
@@ -159,7 +162,7 @@ impl Plan {
         let layout = self.layout(config);
         let strength_max = f64::from(if layout.has_penalty { EDGE_NATS_MAX / PENALTY_MAX } else { EDGE_NATS_MAX });
         let scores = (config.objective() == Objective::Errors).then(|| {
-            let sharpness = (2.0 * SHARPNESS * self.choice.honesty()).clamp(1.0, SHARPNESS);
+            let sharpness = (2.0 * SHARPNESS * self.choice.generalisation()).clamp(1.0, SHARPNESS);
             let lead = self.shape.lead(&self.start.classes);
             let first: f64 = lead.iter().zip(self.start.vector()).map(|(lead, weight)| lead * f64::from(weight)).sum();
             lead.iter().map(|lead| lead / (sharpness * first.max(0.1))).collect()
@@ -168,26 +171,27 @@ impl Plan {
     }
 
     /// The start, the prior and the limits of each weight.
-    pub(super) fn unknowns(&self, config: &LearnConfig) -> Vec<Unknown> {
+    pub(super) fn parameters(&self, config: &LearnConfig) -> Vec<Parameter> {
         let layout = self.layout(config);
         let warm = self.warm.as_ref().map(|warm| self.rescaled(warm, config));
         let warm_classes = warm.as_ref().map(|warm| Linear::all_in(warm, layout));
-        let mut unknowns = classes::unknowns(&self.start.classes, warm_classes.as_deref(), &self.shape, config);
-        let strength = |&first: &f32| Unknown { start: first, centre: first, ridge: 1.0, limits: (0.0, f32::MAX) };
-        unknowns.extend(self.start.strengths.iter().map(strength));
-        let penalty = Unknown { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
+        let mut parameters = classes::parameters(&self.start.classes, warm_classes.as_deref(), &self.shape, config);
+        let strength = |&first: &f32| Parameter { start: first, centre: first, ridge: 1.0, limits: (0.0, f32::MAX) };
+        parameters.extend(self.start.strengths.iter().map(strength));
+        let penalty = Parameter { start: 1.0, centre: 1.0, ridge: 100.0, limits: (0.0, PENALTY_MAX) };
         for pair in 0..layout.penalty().len() {
-            unknowns.push(if pair.is_multiple_of(config.labels + 1) { Unknown::fixed(0.0) } else { penalty });
+            parameters.push(if pair.is_multiple_of(config.labels + 1) { Parameter::fixed(0.0) } else { penalty });
         }
-        for (unknown, weight) in unknowns.iter_mut().zip(warm.unwrap_or_default()).skip(layout.classes().end) {
-            unknown.start = weight.clamp(unknown.limits.0, unknown.limits.1);
+        for (parameter, weight) in parameters.iter_mut().zip(warm.unwrap_or_default()).skip(layout.classes().end) {
+            parameter.start = weight.clamp(parameter.limits.0, parameter.limits.1);
         }
-        unknowns
+        parameters
     }
 
     /// Warm weights, with scores of the size that the prior has.
     fn rescaled(&self, warm: &[f32], config: &LearnConfig) -> Vec<f32> {
-        let (scale, layout) = (self.scale(config), self.layout(config));
+        let scale = self.scale(config);
+        let layout = self.layout(config);
         let factor = (scale.of_scores(&self.start.vector()) / scale.of_scores(warm)) as f32;
         let mut classes = Linear::all_in(warm, layout);
         classes.iter_mut().for_each(|class| class.scale(factor));
@@ -199,15 +203,20 @@ impl Plan {
 }
 
 /// Some of the runs in a sample's rows, with their features. Each annotation keeps its share, and at least one run.
-fn examples_of(sample: &Sample<'_>, recipe: &Recipe, meanings: &Meanings, isa: Isa) -> Result<Examples, InputError> {
-    let labels = meanings.labels;
+fn examples_of(
+    sample: &Sample<'_>,
+    recipe: &Recipe,
+    allowed_classes: &AllowedClasses,
+    isa: Isa,
+) -> Result<Examples, InputError> {
+    let labels = allowed_classes.labels;
     let wanted = VALUES_MAX / recipe.features().max(64);
     let (of_classes, of_groups) = sample.sampled.split_at(labels);
     let strides = [of_classes, of_groups].map(|counts| counts.iter().sum::<usize>().div_ceil(wanted));
     let (mut examples, mut seen) = (Examples::new(recipe.features()), vec![0usize; sample.sampled.len()]);
     for window in sample.windows(usize::MAX) {
         let features = recipe.read(window.scene, window.rect, isa)?;
-        let annotations = Annotations::read(window.scene, window.rect, meanings)?;
+        let annotations = Annotations::read(window.scene, window.rect, allowed_classes)?;
         let Rect { top, left, width, .. } = window.rect;
         let cost = |at: usize| annotations.place(top + (at / width) as u64, left + (at % width) as u64).cost();
         let rows = window.labels.chunks_exact(window.rect.width);

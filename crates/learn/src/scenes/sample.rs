@@ -6,7 +6,7 @@ use std::sync::Arc;
 use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
 
 use super::annotations::checked;
-use crate::evidence::Meanings;
+use crate::evidence::AllowedClasses;
 
 /// The height and width of a window.
 const EDGE: usize = 48;
@@ -44,14 +44,14 @@ impl Window<'_> {
 
 impl<'a> Sample<'a> {
     /// Refuses scenes that do not go together, an annotation that means nothing, and a set with nothing annotated.
-    pub fn take(scenes: &'a [Arc<dyn Scene>], meanings: &Meanings) -> Result<Sample<'a>, InputError> {
-        let (counts, sampled) = (vec![0; meanings.len()], vec![0; meanings.len()]);
+    pub fn take(scenes: &'a [Arc<dyn Scene>], allowed_classes: &AllowedClasses) -> Result<Sample<'a>, InputError> {
+        let (counts, sampled) = (vec![0; allowed_classes.len()], vec![0; allowed_classes.len()]);
         let mut sample = Sample { scenes, windows: Vec::new(), counts, sampled, annotated: Vec::new() };
-        let (mut places, mut richest) = (Vec::new(), vec![(0, 0); meanings.len()]);
+        let (mut places, mut richest) = (Vec::new(), vec![(0, 0); allowed_classes.len()]);
         for (index, scene) in scenes.iter().enumerate() {
             check_alike(&*scenes[0], &**scene)?;
             sample.annotated.push(0);
-            count(&**scene, meanings, |rect, counts| {
+            count(&**scene, allowed_classes, |rect, counts| {
                 for ((total, richest), &count) in sample.counts.iter_mut().zip(&mut richest).zip(counts) {
                     (*total, *richest) = (*total + count, (count, places.len()).max(*richest));
                     sample.annotated[index] += count;
@@ -64,7 +64,8 @@ impl<'a> Sample<'a> {
         let taken: BTreeSet<usize> =
             evenly.chain(richest.iter().filter(|(count, _)| *count > 0).map(|(_, place)| *place)).collect();
         for &(index, rect) in taken.into_iter().filter_map(|place| places.get(place)) {
-            let (mut labels, mut pixels) = (checked(&*scenes[index], rect, meanings)?, Default::default());
+            let mut labels = checked(&*scenes[index], rect, allowed_classes)?;
+            let mut pixels = Default::default();
             scenes[index].read(rect, &mut pixels)?;
             labels.iter_mut().zip(pixels.valid).filter(|(_, valid)| !valid).for_each(|(label, _)| *label = UNLABELED);
             for &label in labels.iter().filter(|&&label| label != UNLABELED) {
@@ -76,7 +77,7 @@ impl<'a> Sample<'a> {
             let fix = "mark some pixels that have data with their class, from 0";
             return Err(InputError::Invalid(format!("nothing is annotated: every pixel is unlabeled (255); {fix}")));
         }
-        if sample.sampled[..meanings.labels].iter().all(|&count| count == 0) {
+        if sample.sampled[..allowed_classes.labels].iter().all(|&count| count == 0) {
             let fix = "mark a few pixels of each class as well";
             return Err(InputError::Invalid(format!("only groups are annotated, which tells no classes apart; {fix}")));
         }
@@ -118,13 +119,17 @@ fn check_alike(first: &dyn Scene, other: &dyn Scene) -> Result<(), InputError> {
 }
 
 /// Gives `take` each window of a scene that has annotations, with its pixels of each class.
-fn count(scene: &dyn Scene, meanings: &Meanings, mut take: impl FnMut(Rect, &[u64])) -> Result<(), InputError> {
+fn count(
+    scene: &dyn Scene,
+    allowed_classes: &AllowedClasses,
+    mut take: impl FnMut(Rect, &[u64]),
+) -> Result<(), InputError> {
     let extent = scene.extent();
     for top in (0..extent.height).step_by(EDGE) {
         let strip = Rect { top: top as u64, height: EDGE.min(extent.height - top), ..extent };
-        let read = checked(scene, strip, meanings)?;
+        let read = checked(scene, strip, allowed_classes)?;
         for left in (0..extent.width).step_by(EDGE) {
-            let (width, mut counts) = (EDGE.min(extent.width - left), vec![0; meanings.len()]);
+            let (width, mut counts) = (EDGE.min(extent.width - left), vec![0; allowed_classes.len()]);
             let window = read.chunks_exact(extent.width).flat_map(|row| &row[left..][..width]);
             window.filter(|&&label| label != UNLABELED).for_each(|&label| counts[usize::from(label)] += 1);
             if counts.iter().any(|&count| count > 0) {

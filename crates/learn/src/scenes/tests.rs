@@ -73,14 +73,14 @@ fn sums_at(job: &Learning, weights: &[f32], rounds: Round) -> Sums {
 /// Holds the objective's gradient, through the prior and the scale, against central differences along each weight that
 /// is not at a limit.
 fn check_gradient(job: &Learning, every: usize, sums: impl Fn(&[f32]) -> Sums) {
-    let (unknowns, examples) = (&job.trainer.unknowns, job.trainer.examples);
-    let nudge = |(at, unknown): (usize, &crate::training::Unknown)| {
-        (0.7 * unknown.start + 0.02 * (at % 5) as f32).clamp(unknown.limits.0, unknown.limits.1)
+    let (parameters, examples) = (&job.trainer.parameters, job.trainer.examples);
+    let nudge = |(at, parameter): (usize, &crate::training::Parameter)| {
+        (0.7 * parameter.start + 0.02 * (at % 5) as f32).clamp(parameter.limits.0, parameter.limits.1)
     };
     let point = |weights: &[f32]| job.trainer.point(weights.to_vec(), &sums(weights));
-    let weights: Vec<f32> = unknowns.iter().enumerate().map(nudge).collect();
+    let weights: Vec<f32> = parameters.iter().enumerate().map(nudge).collect();
     let (gradient, mut steepest) = (point(&weights).gradient, 0.0f64);
-    for at in (0..weights.len()).step_by(every).filter(|&at| weights[at] > unknowns[at].limits.0) {
+    for at in (0..weights.len()).step_by(every).filter(|&at| weights[at] > parameters[at].limits.0) {
         let loss = |change: f32| {
             let mut moved = weights.clone();
             moved[at] += change;
@@ -137,14 +137,15 @@ fn without_edges_the_objective_is_the_expected_cost_of_mistakes() {
     let mut expected = 0.0;
     for scene in job.parts.iter().map(|part| &*part.scene) {
         let features = job.recipe.read(scene, scene.extent(), Isa::best()).unwrap();
-        let annotations = annotations::Annotations::read(scene, scene.extent(), &job.evidence.meanings).unwrap();
+        let annotations = annotations::Annotations::read(scene, scene.extent(), &job.evidence.allowed_classes).unwrap();
         for (y, x) in (0..30).flat_map(|y| (0..34).map(move |x| (y, x))) {
             let Some(annotation) = annotations.at(y, x) else { continue };
             let score = |class: &crate::Linear| -> f32 {
                 class.entries().zip(features.of_pixel((y * 34 + x) as usize)).map(|(w, feature)| w * feature).sum()
             };
             let odds: Vec<f64> = classes.iter().map(|class| seamline_model::math::exp(score(class).into())).collect();
-            let wrong = odds.iter().zip(job.evidence.meanings.allowed(annotation)).filter(|(_, allowed)| !**allowed);
+            let wrong =
+                odds.iter().zip(job.evidence.allowed_classes.allowed(annotation)).filter(|(_, allowed)| !**allowed);
             let cost = f64::from(job.evidence.nats(annotation, annotations.place(y, x))) * job.evidence.factor();
             expected += cost * wrong.map(|(odds, _)| odds).sum::<f64>() / odds.iter().sum::<f64>();
         }
@@ -251,7 +252,7 @@ fn check_grid(labels: usize, windows: usize) {
     let config = LearnConfig { labels, windows: Some(windows), ..LearnConfig::default() };
     let scenes = open(&format!("scenes:1x150x140,labels={labels},bands=3"));
     let plan = Plan::survey(&scenes, &config, &[], None, Isa::best()).unwrap();
-    let start: Vec<f32> = plan.unknowns(&config).iter().map(|unknown| unknown.start).collect();
+    let start: Vec<f32> = plan.parameters(&config).iter().map(|parameter| parameter.start).collect();
     let weights = plan.weights(&config, &Trainer::output(TileId(0), &start)).unwrap();
     assert_eq!(crate::Weights::from_json("it", weights.to_json((), ()).as_bytes()).as_ref(), Ok(&weights));
 

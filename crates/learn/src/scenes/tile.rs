@@ -70,7 +70,7 @@ struct Example<'a> {
 impl<'a> Example<'a> {
     /// `None` if no pixel there is near an annotation.
     fn read(job: &'a Learning, scene: &dyn Scene, rect: Rect) -> Result<Option<Example<'a>>, InputError> {
-        let annotations = Annotations::read(scene, rect, &job.evidence.meanings)?;
+        let annotations = Annotations::read(scene, rect, &job.evidence.allowed_classes)?;
         let places = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));
         let mut skip: Vec<bool> = places.map(|(y, x)| !annotations.is_modelled(y, x)).collect();
         if !skip.contains(&false) {
@@ -105,7 +105,8 @@ impl<'a> Example<'a> {
     /// Runs the free and the informed inference with these weights, and adds up the loss and its derivatives.
     fn visit(&self, weights: &[f32], [free, informed]: [Visit<'_>; 2]) -> ([Outcome; 2], Sums) {
         let (job, Rect { height, width, .. }) = (self.job, self.rect);
-        let (layout, row) = (job.layout, width * job.layout.labels);
+        let layout = job.layout;
+        let row = width * job.layout.labels;
         let strengths = job.recipe.contrast.strengths(&weights[layout.strengths()]);
         let strength = |&kind: &u8| strengths.get(usize::from(kind)).copied().unwrap_or(0.0);
         let [across, along] =
@@ -139,7 +140,8 @@ impl<'a> Example<'a> {
 
     /// `[pixel][label]`.
     fn scores(&self, weights: &[f32]) -> Vec<f32> {
-        let (layout, lanes) = (self.job.layout, padded(self.job.layout.labels));
+        let layout = self.job.layout;
+        let lanes = padded(self.job.layout.labels);
         let (matrix, mut row) = (layout.matrix(weights), vec![0.0; self.rect.width * lanes]);
         let mut scores = Vec::with_capacity(self.rect.area() * layout.labels);
         for y in 0..self.rect.height {
@@ -152,11 +154,12 @@ impl<'a> Example<'a> {
     }
 
     fn add_evidence(&self, y: usize, scores: &mut [f32]) {
-        let (evidence, y) = (&self.job.evidence, self.rect.top + y as u64);
+        let evidence = &self.job.evidence;
+        let y = self.rect.top + y as u64;
         for (x, scores) in (self.rect.left..).zip(scores.chunks_exact_mut(self.job.layout.labels)) {
             let Some(annotation) = self.annotations.at(y, x) else { continue };
             let nats = evidence.nats(annotation, self.annotations.place(y, x));
-            for (score, &is_allowed) in scores.iter_mut().zip(evidence.meanings.allowed(annotation)) {
+            for (score, &is_allowed) in scores.iter_mut().zip(evidence.allowed_classes.allowed(annotation)) {
                 *score -= if is_allowed { 0.0 } else { nats };
             }
         }
@@ -166,7 +169,8 @@ impl<'a> Example<'a> {
     ///
     /// A count that falls exponentially with its weight curves as much as it is large. That gives each term's curvature.
     fn add_edges(&self, strengths: &[f32], free: &Outcome, informed: &Outcome, sums: &mut Sums) {
-        let (layout, factor) = (self.job.layout, self.job.evidence.factor());
+        let layout = self.job.layout;
+        let factor = self.job.evidence.factor();
         let (mut slopes, mut sizes) = ([0.0; 256], [0.0; 256]);
         let penalties = free.across.iter().chain(&free.along).zip(informed.across.iter().chain(&informed.along));
         for (&kind, (free, informed)) in self.features.kinds.iter().flatten().zip(penalties) {

@@ -47,7 +47,7 @@ pub struct Schedule {
 
 /// All that the controller knows of one weight.
 #[derive(Clone, Copy, Debug)]
-pub struct Unknown {
+pub struct Parameter {
     /// Its value in the first rounds, within its limits.
     pub start: f32,
     /// The value that the prior pulls it towards.
@@ -58,10 +58,10 @@ pub struct Unknown {
     pub limits: (f32, f32),
 }
 
-impl Unknown {
+impl Parameter {
     /// A weight that stays as it is.
-    pub fn fixed(value: f32) -> Unknown {
-        Unknown { start: value, centre: value, ridge: 1.0, limits: (value, value) }
+    pub fn fixed(value: f32) -> Parameter {
+        Parameter { start: value, centre: value, ridge: 1.0, limits: (value, value) }
     }
 
     fn is_fixed(&self) -> bool {
@@ -73,7 +73,7 @@ impl Unknown {
 pub trait Metric: Send + Sync {
     /// Divides `vector` by the guess, which may depend on a round's [`Sums::curvature`]. The guess must not couple a
     /// weight that can reach its limits to any other.
-    fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]);
+    fn solve(&self, curvature: &[f64], parameters: &[Parameter], vector: &mut [f64]);
 
     /// Shortens those parts of a step that would change some score by more than a few nats. The loss is exponential in
     /// the scores, so no curvature that was measured here holds that far away.
@@ -86,9 +86,9 @@ pub trait Metric: Send + Sync {
 pub struct Diagonal;
 
 impl Metric for Diagonal {
-    fn solve(&self, curvature: &[f64], unknowns: &[Unknown], vector: &mut [f64]) {
-        for ((entry, curvature), unknown) in vector.iter_mut().zip(curvature).zip(unknowns) {
-            *entry /= curvature + f64::from(unknown.ridge);
+    fn solve(&self, curvature: &[f64], parameters: &[Parameter], vector: &mut [f64]) {
+        for ((entry, curvature), parameter) in vector.iter_mut().zip(curvature).zip(parameters) {
+            *entry /= curvature + f64::from(parameter.ridge);
         }
     }
 }
@@ -98,7 +98,7 @@ pub struct Trainer {
     /// When weights arrive, and when training ends.
     pub schedule: Schedule,
     /// One for each weight.
-    pub unknowns: Vec<Unknown>,
+    pub parameters: Vec<Parameter>,
     /// What they are divided by before tiles use them.
     pub scale: Scale,
     /// The guess at the Hessian.
@@ -125,7 +125,7 @@ impl Trainer {
     /// The weights that a tile is to use, given its directive.
     pub fn weights(&self, directive: &[f32]) -> Vec<f32> {
         let weights = if directive.is_empty() { self.start() } else { directive.to_vec() };
-        self.scale.apply(&weights, &self.unknowns)
+        self.scale.apply(&weights, &self.parameters)
     }
 
     /// The output of a tile in a round with these weights. The first tile's is the job's result.
@@ -135,7 +135,8 @@ impl Trainer {
 
     /// Completes the needs of a program's tiles with those of training.
     pub fn needs(&self, tiles: Needs) -> Needs {
-        let (weights, sums_bytes) = (self.unknowns.len(), Sums::bytes(self.unknowns.len(), self.curvatures));
+        let weights = self.parameters.len();
+        let sums_bytes = Sums::bytes(self.parameters.len(), self.curvatures);
         Needs {
             workspace_bytes: tiles.workspace_bytes + 4 * sums_bytes,
             output_bytes: tiles.output_bytes + 4 * weights as u64,
@@ -148,7 +149,7 @@ impl Trainer {
 
     /// The weights of the first rounds, before they are scaled.
     pub fn start(&self) -> Vec<f32> {
-        self.unknowns.iter().map(|unknown| unknown.start).collect()
+        self.parameters.iter().map(|parameter| parameter.start).collect()
     }
 }
 

@@ -8,7 +8,7 @@ use seamline_model::report::{Digest, Failure, Status};
 use serde::{Deserialize, Serialize};
 
 use super::step::{Secant, newton};
-use super::{Sums, Trainer, Unknown, WINDOW, digest};
+use super::{Parameter, Sums, Trainer, WINDOW, digest};
 use crate::matrix::dot;
 
 /// The part of the way to its target that the newest weights go, under a lag.
@@ -126,7 +126,7 @@ impl Policy for Trainer {
         let point = self.point(self.sent(history, self.schedule.lag), sums);
         let size = self.scale.size(&point.weights);
         let curvature: Vec<f64> = sums.curvature.iter().map(|sum| sum.get() / (size * size)).collect();
-        let solve = |vector: &mut [f64]| self.metric.solve(&curvature, &self.unknowns, vector);
+        let solve = |vector: &mut [f64]| self.metric.solve(&curvature, &self.parameters, vector);
         let slope = point.masked(point.gradient.iter().copied());
         let mut solved = slope.clone();
         solve(&mut solved);
@@ -134,7 +134,7 @@ impl Policy for Trainer {
         // The gradient is measured in the metric, so the features' units do not matter. Half its square is about what
         // the objective has left to fall.
         let disagreement = sums.disagreement.get() / sums.variables.max(1) as f64;
-        let digest = digest(&self.scale.apply(&point.weights, &self.unknowns));
+        let digest = digest(&self.scale.apply(&point.weights, &self.parameters));
         let report = Report {
             // While beliefs disagree the estimate may be too low, and such a round must not pass for the best.
             objective: point.objective + disagreement,
@@ -156,7 +156,8 @@ impl Policy for Trainer {
         let mut step = newton(&slope, self.secants(history, &point), solve);
         self.metric.restrain(&mut step);
         // The loss cannot fall below 0, so a step that promises more than that is too long.
-        let (possible, promised) = (point.objective.max(0.0) * self.examples, dot(&slope, &step));
+        let possible = point.objective.max(0.0) * self.examples;
+        let promised = dot(&slope, &step);
         let length = state.trust * if promised > possible { possible / promised } else { 1.0 };
         state.sent = self.follow(history, &point, length, &step);
 
@@ -212,17 +213,20 @@ impl Trainer {
 
     /// Takes a round's sums back through the scale, and adds the prior.
     pub fn point(&self, weights: Vec<f32>, sums: &Sums) -> Point {
-        let (mut objective, mut gradient, mut free) = (sums.loss.get(), Vec::new(), Vec::new());
+        let mut objective = sums.loss.get();
+        let mut gradient = Vec::new();
+        let mut free = Vec::new();
         // If every tile sleeps there are no sums at all.
         let mut slopes: Vec<f64> = sums.gradient.iter().map(|sum| sum.get()).collect();
         slopes.resize(weights.len(), 0.0);
-        self.scale.pull_back(&weights, &self.unknowns, &mut slopes);
-        for ((unknown, &weight), slope) in self.unknowns.iter().zip(&weights).zip(slopes) {
-            let (distance, ridge) = (f64::from(weight) - f64::from(unknown.centre), f64::from(unknown.ridge));
+        self.scale.pull_back(&weights, &self.parameters, &mut slopes);
+        for ((parameter, &weight), slope) in self.parameters.iter().zip(&weights).zip(slopes) {
+            let distance = f64::from(weight) - f64::from(parameter.centre);
+            let ridge = f64::from(parameter.ridge);
             let slope = slope + ridge * distance;
             objective += ridge * distance * distance / 2.0;
             gradient.push(slope);
-            free.push((weight > unknown.limits.0 || slope < 0.0) && (weight < unknown.limits.1 || slope > 0.0));
+            free.push((weight > parameter.limits.0 || slope < 0.0) && (weight < parameter.limits.1 || slope > 0.0));
         }
         Point { weights, objective: objective / self.examples, gradient, free }
     }
@@ -250,13 +254,15 @@ impl Trainer {
 
     /// A strength of 0 only says that a term is of no use, so it does not count.
     fn count_at_limit(&self, weights: &[f32]) -> u32 {
-        let is_held = |(unknown, weight): &(&Unknown, &f32)| !unknown.is_fixed() && **weight >= unknown.limits.1;
-        self.unknowns.iter().zip(weights).filter(is_held).count() as u32 + u32::from(self.scale.is_at_limit(weights))
+        let is_held =
+            |(parameter, weight): &(&Parameter, &f32)| !parameter.is_fixed() && **weight >= parameter.limits.1;
+        self.parameters.iter().zip(weights).filter(is_held).count() as u32 + u32::from(self.scale.is_at_limit(weights))
     }
 
     /// Secants over half a lag each, end to end, from this round back.
     fn secants(&self, history: &[State], point: &Point) -> Vec<Secant> {
-        let (lag, stride) = (self.schedule.lag, self.schedule.lag.div_ceil(2));
+        let lag = self.schedule.lag;
+        let stride = self.schedule.lag.div_ceil(2);
         let mut later = (point.weights.clone(), point.gradient.iter().map(|&slope| slope as f32).collect::<Vec<_>>());
         let difference = |later: &[f32], earlier: &[f32]| {
             point.masked(later.iter().zip(earlier).map(|(&later, &earlier)| f64::from(later) - f64::from(earlier)))
@@ -274,10 +280,11 @@ impl Trainer {
     fn follow(&self, history: &[State], point: &Point, length: f64, step: &[f64]) -> Vec<f32> {
         let newest = self.sent(history, 1);
         let blend = if self.schedule.lag == 1 { 1.0 } else { BLEND };
-        let next = |(at, &Unknown { limits: (least, most), .. }): (usize, &Unknown)| {
-            let (newest, target) = (f64::from(newest[at]), f64::from(point.weights[at]) - length * step[at]);
+        let next = |(at, &Parameter { limits: (least, most), .. }): (usize, &Parameter)| {
+            let newest = f64::from(newest[at]);
+            let target = f64::from(point.weights[at]) - length * step[at];
             ((newest + blend * (target - newest)) as f32).clamp(least, most)
         };
-        self.unknowns.iter().enumerate().map(next).collect()
+        self.parameters.iter().enumerate().map(next).collect()
     }
 }

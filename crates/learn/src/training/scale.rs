@@ -15,7 +15,7 @@
 
 use std::ops::Range;
 
-use super::Unknown;
+use super::Parameter;
 
 /// The least that the scores count for. It matters only if they tell no classes apart.
 const SCORES_MIN: f64 = 1e-3;
@@ -51,21 +51,23 @@ impl Scale {
     }
 
     /// From `w` to `theta`.
-    pub fn apply(&self, weights: &[f32], unknowns: &[Unknown]) -> Vec<f32> {
-        let (size, mut scaled) = (self.size(weights), weights.to_vec());
-        for (weight, _) in scaled[..self.strengths.end].iter_mut().zip(unknowns).filter(|(_, it)| !it.is_fixed()) {
+    pub fn apply(&self, weights: &[f32], parameters: &[Parameter]) -> Vec<f32> {
+        let size = self.size(weights);
+        let mut scaled = weights.to_vec();
+        for (weight, _) in scaled[..self.strengths.end].iter_mut().zip(parameters).filter(|(_, it)| !it.is_fixed()) {
             *weight = (f64::from(*weight) / size) as f32;
         }
         scaled
     }
 
     /// The chain rule, from a gradient by `theta` to one by `w`.
-    pub fn pull_back(&self, weights: &[f32], unknowns: &[Unknown], gradient: &mut [f64]) {
+    pub fn pull_back(&self, weights: &[f32], parameters: &[Parameter], gradient: &mut [f64]) {
         if self.scores.is_none() && !self.is_at_limit(weights) {
             return;
         }
-        let (size, gradient) = (self.size(weights), &mut gradient[..self.strengths.end]);
-        let moving = gradient.iter().zip(weights).zip(unknowns).filter(|(_, unknown)| !unknown.is_fixed());
+        let size = self.size(weights);
+        let gradient = &mut gradient[..self.strengths.end];
+        let moving = gradient.iter().zip(weights).zip(parameters).filter(|(_, parameter)| !parameter.is_fixed());
         let outward = moving.map(|((slope, &weight), _)| slope * f64::from(weight)).sum::<f64>() / size;
         for (at, slope) in gradient.iter_mut().enumerate() {
             let growth = match &self.scores {

@@ -18,7 +18,8 @@ pub struct Secant {
 /// change that has little to do with the move, and is left out.
 pub fn newton(gradient: &[f64], secants: Vec<Secant>, solve: impl Fn(&mut [f64])) -> Vec<f64> {
     let mut step = gradient.to_vec();
-    let (mut used, mut scale) = (Vec::new(), None);
+    let mut used = Vec::new();
+    let mut scale = None;
     for secant in &secants {
         let mut solved = secant.changed.clone();
         solve(&mut solved);

@@ -88,7 +88,8 @@ impl Codec for Sums {
         let [loss, disagreement, variables, border_bytes, weights] =
             [(); HEAD].map(|()| numbers.next().unwrap_or_default());
         let gradient = numbers.by_ref().take(weights.0 as usize).collect();
-        let (variables, border_bytes) = (variables.0 as u64, border_bytes.0 as u64);
+        let variables = variables.0 as u64;
+        let border_bytes = border_bytes.0 as u64;
         Sums { loss, disagreement, variables, border_bytes, gradient, curvature: numbers.collect() }
     }
 }

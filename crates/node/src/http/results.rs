@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::{Extension, Path, Query};
 use axum::response::IntoResponse;
 use futures_util::StreamExt;
+use seamline_job::rects;
 use seamline_job::{Piece, Task};
 use seamline_model::{Rect, Round, TileId, Tiling};
 use serde::Deserialize;
@@ -133,19 +134,12 @@ pub(super) async fn labels(
         let mut labels = vec![0; window.area()];
         decoder.read(&tiling.covering(window).collect::<Vec<_>>(), |tile, output| {
             let tile = tiling.rect(tile);
-            copy_overlap(&best.model.map.decode_labels(output, tile).ok_or_else(garbled)?, tile, &mut labels, window);
+            let of_tile = best.model.map.decode_labels(output, tile).ok_or_else(garbled)?;
+            rects::copy((&of_tile, tile), (&mut labels, window), 1);
             Ok(())
         })?;
         Ok(codes.encode(&labels))
     };
     let labels = decoder.run(decode).await?;
     Ok((headers, decoder.answer(labels).await?))
-}
-
-fn copy_overlap(from: &[u8], tile: Rect, to: &mut [u8], window: Rect) {
-    let both = tile.intersection(window).expect("the tile meets the window");
-    for y in both.top..both.bottom() {
-        let start = |rect: Rect| (y - rect.top) as usize * rect.width + (both.left - rect.left) as usize;
-        to[start(window)..][..both.width].copy_from_slice(&from[start(tile)..][..both.width]);
-    }
 }

@@ -99,7 +99,9 @@ impl Georef {
     /// The row and the column of a point, with their fractions.
     pub(crate) fn pixel_at(&self, x: f64, y: f64) -> Option<[f64; 2]> {
         let [left, a, b, top, d, e] = self.transform?;
-        let (x, y, determinant) = (x - left, y - top, a * e - b * d);
+        let x = x - left;
+        let y = y - top;
+        let determinant = a * e - b * d;
         Some([(a * y - d * x) / determinant, (e * x - b * y) / determinant])
             .filter(|it| it.iter().all(|it| it.is_finite()))
     }

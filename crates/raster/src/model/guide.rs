@@ -33,7 +33,8 @@ impl Guide {
         }
         let raster = Raster::describe(name)?;
         scores.check_same_grid(&raster)?;
-        let (image, extent) = (raster.open()?, raster.header.extent());
+        let image = raster.open()?;
+        let extent = raster.header.extent();
         let [height, width] = [extent.height, extent.width].map(|side| side.div_ceil(WINDOWS_ALONG).max(WINDOW));
         let middle = |cell: Rect| {
             let (height, width) = (cell.height.min(WINDOW), cell.width.min(WINDOW));
@@ -70,7 +71,9 @@ impl Guide {
         rect: Rect,
         patch: &mut Patch,
     ) -> Result<(), InputError> {
-        let (rim, bands, mut pixels) = (rect.grown(1, image.extent()), image.bands(), Pixels::default());
+        let rim = rect.grown(1, image.extent());
+        let bands = image.bands();
+        let mut pixels = Pixels::default();
         image.read(rim, &mut pixels)?;
         fill_edges(rect, rim, patch, |_, first, second| {
             let unlikeness = 1.0 + squared_distance(&pixels, bands, first, second).unwrap_or(0.0) * self.sharpness;

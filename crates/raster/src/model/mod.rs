@@ -21,13 +21,12 @@ use std::sync::Arc;
 use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Shape};
 use serde::{Deserialize, Serialize};
 
-use crate::read::TILE_SIDE;
+use crate::read::{STRIPE_BYTES, TILE_SIDE};
 use crate::{Legend, Raster, rects};
 use guide::Guide;
 pub use holes::{Holes, with_holes};
 pub use pins::Pins;
 use quantise::Quantiser;
-pub(crate) use scores::STRIPE_BYTES;
 use scores::Scores;
 pub use window::{Bounds, windowed};
 
@@ -87,7 +86,8 @@ impl Scored {
     }
 
     fn check(&self) -> Result<(), InputError> {
-        let (name, bands) = (self.raster.name(), self.raster.header.bands);
+        let name = self.raster.name();
+        let bands = self.raster.header.bands;
         let invalid = |why: String| Err(InputError::Invalid(why));
         if !(1..=LABELS_MAX).contains(&bands) || ![0, self.shape().labels].contains(&self.legend.names().len()) {
             return invalid(format!("{name} has {bands} bands; give one for each of 2 to {LABELS_MAX} classes"));
@@ -163,7 +163,8 @@ impl Scored {
     }
 
     fn cells_bytes(&self, pixels: u64) -> u64 {
-        let (header, shape) = (&self.raster.header, self.shape());
+        let header = &self.raster.header;
+        let shape = self.shape();
         let is_sparse = header.is_byte && header.is_whole && header.bands > 1 && self.kind == ScoreKind::Probabilities;
         Scores::bytes_max(pixels.min(shape.pixels()).min(u32::MAX.into()) * shape.labels as u64, is_sparse)
     }
@@ -172,7 +173,8 @@ impl Scored {
     pub fn open(&self, isa: Isa) -> Result<Arc<dyn Grid>, InputError> {
         // A description may come over the network.
         self.check()?;
-        let (penalty, steps) = (self.legend.penalty(), 1 << self.fraction_bits().unwrap_or(0));
+        let penalty = self.legend.penalty();
+        let steps = 1 << self.fraction_bits().unwrap_or(0);
         let farthest = penalty.iter().flatten().copied().max().unwrap_or(1);
         let strength = (self.smoothing * f64::from(steps) / f64::from(farthest)).round_ties_even() as u32;
         let (is_whole, has_holes) = (self.raster.header.is_whole, self.raster.header.has_holes);
@@ -186,7 +188,8 @@ impl Scored {
         };
         let guide =
             self.guide.as_ref().map(|guide| guide.raster.open().map(|image| (guide.clone(), image))).transpose()?;
-        let (scores, shape) = (Scores::new(self.raster.opened()?, quantiser), self.shape());
+        let scores = Scores::new(self.raster.opened()?, quantiser);
+        let shape = self.shape();
         Ok(Arc::new(ScoredGrid { scores, shape, has_holes, penalty, strength, guide }))
     }
 }
@@ -224,7 +227,8 @@ impl Grid for ScoredGrid {
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        let (labels, rim) = (self.shape.labels, rect.grown(1, self.shape.rect()));
+        let labels = self.shape.labels;
+        let rim = rect.grown(1, self.shape.rect());
         patch.resize(rect, labels);
         // An edge depends on whether both its ends have data.
         let valid = self.scores.read(rect, if self.has_holes { rim } else { rect }, &mut patch.scores)?;

@@ -23,7 +23,8 @@ impl Pins {
 
     /// The grid in which a pinned pixel's other classes are ruled out. A hole stays a hole.
     pub fn hold(&self, grid: Arc<dyn Grid>, has_holes: bool, legend: &Legend) -> Result<Arc<dyn Grid>, InputError> {
-        let (image, labels) = (self.0.open()?, grid.shape().labels);
+        let image = self.0.open()?;
+        let labels = grid.shape().labels;
         let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", image.name())));
         if image.bands() != 1 || image.extent() != grid.shape().rect() {
             return invalid("does not fit the model; give one band of classes, with 255 where a pixel is free");
@@ -45,8 +46,9 @@ impl Pins {
                     continue;
                 }
                 let Some(&Some(class)) = classes.get(pin as usize).filter(|_| pin.fract() == 0.0) else {
-                    let (name, y, x) =
-                        (image.name(), rect.top as usize + i / rect.width, rect.left as usize + i % rect.width);
+                    let name = image.name();
+                    let y = rect.top as usize + i / rect.width;
+                    let x = rect.left as usize + i % rect.width;
                     return Err(InputError::Invalid(format!(
                         "{name} holds {pin} at row {y}, column {x}; give a class below {labels} or its value in the legend, or 255 for a free pixel"
                     )));

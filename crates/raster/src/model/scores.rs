@@ -16,11 +16,8 @@ use super::ScoreKind;
 use super::quantise::Quantiser;
 use super::sparse::{Sparse, Table};
 use crate::cache::{Key, Owner, Room, Value};
-use crate::read::{Bytes, Corner, Kept, Opened, TILE_SIDE, reading_once};
+use crate::read::{BlockStore, Bytes, Opened, STRIPE_BYTES, ScratchBlock, TILE_SIDE, reading_once};
 use crate::rects;
-
-/// A block is read in stripes of about this many bytes, which stay in the processor's cache.
-pub(crate) const STRIPE_BYTES: usize = 256 << 10;
 
 const EXPECTED_MAX: usize = 16;
 
@@ -35,7 +32,7 @@ pub(super) struct Scores {
     /// If the values are bytes, and each has a score of its own whatever else its pixel holds.
     table: Option<Table>,
     owner: Owner,
-    scratch: Corner,
+    scratch: BlockStore,
     /// The blocks that tiles will soon want, each with one of its cells, soonest first.
     expected: Mutex<VecDeque<(Rect, Key)>>,
 }
@@ -46,7 +43,7 @@ struct Cell {
     rows: Rows,
     /// A bit for each of 8 x 8 pixels, evenly spread, that has not been read yet.
     unread: AtomicU64,
-    scratch: Corner,
+    scratch: BlockStore,
 }
 
 enum Rows {
@@ -70,7 +67,7 @@ impl Scores {
             quantiser,
             table,
             owner: Owner::new(),
-            scratch: Corner::new(),
+            scratch: BlockStore::new(),
             expected: Mutex::default(),
         }
     }
@@ -268,7 +265,7 @@ impl Scores {
 
     fn copy_spilled(
         &self,
-        (kept, place): (&Kept, Rect),
+        (kept, place): (&ScratchBlock, Rect),
         part: Rect,
         (scores, rect): (&mut [i16], Rect),
     ) -> Result<(), InputError> {

@@ -30,6 +30,9 @@ pub(crate) struct Text {
     pub reservation: Reservation,
 }
 
+/// The scheme in the name of an array that this process lends to its own jobs.
+pub(crate) const LENT_SCHEME: &str = "array";
+
 /// How GDAL spells our URLs.
 const GDAL_PREFIXES: [(&str, &str); 4] =
     [("/vsis3/", "s3://"), ("/vsigs/", "gs://"), ("/vsiaz/", "az://"), ("/vsicurl/", "")];
@@ -70,7 +73,7 @@ impl Place {
             return Err(format!("a URL with a password or a query would show its secret to other users; {fix}"));
         }
         match scheme {
-            "s3" | "gs" | "az" | "https" | "http" | crate::read::lent::SCHEME => {
+            "s3" | "gs" | "az" | "https" | "http" | LENT_SCHEME => {
                 Ok(Place::Url(name.trim_end_matches('/').to_owned()))
             }
             _ => Err(format!("{name}: {scheme}:// is not known; give a path, https://, s3://, gs:// or az://")),

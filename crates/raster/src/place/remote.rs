@@ -36,7 +36,7 @@ pub(super) type Whole<T> = (Bytes, Moment, T);
 pub(super) struct Remote {
     store: Arc<dyn ObjectStore>,
     key: Key,
-    can_list: bool,
+    /// Such as `s3://bucket` or `https://host`.
     site: String,
 }
 
@@ -72,12 +72,17 @@ impl Remote {
             }
             let key = Key::parse(key).map_err(io::Error::other)?;
             let site = format!("{scheme}://{bucket}");
-            return Ok(Remote { store: connect(&site, wanted)?, key, can_list: true, site });
+            return Ok(Remote { store: connect(&site, wanted)?, key, site });
         }
         let url = url::Url::parse(url).map_err(io::Error::other)?;
         let key = Key::from_url_path(url.path()).map_err(io::Error::other)?;
         let site = url.origin().ascii_serialization();
-        Ok(Remote { store: connect(&site, wanted)?, key, can_list: false, site })
+        Ok(Remote { store: connect(&site, wanted)?, key, site })
+    }
+
+    /// Such a one cannot be listed.
+    fn is_web_server(&self) -> bool {
+        self.site.starts_with("http")
     }
 
     /// Runs requests on threads of their own, so that the caller may be any thread, even one of another runtime.
@@ -127,7 +132,8 @@ impl Remote {
         let mut copy = tempfile::tempfile()?;
         self.run(|it| async move {
             let answer = it.store.get(&it.key).await?;
-            let (meta, mut parts) = (answer.meta.clone(), answer.into_stream());
+            let meta = answer.meta.clone();
+            let mut parts = answer.into_stream();
             while let Some(part) = parts.try_next().await? {
                 if let Err(error) = copy.write_all(&part) {
                     return Ok(Err(error));
@@ -138,7 +144,7 @@ impl Remote {
     }
 
     pub fn folders(&self) -> io::Result<Vec<String>> {
-        if !self.can_list {
+        if self.is_web_server() {
             return Ok(Vec::new());
         }
         let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
@@ -146,7 +152,7 @@ impl Remote {
     }
 
     pub fn entries(&self) -> io::Result<Vec<String>> {
-        if !self.can_list {
+        if self.is_web_server() {
             return Err(io::Error::other("a web server cannot be listed; name the files in a .txt, one a line"));
         }
         let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
@@ -155,7 +161,7 @@ impl Remote {
     }
 
     pub fn listing(&self) -> io::Result<Option<Listing>> {
-        if !self.can_list {
+        if self.is_web_server() {
             return Ok(None);
         }
         let join = |listing, file: ObjectMeta| {
@@ -228,14 +234,17 @@ impl Remote {
         // `object_store` has no conditional deletion. Only S3 lets us add the header to a request that is signed.
         let is_s3 = self.site.starts_with("s3:");
         self.run_all(files.into_iter().map(|Listed { name, version }| {
-            let (store, key) = (store.clone(), self.child(&name));
+            let store = store.clone();
+            let key = self.child(&name);
             IF_MATCH.scope(version.filter(|_| is_s3), async move { unless_gone(store.delete(&key?).await) })
         }))
     }
 
     pub fn copy_files(&self, target: Remote, files: &[[String; 2]]) -> io::Result<()> {
         self.run_all(files.iter().map(|[old, new]| {
-            let (store, old, new) = (self.store.clone(), self.child(old), target.child(new));
+            let store = self.store.clone();
+            let old = self.child(old);
+            let new = target.child(new);
             async move { store.copy(&old?, &new?).await }
         }))
     }

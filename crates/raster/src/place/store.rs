@@ -46,7 +46,8 @@ tokio::task_local! {
 pub(super) fn connect(site: &str, wanted: Use) -> io::Result<Arc<dyn ObjectStore>> {
     type Stores = HashMap<(String, Use), Arc<dyn ObjectStore>>;
     static STORES: LazyLock<Mutex<Stores>> = LazyLock::new(Mutex::default);
-    let (mut stores, key) = (STORES.lock().unwrap(), (site.to_owned(), wanted));
+    let mut stores = STORES.lock().unwrap();
+    let key = (site.to_owned(), wanted);
     if let Some(store) = stores.get(&key) {
         return Ok(store.clone());
     }
@@ -144,7 +145,8 @@ fn with_profile(mut builder: AmazonS3Builder) -> AmazonS3Builder {
 
 /// A request that is refused at once is given up after about half a minute, and one that hangs after three minutes.
 fn retries() -> RetryConfig {
-    let (init_backoff, max_backoff) = (Duration::from_millis(50), Duration::from_secs(3));
+    let init_backoff = Duration::from_millis(50);
+    let max_backoff = Duration::from_secs(3);
     let backoff = BackoffConfig { init_backoff, max_backoff, base: 3.0 };
     RetryConfig { backoff, max_retries: 20, retry_timeout: Duration::from_secs(180) }
 }
@@ -209,7 +211,8 @@ impl HttpService for Connector {
             return Ok(answer);
         }
         let (mut head, body) = answer.into_parts();
-        let (mut parts, mut body) = (body.bytes_stream(), Vec::new());
+        let mut parts = body.bytes_stream();
+        let mut body = Vec::new();
         while let Some(part) = parts.try_next().await.map_err(|it| HttpError::new(HttpErrorKind::Interrupted, it))? {
             body.extend_from_slice(&part);
             if body.len() > UNDECLARED_BYTES_MAX {

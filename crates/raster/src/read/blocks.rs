@@ -10,10 +10,9 @@ use seamline_io::{Blob, Element, ahead};
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::guarded;
-use super::scratch::{Corner, Kept, ROOM_BYTES_MIN};
+use super::scratch::{BlockStore, ROOM_BYTES_MIN, ScratchBlock};
 use crate::cache::{Room, Value};
 use crate::interleave::interleave;
-use crate::model::STRIPE_BYTES;
 use crate::place::{Place, ReadAt};
 use crate::rects;
 
@@ -21,6 +20,9 @@ use crate::rects;
 pub(super) const BLOCK_BYTES_MAX: u64 = 2 << 30;
 
 const KEPT_AT_ONCE: usize = 256 << 10;
+
+/// A block is read in stripes of about this many bytes, which stay in the processor's cache.
+pub(crate) const STRIPE_BYTES: usize = 256 << 10;
 
 /// The side of the solver's usual tile.
 pub(crate) const TILE_SIDE: usize = 256;
@@ -87,7 +89,7 @@ pub(super) trait Decoder: Send + Sync + 'static {
 
 pub(super) struct Blocks<D> {
     pub place: Place,
-    pub corner: Corner,
+    pub block_store: BlockStore,
     pub decoder: Arc<D>,
 }
 
@@ -121,7 +123,7 @@ impl Layout {
 
 impl<D: Decoder> Blocks<D> {
     fn decode(&self, block: Rect) -> Result<Decoded, InputError> {
-        let key = self.corner.packed_key(block);
+        let key = self.block_store.packed_key(block);
         guarded(&self.place, || {
             // This waits for a fetch that is under way, and keeps any other from beginning.
             let packed = key.get_or_make(key, || self.decoder.fetch(block).map(Arc::new))?;
@@ -132,14 +134,14 @@ impl<D: Decoder> Blocks<D> {
 
     /// Has another thread fetch a block, unless it is here already or on its way. If that fails, its reader will see why.
     fn fetch_ahead(&self, block: Rect) {
-        let (key, decoded) = (self.corner.packed_key(block), self.corner.key(block));
+        let (key, decoded) = (self.block_store.packed_key(block), self.block_store.key(block));
         if key.is_there_or_coming() || decoded.is_there_or_coming() {
             return;
         }
-        let (decoder, place, corner) = (self.decoder.clone(), self.place.clone(), self.corner.clone());
+        let (decoder, place, block_store) = (self.decoder.clone(), self.place.clone(), self.block_store.clone());
         let deadline = Instant::now() + HINT_LIFETIME;
         ahead::soon(move || {
-            let _owner_of_the_key = corner;
+            let _owner_of_the_key = block_store;
             key.make_if_missing(key, || {
                 if Instant::now() > deadline || decoded.is_there_or_coming() {
                     return;
@@ -154,7 +156,7 @@ impl<D: Decoder> Blocks<D> {
     }
 
     /// Decodes a block, and keeps it as `[height][width][bands]`. A little at a time, so that it is never held twice.
-    fn keep(&self, block: Rect, kept: &Kept) -> Result<(), InputError> {
+    fn keep(&self, block: Rect, kept: &ScratchBlock) -> Result<(), InputError> {
         let Decoded { values, steps } = self.decode(block)?;
         let Layout { bands, element, .. } = self.decoder.layout();
         let size = element.size();
@@ -211,7 +213,7 @@ impl<D: Decoder> Blocks<D> {
     }
 
     fn cached(&self, block: Rect, part: Rect) -> Result<Arc<Cached>, InputError> {
-        let key = self.corner.key(block);
+        let key = self.block_store.key(block);
         let cached = key.get_or_make(key, || {
             let room = Room::make(self.decoder.reading_bytes());
             let decoded = self.decode(block)?;
@@ -277,7 +279,7 @@ impl<D: Decoder> Blocks<D> {
                 }
             } else {
                 let room = (block.area() * pixel_bytes).max(ROOM_BYTES_MIN);
-                let kept = self.corner.block(number, room, |kept| self.keep(block, kept))?;
+                let kept = self.block_store.block(number, room, |kept| self.keep(block, kept))?;
                 read_rows(&|y, into| kept.read_at((rects::index(block, y, part.left) * pixel_bytes) as u64, into))?;
             }
         }

@@ -4,8 +4,8 @@ use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::blocks::{Blocks, Decoder};
-use super::scratch::Corner;
-use super::sidecars::Notes;
+use super::scratch::BlockStore;
+use super::sidecars::Metadata;
 use super::tiff::Mask;
 use super::{Bytes, Header, Source, Values, Version, is_true_alpha};
 use crate::Nodata;
@@ -23,37 +23,31 @@ pub(super) struct Masked<D> {
 pub(super) fn open(
     object: &Object,
     decoder: impl Decoder + 'static,
-    mut notes: Notes,
+    mut metadata: Metadata,
     own_mask: Option<Mask>,
     known: Option<&Version>,
-    corner: Corner,
+    block_store: BlockStore,
 ) -> Result<Source, InputError> {
-    let (place, layout) = (&object.place, decoder.layout());
-    let mask = if own_mask.is_some() { own_mask } else { Mask::beside(place, layout.extent, &corner)? };
-    let stamp = Stamp::of(&(object.stamp()?, &notes, mask.as_ref().map(Mask::stamp).transpose()?));
+    let place = &object.place;
+    let layout = decoder.layout();
+    let mask = if own_mask.is_some() { own_mask } else { Mask::beside(place, layout.extent, &block_store)? };
+    let stamp = Stamp::of(&(object.stamp()?, &metadata, mask.as_ref().map(Mask::stamp).transpose()?));
     let version = Version::confirm(place, stamp, known)?;
     let is_byte = layout.element.size() == 1;
-    let (nodata, has_alpha) =
-        (Nodata::declared(notes.nodata, is_byte), notes.has_alpha && is_true_alpha(layout.bands, is_byte));
+    let nodata = Nodata::declared(metadata.nodata, is_byte);
+    let has_alpha = metadata.has_alpha && is_true_alpha(layout.bands, is_byte);
     let bands = layout.bands - usize::from(has_alpha);
-    notes.names.truncate(bands);
-    notes.scales.truncate(bands);
-    let header = Header {
-        height: layout.extent.height as u64,
-        width: layout.extent.width as u64,
-        bands,
-        is_byte: layout.element == Element::U8,
-        is_whole: !layout.element.is_float(),
-        has_holes: layout.element.is_float() || nodata != Nodata::Unset || mask.is_some() || has_alpha,
-        georef: notes.georef,
-        names: notes.names,
-    };
+    metadata.names.truncate(bands);
+    metadata.scales.truncate(bands);
+    let mut header =
+        Header { georef: metadata.georef, names: metadata.names, ..Header::new(layout.extent, bands, layout.element) };
+    header.has_holes |= nodata != Nodata::Unset || mask.is_some() || has_alpha;
     header.check(place)?;
     let reading_bytes = decoder.reading_bytes().saturating_add(mask.as_ref().map_or(0, Mask::reading_bytes));
-    let image = Blocks { place: place.clone(), corner, decoder: decoder.into() };
+    let image = Blocks { place: place.clone(), block_store, decoder: decoder.into() };
     Ok(Source {
         header,
-        scales: notes.scales,
+        scales: metadata.scales,
         version,
         reading_bytes,
         stored_bytes: object.size(),
@@ -85,7 +79,7 @@ impl<D: Decoder> Values for Masked<D> {
         }
         pixels.resize(rect, layout.bands);
         self.image.read_stored(rect, &mut pixels.values)?;
-        self.nodata.mark_bytes(pixels, layout.bands);
+        self.nodata.mark_bytes(&pixels.values, &mut pixels.valid, layout.bands);
         self.mask.iter().try_for_each(|mask| mask.apply(rect, &mut pixels.valid))?;
         Ok(true)
     }

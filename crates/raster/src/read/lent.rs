@@ -8,11 +8,9 @@ use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::{Header, Source, Values, Version};
-use crate::place::{Place, Stamp};
+use crate::place::{LENT_SCHEME, Place, Stamp};
 use crate::rects::interleave;
 use crate::{Georef, Nodata};
-
-pub(crate) const SCHEME: &str = "array";
 
 static LENT: Mutex<BTreeMap<String, Arc<Array>>> = Mutex::new(BTreeMap::new());
 
@@ -40,7 +38,7 @@ pub struct Loan(String);
 impl Loan {
     /// Gives the array a name that no other has had, so that no saved job can take it for its own input.
     pub fn new(array: Array) -> Loan {
-        let name = format!("{SCHEME}://{:016x}", RandomState::new().hash_one(()));
+        let name = format!("{LENT_SCHEME}://{:016x}", RandomState::new().hash_one(()));
         LENT.lock().unwrap().insert(name.clone(), Arc::new(array));
         Loan(name)
     }
@@ -59,25 +57,15 @@ impl Drop for Loan {
 }
 
 pub(super) fn is_lent(place: &Place) -> bool {
-    place.to_string().split_once("://").is_some_and(|(scheme, _)| scheme == SCHEME)
+    place.to_string().split_once("://").is_some_and(|(scheme, _)| scheme == LENT_SCHEME)
 }
 
 pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, InputError> {
     let array = LENT.lock().unwrap().get(&place.to_string()).cloned().ok_or_else(|| Version::missing(place, known))?;
     let [bands, height, width] = array.shape;
-    let is_whole = !array.element.is_float();
-    let has_holes = !is_whole || array.nodata.is_some();
-    let (height, width, georef) = (height as u64, width as u64, array.georef.clone().finite());
-    let header = Header {
-        height,
-        width,
-        bands,
-        is_byte: array.element == Element::U8,
-        is_whole,
-        has_holes,
-        georef,
-        names: Vec::new(),
-    };
+    let mut header = Header::new(Rect { top: 0, left: 0, height, width }, bands, array.element);
+    header.has_holes |= array.nodata.is_some();
+    header.georef = array.georef.clone().finite();
     header.check(place)?;
     let version = Version::confirm(place, Stamp::of(place), known)?;
     Ok(Source {
@@ -94,7 +82,8 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
 impl Array {
     /// The values of `rect`, with the axes in this order, the last fastest.
     fn gather(&self, rect: Rect, axes: [usize; 3]) -> Vec<u8> {
-        let (memory, size) = ((*self.memory).as_ref(), self.element.size());
+        let memory = (*self.memory).as_ref();
+        let size = self.element.size();
         let corner = self.start as isize + rect.top as isize * self.strides[1] + rect.left as isize * self.strides[2];
         let [outer, middle, inner] =
             axes.map(|axis| ([self.shape[0], rect.height, rect.width][axis], self.strides[axis]));
@@ -112,7 +101,8 @@ impl Array {
 
 impl Values for Arc<Array> {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        let (bands, size) = (self.shape[0], self.element.size());
+        let bands = self.shape[0];
+        let size = self.element.size();
         // Memory is read in the order in which it lies, and only then put in ours.
         let values = if self.strides[0].abs() < self.strides[2].abs() {
             self.gather(rect, [1, 2, 0])

@@ -15,14 +15,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
 
-use seamline_io::access;
+use seamline_io::{Element, access};
 use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::place::{Listing, Place, Stamp};
 use crate::{Format, Georef, Nodata};
-pub(crate) use blocks::{TILE_SIDE, reading_once};
-pub(crate) use scratch::{Corner, Kept};
+pub(crate) use blocks::{STRIPE_BYTES, TILE_SIDE, reading_once};
+pub(crate) use scratch::{BlockStore, ScratchBlock};
 
 /// No raster is higher or wider, in any format, since a GeoTIFF of the result could not be.
 const SIDE_MAX: u64 = i32::MAX as u64;
@@ -129,7 +129,7 @@ impl Raster {
     pub fn describe(name: &str) -> Result<Raster, InputError> {
         let place = without_links(Place::parse(name).map_err(InputError::Invalid)?);
         let Source { header, version, reading_bytes, stored_bytes, block_pixels, .. } =
-            Source::open(&place, None, Corner::new())?;
+            Source::open(&place, None, BlockStore::new())?;
         Ok(Raster { place, header, version, reading_bytes, stored_bytes, block_pixels })
     }
 
@@ -173,7 +173,7 @@ impl Raster {
     }
 
     pub(crate) fn opened(&self) -> Result<Opened, InputError> {
-        let source = Source::open(&self.place, Some(&self.version), Corner::new())?;
+        let source = Source::open(&self.place, Some(&self.version), BlockStore::new())?;
         let is_placed = self.header.georef != Georef::default();
         let georef = if is_placed { source.header.georef.clone() } else { Georef::default() };
         if (Header { georef, ..source.header.clone() }) != self.header || source.reading_bytes > self.reading_bytes {
@@ -185,6 +185,19 @@ impl Raster {
 }
 
 impl Header {
+    /// That of a raster of such numbers, which says nothing else about itself.
+    fn new(extent: Rect, bands: usize, element: Element) -> Header {
+        Header {
+            height: extent.height as u64,
+            width: extent.width as u64,
+            bands,
+            is_byte: element == Element::U8,
+            is_whole: !element.is_float(),
+            has_holes: element.is_float(),
+            ..Header::default()
+        }
+    }
+
     /// Refuses the raster `name` unless its pixels are those of this one, which is `own_name`.
     pub fn check_same_grid(&self, own_name: &str, other: &Header, name: &str) -> Result<(), InputError> {
         let size = |it: &Header| format!("{} rows and {} columns", it.height, it.width);
@@ -230,16 +243,16 @@ impl Header {
 
 impl Source {
     /// Opens it for the first time, or again as it was at `version`.
-    fn open(place: &Place, version: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
+    fn open(place: &Place, version: Option<&Version>, block_store: BlockStore) -> Result<Source, InputError> {
         let source = guarded(place, || match Format::of(&place.to_string()) {
             _ if lent::is_lent(place) => lent::open(place, version),
             _ if version.map_or_else(|| vrt::is_list(place), |it| !it.mosaic.is_empty()) => {
-                vrt::open(place, version, corner)
+                vrt::open(place, version, block_store)
             }
-            Some(Format::Vrt) => vrt::open(place, version, corner),
-            Some(Format::Zarr) => zarr::open(place, version, corner),
-            None if picture::is_picture(place) => picture::open(place, version, corner),
-            Some(Format::Tiff) | None => tiff::open(place, version, corner),
+            Some(Format::Vrt) => vrt::open(place, version, block_store),
+            Some(Format::Zarr) => zarr::open(place, version, block_store),
+            None if picture::is_picture(place) => picture::open(place, version, block_store),
+            Some(Format::Tiff) | None => tiff::open(place, version, block_store),
         });
         let mut source = match source {
             Err(InputError::Invalid(_)) if version.is_some() => return Err(place.changed()),
@@ -329,7 +342,8 @@ impl Opened {
         if self.source.values.read_bytes(rect, pixels)? {
             return Ok(());
         }
-        let (mut floats, bands) = (Pixels::default(), self.bands());
+        let mut floats = Pixels::default();
+        let bands = self.bands();
         self.source.values.read(rect, &mut floats)?;
         pixels.resize(rect, bands);
         let pairs = pixels.values.chunks_exact_mut(bands).zip(floats.values.chunks_exact(bands));

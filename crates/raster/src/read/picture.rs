@@ -9,8 +9,8 @@ use seamline_io::Element;
 use seamline_model::{InputError, Rect};
 
 use super::blocks::{Decoded, Decoder, Layout, Packed};
-use super::scratch::Corner;
-use super::sidecars::Notes;
+use super::scratch::BlockStore;
+use super::sidecars::Metadata;
 use super::{Source, Version, file};
 use crate::place::{Object, Place};
 
@@ -28,15 +28,15 @@ pub(super) fn is_picture(place: &Place) -> bool {
     [".png", ".jpg", ".jpeg"].iter().any(|ending| place.file_name().to_ascii_lowercase().ends_with(ending))
 }
 
-pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
+pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockStore) -> Result<Source, InputError> {
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
     let _reservation = seamline_io::memory::reserve(2 * object.size().min(HEAD_BYTES), place)?;
     let head = object.read(0..object.size().min(HEAD_BYTES))?;
     let layout = layout(&head).map_err(|why| damaged(place, &*why))?.check(place)?;
     // Only grey with alpha has two bands.
-    let notes = Notes { nodata: transparent(&head), has_alpha: layout.bands == 2, ..Notes::new(layout.bands) }
+    let metadata = Metadata { nodata: transparent(&head), has_alpha: layout.bands == 2, ..Metadata::new(layout.bands) }
         .with_sidecars(place)?;
-    file::open(&object, Picture { object: object.clone(), layout }, notes, None, known, corner)
+    file::open(&object, Picture { object: object.clone(), layout }, metadata, None, known, block_store)
 }
 
 /// What GDAL takes for the nodata value of a PNG with one band: its only transparent grey, or entry of its palette.

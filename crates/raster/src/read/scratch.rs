@@ -28,11 +28,11 @@ pub(super) const ROOM_BYTES_MIN: usize = 256 << 10;
 
 /// An opened raster, a file or a mask of it, and a block of that.
 type Key = (u64, u64, u64);
-type Slot = Arc<OnceLock<Result<Kept, InputError>>>;
+type Slot = Arc<OnceLock<Result<ScratchBlock, InputError>>>;
 
 /// One file's part of the scratch space, and of the cache.
 #[derive(Clone)]
-pub(crate) struct Corner {
+pub(crate) struct BlockStore {
     scratch: Arc<Mutex<Scratch>>,
     raster: u64,
     owner: Arc<Owner>,
@@ -41,7 +41,7 @@ pub(crate) struct Corner {
 
 /// A block, which stays readable while this is held.
 #[derive(Clone)]
-pub(crate) struct Kept {
+pub(crate) struct ScratchBlock {
     file: Arc<File>,
     offset: u64,
 }
@@ -58,24 +58,24 @@ struct Segment {
     keys: Vec<Key>,
 }
 
-impl Corner {
-    pub fn new() -> Corner {
+impl BlockStore {
+    pub fn new() -> BlockStore {
         static SHARED: Mutex<Weak<Mutex<Scratch>>> = Mutex::new(Weak::new());
         static RASTERS: AtomicU64 = AtomicU64::new(0);
         let mut shared = SHARED.lock().unwrap();
         let scratch = shared.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(Scratch::new())));
         *shared = Arc::downgrade(&scratch);
-        Corner { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), owner: Owner::new().into(), part: 0 }
+        BlockStore { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), owner: Owner::new().into(), part: 0 }
     }
 
-    /// The corner of one file of a mosaic.
-    pub fn file(&self, index: usize) -> Corner {
-        Corner { part: 2 * index as u64, ..self.clone() }
+    /// That of one file of a mosaic.
+    pub fn file(&self, index: usize) -> BlockStore {
+        BlockStore { part: 2 * index as u64, ..self.clone() }
     }
 
-    /// The corner of this file's mask.
-    pub fn mask(&self) -> Corner {
-        Corner { part: self.part + 1, ..self.clone() }
+    /// That of this file's mask.
+    pub fn mask(&self) -> BlockStore {
+        BlockStore { part: self.part + 1, ..self.clone() }
     }
 
     /// The name of one of this file's blocks in the cache.
@@ -96,8 +96,8 @@ impl Corner {
         }
     }
 
-    /// What [`Corner::spill`] kept, if it is still there.
-    pub fn spilled(&self, rect: Rect) -> Option<Kept> {
+    /// What [`BlockStore::spill`] kept, if it is still there.
+    pub fn spilled(&self, rect: Rect) -> Option<ScratchBlock> {
         let slot = self.scratch.lock().unwrap().slots.get(&self.spill_key(rect))?.clone();
         slot.get()?.clone().ok()
     }
@@ -112,8 +112,8 @@ impl Corner {
         &self,
         block: u64,
         bytes: usize,
-        decode: impl FnOnce(&Kept) -> Result<(), InputError>,
-    ) -> Result<Kept, InputError> {
+        decode: impl FnOnce(&ScratchBlock) -> Result<(), InputError>,
+    ) -> Result<ScratchBlock, InputError> {
         self.keep((self.raster, self.part, block), bytes, decode)
     }
 
@@ -121,8 +121,8 @@ impl Corner {
         &self,
         key: Key,
         bytes: usize,
-        decode: impl FnOnce(&Kept) -> Result<(), InputError>,
-    ) -> Result<Kept, InputError> {
+        decode: impl FnOnce(&ScratchBlock) -> Result<(), InputError>,
+    ) -> Result<ScratchBlock, InputError> {
         let slot = self.scratch.lock().unwrap().slots.entry(key).or_default().clone();
         let kept = slot.get_or_init(|| {
             let kept = self.scratch.lock().unwrap().reserve(key, bytes as u64).map_err(no_room)?;
@@ -132,7 +132,7 @@ impl Corner {
     }
 }
 
-impl Kept {
+impl ScratchBlock {
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<(), InputError> {
         self.file.write_all_at(bytes, self.offset + offset).map_err(no_room)
     }
@@ -151,7 +151,7 @@ impl Scratch {
         Scratch { bytes_max, slots: HashMap::new(), segments: VecDeque::new() }
     }
 
-    fn reserve(&mut self, key: Key, bytes: u64) -> io::Result<Kept> {
+    fn reserve(&mut self, key: Key, bytes: u64) -> io::Result<ScratchBlock> {
         let mut total = bytes + self.segments.iter().map(|segment| segment.bytes).sum::<u64>();
         while total > self.bytes_max
             && let Some(oldest) = self.segments.pop_front()
@@ -165,7 +165,7 @@ impl Scratch {
         let newest = self.segments.back_mut().expect("there is one now");
         newest.keys.push(key);
         newest.bytes += bytes;
-        Ok(Kept { file: newest.file.clone(), offset: newest.bytes - bytes })
+        Ok(ScratchBlock { file: newest.file.clone(), offset: newest.bytes - bytes })
     }
 }
 
@@ -184,15 +184,16 @@ mod tests {
     #[test]
     fn a_block_is_decoded_again_only_when_it_has_been_pushed_out() {
         let scratch = Arc::new(Mutex::new(Scratch { bytes_max: 3200, ..Scratch::new() }));
-        let (corner, mut decoded) = (Corner { scratch, raster: 0, owner: Owner::new().into(), part: 0 }, Vec::new());
-        let first = corner.block(0, 100, |kept| kept.write_at(0, &[0; 100])).unwrap();
+        let (block_store, mut decoded) =
+            (BlockStore { scratch, raster: 0, owner: Owner::new().into(), part: 0 }, Vec::new());
+        let first = block_store.block(0, 100, |kept| kept.write_at(0, &[0; 100])).unwrap();
         for block in (1..40).chain([39, 10, 1]) {
-            let decode = |kept: &Kept| kept.write_at(0, &[block as u8; 100]).inspect(|_| decoded.push(block));
-            let kept = corner.block(block, 100, decode).unwrap();
+            let decode = |kept: &ScratchBlock| kept.write_at(0, &[block as u8; 100]).inspect(|_| decoded.push(block));
+            let kept = block_store.block(block, 100, decode).unwrap();
             let mut byte = [0];
             kept.read_at(99, &mut byte).unwrap();
             assert_eq!(byte, [block as u8]);
-            assert!(corner.scratch.lock().unwrap().slots.len() <= 32);
+            assert!(block_store.scratch.lock().unwrap().slots.len() <= 32);
         }
         assert_eq!(decoded, (1..40).chain([1]).collect::<Vec<_>>());
         first.read_at(0, &mut [0; 100]).unwrap();

@@ -20,7 +20,7 @@ use crate::place::Place;
 ///
 /// A job is pinned to these, and not to the sidecars' bytes: QGIS adds statistics to an `.aux.xml` whenever it shows a map.
 #[derive(Serialize)]
-pub(super) struct Notes {
+pub(super) struct Metadata {
     pub georef: Georef,
     pub nodata: Option<f64>,
     /// Whether the last band is called alpha.
@@ -29,15 +29,15 @@ pub(super) struct Notes {
     pub scales: Vec<[f32; 2]>,
 }
 
-impl Notes {
+impl Metadata {
     /// Those of a file that says nothing.
-    pub fn new(bands: usize) -> Notes {
+    pub fn new(bands: usize) -> Metadata {
         let (names, scales) = (vec![String::new(); bands], vec![[1.0, 0.0]; bands]);
-        Notes { georef: Georef::default(), nodata: None, has_alpha: false, names, scales }
+        Metadata { georef: Georef::default(), nodata: None, has_alpha: false, names, scales }
     }
 
     /// Takes in what lies beside the raster at `place`.
-    pub fn with_sidecars(mut self, place: &Place) -> Result<Notes, InputError> {
+    pub fn with_sidecars(mut self, place: &Place) -> Result<Metadata, InputError> {
         let auxiliary = place.with_suffix(".aux.xml");
         if let Some(text) = auxiliary.sidecar_text()?.filter(|text| text.as_str().contains("<PAMDataset")) {
             self.overrule(&text.as_str()).map_err(|why| auxiliary.invalid(format!("{why}; mend it or remove it")))?;
@@ -45,7 +45,7 @@ impl Notes {
         if self.georef.transform.is_none() {
             self.georef.transform = transform_beside(place)?;
         }
-        Ok(Notes { georef: self.georef.finite(), ..self })
+        Ok(Metadata { georef: self.georef.finite(), ..self })
     }
 
     fn overrule(&mut self, text: &str) -> Result<(), String> {
@@ -68,7 +68,8 @@ impl Notes {
                 self.has_alpha = colour == "Alpha";
             }
             // Either of the two replaces both.
-            let (scale, offset) = (number(text_of(node, "Scale"))?, number(text_of(node, "Offset"))?);
+            let scale = number(text_of(node, "Scale"))?;
+            let offset = number(text_of(node, "Offset"))?;
             if scale.or(offset).is_some() {
                 self.scales[band] = [scale.unwrap_or(1.0), offset.unwrap_or(0.0)];
             }

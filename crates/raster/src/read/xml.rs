@@ -12,7 +12,8 @@ const NAMESPACES_MAX: usize = 32;
 /// are limited first, which leaves its memory in proportion to the text.
 pub(super) fn document(text: &str) -> Result<Document<'_>, String> {
     let not_xml = |error: &dyn std::fmt::Display| format!("it is not XML ({error})");
-    let (mut reader, mut namespaces) = (quick_xml::Reader::from_str(text), Vec::new());
+    let mut reader = quick_xml::Reader::from_str(text);
+    let mut namespaces = Vec::new();
     loop {
         let event = reader.read_event().map_err(|error| not_xml(&error))?;
         if let Event::Start(tag) | Event::Empty(tag) = &event {

@@ -36,7 +36,7 @@ pub(super) struct Cog {
     spooled: AtomicU64,
     levels: Mutex<Vec<Level>>,
     /// The overviews whose blocks span several pieces.
-    summit: Mutex<Pyramid>,
+    top_levels: Mutex<Pyramid>,
 }
 
 struct Level {
@@ -61,12 +61,18 @@ impl Cog {
             blocks: vec![0..0; extent.height.div_ceil(side) * extent.width.div_ceil(side)],
         };
         let levels: Vec<_> = pyramid::extents(product).into_iter().map(level).collect();
-        let summit = Pyramid::new(product, product.extent(), pyramid::levels_within_pieces(product)..levels.len());
+        let top_levels = Pyramid::new(product, product.extent(), pyramid::levels_within_pieces(product)..levels.len());
         let spool = match place {
             Place::Path(path) => tempfile::tempfile_in(access::to_write(path)?.parent().unwrap_or(path))?,
             Place::Url(_) => tempfile::tempfile()?,
         };
-        Ok(Cog { product: product.clone(), spool, spooled: 0.into(), levels: levels.into(), summit: summit.into() })
+        Ok(Cog {
+            product: product.clone(),
+            spool,
+            spooled: 0.into(),
+            levels: levels.into(),
+            top_levels: top_levels.into(),
+        })
     }
 
     /// Keeps the block that begins at this pixel of its level.
@@ -82,7 +88,7 @@ impl Cog {
 
     /// Takes a piece's [overview](BlockKind::Overview).
     pub fn add_overview(&self, rect: Rect, pixels: &[u8]) -> io::Result<()> {
-        let blocks = self.summit.lock().unwrap().add(rect, pixels)?;
+        let blocks = self.top_levels.lock().unwrap().add(rect, pixels)?;
         self.store_all(blocks)
     }
 
@@ -150,7 +156,8 @@ fn head(product: &Product, levels: &[Level], provenance: &Provenance, start: u64
     encoder::write_header(&mut head, ORDER, is_big)?;
     write!(head, "GDAL_STRUCTURAL_METADATA_SIZE={:06} bytes\n{LAYOUT}", LAYOUT.len())?;
 
-    let (mut end, mut link) = (start + block_bytes + 8 * blocks, None);
+    let mut end = start + block_bytes + 8 * blocks;
+    let mut link = None;
     for level in levels {
         let sizes: Vec<_> = level.blocks.iter().map(|block| block.end - block.start).collect();
         end -= sizes.iter().map(|size| size + 8).sum::<u64>();
@@ -175,7 +182,8 @@ fn head(product: &Product, levels: &[Level], provenance: &Provenance, start: u64
 
 /// What the full image and its overviews share.
 fn image(product: &Product, height: usize, width: usize) -> ImageBuilder {
-    let (content, side) = (product.content, product.content.block() as u32);
+    let content = product.content;
+    let side = product.content.block() as u32;
     let image =
         ImageBuilder::new(width as u32, height as u32).samples_per_pixel(content.bands() as u16).tiles(side, side);
     let image = image.compression(Compression::Deflate).predictor(predictor(content));

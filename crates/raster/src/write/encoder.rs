@@ -6,8 +6,8 @@ use bytes::Bytes;
 use seamline_model::Rect;
 use serde::{Deserialize, Serialize};
 
+use super::assembler::BlockAssembler;
 use super::pyramid::{self, Pyramid};
-use super::quilt::Quilt;
 use super::{Attempt, Output, Product, zarr};
 use crate::{Format, rects};
 
@@ -34,7 +34,7 @@ pub struct Encoder {
 
 enum Layout {
     Cog(Pyramid),
-    Zarr(Quilt, Attempt),
+    Zarr(BlockAssembler, Attempt),
 }
 
 impl Encoder {
@@ -48,7 +48,9 @@ impl Encoder {
                 let own = product.window(piece);
                 Layout::Cog(Pyramid::new(&own, own.extent(), 0..pyramid::extents(&own).len()))
             }
-            Format::Zarr => Layout::Zarr(Quilt::new(piece, product.chunk_side(), product.content), output.attempt),
+            Format::Zarr => {
+                Layout::Zarr(BlockAssembler::new(piece, product.chunk_side(), product.content), output.attempt)
+            }
         };
         Encoder { piece, file_origin, product: product.clone(), layout }
     }
@@ -72,9 +74,9 @@ impl Encoder {
         let part = Rect { top, left, ..part };
         match &mut self.layout {
             Layout::Cog(pyramid) => pyramid.add(part, values),
-            Layout::Zarr(quilt, attempt) => {
+            Layout::Zarr(assembler, attempt) => {
                 let mut blocks = Vec::new();
-                quilt.add(part, values, |Rect { top, left, .. }, chunk| {
+                assembler.add(part, values, |Rect { top, left, .. }, chunk| {
                     let bytes = zarr::encode_chunk(&chunk, &self.product, *attempt).into();
                     blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
                     Ok(())
@@ -88,7 +90,7 @@ impl Encoder {
     pub fn is_complete(&self) -> bool {
         match &self.layout {
             Layout::Cog(pyramid) => pyramid.is_complete(),
-            Layout::Zarr(quilt, _) => quilt.is_complete(),
+            Layout::Zarr(assembler, _) => assembler.is_complete(),
         }
     }
 }

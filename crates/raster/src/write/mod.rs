@@ -16,12 +16,12 @@
 //! | `.zarr` at a path | In a hidden folder beside OUT | A rename |
 //! | `.zarr` in a store | In a folder in OUT, and then beside the chunks of the old result | Moves the metadata |
 
+mod assembler;
 mod attempt;
 mod cog;
 mod encoder;
 mod product;
 mod pyramid;
-mod quilt;
 mod vrt;
 mod xml;
 mod zarr;

@@ -8,14 +8,14 @@ use libdeflater::{CompressionLvl, Compressor};
 use seamline_model::Rect;
 use tiff_core::Predictor;
 
-use super::quilt::Quilt;
+use super::assembler::BlockAssembler;
 use super::{Block, BlockKind, Content, Product};
 
 /// Some levels of some part of an image.
 pub(super) struct Pyramid {
     product: Product,
     levels: Range<usize>,
-    quilts: Vec<Quilt>,
+    assemblers: Vec<BlockAssembler>,
     /// Whether the image has more levels than these.
     goes_on: bool,
 }
@@ -35,8 +35,9 @@ impl Pyramid {
     /// `part` is given at full size.
     pub fn new(product: &Product, part: Rect, levels: Range<usize>) -> Pyramid {
         let parts = std::iter::successors(Some(part), |&part| Some(halved(part))).take(levels.end).skip(levels.start);
-        let quilts = parts.map(|part| Quilt::new(part, product.content.block(), product.content)).collect();
-        Pyramid { product: product.clone(), goes_on: levels.end < extents(product).len(), levels, quilts }
+        let assemblers =
+            parts.map(|part| BlockAssembler::new(part, product.content.block(), product.content)).collect();
+        Pyramid { product: product.clone(), goes_on: levels.end < extents(product).len(), levels, assemblers }
     }
 
     /// Takes pixels of its first level, and gives the blocks that they complete.
@@ -47,14 +48,14 @@ impl Pyramid {
     }
 
     fn add_to(&mut self, level: usize, rect: Rect, values: &[u8], blocks: &mut Vec<Block>) -> io::Result<()> {
-        let Some(quilt) = self.quilts.get_mut(level - self.levels.start) else {
+        let Some(assembler) = self.assemblers.get_mut(level - self.levels.start) else {
             blocks.push(Block(BlockKind::Overview { rect, pixels: values.to_vec().into() }));
             return Ok(());
         };
         let has_overview = level + 1 < self.levels.end || self.goes_on;
-        let extent = quilt.extent;
+        let extent = assembler.extent;
         let mut halves = Vec::new();
-        quilt.add(rect, values, |block, values| {
+        assembler.add(rect, values, |block, values| {
             let bytes = compress(&self.product, &values).into();
             blocks.push(Block(BlockKind::Compressed { level, top: block.top, left: block.left, bytes }));
             if has_overview {
@@ -67,7 +68,7 @@ impl Pyramid {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.quilts.iter().all(Quilt::is_complete)
+        self.assemblers.iter().all(BlockAssembler::is_complete)
     }
 }
 
@@ -95,7 +96,8 @@ fn compress(product: &Product, values: &[u8]) -> Vec<u8> {
 /// TIFF's predictor for floats (Adobe's Technical Note 3). A row has the highest bytes of all its values first and the
 /// lowest last, and each is stored as its difference from the byte one pixel before.
 fn predicted(values: &[u8], content: Content) -> Vec<u8> {
-    let (bands, row_values) = (content.bands(), content.block() * content.bands());
+    let bands = content.bands();
+    let row_values = content.block() * content.bands();
     let mut stored = vec![0; values.len()];
     let mut planes = vec![0; 4 * row_values];
     for (row, stored) in floats(values).chunks_exact(row_values).zip(stored.chunks_exact_mut(planes.len())) {

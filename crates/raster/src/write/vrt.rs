@@ -99,7 +99,8 @@ fn index(output: &Output, provenance: &Provenance) -> String {
 }
 
 fn band(output: &Output, number: usize) -> String {
-    let (product, side) = (&output.product, output.product.content.block());
+    let product = &output.product;
+    let side = output.product.content.block();
     let kind = match product.content {
         Content::Labels(_) if product.has_wide_codes() => "UInt16",
         Content::Labels(_) => "Byte",

@@ -35,8 +35,8 @@ pub(super) fn tiff_metadata(product: &Product, provenance: &Provenance) -> Strin
 /// The `.aux.xml` of a TIFF, if it needs one: for the names of classes, the colours of wide codes, or a CRS that its keys cannot say.
 pub(super) fn sidecar(product: &Product) -> Option<String> {
     let crs = product.georef.crs.as_ref().filter(|_| product.georef.to_keys().is_none());
-    let (crs, categories) =
-        (crs.map_or(String::new(), |crs| format!("<SRS>{}</SRS>\n", escape(crs))), categories(product));
+    let crs = crs.map_or(String::new(), |crs| format!("<SRS>{}</SRS>\n", escape(crs)));
+    let categories = categories(product);
     let colours = if product.has_wide_codes() { colour_table(product) } else { String::new() };
     (!crs.is_empty() || !categories.is_empty()).then(|| {
         format!("<PAMDataset>\n{crs}<PAMRasterBand band=\"1\">\n{categories}{colours}</PAMRasterBand>\n</PAMDataset>\n")

@@ -208,7 +208,8 @@ fn attributes(product: &Product) -> Value {
 
 /// The centres of the rows and the columns, and CF's grid mapping: each with its values and attributes.
 fn coordinates(product: &Product) -> Vec<(&'static str, Vec<f64>, Value)> {
-    let (mut all, mut mapping) = (Vec::new(), serde_json::Map::new());
+    let mut all = Vec::new();
+    let mut mapping = serde_json::Map::new();
     if let Some([x, across, 0.0, y, 0.0, down]) = product.georef.transform {
         for (name, start, step, count) in [("y", y, down, product.height), ("x", x, across, product.width)] {
             let centres = (0..count).map(|i| start + (i as f64 + 0.5) * step).collect();

@@ -50,7 +50,8 @@ fn published(store: &Place) -> io::Result<Consolidated> {
 
 /// Copies the chunks to the names that the published result does not use. The commit copies the metadata.
 pub(super) fn prepare(output: &Output, provenance: &Provenance) -> io::Result<Commit> {
-    let (store, folder) = (output.place.clone(), output.folder());
+    let store = output.place.clone();
+    let folder = output.folder();
     let old = published(&store)?;
     let separator = match old.get(&format!("{}/.zarray", variable(output.product.content))).map(Separator::of) {
         Some(Separator::Dot) => Separator::Slash,

@@ -9,7 +9,7 @@ use super::image::TiffImage;
 use super::{parse, tags};
 use crate::place::{Object, Place, Stamp};
 use crate::read::blocks::{Blocks, Decoder};
-use crate::read::scratch::Corner;
+use crate::read::scratch::BlockStore;
 
 /// The `NewSubfileType` of a mask at full resolution.
 const MASK: u32 = 4;
@@ -21,18 +21,18 @@ impl Mask {
     pub(super) fn inside(
         object: &Arc<Object>,
         file: &Arc<TiffFile>,
-        corner: &Corner,
+        block_store: &BlockStore,
     ) -> Result<Option<Mask>, InputError> {
         let size = |ifd: &Ifd| (ifd.height(), ifd.width());
         let is_mask = |ifd: &Ifd| {
             let kind = ifd.tag(tiff_core::TAG_NEW_SUBFILE_TYPE).and_then(|tag| tag.value.as_u32());
             kind == Some(MASK) && size(ifd) == size(&file.ifds()[0])
         };
-        file.ifds().iter().position(is_mask).map(|index| Mask::new(object, file, index, corner)).transpose()
+        file.ifds().iter().position(is_mask).map(|index| Mask::new(object, file, index, block_store)).transpose()
     }
 
     /// That in the `.msk` of a raster of this extent.
-    pub fn beside(place: &Place, extent: Rect, corner: &Corner) -> Result<Option<Mask>, InputError> {
+    pub fn beside(place: &Place, extent: Rect, block_store: &BlockStore) -> Result<Option<Mask>, InputError> {
         let Some(object) = place.with_suffix(".msk").open_sidecar()?.map(Arc::new) else { return Ok(None) };
         if !matches!(&object.read(0..object.size().min(2))?[..], b"II" | b"MM") {
             return Ok(None);
@@ -41,16 +41,21 @@ impl Mask {
         if !tags::is_mask_file(&file.ifds()[0]) {
             return Ok(None);
         }
-        let mask = Mask::new(&object, &file, 0, corner)?;
+        let mask = Mask::new(&object, &file, 0, block_store)?;
         if mask.0.decoder.layout().extent != extent {
             return Err(object.place.invalid("it is not of its raster's size; write it again or remove it"));
         }
         Ok(Some(mask))
     }
 
-    fn new(object: &Arc<Object>, file: &Arc<TiffFile>, index: usize, corner: &Corner) -> Result<Mask, InputError> {
+    fn new(
+        object: &Arc<Object>,
+        file: &Arc<TiffFile>,
+        index: usize,
+        block_store: &BlockStore,
+    ) -> Result<Mask, InputError> {
         let decoder = TiffImage::new(object, file, index, None)?;
-        Ok(Mask(Blocks { place: object.place.clone(), corner: corner.mask(), decoder: decoder.into() }))
+        Ok(Mask(Blocks { place: object.place.clone(), block_store: block_store.mask(), decoder: decoder.into() }))
     }
 
     pub fn stamp(&self) -> Result<Stamp, InputError> {

@@ -14,7 +14,7 @@ use seamline_model::InputError;
 use tiff_reader::source::TiffSource;
 use tiff_reader::{OpenOptions, TiffError, TiffFile};
 
-use super::scratch::Corner;
+use super::scratch::BlockStore;
 use super::{Source, Version, file};
 use crate::place::{Object, Place};
 use image::TiffImage;
@@ -26,16 +26,17 @@ const PAGE_BYTES: u64 = 32 << 10;
 /// What the parser and our table of tiles make of a byte of the header, at most.
 const BYTES_PER_HEADER_BYTE: u64 = 16;
 
-pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
+pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockStore) -> Result<Source, InputError> {
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
     let tiff = parse(&object)?;
-    let notes = {
+    let metadata = {
         let _reservation = memory::reserve(tags::notes_bytes(&tiff.ifds()[0]), place)?;
-        tags::notes(&tiff.ifds()[0])
+        tags::metadata(&tiff.ifds()[0])
     };
-    let notes = notes.with_sidecars(place)?;
-    let (image, mask) = (TiffImage::new(&object, &tiff, 0, notes.nodata)?, Mask::inside(&object, &tiff, &corner)?);
-    file::open(&object, image, notes, mask, known, corner)
+    let metadata = metadata.with_sidecars(place)?;
+    let (image, mask) =
+        (TiffImage::new(&object, &tiff, 0, metadata.nodata)?, Mask::inside(&object, &tiff, &block_store)?);
+    file::open(&object, image, metadata, mask, known, block_store)
 }
 
 /// The file has at least one image.

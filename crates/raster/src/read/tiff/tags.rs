@@ -4,7 +4,7 @@ use tiff_core::ExtraSample;
 use tiff_reader::Ifd;
 
 use crate::georef::{GeoKeys, Georef};
-use crate::read::sidecars::Notes;
+use crate::read::sidecars::Metadata;
 use crate::read::xml::document;
 use crate::tags::*;
 
@@ -33,30 +33,30 @@ fn georef(ifd: &Ifd) -> Georef {
     Georef::of_geotiff(transform, GeoKeys { directory, doubles: doubles(ifd, KEY_DOUBLES), text })
 }
 
-/// The most memory that [`notes`] takes.
+/// The most memory that [`metadata`] takes.
 pub(super) fn notes_bytes(ifd: &Ifd) -> u64 {
     // Twice, since a name is parsed again.
     text(ifd, GDAL_METADATA).map_or(0, |metadata| 2 * seamline_io::memory::parsed_bytes(metadata.as_bytes()))
 }
 
-pub(super) fn notes(ifd: &Ifd) -> Notes {
+pub(super) fn metadata(ifd: &Ifd) -> Metadata {
     let count = usize::from(ifd.samples_per_pixel());
     let nodata = text(ifd, GDAL_NODATA).and_then(|text| text.trim().parse().ok());
     let last_extra = ifd.extra_samples().unwrap_or_default().pop();
     let has_alpha = matches!(last_extra, Some(ExtraSample::AssociatedAlpha | ExtraSample::UnassociatedAlpha));
-    let mut notes = Notes { georef: georef(ifd), nodata, has_alpha, ..Notes::new(count) };
-    let Some(Ok(metadata)) = text(ifd, GDAL_METADATA).map(document) else { return notes };
-    for item in metadata.root_element().children() {
+    let mut metadata = Metadata { georef: georef(ifd), nodata, has_alpha, ..Metadata::new(count) };
+    let Some(Ok(items)) = text(ifd, GDAL_METADATA).map(document) else { return metadata };
+    for item in items.root_element().children() {
         let band = item.attribute("sample").and_then(|band| band.parse::<usize>().ok()).filter(|&band| band < count);
         let value = item.text().unwrap_or_default().trim();
         match band.zip(item.attribute("role")) {
-            Some((band, "description")) => notes.names[band] = unescape(value),
-            Some((band, "scale")) => notes.scales[band][0] = value.parse().unwrap_or(f32::NAN),
-            Some((band, "offset")) => notes.scales[band][1] = value.parse().unwrap_or(f32::NAN),
+            Some((band, "description")) => metadata.names[band] = unescape(value),
+            Some((band, "scale")) => metadata.scales[band][0] = value.parse().unwrap_or(f32::NAN),
+            Some((band, "offset")) => metadata.scales[band][1] = value.parse().unwrap_or(f32::NAN),
             _ => {}
         }
     }
-    notes
+    metadata
 }
 
 /// GDAL escapes these values twice.

@@ -6,7 +6,7 @@ use seamline_model::{InputError, Rect};
 use super::plan::{Piece, Plan};
 use super::{Needs, checks_at_once, named_in, open_file};
 use crate::place::Place;
-use crate::read::scratch::Corner;
+use crate::read::scratch::BlockStore;
 use crate::read::{Header, SIDE_MAX};
 use crate::{Nodata, side_by_side};
 
@@ -18,7 +18,7 @@ pub(crate) fn is_list(place: &Place) -> bool {
     name.to_ascii_lowercase().ends_with(".txt") || (name.contains(WILDCARDS) && !place.is_there())
 }
 
-pub(super) fn plan(list: &Place, corner: &Corner) -> Result<(Plan, Needs), InputError> {
+pub(super) fn plan(list: &Place, block_store: &BlockStore) -> Result<(Plan, Needs), InputError> {
     let mut reservation = Reservation::default();
     let mut make_room = |file: Place| reservation.grow(file.to_string().len() as u64 + 512, list).map(|()| file);
     let files = match list.to_string().contains(WILDCARDS) && !list.is_there() {
@@ -33,11 +33,11 @@ pub(super) fn plan(list: &Place, corner: &Corner) -> Result<(Plan, Needs), Input
     };
     let none =
         || list.invalid("it names no files; give a pattern such as 'tiles/*.tif', or a list with one file a line");
-    let first = open_file(files.first().ok_or_else(none)?, None, corner.clone())?;
+    let first = open_file(files.first().ok_or_else(none)?, None, block_store.clone())?;
     let (model, scales) = (first.header, first.scales);
 
     let placed = side_by_side(&files, checks_at_once(list), |place| {
-        let file = open_file(place, None, corner.clone())?;
+        let file = open_file(place, None, block_store.clone())?;
         let header = &file.header;
         if (header.bands, header.is_byte, header.is_whole, &file.scales)
             != (model.bands, model.is_byte, model.is_whole, &scales)
@@ -89,7 +89,8 @@ fn matches(
     pattern: &Place,
     make_room: &mut impl FnMut(Place) -> Result<Place, InputError>,
 ) -> Result<Vec<Place>, InputError> {
-    let (parent, name) = (pattern.parent(), pattern.file_name());
+    let parent = pattern.parent();
+    let name = pattern.file_name();
     let is_plain = parent == *pattern || !parent.to_string().contains(WILDCARDS) || parent.is_there();
     let folders = if is_plain { vec![parent] } else { matches(&parent, make_room)? };
     let wanted = glob::Pattern::new(&name).map_err(|why| pattern.invalid(format!("{why}; mend the pattern")))?;

@@ -12,10 +12,10 @@ use std::sync::{Arc, Mutex};
 
 use seamline_model::{InputError, Pixels, Rect};
 
-use super::scratch::Corner;
+use super::scratch::BlockStore;
 use super::{Bytes, Header, Source, Values, Version};
-use crate::model::STRIPE_BYTES;
 use crate::place::{Place, Stamp};
+use crate::read::STRIPE_BYTES;
 use crate::{Format, Georef, Nodata, rects, side_by_side};
 pub(super) use list::is_list;
 use plan::{Bands, Piece, Plan};
@@ -31,7 +31,7 @@ struct Mosaic {
     /// The side of a cell, and the pieces that touch each, by its first row and column.
     cell: usize,
     index: HashMap<(u64, u64), Vec<usize>>,
-    corner: Corner,
+    block_store: BlockStore,
     /// The pieces that were read last, newest first.
     open: Mutex<VecDeque<(usize, Arc<Source>)>>,
 }
@@ -44,16 +44,18 @@ struct Needs {
     block_pixels: u64,
 }
 
-pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
+pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockStore) -> Result<Source, InputError> {
     let (mut plan, needs, version) = match known {
         Some(known) => (Plan::unpack(&known.mosaic, place)?, Needs::default(), known.clone()),
         None => {
-            let (plan, needs) = if is_list(place) { list::plan(place, &corner)? } else { plan_of_vrt(place, &corner)? };
+            let (plan, needs) =
+                if is_list(place) { list::plan(place, &block_store)? } else { plan_of_vrt(place, &block_store)? };
             let (mosaic, stamp) = plan.pack();
             (plan, needs, Version { mosaic, ..Version::new(stamp) })
         }
     };
-    let (mut header, scales) = (plan.header.clone(), plan.scales.clone());
+    let mut header = plan.header.clone();
+    let scales = plan.scales.clone();
     let cell = header.height.max(header.width) as usize / CELLS_ALONG_MAX + 1024;
     let mut index = HashMap::<_, Vec<_>>::new();
     for (number, piece) in plan.pieces.iter().enumerate() {
@@ -62,7 +64,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
             index.entry((cell.top, cell.left)).or_default().push(number);
         }
     }
-    let mosaic = Mosaic { plan, cell, index, corner, open: Mutex::default() };
+    let mosaic = Mosaic { plan, cell, index, block_store, open: Mutex::default() };
     // Keys say a CRS exactly to the GeoTIFF that we write. This also shows early if a machine lacks the files.
     if !mosaic.plan.pieces.is_empty() {
         let first = &mosaic.file(0)?.header.georef;
@@ -74,13 +76,13 @@ pub(super) fn open(place: &Place, known: Option<&Version>, corner: Corner) -> Re
     Ok(Source { header, scales, version, reading_bytes, stored_bytes, block_pixels, values: Box::new(mosaic) })
 }
 
-fn plan_of_vrt(place: &Place, corner: &Corner) -> Result<(Plan, Needs), InputError> {
+fn plan_of_vrt(place: &Place, block_store: &BlockStore) -> Result<(Plan, Needs), InputError> {
     let vrt = place.open()?.ok_or_else(|| Version::missing(place, None))?;
     let mut plan = nested::Reader::default().read(&vrt, 0)?;
     // A VRT of one file is the usual way to give that a georeference.
     let is_one_file = plan.pieces.iter().all(|piece| piece.place == plan.pieces[0].place);
     let checked = side_by_side(&plan.pieces, checks_at_once(place), |piece| {
-        let file = open_file(&piece.place, None, corner.clone())?;
+        let file = open_file(&piece.place, None, block_store.clone())?;
         check_piece(piece, &file.header, place, Some(&plan.header.georef).filter(|_| !is_one_file))?;
         Ok::<_, InputError>((file.version.stamp, Needs::of(&file, piece.bands.count(), plan.header.bands)))
     })?;
@@ -108,11 +110,11 @@ fn named_in(mosaic: &Place, name: &str, is_relative_to_it: bool) -> Result<Place
     }
 }
 
-fn open_file(place: &Place, stamp: Option<Stamp>, corner: Corner) -> Result<Source, InputError> {
+fn open_file(place: &Place, stamp: Option<Stamp>, block_store: BlockStore) -> Result<Source, InputError> {
     if Format::of(&place.to_string()).is_some_and(|format| format != Format::Tiff) || is_list(place) {
         return Err(place.invalid(format!("only GeoTIFFs can be part of a mosaic; {}", place.how_to_convert())));
     }
-    Source::open(place, stamp.map(Version::new).as_ref(), corner)
+    Source::open(place, stamp.map(Version::new).as_ref(), block_store)
 }
 
 fn check_piece(piece: &Piece, file: &Header, place: &Place, grid: Option<&Georef>) -> Result<(), InputError> {
@@ -163,7 +165,7 @@ impl Mosaic {
         let found = self.open.lock().unwrap().iter().find(|(open, _)| *open == number).map(|(_, file)| file.clone());
         let file = match found {
             Some(file) => file,
-            None => Arc::new(open_file(&piece.place, piece.stamp, self.corner.file(number))?),
+            None => Arc::new(open_file(&piece.place, piece.stamp, self.block_store.file(number))?),
         };
         let mut open = self.open.lock().unwrap();
         open.retain(|(open, _)| *open != number);
@@ -185,7 +187,8 @@ impl Mosaic {
     /// The top piece and its file, if it has all of those pixels with their bands in order.
     fn covering(&self, touching: &[usize], rect: Rect) -> Result<Option<(&Piece, Arc<Source>)>, InputError> {
         let Some(&number) = touching.last() else { return Ok(None) };
-        let (piece, file) = (&self.plan.pieces[number], self.file(number)?);
+        let piece = &self.plan.pieces[number];
+        let file = self.file(number)?;
         let covers = piece.in_mosaic(file.header.extent()).and_then(|shown| shown.intersection(rect)) == Some(rect);
         let is_alike = file.header.bands == self.bands() && piece.bands.are_all(self.bands());
         Ok((covers && is_alike).then_some((piece, file)))
@@ -193,11 +196,13 @@ impl Mosaic {
 
     /// Lays a piece's valid pixels over those that are there.
     fn paint(&self, number: usize, rect: Rect, pixels: &mut Pixels, own: &mut Pixels) -> Result<(), InputError> {
-        let (piece, bands) = (&self.plan.pieces[number], self.bands());
+        let piece = &self.plan.pieces[number];
+        let bands = self.bands();
         let Some(part) = piece.rect.intersection(rect) else { return Ok(()) };
         let file = self.file(number)?;
         let Some(window) = piece.in_file(part).intersection(file.header.extent()) else { return Ok(()) };
-        let (depth, pairs) = (file.header.bands, piece.bands.iter().collect::<Vec<_>>());
+        let depth = file.header.bands;
+        let pairs = piece.bands.iter().collect::<Vec<_>>();
         if pairs.iter().any(|&(band, _)| band >= depth) {
             return Err(piece.place.changed());
         }
@@ -244,13 +249,15 @@ impl Values for Mosaic {
     fn block_around(&self, y: u64, x: u64) -> Option<Rect> {
         let pixel = Rect { top: y, left: x, height: 1, width: 1 };
         let number = self.touching(pixel).pop()?;
-        let (piece, file) = (&self.plan.pieces[number], self.file(number).ok()?);
+        let piece = &self.plan.pieces[number];
+        let file = self.file(number).ok()?;
         let Rect { top, left, .. } = piece.in_file(pixel).intersection(file.header.extent())?;
         piece.in_mosaic(file.values.block_around(top, left)?)
     }
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        let (touching, bands) = (self.touching(rect), self.bands());
+        let touching = self.touching(rect);
+        let bands = self.bands();
         if let Some((piece, file)) = self.covering(&touching, rect)? {
             file.values.read(piece.in_file(rect), pixels)?;
             if piece.nodata != file.values.nodata() {
@@ -280,13 +287,13 @@ impl Values for Mosaic {
             return Ok(false);
         }
         if piece.nodata != file.values.nodata() {
-            piece.nodata.mark_bytes(pixels, self.bands());
+            piece.nodata.mark_bytes(&pixels.values, &mut pixels.valid, self.bands());
         }
         if touching.len() > 1 && pixels.valid.contains(&false) {
             return Ok(false);
         }
         if self.plan.nodata != piece.nodata {
-            self.plan.nodata.mark_bytes(pixels, self.bands());
+            self.plan.nodata.mark_bytes(&pixels.values, &mut pixels.valid, self.bands());
         }
         Ok(true)
     }

@@ -51,7 +51,8 @@ impl Bands {
 
     /// Says whether that began a new run.
     pub fn push(&mut self, from: usize, to: usize) -> bool {
-        let (from, to) = (from as u16, to as u16);
+        let from = from as u16;
+        let to = to as u16;
         match self.0.last_mut() {
             Some(run) if (run.from + run.length, run.to + run.length) == (from, to) => {
                 run.length += 1;

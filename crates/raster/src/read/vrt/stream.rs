@@ -57,7 +57,8 @@ pub(super) fn split(object: &Object) -> Result<Parts, InputError> {
     let _buffers = memory::reserve(2 * object.size().min(READ_AT_ONCE), place)?;
     let file = BufReader::with_capacity(object.size().min(READ_AT_ONCE) as usize, InOrder { object, offset: 0 });
     let mut reader = Reader::from_reader(file.take(0));
-    let (mut parts, mut cursor) = (Parts::default(), Cursor::default());
+    let mut parts = Parts::default();
+    let mut cursor = Cursor::default();
     let (mut numbers, mut buffer) = (HashMap::<Vec<u8>, usize>::new(), Vec::new());
     loop {
         buffer.clear();

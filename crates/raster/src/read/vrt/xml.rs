@@ -155,8 +155,8 @@ fn piece(source: Node, bands: Bands, vrt: &Place, header: &Header) -> Result<Opt
 
     let extent = header.extent();
     let whole = [0, 0, extent.height as i64, extent.width as i64];
-    let (from, to) =
-        (window(source, "SrcRect", name)?.unwrap_or(whole), window(source, "DstRect", name)?.unwrap_or(whole));
+    let from = window(source, "SrcRect", name)?.unwrap_or(whole);
+    let to = window(source, "DstRect", name)?.unwrap_or(whole);
     if from[2..] != to[2..] {
         return Err(format!("{name} is on a different grid: its pixels are of another size"));
     }

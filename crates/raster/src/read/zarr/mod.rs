@@ -14,7 +14,7 @@ use zarrs::array::{ArrayShardedExt, ArraySubset};
 
 use super::blocks::{Blocks, Decoded, Decoder, Layout, Packed};
 use super::file::Masked;
-use super::scratch::Corner;
+use super::scratch::BlockStore;
 use super::{Header, Source, Version};
 use crate::Nodata;
 use crate::place::{Listing, Place, Stamp};
@@ -42,7 +42,7 @@ struct Chunks {
     listing: Option<Listing>,
 }
 
-pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Result<Source, InputError> {
+pub(super) fn open(store: &Place, known: Option<&Version>, block_store: BlockStore) -> Result<Source, InputError> {
     let arrays = find::arrays(store)?;
     let place = arrays.first().ok_or_else(|| Version::missing(store, known))?.0.clone();
     let metadata: Vec<_> = arrays.iter().map(|(_, metadata)| &metadata.value).collect();
@@ -57,23 +57,15 @@ pub(super) fn open(store: &Place, known: Option<&Version>, corner: Corner) -> Re
     let (first, dimensions) = (&variables[0], variables[0].dimensions());
     let nodata = Nodata::declared(first.nodata(), element.size() == 1);
     let classes = axes.band.map(|band| first.sibling(&dimensions[band])).transpose()?.flatten();
-    let header = Header {
-        height: extent.height as u64,
-        width: extent.width as u64,
-        bands,
-        is_byte: element == seamline_io::Element::U8,
-        is_whole: !element.is_float(),
-        has_holes: element.is_float() || nodata != Nodata::Unset,
-        georef: georef::of(first, [&dimensions[axes.y], &dimensions[axes.x]])?,
-        names: classes
-            .filter(|classes| classes.array.shape() == [bands as u64])
-            .and_then(Variable::texts)
-            .unwrap_or_default(),
-    };
+    let mut header = Header::new(extent, bands, element);
+    header.has_holes |= nodata != Nodata::Unset;
+    header.georef = georef::of(first, [&dimensions[axes.y], &dimensions[axes.x]])?;
+    let classes = classes.filter(|classes| classes.array.shape() == [bands as u64]);
+    header.names = classes.and_then(Variable::texts).unwrap_or_default();
     let scales = variables.iter().map(Variable::scale).cycle().take(bands).collect();
     let value_bytes = header.height.saturating_mul(header.width).saturating_mul((bands * element.size()) as u64);
     let stored_bytes = version.chunks.map_or(value_bytes, |listing| listing.total);
-    let blocks = Blocks { place, corner, decoder: decoder.into() };
+    let blocks = Blocks { place, block_store, decoder: decoder.into() };
     let block_pixels = blocks.block_pixels();
     Ok(Source {
         header,

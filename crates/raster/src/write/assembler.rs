@@ -1,4 +1,4 @@
-//! Sews rectangles, which come in any order, into the square blocks of a file. Only unfinished blocks are held.
+//! Assembles rectangles, which come in any order, into the square blocks of a file. Only unfinished blocks are held.
 
 use std::collections::HashMap;
 use std::io;
@@ -8,7 +8,7 @@ use seamline_model::Rect;
 use super::Content;
 use crate::rects;
 
-pub(super) struct Quilt {
+pub(super) struct BlockAssembler {
     pub extent: Rect,
     side: usize,
     content: Content,
@@ -17,9 +17,9 @@ pub(super) struct Quilt {
     pixels_to_come: usize,
 }
 
-impl Quilt {
-    pub fn new(extent: Rect, side: usize, content: Content) -> Quilt {
-        Quilt { extent, side, content, unfinished: HashMap::new(), pixels_to_come: extent.area() }
+impl BlockAssembler {
+    pub fn new(extent: Rect, side: usize, content: Content) -> BlockAssembler {
+        BlockAssembler { extent, side, content, unfinished: HashMap::new(), pixels_to_come: extent.area() }
     }
 
     /// Gives `take` each block that this completes. A block is square, and blank where it overhangs.

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn};
 use serde::{Deserialize, Serialize};
 
-use crate::job::entry::{Body, Border, Entry, Head, Kind, Mark, TileUpdate, chain_digest};
+use crate::job::entry::{Body, Border, BorderUpdate, Entry, Head, Kind, Mark, TileUpdate, chain_digest};
+use crate::job::patch::Overlap;
 use crate::job::plan::{Plan, STAGGER, Shard};
 
 /// A tile's place in its shard.
@@ -33,6 +34,9 @@ pub struct Tile {
     sums: Bytes,
     /// The borders that changed when the tile was last awake.
     changed: Vec<u32>,
+    /// What its borders and its output then shared with those before.
+    border_overlaps: Vec<Overlap>,
+    output_overlap: Overlap,
 }
 
 /// What a shard remembers between rounds, besides its tiles. All but `active` follows from its log.
@@ -43,9 +47,18 @@ pub struct LogState {
     pub active: Vec<Index>,
     /// The tiles with a state that the log does not have.
     unsaved: BTreeSet<Index>,
-    /// The entries since the last snapshot, and their length.
-    plain_entries: u32,
-    plain_bytes: u64,
+    /// The first round that the next entry will stand for.
+    since: Round,
+    replay: Replay,
+}
+
+/// The entries since the last snapshot, which a restore has to run again.
+#[derive(Clone, Copy, Default)]
+struct Replay {
+    first_round: Option<Round>,
+    /// The rounds in which any tile was awake.
+    awake_rounds: u32,
+    bytes: u64,
 }
 
 impl Layout {
@@ -84,20 +97,38 @@ impl Layout {
         tile.changed.iter().filter_map(|&side| Some((side, *neighbours.get(side as usize)?)))
     }
 
-    /// What the log is to have of a tile that was awake.
-    pub fn written(&self, index: Index, tile: &Tile) -> TileUpdate {
-        let told = self.changed(index, tile).filter(|&(_, to)| self.index(to).is_none()).collect();
-        TileUpdate { tile: self.id(index), record: tile.record.clone(), has_state: !tile.state.is_empty(), told }
+    fn changed_borders<'a>(&'a self, index: Index, tile: &'a Tile) -> impl Iterator<Item = Border> + 'a {
+        let from = self.id(index);
+        self.changed(index, tile).map(move |(side, to)| Border {
+            from,
+            to,
+            bytes: tile.record.borders[side as usize].clone(),
+        })
     }
 
-    /// Puts the round's changed borders in the inboxes, and gives the tiles that got one.
-    fn deliver(&self, tiles: &mut [Tile], awake: &[Index], heard: &[Border]) -> BTreeSet<Index> {
-        let mut borders = heard.to_vec();
-        for &index in awake {
-            let (from, tile) = (self.id(index), &tiles[index as usize]);
-            let border = |(side, to)| Border { from, to, bytes: tile.record.borders[side as usize].clone() };
-            borders.extend(self.changed(index, tile).map(border));
+    /// The changed borders of the tiles that were awake, as far as they go to other shards.
+    pub fn outgoing(&self, tiles: &[Tile], awake: &[Index]) -> Vec<Border> {
+        let borders = awake.iter().flat_map(|&index| self.changed_borders(index, &tiles[index as usize]));
+        borders.filter(|border| self.index(border.to).is_none()).collect()
+    }
+
+    /// What the log is to have of a tile that was awake.
+    fn update(&self, index: Index, tile: &Tile) -> TileUpdate {
+        let Record { borders, note, output } = &tile.record;
+        TileUpdate {
+            tile: self.id(index),
+            borders: tile.border_overlaps.iter().zip(borders).map(|(overlap, border)| overlap.patch(border)).collect(),
+            note: note.clone(),
+            output: tile.output_overlap.patch(output),
+            has_state: !tile.state.is_empty(),
+            sent: self.changed(index, tile).filter(|&(_, to)| self.index(to).is_none()).collect(),
         }
+    }
+
+    /// Puts the changed borders of the tiles that were awake in this shard's inboxes, and gives the tiles that got one.
+    fn deliver_within(&self, tiles: &mut [Tile], awake: &[Index]) -> BTreeSet<Index> {
+        let borders: Vec<Border> =
+            awake.iter().flat_map(|&index| self.changed_borders(index, &tiles[index as usize])).collect();
         let mut readers = BTreeSet::new();
         for border in borders {
             if let Some((index, side)) = self.reader(border.from, border.to) {
@@ -139,12 +170,17 @@ impl Tile {
 
     pub fn take(&mut self, step: Step) {
         self.replace(step.record);
-        (self.state, self.sums) = (step.state, step.transient_sums);
+        self.state = step.state;
+        self.sums = step.transient_sums;
     }
 
     fn replace(&mut self, record: Record) {
         let differs = |&side: &u32| self.record.borders.get(side as usize) != record.borders.get(side as usize);
         self.changed = (0..record.borders.len() as u32).filter(differs).collect();
+        let old_border = |side: usize| self.record.borders.get(side).map_or(&[][..], |border| border);
+        self.border_overlaps =
+            record.borders.iter().enumerate().map(|(side, new)| Overlap::of(old_border(side), new)).collect();
+        self.output_overlap = Overlap::of(&self.record.output, &record.output);
         self.record = record;
     }
 
@@ -154,13 +190,21 @@ impl Tile {
 }
 
 impl LogState {
-    /// Whether an entry is to carry the states. A log that has them all anyway gets a snapshot for nothing.
+    /// Whether an entry is to carry the states. They are a cache, and far larger than records, so they are logged only
+    /// when replay or the log would be long. A log that has them all anyway gets a snapshot for nothing.
     fn is_snapshot(&self, layout: &Layout, round: Round) -> bool {
         let plan = &layout.plan;
         let has_turn = |period: Round| round % period.max(1) == layout.shard % period.max(1);
-        // Most jobs are over in a few rounds, and should not pay for any.
-        let is_old = self.plain_entries + 1 >= plan.replay_rounds / 4 && has_turn(plan.replay_rounds);
-        self.unsaved.is_empty() || is_old || (self.plain_bytes >= plan.log_bytes() && has_turn(STAGGER))
+        let is_replay_long = if plan.sheds() {
+            // A replay needs its rounds' directives, and these do not last however little the shard has done since.
+            round - self.replay.first_round.unwrap_or(round) + 1 >= plan.replay_rounds / 4
+        } else {
+            self.replay.awake_rounds + 1 >= plan.replay_rounds
+        };
+        let is_log_long = self.replay.bytes >= plan.log_bytes();
+        self.unsaved.is_empty()
+            || (is_replay_long && has_turn(plan.replay_rounds))
+            || (is_log_long && has_turn(STAGGER))
     }
 
     /// Whether a round in which nothing was written or heard still needs the tiles.
@@ -178,13 +222,18 @@ impl LogState {
         }
     }
 
-    fn note_entry(&mut self, entry: &Entry) {
+    fn note_entry(&mut self, entry: &Entry, body: &Body) {
+        if entry.head.kind == Kind::Quiet {
+            return;
+        }
         self.mark = entry.head.mark.clone();
+        self.since = entry.head.round + 1;
         if entry.head.kind == Kind::Plain {
-            self.plain_entries += 1;
-            self.plain_bytes += entry.bytes.len() as u64;
+            self.replay.first_round.get_or_insert(entry.head.round);
+            self.replay.awake_rounds += u32::from(!body.written.is_empty());
+            self.replay.bytes += entry.bytes.len() as u64;
         } else {
-            (self.plain_entries, self.plain_bytes) = (0, 0);
+            self.replay = Replay::default();
             self.unsaved.clear();
         }
     }
@@ -195,7 +244,7 @@ pub struct Activity {
     pub round: Round,
     /// In order.
     pub awake: Vec<Index>,
-    pub heard: Vec<Border>,
+    pub received: Vec<Border>,
 }
 
 /// Ends a round: delivers its borders, sums the tiles that they reach, and gives the entry and the sums. If
@@ -207,33 +256,48 @@ pub fn seal(
     log_state: &mut LogState,
     activity: Activity,
 ) -> (Entry, Bytes) {
-    let Activity { round, awake, heard } = activity;
-    let mut touched = layout.deliver(tiles, &awake, &heard);
+    let Activity { round, awake, received } = activity;
+    let mut mark = log_state.mark.clone();
+    let mut body = Body::default();
+    for border in layout.outgoing(tiles, &awake) {
+        mark.balance = mark.balance.wrapping_add(border.hash());
+    }
+    let mut touched = layout.deliver_within(tiles, &awake);
+    for border in received {
+        mark.balance = mark.balance.wrapping_sub(border.hash());
+        let Border { from, to, bytes } = border;
+        let Some((index, side)) = layout.reader(from, to) else { continue };
+        let last = &mut tiles[index as usize].inbox[side];
+        body.received.push(BorderUpdate { from, to, patch: Overlap::of(last, &bytes).patch(&bytes) });
+        *last = bytes;
+        touched.insert(index);
+    }
     touched.extend(&awake);
     for &index in &touched {
         tiles[index as usize].update_partial_sums(program, layout.id(index));
     }
-    let written: Vec<TileUpdate> = awake.iter().map(|&index| layout.written(index, &tiles[index as usize])).collect();
+    body.written = awake.iter().map(|&index| layout.update(index, &tiles[index as usize])).collect();
     let sums = awake.iter().map(|&index| std::mem::take(&mut tiles[index as usize].sums));
     let sums = sums.filter(|sums| !sums.is_empty()).reduce(|total, sums| program.merge(&total, &sums));
-    let mut body = Body { written, heard, ..Body::default() };
 
-    let mut mark = log_state.mark.clone();
     mark.digest = chain_digest(mark.digest, round, &body);
-    let told = body.written.iter().flat_map(TileUpdate::told).map(|border| border.hash());
-    let heard = body.heard.iter().map(|border| border.hash().wrapping_neg());
-    mark.balance = told.chain(heard).fold(mark.balance, u64::wrapping_add);
     if !touched.is_empty() {
         mark.partial_sums = tiles.iter().fold(Bytes::new(), |sum, tile| program.merge(&sum, &tile.partial_sums));
     }
 
     log_state.note_written(layout, &body.written);
-    let kind = if log_state.is_snapshot(layout, round) { Kind::Snapshot } else { Kind::Plain };
+    let kind = if touched.is_empty() && !log_state.saves_states(layout, round) {
+        Kind::Quiet
+    } else if log_state.is_snapshot(layout, round) {
+        Kind::Snapshot
+    } else {
+        Kind::Plain
+    };
     if kind == Kind::Snapshot {
         body.states = log_state.unsaved.iter().map(|&at| (layout.id(at), tiles[at as usize].state.clone())).collect();
     }
-    let entry = Entry::new(Head { round, kind, parent: log_state.mark.digest, mark }, &body);
-    log_state.note_entry(&entry);
+    let entry = Entry::new(Head { since: log_state.since, round, kind, parent: log_state.mark.digest, mark }, &body);
+    log_state.note_entry(&entry, &body);
     log_state.active = touched.into_iter().collect();
     (entry, sums.unwrap_or_default())
 }
@@ -241,8 +305,8 @@ pub fn seal(
 pub struct Restored {
     pub tiles: Vec<Tile>,
     pub log_state: LogState,
-    /// What the shard told others in each round that is not folded.
-    pub told: Vec<(Round, Vec<Border>)>,
+    /// What the shard sent to others, in the rounds in which it sent anything.
+    pub sent: BTreeMap<Round, Vec<Border>>,
 }
 
 /// A shard as it was after the last entry of an unbroken log. Only the steps that lead to a state which the log does
@@ -260,40 +324,48 @@ pub fn restore(
 
     let empty = |neighbours: &Vec<TileId>| Tile { inbox: vec![Bytes::new(); neighbours.len()], ..Tile::default() };
     let mut tiles: Vec<Tile> = layout.neighbours.iter().map(empty).collect();
-    let (mut log_state, mut told) = (LogState::default(), Vec::new());
+    let mut log_state = LogState::default();
+    let mut sent: BTreeMap<Round, Vec<Border>> = BTreeMap::new();
     for (at, (entry, body)) in log.iter().zip(bodies).enumerate() {
-        let (round, mut awake) = (entry.head.round, Vec::new());
+        let round = entry.head.round;
         if !entry.head.kind.is_folded() && entry.head.parent != log_state.mark.digest {
             return Err(InputError::Changed(format!("the input has changed: two runs differ before round {round}")));
         }
         log_state.note_written(layout, &body.written);
-        log_state.note_entry(entry);
-        if !entry.head.kind.is_folded() {
-            told.push((round, body.written.iter().flat_map(TileUpdate::told).collect()));
-        }
-        for step in body.written {
-            let index = layout.index(step.tile).ok_or_else(unreadable)?;
+        log_state.note_entry(entry, &body);
+        let mut awake = Vec::new();
+        for update in body.written {
+            let index = layout.index(update.tile).ok_or_else(unreadable)?;
             let tile = &mut tiles[index as usize];
+            let record = update.apply(&tile.record).ok_or_else(unreadable)?;
+            sent.entry(round).or_default().extend(update.sent(&record));
             awake.push(index);
             if at < replay_from[index as usize] {
-                tile.replace(step.record);
-                tile.state = Bytes::new();
+                tile.take(Step { record, ..Step::default() });
             } else if entry.head.kind.is_folded() {
                 return Err(unreadable());
             } else {
-                replay(program, tile, &step, round, directives.get(&round).ok_or_else(unreadable)?)?;
+                replay(program, tile, update.tile, &record, round, directives.get(&round).ok_or_else(unreadable)?)?;
             }
         }
         for (tile, state) in body.states {
             tiles[layout.index(tile).ok_or_else(unreadable)? as usize].state = state;
         }
-        layout.deliver(&mut tiles, &awake, if stale && at > 0 && at + 1 == log.len() { &[] } else { &body.heard });
+        layout.deliver_within(&mut tiles, &awake);
+        if stale && at > 0 && log[at + 1..].iter().all(|later| later.head.kind == Kind::Quiet) {
+            continue;
+        }
+        for BorderUpdate { from, to, patch } in body.received {
+            let (index, side) = layout.reader(from, to).ok_or_else(unreadable)?;
+            let border = &mut tiles[index as usize].inbox[side];
+            *border = patch.apply(border).ok_or_else(unreadable)?;
+        }
     }
     log_state.active = (0..layout.len()).collect();
     for (index, tile) in (0..).zip(&mut tiles).filter(|_| !log.is_empty()) {
         tile.update_partial_sums(program, layout.id(index));
     }
-    Ok(Restored { tiles, log_state, told })
+    Ok(Restored { tiles, log_state, sent })
 }
 
 /// For each tile, the place in a log after the last entry that gives its state.
@@ -308,20 +380,22 @@ fn replay_starts(layout: &Layout, bodies: &[Body]) -> Option<Vec<usize>> {
     Some(starts)
 }
 
+/// Runs a step of a tile again, for the sake of its state. It must give the record that was `logged`.
 fn replay(
     program: &dyn Program,
     tile: &mut Tile,
-    step: &TileUpdate,
+    id: TileId,
+    logged: &Record,
     round: Round,
     directive: &[u8],
 ) -> Result<(), InputError> {
     if round > 0 {
-        tile.update_partial_sums(program, step.tile);
+        tile.update_partial_sums(program, id);
     }
-    if let Some(again) = tile.step(program, step.tile, round, directive)?.filter(|again| again.record == step.record) {
+    if let Some(again) = tile.step(program, id, round, directive)?.filter(|again| again.record == *logged) {
         tile.take(Step { transient_sums: Bytes::new(), ..again });
         return Ok(());
     }
-    let tile = step.tile.0;
+    let tile = id.0;
     Err(InputError::Changed(format!("the input has changed: tile {tile} no longer gives what it did in round {round}")))
 }

@@ -10,7 +10,7 @@ use axum::response::IntoResponse;
 use futures_util::StreamExt;
 use seamline_job::rects;
 use seamline_job::{Piece, Task};
-use seamline_model::{Rect, Round, TileId, Tiling};
+use seamline_model::{Round, TileId, Tiling};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 

@@ -89,9 +89,9 @@ impl Client {
     }
 
     /// Has `explain` told why a call waits for the cluster, whenever one has for some seconds.
-    pub fn explaining(mut self, explain: fn(&str)) -> Client {
+    pub fn explaining(mut self, explain: impl Fn(&str) + Send + Sync + 'static) -> Client {
         if let Place::Cluster(remote) = &mut self.place {
-            remote.explain = explain;
+            remote.explain = Box::new(explain);
         }
         self
     }
@@ -133,26 +133,17 @@ impl Client {
 
     /// The nodes, as the leader last described them.
     pub fn nodes(&self) -> Result<Vec<MemberView>, Error> {
-        match &self.place {
-            Place::Alone(_, service) => Ok(MemberView::all(self.runtime.block_on(service.driver.membership()))),
-            Place::Cluster(remote) => self.wait(remote.call(Method::GET, "nodes")),
-        }
+        self.wait(self.cluster()?.call(Method::GET, "nodes"))
     }
 
     /// Every job that is remembered, oldest first.
     pub fn jobs(&self) -> Result<Vec<JobView>, Error> {
-        match &self.place {
-            Place::Alone(_, service) => self.wait(service.jobs()),
-            Place::Cluster(remote) => self.wait(remote.read("jobs", Vec::as_slice)),
-        }
+        self.wait(self.cluster()?.read("jobs", Vec::as_slice))
     }
 
     /// Where a job stands.
     pub fn status(&self, job: JobId) -> Result<JobView, Error> {
-        match &self.place {
-            Place::Alone(_, service) => self.wait(service.status(job)),
-            Place::Cluster(remote) => self.wait(remote.read(&format!("jobs/{job}"), slice::from_ref)),
-        }
+        self.wait(self.cluster()?.read(&format!("jobs/{job}"), slice::from_ref))
     }
 
     /// What the nodes of a cluster remember having logged about a job, oldest first.
@@ -162,10 +153,7 @@ impl Client {
 
     /// Stops a job, unless it has ended. Its saved rounds can still be fetched.
     pub fn cancel(&self, job: JobId) -> Result<JobView, Error> {
-        match &self.place {
-            Place::Alone(_, service) => self.wait(service.cancel(job)),
-            Place::Cluster(remote) => self.wait(remote.call(Method::POST, &format!("jobs/{job}/cancel"))),
-        }
+        self.wait(self.cluster()?.call(Method::POST, &format!("jobs/{job}/cancel")))
     }
 
     /// Removes a job that has ended, with its results and its input.

@@ -8,14 +8,16 @@ use axum::body::Body;
 use axum::extract::{Extension, Path, Query};
 use axum::response::IntoResponse;
 use futures_util::StreamExt;
+use seamline_job::rects;
 use seamline_job::{Piece, Task};
-use seamline_model::{Rect, Round, TileId, Tiling};
+use seamline_model::{Round, TileId, Tiling};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 
 use super::caller::Looking;
 use super::extract::{Job, JsonBody};
 use super::gate::Paid;
+use super::openapi::Binary;
 use crate::api::{BestView, Error, JobId, Window};
 use crate::quota::Share;
 use crate::service::Service;
@@ -25,10 +27,17 @@ use crate::trust::Role;
 /// The most pixels that a node decodes for one request. A client that wants more takes tiles and decodes them itself.
 const WINDOW_PIXELS_MAX: usize = 2048 * 2048;
 
+/// A job's best saved round, which is then kept while it is being read.
+#[utoipa::path(get, path = "/v1/jobs/{job}/best", responses((status = OK, body = BestView)))]
 pub(super) async fn best(Looking(service): Looking, Job(job): Job) -> Result<Json<BestView>, Error> {
     service.best(job).await.map(Json)
 }
 
+/// The encoded outputs of some tiles. This is for the program's own use.
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/rounds/{round}/tiles", request_body = Vec<u32>,
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn tiles(
     Looking(service): Looking,
     Job(job): Job,
@@ -81,6 +90,10 @@ pub(super) fn garbled() -> Error {
 }
 
 /// Paints one piece of a raster that the caller will publish.
+#[utoipa::path(
+    post, path = "/v1/jobs/{job}/rounds/{round}/pieces", request_body = Object,
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn piece(
     Looking(service): Looking,
     Job(job): Job,
@@ -99,13 +112,19 @@ pub(super) async fn piece(
     Ok((Extension(Paid::with(turn)), Body::from_stream(frames)))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Wanted {
+    /// TOP,LEFT,HxW. By default the whole grid, which may have up to 2048 x 2048 pixels.
     window: Option<String>,
 }
 
 /// A window of the best labeling, row by row, with a byte a pixel or two for wide codes.
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/labels", params(Wanted),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"))
+)]
 pub(super) async fn labels(
     Looking(service): Looking,
     Job(job): Job,
@@ -133,19 +152,12 @@ pub(super) async fn labels(
         let mut labels = vec![0; window.area()];
         decoder.read(&tiling.covering(window).collect::<Vec<_>>(), |tile, output| {
             let tile = tiling.rect(tile);
-            copy_overlap(&best.model.map.decode_labels(output, tile).ok_or_else(garbled)?, tile, &mut labels, window);
+            let of_tile = best.model.map.decode_labels(output, tile).ok_or_else(garbled)?;
+            rects::copy((&of_tile, tile), (&mut labels, window), 1);
             Ok(())
         })?;
         Ok(codes.encode(&labels))
     };
     let labels = decoder.run(decode).await?;
     Ok((headers, decoder.answer(labels).await?))
-}
-
-fn copy_overlap(from: &[u8], tile: Rect, to: &mut [u8], window: Rect) {
-    let both = tile.intersection(window).expect("the tile meets the window");
-    for y in both.top..both.bottom() {
-        let start = |rect: Rect| (y - rect.top) as usize * rect.width + (both.left - rect.left) as usize;
-        to[start(window)..][..both.width].copy_from_slice(&from[start(tile)..][..both.width]);
-    }
 }

@@ -26,12 +26,15 @@ pub(crate) struct Schedule {
     pub seam_weight: i64,
     /// The visit that ends an attempt.
     pub lift: Effort,
-    /// Any other visit. It is thorough and relabels lines only if its gap has stood still, and then expands in a descent.
+    /// Any other visit, while the tile makes progress.
     pub later_visit: Effort,
+    /// One after it has made none. What is left is then mostly in the labels, so it sweeps less and moves more.
+    pub stuck_visit: Effort,
 
-    /// A tile makes progress when its debt falls by ten times its relative gap, but by a part within these limits. A
-    /// gap of several percent that does not fall fast is one that the relaxation cannot close.
-    pub progress: [f64; 2],
+    /// A tile makes progress when its debt falls by a part that is this many times its relative gap, within these
+    /// limits. A gap of several percent that does not fall fast is one that the relaxation cannot close.
+    pub progress_factor: f64,
+    pub progress_limits: [f64; 2],
     /// An area retires after this many rounds without any.
     pub patience: Round,
     /// Each phase of [rounding across tiles](Self::trust) ends with so many rounds of plain descent.
@@ -65,13 +68,21 @@ pub(crate) struct Effort {
     pub sweeps: u32,
     /// Whether it takes the dear steps too: it sweeps every block, and widens every palette that has some of the gap.
     pub is_thorough: bool,
-    /// How often each rounding is improved row by row and column by column.
-    pub line_passes: u32,
-    /// Whether it ends with expansion moves even over a large area.
-    pub expands: bool,
+    pub moves: Moves,
     /// The rows of blocks in a [sliding band](Subproblem::sweep_in_bands), if it sweeps in those. That suits noise, but
     /// not a gap that has to travel.
     pub band_rows: Option<usize>,
+}
+
+/// How the labeling is improved. Under each, expansion moves end the work if only a small area is left in trouble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Moves {
+    /// It takes from each rounding the connected areas that are better.
+    Quick,
+    /// Each rounding is improved row by row and column by column, and fused with it by a minimum cut.
+    Lines,
+    /// Each rounding is fused with it by a minimum cut, and expansion moves end the work over any area.
+    Expansions,
 }
 
 /// The part of an attempt that is spent on one size of cell.
@@ -94,8 +105,7 @@ impl Schedule {
                 opening_sweeps: 2,
                 sweeps: 24,
                 is_thorough: false,
-                line_passes: 0,
-                expands: false,
+                moves: Moves::Quick,
                 band_rows: Some(3),
             },
             guess_sweeps: if is_tight { 18 } else { 6 },
@@ -107,8 +117,7 @@ impl Schedule {
                 opening_sweeps: 6,
                 sweeps: 12,
                 is_thorough: true,
-                line_passes: 0,
-                expands: true,
+                moves: Moves::Expansions,
                 band_rows: None,
             },
             later_visit: Effort {
@@ -116,12 +125,20 @@ impl Schedule {
                 opening_sweeps: 4,
                 sweeps: 16,
                 is_thorough: false,
-                line_passes: 1,
-                expands: false,
+                moves: Moves::Quick,
                 band_rows: None,
             },
+            stuck_visit: Effort {
+                aim: 0.6,
+                opening_sweeps: 4,
+                sweeps: 8,
+                is_thorough: true,
+                moves: Moves::Lines,
+                band_rows: None,
+            },
+            progress_factor: 20.0,
             // A tolerance of 0 asks for all that can be had.
-            progress: [0.05, if config.tolerance > 0.0 { 0.3 } else { 0.05 }],
+            progress_limits: [0.05, if config.tolerance > 0.0 { 0.7 } else { 0.05 }],
             // News crosses one tile in a round, so small tiles need more rounds, and theirs are cheap.
             patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()).max(320 / config.tile) as Round),
             descent_rounds: 4,
@@ -190,9 +207,8 @@ pub(crate) struct Solved {
 /// mostly at the seams, and waits for the neighbours.
 const STALLED_EVALUATIONS: usize = 3;
 
-/// Noise loses half its gap in about two sweeps, and an evaluation costs several. So a subproblem that is far from its
-/// aim is evaluated less often, but after no more sweeps than this.
-const SWEEPS_MAX: u32 = 6;
+/// The most sweeps between two evaluations.
+const SWEEPS_MAX: u64 = 32;
 
 /// Sweeps a subproblem until its local gap is small, stops closing, or the budget is spent.
 ///
@@ -227,19 +243,18 @@ pub(crate) fn solve<'a, W: Word>(
         loader.read_awake(subproblem)?;
         let (proposal, regrets) = sweep_and_round(subproblem, sweeps, effort, way, &mut labels);
         subproblem.measure(&labels, &mut local_gap);
-        let awake = subproblem.blocks.iter().filter(|block| block.is_awake);
-        pixel_sweeps += u64::from(sweeps) * awake.map(|block| block.place().area() as u64).sum::<u64>();
+        pixel_sweeps += u64::from(sweeps) * subproblem.awake_pixels();
         let (gap, target) = (local_gap.total(), target(&local_gap));
         if gap <= target {
             break;
         }
 
         history.push(gap);
-        wake_troubled(subproblem, &local_gap, target, effort.is_thorough || history.len().is_multiple_of(3));
+        wake_troubled(subproblem, &local_gap, target, effort.band_rows.is_none() || history.len().is_multiple_of(3));
         loader.read_awake(subproblem)?;
         let has_stalled = history.iter().rev().nth(STALLED_EVALUATIONS).is_some_and(|&before| 8 * gap > 7 * before);
         if has_stalled || pixel_sweeps >= budget {
-            if effort.expands || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
+            if effort.moves == Moves::Expansions || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
                 subproblem.expand(&mut labels, &proposal);
                 subproblem.measure(&labels, &mut local_gap);
             }
@@ -255,8 +270,14 @@ pub(crate) fn solve<'a, W: Word>(
                 loader.widen(subproblem, index, &labels)?;
             }
         }
-        let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
-        sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(SWEEPS_MAX);
+        if effort.band_rows.is_none() {
+            // A gap that is left in a few blocks closes about as 1 / sweeps, so each evaluation waits twice as long.
+            let affordable = (budget - pixel_sweeps) / subproblem.awake_pixels().max(1);
+            sweeps = (2 * sweeps).min(affordable.clamp(2, SWEEPS_MAX) as u32);
+        } else {
+ let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
+ sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(6);
+}
     }
     let has_met_aim = local_gap.total() <= target(&local_gap);
     Ok(Solved { labels, local_gap, pixel_sweeps, has_met_aim })
@@ -285,13 +306,13 @@ fn sweep_and_round<W: Word>(
     if labels.is_empty() {
         labels.clone_from(&proposal);
     } else {
-        for _ in 0..effort.line_passes {
+        if effort.moves == Moves::Lines {
             subproblem.relabel_lines(&mut proposal);
         }
-        if effort.expands {
-            subproblem.improve_by_cut(labels, &mut proposal);
-        } else {
+        if effort.moves == Moves::Quick {
             subproblem.improve(labels, &mut proposal);
+        } else {
+            subproblem.improve_by_cut(labels, &mut proposal);
         }
     }
     (proposal, regrets)

@@ -159,8 +159,9 @@ impl Situation<'_> {
         let debt =
             self.surroundings.shared.debt(Allowance::plain(self.schedule.later_visit.aim * self.tolerance)).max(0);
         let Balance { gap, energy, .. } = self.surroundings.shared;
-        let [least, most] = self.schedule.progress;
-        self.standing.progress.observe(debt, (10.0 * gap as f64 / energy.max(1) as f64).clamp(least, most))
+        let [least, most] = self.schedule.progress_limits;
+        let fall = self.schedule.progress_factor * gap as f64 / energy.max(1) as f64;
+        self.standing.progress.observe(debt, fall.clamp(least, most))
     }
 
     /// The last round in which its area has made progress, for a visit in `round`. Tiles need their neighbours, so they

@@ -93,6 +93,10 @@ impl<W: Word> Subproblem<'_, W> {
         (0..self.blocks.len()).filter(|&index| self.blocks[index].is_awake).collect()
     }
 
+    pub fn awake_pixels(&self) -> u64 {
+        self.blocks.iter().filter(|block| block.is_awake).map(|block| block.place().area() as u64).sum()
+    }
+
     /// The block of a pixel, and the pixel's place in it.
     #[inline(always)]
     pub fn locate(&self, (y, x): (usize, usize)) -> (&Block<W>, (usize, usize)) {

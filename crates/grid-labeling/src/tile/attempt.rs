@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{Neighbour, Record, Step, Task, labels_along};
 use crate::codec::{self, Compressed};
 use crate::pyramid::{Level, Pyramid, Resolution, places};
-use crate::schedule::{Effort, Solved, share, solve};
+use crate::schedule::{Effort, Moves, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
 use crate::seam_messages::{Detail, EXACT_BITS};
 use crate::simd::Word;
@@ -83,8 +83,7 @@ impl<W: Word> Task<'_, W> {
             opening_sweeps: sweeps,
             sweeps,
             is_thorough: true,
-            line_passes: 0,
-            expands: true,
+            moves: Moves::Expansions,
             band_rows: None,
         };
         let solved = match labels {

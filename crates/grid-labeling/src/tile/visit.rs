@@ -10,7 +10,7 @@ use crate::certificate::Certificate;
 use crate::codec::Compressed;
 use crate::flats::Flats;
 use crate::pyramid::{Pyramid, Resolution, places};
-use crate::schedule::{Effort, Solved, share, solve};
+use crate::schedule::{Effort, Moves, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust};
 use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS};
 use crate::simd::Word;
@@ -147,17 +147,14 @@ impl<W: Word> Task<'_, W> {
             Visit::First if is_wide => Effort { sweeps: schedule.first_visit.opening_sweeps, ..schedule.first_visit },
             Visit::First => schedule.first_visit,
             Visit::Lift => schedule.lift,
-            // A gap that has stood still has to travel, and through blocks that have none of their own.
-            Visit::Later => {
-                let is_stuck = self.situation.progress().idle > 0;
+            Visit::Later if self.situation.progress().idle == 0 => schedule.later_visit,
+            // In a flat area a gap that has stood still has to travel, and a wrong label covers many blocks.
+            Visit::Later if self.note.standing.has_pyramid => {
                 let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
-                Effort {
-                    is_thorough: is_stuck,
-                    line_passes: if is_stuck { schedule.later_visit.line_passes } else { 0 },
-                    expands: is_stuck && is_descent,
-                    ..schedule.later_visit
-                }
+                let moves = if is_descent { Moves::Expansions } else { Moves::Lines };
+                Effort { sweeps: schedule.later_visit.sweeps, moves, ..schedule.stuck_visit }
             }
+            Visit::Later => schedule.stuck_visit,
         }
     }
 

@@ -39,3 +39,13 @@ def test_middlebury(tmp_path, test_data, name):
     known, done = middlebury.reference(test_data, name), jobs.label(middlebury.stereo(test_data, name).write(tmp_path)).done
     assert known["lower_bound"] <= -done["score"] <= 1.002 * known["best_energy"]
     assert -done["bound"] <= known["best_energy"]
+
+
+def test_an_area_that_cannot_close_its_gap_is_reported(tmp_path):
+    scene = scenes.make("frustrated-t64", 1)
+    scene.right[64:], scene.down[63:], scene.right[:, 63:], scene.down[:, 64:] = 0, 0, 0, 0
+    done = jobs.label(scene.write(tmp_path), "--tile", 64).done
+    # Only the first tile has edges. Its two neighbours answer for a share of its gap, and retire with it.
+    assert done["status"] == "stalled" and 1 <= done["retired"]["tiles"] <= 3
+    assert done["retired"]["gap"] == pytest.approx(done["gap"], rel=0.05)
+    assert "retired" not in jobs.label("mosaic:300x300,seed=1").done

@@ -26,7 +26,8 @@ pub struct PartialSums {
     pub energy: i128,
     /// A lower bound on the energy.
     pub bound: i128,
-    /// The part of the gap in tiles that have stopped making progress.
+    /// The tiles that have stopped making progress, and their part of the gap.
+    pub retired_tiles: u64,
     pub retired_gap: i128,
     /// Whether a flat area is still owed its attempt from coarse to fine.
     pub is_attempt_owed: bool,
@@ -65,6 +66,7 @@ impl Sum for PartialSums {
             ceiling: self.ceiling + other.ceiling,
             energy: self.energy + other.energy,
             bound: self.bound + other.bound,
+            retired_tiles: self.retired_tiles + other.retired_tiles,
             retired_gap: self.retired_gap + other.retired_gap,
             is_attempt_owed: self.is_attempt_owed || other.is_attempt_owed,
             flat_pixels: self.flat_pixels + other.flat_pixels,
@@ -190,6 +192,10 @@ impl Policy for LabelPolicy {
             best_round: state.best_round,
             bound_round: state.bound_round,
             tile: self.tiling.edge(),
+            retired: (sums.retired_tiles > 0).then(|| Retired {
+                tiles: sums.retired_tiles,
+                gap: report::gap(sums.retired_gap >> self.shift, state.bound),
+            }),
             stats: Stats { cut_edges: self.tiling.cut_edges(), border_bytes: sums.border_bytes, sweeps },
         }
     }
@@ -225,7 +231,17 @@ pub struct Summary {
     best_round: Round,
     bound_round: Round,
     tile: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retired: Option<Retired>,
     stats: Stats,
+}
+
+/// The tiles that had stopped making progress by the last round.
+#[derive(Serialize)]
+struct Retired {
+    tiles: u64,
+    /// Their part of the job's gap.
+    gap: Option<f64>,
 }
 
 #[derive(Serialize)]

@@ -154,14 +154,16 @@ impl Situation<'_> {
             && (countdown.is_some() || (is_wide && self.surroundings.own.debt(Allowance::plain(self.tolerance)) > 0))
     }
 
-    /// The progress that a visit would begin with. Close to its aim, a small gain is a large part of what is left.
+    /// The progress that a visit would begin with.
+    ///
+    /// Close to its aim, a small gain is a large part of what is left, so what counts is the gap above the aim. But a
+    /// tile that hovers about its aim must not keep a whole area at work, so a quarter of its gap always counts.
     pub fn progress(&self) -> Progress {
-        let debt =
-            self.surroundings.shared.debt(Allowance::plain(self.schedule.later_visit.aim * self.tolerance)).max(0);
-        let Balance { gap, energy, .. } = self.surroundings.shared;
-        let [least, most] = self.schedule.progress_limits;
-        let fall = self.schedule.progress_factor * gap as f64 / energy.max(1) as f64;
-        self.standing.progress.observe(debt, fall.clamp(least, most))
+        let Situation { schedule, standing, surroundings: Surroundings { shared, .. }, .. } = self;
+        let above_aim = shared.debt(Allowance::plain(schedule.later_visit.aim * self.tolerance));
+        let [least, most] = schedule.progress_limits;
+        let fall = (schedule.progress_factor * shared.gap as f64 / shared.energy.max(1) as f64).clamp(least, most);
+        standing.progress.observe(above_aim.max(shared.gap / 4), fall)
     }
 
     /// The last round in which its area has made progress, for a visit in `round`. Tiles need their neighbours, so they

@@ -28,6 +28,10 @@ pub fn of_ending(done: &Value) -> String {
     if let Some(tile) = done.get("worst_tile") {
         add("worst tile", format!("gap {}, at row {} and column {}", percent(&tile["gap"]), tile["top"], tile["left"]));
     }
+    if let Some(retired) = done.get("retired") {
+        let (tiles, gap) = (number(&retired["tiles"]), percent(&retired["gap"]));
+        add("retired", format!("{gap} of gap is left in tiles that stopped improving, {tiles} in all"));
+    }
     if let Some(quantum) = done["quantum"].as_f64() {
         add("rounding", format!("all this is of the model rounded to multiples of 1/{}", 1.0 / quantum));
     }

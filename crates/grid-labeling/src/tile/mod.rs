@@ -160,11 +160,13 @@ impl<W: Word> Solver for TileSolver<W> {
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
         let surroundings = Surroundings { own, shared, progress_round, countdown };
         let situation = self.situation(note.standing, surroundings);
+        let has_retired = situation.has_retired();
         PartialSums {
             ceiling: note.ceiling.into(),
             energy: energy.into(),
             bound: bound.into(),
-            retired_gap: if situation.has_retired() { own.gap.into() } else { 0 },
+            retired_tiles: has_retired.into(),
+            retired_gap: if has_retired { own.gap.into() } else { 0 },
             is_attempt_owed: situation.is_owed_attempt(),
             flat_pixels: note.inside.flat_pixels as u64,
             surplus: if shared.flat_pixels > 0 {

@@ -59,6 +59,7 @@ pub use codec::{DISK_VERSION, WIRE_VERSION};
 pub use compute::replay_check::check_replay;
 pub use compute::task::{Finished, Suspect, Task, panic_message};
 pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY};
+pub use job::result::{RESCUED_SHARD, shards_with_reports};
 pub use log::audit::{Holding, audit, audit_mirror};
 pub use node::Node;
 pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtcd, Output};

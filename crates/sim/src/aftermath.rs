@@ -5,7 +5,7 @@
 
 use seamline_protocol::Mode;
 
-use crate::agenda::{MILLI, SECOND};
+use crate::agenda::{MILLI, Micros, SECOND};
 use crate::client::Client;
 use crate::faults::Fault;
 use crate::referee::Violation;
@@ -46,6 +46,7 @@ impl World {
         }
         self.run_for_up_to(50)?;
         self.cluster.tell(format_args!("AFTERMATH"));
+        self.last_storm = Micros::MAX;
         for _ in 0..self.dice.among(1..=6) {
             let fault = self.dice.one_of(&FAULTS);
             if fault == Fault::OldDisk {

@@ -176,6 +176,10 @@ impl Referee<'_> {
             (Request::Outputs(..), Refusal::Superseded(round)) => {
                 require!(best(job.truth.last_round()) > *round, Durability, "the best round, {round}, is gone");
             }
+            (Request::Watch(..) | Request::Outputs(..), Refusal::Lost(reason)) => {
+                let is_excused = job.source.has_changed() || job.source.is_poisoned();
+                require!(is_excused, Progress, "it could have been recomputed: {reason}");
+            }
             (Request::GetBlob(_) | Request::Submit(_), Refusal::Invalid(_)) if self.blobs_lost => {}
             _ => return Err(Violation { promise: Promise::Contract, how: format!("{request:?} got {refusal:?}") }),
         }

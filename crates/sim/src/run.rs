@@ -111,6 +111,7 @@ impl World {
     pub(crate) fn calm(&mut self) {
         self.cluster.tell(format_args!("CALM"));
         self.storming = false;
+        self.last_storm = self.cluster.now();
         let of_host = |host| [Remedy::Start(host), Remedy::MendDisk(host), Remedy::MendMount(host)];
         let remedies = (0..self.cluster.hosts.len()).flat_map(of_host);
         remedies

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{JobState, Mode, Node, Refusal, Reply, Request};
+use seamline_protocol::{JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, audit, shards_with_reports};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
@@ -52,6 +52,8 @@ pub struct World {
     owners: usize,
     /// Whether faults strike and visitors come.
     pub storming: bool,
+    /// When the last storm ended. While one lasts, this is the end of time.
+    pub last_storm: Micros,
     questions: BTreeMap<u64, Question>,
     tickets: u64,
     /// The events before the present period.
@@ -133,6 +135,7 @@ impl World {
             known,
             owners,
             storming,
+            last_storm: Micros::MAX,
             questions,
             tickets,
             earlier_events: 0,
@@ -310,6 +313,29 @@ impl World {
         Ok(())
     }
 
+    /// A client has been told that outputs or reports are lost. Etcd must lack the report that it wanted. And unless a
+    /// fault may have hidden some node from the leader, no node that is up may have what was asked for.
+    fn check_lost(&mut self, client: &Client, asked: Micros) -> Result<(), Violation> {
+        let (job, known) = (self.scenario.jobs[client.job].id(), &self.known[client.job]);
+        let hosts = self.cluster.hosts.iter().filter(|host| host.is_admitted() && asked >= self.last_storm);
+        let held: Vec<_> = hosts.flat_map(|host| audit(host.disk.durable())).filter(|held| held.job == job).collect();
+        let has_result = |shard| held.iter().any(|held| held.shard == shard && held.through >= known.round);
+        let shards = known.shards.unwrap_or(0);
+        if let Request::Watch(_, cursor) = client.request {
+            let in_etcd = self.reports_in_etcd(client.job);
+            require!(in_etcd <= cursor.round, Durability, "reports are said to be lost, and etcd has {in_etcd}");
+            let is_rescued = held.iter().any(|held| held.shard == RESCUED_SHARD);
+            let is_held = is_rescued || shards_with_reports(shards).any(has_result);
+            require!(!is_held, Durability, "reports are said to be lost, and a node has them");
+            self.cluster.chronicle.reach("a client is told that reports are lost");
+        } else {
+            let is_held = shards > 0 && (0..shards).all(has_result);
+            require!(!is_held, Durability, "outputs are said to be lost, and nodes have them all");
+            self.cluster.chronicle.reach("a client is told that outputs are lost");
+        }
+        Ok(())
+    }
+
     fn ask(&mut self, client: Client) {
         let hosts = &self.cluster.hosts;
         let host = self.dice.pick((0..hosts.len()).filter(|&host| hosts[host].process.is_some())).unwrap_or(0);
@@ -370,6 +396,9 @@ impl World {
         }
         if self.known[client.job].round > shown {
             self.check_durable(client.job)?;
+        }
+        if matches!(reply, Reply::Refused(Refusal::Lost(_))) {
+            self.check_lost(&client, asked)?;
         }
         self.count(reply, must_pause);
         if awaited {

@@ -35,7 +35,7 @@ pub enum Error {
     /// Not now, or not from this node. The request may have taken effect, and is safe to repeat.
     #[error("{0}")]
     Unavailable(String),
-    /// The job was cancelled, or its input changed under it.
+    /// The job was cancelled, or its input changed under it, so that what was lost of it cannot be recomputed.
     #[error("{0}")]
     Stopped(String),
 }
@@ -69,6 +69,7 @@ impl From<Refusal> for Error {
             Refusal::NothingSaved(_) => Error::NothingSaved,
             Refusal::Superseded(_) => Error::Superseded,
             Refusal::Unavailable(_) => Error::Unavailable,
+            Refusal::Lost(_) => Error::Stopped,
         };
         kind(refusal.to_string())
     }

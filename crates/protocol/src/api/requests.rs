@@ -231,6 +231,9 @@ pub enum Refusal {
     /// Not now, or not from this node. The request may have taken effect; ask again.
     #[error("{0}")]
     Unavailable(String),
+    /// No node that is up has those outputs or reports of an ended job, and the attempt to recompute them has failed.
+    #[error("{0}")]
+    Lost(String),
 }
 
 /// Where a job stands.

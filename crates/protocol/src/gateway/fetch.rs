@@ -6,15 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{Round, TileId};
 
-use crate::api::{Address, Cursor, JobId, Refusal, Reply};
+use crate::api::{Address, Cursor, JobId, JobState, Refusal, Reply};
 use crate::gateway::front::{Situation, archived_update};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{Plan, Shard};
-use crate::job::result::{ShardSet, report_key, shards_with_reports};
+use crate::job::result::{report_key, shards_with_reports};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::driver::{EtcdOp, EtcdReply};
 use crate::runtime::world::World;
-use crate::transport::message::{Absent, Message, OutputsRequest, ReportsRequest};
+use crate::transport::message::{Absent, Location, Message, OutputsRequest, ReportsRequest};
 
 const TILES_MAX: usize = 1 << 16;
 /// A request asks for so many shards at a time.
@@ -34,11 +34,13 @@ struct Gathering {
     gathered: Vec<Bytes>,
     /// The shards still to be heard from, and the places of their tiles. `None` until the plan is known.
     missing: Option<BTreeMap<Shard, (Vec<usize>, Retry)>>,
-    /// Who has an archived job's results, as the leader last said, and when to ask it again.
-    located: Vec<(Address, ShardSet)>,
+    /// Who has an archived job's results, as the leader last said, when it said so, and when to ask it again.
+    location: Location,
+    located_at: Duration,
     locate_at: Duration,
-    /// The reading of the reports from etcd, once the replicas have kept us waiting for them.
-    store_read: Option<u64>,
+    /// The last reading of the reports from etcd, and when it began. The replicas get the first chance.
+    etcd_read: Option<u64>,
+    etcd_read_at: Duration,
     last_progress: Duration,
 }
 
@@ -73,23 +75,26 @@ impl Fetcher {
             wanted,
             gathered: vec![Bytes::new(); tiles],
             missing: None,
-            located: Vec::new(),
+            location: Location::default(),
+            located_at: Duration::ZERO,
             locate_at: Duration::ZERO,
-            store_read: None,
+            etcd_read: None,
+            etcd_read_at: cx.now,
             last_progress: cx.now,
         };
         self.gatherings.insert(cx.new_nonce(), gathering);
     }
 
-    pub fn located(&mut self, id: u64, replicas: Vec<(Address, ShardSet)>) {
+    pub fn located(&mut self, cx: &Context, id: u64, location: Location) {
         if let Some(gathering) = self.gatherings.get_mut(&id) {
-            gathering.located = replicas;
+            gathering.location = location;
+            gathering.located_at = cx.now;
         }
     }
 
     /// Takes the outcome of an operation on etcd, if it was one of ours.
     pub fn etcd_done(&mut self, world: &World, op: u64, outcome: &Result<EtcdReply, String>) {
-        let Some(gathering) = self.gatherings.values_mut().find(|it| it.store_read == Some(op)) else { return };
+        let Some(gathering) = self.gatherings.values_mut().find(|it| it.etcd_read == Some(op)) else { return };
         let (Ok(EtcdReply::Values(values)), Wanted::Reports(cursor), Some(ledger)) =
             (outcome, &gathering.wanted, world.ledger(gathering.job))
         else {
@@ -147,13 +152,13 @@ impl Gathering {
         id: u64,
     ) -> Result<Option<Reply>, Refusal> {
         let (job, round) = (self.job, self.round);
-        if world.ledger(job).is_some_and(|ledger| ledger.fate.forgotten) {
+        if situation.ledger(world, job).is_some_and(|ledger| ledger.fate.forgotten) {
             return Err(Refusal::NoSuchJob(job));
         }
         if cx.since(self.last_progress) > 3 * cx.config.failure_timeout {
-            return Err(Refusal::Unavailable(self.why_stalled(world, situation)));
+            return Err(self.give_up(cx, world, situation));
         }
-        let (Some(ledger), Some(plan)) = (world.ledger(job), world.plan(job)) else { return Ok(None) };
+        let (Some(ledger), Some(plan)) = (situation.ledger(world, job), world.plan(job)) else { return Ok(None) };
         let Some(best) = ledger.best_at(round) else {
             let unheard = || Refusal::Unavailable(format!("this node has not heard of round {round}"));
             return if cx.since(self.last_progress) > cx.config.heartbeat { Err(unheard()) } else { Ok(None) };
@@ -173,27 +178,49 @@ impl Gathering {
             self.locate(cx, ledger, leader, id);
         }
         self.ask_replicas(cx, world, ledger, id);
+        // The leader may be restoring them, so etcd is read again and again.
+        let pause = if self.etcd_read.is_none() { 2 * cx.config.heartbeat } else { cx.config.failure_timeout };
         if let Wanted::Reports(cursor) = self.wanted
-            && self.store_read.is_none()
-            && cx.since(self.last_progress) > 2 * cx.config.heartbeat
+            && cx.since(self.etcd_read_at) > pause
         {
             // A key without its last three digits is the prefix of a thousand rounds.
             let key = report_key(job, ledger.nonce, cursor.round + 1);
-            self.store_read = Some(cx.etcd(EtcdOp::Read(key[..key.len() - 3].into())));
+            self.etcd_read = Some(cx.etcd(EtcdOp::Read(key[..key.len() - 3].into())));
+            self.etcd_read_at = cx.now;
         }
         Ok(None)
     }
 
-    fn why_stalled(&self, world: &World, situation: &Situation) -> String {
+    /// What the client is told when nothing has come for long.
+    fn give_up(&self, cx: &Context, world: &World, situation: &Situation) -> Refusal {
         let what = match self.wanted {
             Wanted::Outputs(_) => format!("some outputs of round {}", self.round),
             Wanted::Reports(_) => "the job's reports".into(),
         };
-        match (&situation.stranded, world.ledger(self.job).and_then(|ledger| ledger.fate.failure.as_ref())) {
-            (Some(reason), _) => format!("{what} are out of reach: {reason}"),
-            (None, Some(error)) => format!("{what} are out of reach, and cannot be recomputed: {error}"),
-            (None, None) => format!("{what} are out of reach, or being recomputed"),
-        }
+        let failure = situation.ledger(world, self.job).and_then(|ledger| ledger.fate.failure.as_ref());
+        let state = world.view.jobs.get(&self.job).map(|view| view.standing.state_to_report());
+        Refusal::Unavailable(match (&situation.stranded, failure, state) {
+            (Some(reason), ..) => format!("{what} are out of reach: {reason}"),
+            (None, Some(error), _) if self.is_lost(cx) => {
+                return Refusal::Lost(format!("{what} are on no node that is up, and cannot be recomputed: {error}"));
+            }
+            (None, Some(error), _) => format!("{what} are out of reach, and cannot be recomputed: {error}"),
+            (None, None, Some(JobState::Paused(reason) | JobState::Queued(reason))) => {
+                format!("{what} are out of reach, and wait to be recomputed: {reason}")
+            }
+            (None, None, _) => format!("{what} are out of reach, or being recomputed"),
+        })
+    }
+
+    /// Whether the leader has just said that it has given up on something that is wanted.
+    fn is_lost(&self, cx: &Context) -> bool {
+        let Location { replicas, is_final, lacks_reports } = &self.location;
+        let has_no_replica = |&shard: &Shard| replicas.iter().all(|(_, held)| !held.contains(shard));
+        let is_nowhere = match self.wanted {
+            Wanted::Outputs(_) => self.missing.iter().flat_map(BTreeMap::keys).any(has_no_replica),
+            Wanted::Reports(_) => *lacks_reports,
+        };
+        *is_final && is_nowhere && cx.since(self.located_at) <= 3 * cx.config.heartbeat
     }
 
     /// An archived job has no slots in the view, so only the leader knows who has its results.
@@ -218,7 +245,8 @@ impl Gathering {
             }
             let of = run.shard(shard);
             let mut replicas = world.view.replicas(of, cx.address());
-            replicas.extend(self.located.iter().filter(|(_, held)| held.contains(shard)).map(|(replica, _)| replica));
+            let located = self.location.replicas.iter().filter(|(_, held)| held.contains(shard));
+            replicas.extend(located.map(|(replica, _)| replica));
             replicas.sort_by_key(|&replica| replica != cx.address());
             if replicas.is_empty() {
                 continue;

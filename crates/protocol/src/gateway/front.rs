@@ -25,6 +25,18 @@ pub struct Situation<'a> {
     pub mirror_predates_recovery: bool,
 }
 
+impl Situation<'_> {
+    /// A job's ledger, if clients may be shown it.
+    pub fn ledger<'w>(&self, world: &'w World, job: JobId) -> Option<&'w Ledger> {
+        world.ledger(job).filter(|_| !self.mirror_predates_recovery)
+    }
+
+    /// The state of a job between two of its reports.
+    fn running_or_paused(&self) -> JobState {
+        self.stranded.clone().map_or(JobState::Running, JobState::Paused)
+    }
+}
+
 struct Question {
     client: u64,
     request: Request,
@@ -57,7 +69,9 @@ impl Front {
                 self.watches.push(Watch { client, job, cursor, since: cx.now })
             }
             // The number is random because an answer to an earlier life of this node may still be on its way.
-            _ => _ = self.questions.insert(cx.new_nonce(), Question { client, request, since: cx.now, asked: None }),
+            _ => {
+                self.questions.insert(cx.new_nonce(), Question { client, request, since: cx.now, asked: None });
+            }
         }
     }
 
@@ -75,8 +89,7 @@ impl Front {
     pub fn flush(&mut self, cx: &mut Context, world: &World, situation: &Situation, fetcher: &mut Fetcher) {
         self.questions.retain(|&id, question| question.pursue(cx, world, situation, id));
         self.watches.retain(|watch| {
-            let archived = world.ledger(watch.job).filter(|ledger| ledger.is_archived());
-            let archived = archived.filter(|_| !situation.mirror_predates_recovery);
+            let archived = situation.ledger(world, watch.job).filter(|ledger| ledger.is_archived());
             if let Some(ledger) = archived.filter(|ledger| ledger.len().saturating_sub(1) > watch.cursor.round) {
                 let best = ledger.last_round().map_or(0, |last| last.decision.best_round);
                 fetcher.ask(cx, watch.client, watch.job, best, Wanted::Reports(watch.cursor));
@@ -117,7 +130,7 @@ impl Watch {
     fn answer(&self, cx: &Context, world: &World, situation: &Situation) -> Option<Result<Reply, Refusal>> {
         let is_due = cx.since(self.since) >= 2 * cx.config.heartbeat;
         let is_news = |update: &Update| update.cursor != self.cursor || update.status.state.has_ended();
-        let is_forgotten = world.ledger(self.job).is_some_and(|ledger| ledger.fate.forgotten);
+        let is_forgotten = situation.ledger(world, self.job).is_some_and(|ledger| ledger.fate.forgotten);
         match update(world, situation, self.job, self.cursor) {
             Some(update) if is_due || is_news(&update) => Some(Ok(Reply::Update(update))),
             None if is_forgotten => Some(Err(Refusal::NoSuchJob(self.job))),
@@ -136,10 +149,8 @@ fn shown(world: &World, situation: &Situation, job: JobId) -> Version {
 
 /// A job as this node knows it.
 fn status(world: &World, situation: &Situation, job: JobId) -> Option<JobStatus> {
-    if situation.mirror_predates_recovery {
-        return None;
-    }
-    let (ledger, standing) = (world.ledger(job)?, world.view.jobs.get(&job).map(|view| &view.standing));
+    let ledger = situation.ledger(world, job)?;
+    let standing = world.view.jobs.get(&job).map(|view| &view.standing);
     let state = match &situation.stranded {
         Some(reason) => JobState::Paused(reason.clone()),
         // It has no standing, and its ending takes the place of this.
@@ -169,11 +180,12 @@ fn unconfirmed(world: &World, situation: &Situation, request: &Request) -> Resul
 }
 
 fn update(world: &World, situation: &Situation, job: JobId, cursor: Cursor) -> Option<Update> {
-    let (ledger, mut status) = (world.ledger(job)?, status(world, situation, job)?);
-    let (shown, last) =
-        (shown(world, situation, job), status.saved_round.min(cursor.round.saturating_add(Update::REPORTS_MAX)));
+    let ledger = situation.ledger(world, job)?;
+    let shown = shown(world, situation, job);
+    let mut status = status(world, situation, job)?;
+    let last = status.saved_round.min(cursor.round.saturating_add(Update::REPORTS_MAX));
     if last < status.saved_round {
-        let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
+        let state = situation.running_or_paused();
         status = ledger.status(&Version { rounds: last + 1, ..Default::default() }, state, 0.0)?;
     }
     // A node that is behind the watcher has nothing to say, unless that is a pause, an end or a recovery.
@@ -192,7 +204,7 @@ pub fn archived_update(ledger: &Ledger, situation: &Situation, cursor: Cursor, r
     let last = cursor.round + reports.len() as Round;
     let mut status = ledger.status(&ledger.version(), JobState::Running, 0.0)?;
     if last < status.saved_round {
-        let state = situation.stranded.clone().map_or(JobState::Running, JobState::Paused);
+        let state = situation.running_or_paused();
         status = JobStatus { state, saved_round: last, report: reports.last().cloned(), ..status };
     }
     Some(update_with(&ledger.fate.recomputed, cursor, reports, status))

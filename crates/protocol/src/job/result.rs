@@ -50,6 +50,7 @@ pub fn rescued_reports(ledger: &Ledger) -> ShardId {
     RunId { job: ledger.job, attempt: ledger.nonce.wrapping_sub(1) }.shard(RESCUED_SHARD)
 }
 
+/// The shard under which a survivor keeps the reports that it has rescued.
 pub const RESCUED_SHARD: Shard = SHARDS_MAX;
 
 #[derive(Serialize, Deserialize)]

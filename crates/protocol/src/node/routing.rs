@@ -73,7 +73,7 @@ impl Node {
                 self.fetcher.take(cx, id, shard, outputs);
             }
 
-            (Message::Located(id, replicas), _) => self.fetcher.located(id, replicas),
+            (Message::Located(id, location), _) => self.fetcher.located(cx, id, location),
             (Message::WantReports(request), _) => replica.want_reports(cx, storage, from, request),
             (Message::CopyResults(run, sources), _) => replica.results.want(run, sources),
             (Message::WantResult(of), _) => replica.want_result(cx, storage, from, of),
@@ -146,6 +146,9 @@ impl Node {
         let rounds = world.mirror.version(job).rounds;
         let sheddable = standing.map_or(0, |it| it.sheddable.saturating_sub(it.saved.saturating_sub(rounds)));
         world.mirror.shed(storage, job, sheddable);
+        if world.mirror.version(job).is_forgotten() {
+            cx.links.drop_queued(job);
+        }
         replica.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);
     }

@@ -65,7 +65,7 @@ pub enum Message {
 
     /// Asks the leader who has the results of some shards of an archived job, under a request's number.
     Locate(u64, RunId, Range<Shard>),
-    Located(u64, Vec<(Address, ShardSet)>),
+    Located(u64, Location),
     /// The leader to a node: get these results from these nodes, and keep them.
     CopyResults(RunId, Vec<(Address, ShardSet)>),
     WantResult(ShardId),
@@ -152,6 +152,16 @@ pub struct ReportsRequest {
     pub id: u64,
     pub of: ShardId,
     pub after: Round,
+}
+
+/// Where the leader knows the results of some shards of an archived job to be.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Location {
+    pub replicas: Vec<(Address, ShardSet)>,
+    /// The leader has given up on the results that those lack: it awaits no node, and they cannot be recomputed.
+    pub is_final: bool,
+    /// Etcd lacks some of the job's reports, and no node that is up has them.
+    pub lacks_reports: bool,
 }
 
 /// The merged sums of some shards in a round, from their runner to the leader.

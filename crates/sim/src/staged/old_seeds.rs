@@ -4,6 +4,7 @@ use seamline_protocol::{Config, Profile};
 
 use super::{config, job, keeps_to_its_memory};
 use crate::agenda::{MILLI, SECOND};
+use crate::faults::Fault;
 use crate::referee::Violation;
 use crate::store::Health;
 use crate::toy::Toy;
@@ -85,4 +86,32 @@ fn states_that_borrowers_send_back_are_counted() -> Result<(), Violation> {
         world.cluster.hosts[3].hardware.slowness_percent = 5_000;
         world
     })
+}
+
+/// Seed 2000601097. A replica is gone and has yet to be missed, so entries for it pile up in their runners' queues. They
+/// stayed there after their job had been forgotten.
+#[test]
+fn entries_that_wait_for_a_dead_replica_go_with_their_job() -> Result<(), Violation> {
+    let mut job = job("toy", Toy::in_a_row(4, 8).with_states_of(50_000), MILLI);
+    job.start = 5 * SECOND;
+    let mut world = World::staged(Config { replay_rounds: 1, ..config(3) }, 4, vec![job]);
+    world.run_for(4)?;
+    world.damage(Fault::Scrap, (world.leader() + 1) % 4, 0)?;
+    world.run_until(|world| !world.has_clients())?;
+    world.clean_up()
+}
+
+/// Seed 1000607257. A slow disk has the first entries of many shards in its queue when their job is forgotten. Only
+/// those of shards with something on disk were taken out, and the others were all written before they were dropped.
+#[test]
+fn entries_that_wait_for_a_slow_disk_go_with_their_job() -> Result<(), Violation> {
+    let mut job = job("toy", Toy::in_a_row(200, 3).with_outputs_of(1_000), 100);
+    job.submission.shards = Some(200);
+    let mut world = World::staged(Config { segment_bytes: 500, ..config(3) }, 3, vec![job]);
+    for host in &mut world.cluster.hosts {
+        host.hardware.sync = 100;
+    }
+    world.cluster.hosts[2].hardware.sync = 300 * MILLI;
+    world.run_until(|world| !world.has_clients())?;
+    world.clean_up()
 }

@@ -79,3 +79,35 @@ fn a_recovery_restores_the_reports_from_a_mirror_that_missed_the_archiving() -> 
     world.cluster.freeze(absentee, 10 * SECOND);
     world.conclude_with_every_report()
 }
+
+/// Seeds 617869, 634513, 663118 and six more. No survivor has the reports, and the input has changed. The watcher used
+/// to be told for ever to ask again.
+#[test]
+fn a_watcher_is_told_when_the_reports_are_gone_for_good() -> Result<(), Violation> {
+    let mut world = just_ended(EtcdKind::Reliable)?;
+    world.run_for(40)?;
+    world.put_in_etcd(MemoryEtcd::default());
+    world.lose_the_result()?;
+    assert!(world.recover());
+    world.conclude()?;
+    assert!(world.has_reached("a client is told that reports are lost"));
+    assert!(world.has_reached("a client is told that outputs are lost"));
+    Ok(())
+}
+
+/// The same, but with the input as it was.
+#[test]
+fn reports_that_no_survivor_has_are_recomputed_and_put_into_etcd() -> Result<(), Violation> {
+    let mut world = just_ended(EtcdKind::Reliable)?;
+    world.run_for(40)?;
+    world.put_in_etcd(MemoryEtcd::default());
+    for host in world.replicas_and_others().0 {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    world.run_for(2)?;
+    assert!(world.recover());
+    world.run_for(30)?;
+    assert_eq!(world.reports_in_etcd(0), 0);
+    world.settle()?;
+    world.conclude_with_every_report()
+}

@@ -57,7 +57,7 @@ use crate::job::view::View;
 use crate::runtime::context::Context;
 use crate::runtime::driver::EtcdReply;
 use crate::runtime::programs::Programs;
-use crate::transport::message::{Join, Message, Report, Sums};
+use crate::transport::message::{Join, Location, Message, Report, Sums};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -316,7 +316,14 @@ impl Leader {
 
     /// Tells a node that is gathering outputs for a client who has the results of some shards.
     pub fn locate(&self, cx: &mut Context, asker: &Address, id: u64, run: RunId, shards: Range<Shard>) {
-        cx.send(asker, Message::Located(id, archive::locate(&self.nodes, run, shards)));
+        let Some(ledger) = self.jobs.get(run.job).map(|job| &job.committed) else { return };
+        let awaits_nodes = self.phase < Phase::Leading || !self.nodes.absence().has_lasted(cx, Duration::ZERO);
+        let location = Location {
+            replicas: archive::locate(&self.nodes, run, shards),
+            is_final: ledger.fate.failure.is_some() && run == ledger.run_with_results() && !awaits_nodes,
+            lacks_reports: self.restorer.lacks_reports(cx, &self.nodes, ledger),
+        };
+        cx.send(asker, Message::Located(id, location));
     }
 
     /// Takes what a replica has read from a result, which may be reports that this leader has asked for.

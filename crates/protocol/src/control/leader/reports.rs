@@ -5,7 +5,7 @@
 //! The leader takes one job at a time. It looks for the job's last report in etcd, and if that is missing, reads them
 //! from a node that has them and commits them in order. A successor needs to know nothing of how far it came.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
@@ -31,8 +31,8 @@ pub struct ReportRestorer {
     /// The jobs to look at. They take turns in the order of their ids, so that none can hold up the others.
     queue: BTreeSet<JobId>,
     last_turn: Option<JobId>,
-    /// The archived jobs of which etcd is known to have every report.
-    complete: BTreeSet<JobId>,
+    /// For each archived job that has been looked at, whether etcd has every report.
+    is_complete: BTreeMap<JobId, bool>,
     current: Option<Restoration>,
 }
 
@@ -75,7 +75,7 @@ impl ReportRestorer {
         {
             let Some(ledger) = jobs.get(job).map(|job| &job.committed) else { continue };
             // Until a job is archived, its reports are committed with its rounds.
-            if !ledger.is_archived() || ledger.len() < 2 || self.complete.contains(&job) {
+            if !ledger.is_archived() || ledger.len() < 2 || self.is_complete.get(&job) == Some(&true) {
                 release_rescued(nodes, ledger);
                 continue;
             }
@@ -103,12 +103,13 @@ impl ReportRestorer {
             return None;
         }
         if it.restored >= ledger.len() - 1 {
-            self.complete.insert(it.job);
+            self.is_complete.insert(it.job, true);
             release_rescued(nodes, ledger);
             return None;
         }
         match it.step {
             Step::ChoosingSource => {
+                self.is_complete.insert(it.job, false);
                 let sources = sources(nodes, &jobs[it.job].committed);
                 let id = cx.new_nonce();
                 // With no source the job leaves the queue. It is noticed again when a node reports one of its results.
@@ -147,6 +148,12 @@ impl ReportRestorer {
         {
             it.step = Step::Writing { reports: reports.iter().cloned().collect(), in_flight: 0 };
         }
+    }
+
+    /// Whether etcd is known to lack some of a job's reports, and no node that is up has them.
+    pub fn lacks_reports(&self, cx: &Context, nodes: &Nodes, ledger: &Ledger) -> bool {
+        let etcd_lacks_some = cx.config.is_alone() || self.is_complete.get(&ledger.job) == Some(&false);
+        etcd_lacks_some && sources(nodes, ledger).is_empty()
     }
 
     pub fn has_reports_to_commit(&self) -> bool {

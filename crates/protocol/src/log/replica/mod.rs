@@ -74,6 +74,11 @@ impl Replica {
         }
         self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
         let has_logs = needs_log(ledger, run);
+        if !has_logs {
+            // A shard whose first entries are still on their way to the disk has no copy yet.
+            let entry = |of, round, form| Key::Entry { of, round, form };
+            storage.remove_all(entry(first, 0, Form::Single), entry(last, Round::MAX, Form::Base));
+        }
         let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_replica(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
         let slots = if has_logs { world.view.slots(run) } else { &[] };

@@ -19,7 +19,7 @@ use packet::{Fragment, Way, Wish};
 use peer::{FRAGMENT_BYTES, Flight, Link};
 use window::Window;
 
-use crate::api::{Address, Config};
+use crate::api::{Address, Config, JobId};
 use crate::codec::encoded_len;
 use crate::transport::message::{Lane, Message, Subject};
 
@@ -110,6 +110,21 @@ impl Links {
         }
         if may_wait { &mut self.gathering.0 } else { &mut self.stirred }.insert(key);
         bytes
+    }
+
+    /// Drops the large messages of a job that have yet to be begun. They may be waiting for a peer that is dead.
+    pub fn drop_queued(&mut self, job: JobId) {
+        for link in self.links.values_mut() {
+            for (message, bytes) in std::mem::take(&mut link.large) {
+                if message.job() == Some(job) && !matches!(message, Message::Parcel(..)) {
+                    link.subjects.remove(&message.subject());
+                    link.large_bytes -= bytes;
+                    self.queued_bytes -= bytes;
+                } else {
+                    link.large.push_back((message, bytes));
+                }
+            }
+        }
     }
 
     /// Whether large messages have lately been coming from a peer.

@@ -319,13 +319,12 @@ impl World {
         let (job, known) = (self.scenario.jobs[client.job].id(), &self.known[client.job]);
         let hosts = self.cluster.hosts.iter().filter(|host| host.is_admitted() && asked >= self.last_storm);
         let held: Vec<_> = hosts.flat_map(|host| audit(host.disk.durable())).filter(|held| held.job == job).collect();
-        let has_result = |shard| held.iter().any(|held| held.shard == shard && held.through >= known.round);
+        let has_result = |shard| held.iter().any(|held| held.shard == shard && held.has_result);
         let shards = known.shards.unwrap_or(0);
         if let Request::Watch(_, cursor) = client.request {
             let in_etcd = self.reports_in_etcd(client.job);
             require!(in_etcd <= cursor.round, Durability, "reports are said to be lost, and etcd has {in_etcd}");
-            let is_rescued = held.iter().any(|held| held.shard == RESCUED_SHARD);
-            let is_held = is_rescued || shards_with_reports(shards).any(has_result);
+            let is_held = shards_with_reports(shards).chain([RESCUED_SHARD]).any(has_result);
             require!(!is_held, Durability, "reports are said to be lost, and a node has them");
             self.cluster.chronicle.reach("a client is told that reports are lost");
         } else {

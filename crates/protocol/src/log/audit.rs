@@ -1,6 +1,6 @@
 //! Reading a disk from outside.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use seamline_model::Round;
@@ -21,15 +21,21 @@ pub struct Holding {
     pub shard: u32,
     /// The job can resume from this round with this copy.
     pub through: Round,
+    /// The disk has the shard's result. Unlike a log, that cannot be of a recomputation that came out differently.
+    pub has_result: bool,
 }
 
 /// What a node would find on a disk with these files. For checking from outside that saved rounds are durable.
 pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Holding> {
     let mut copies = BTreeMap::new();
+    let mut results = BTreeSet::new();
     for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
         for frame in frame::all(&Bytes::copy_from_slice(content)) {
             if let (Key::Entry { of, .. } | Key::Result(of), Ok(entry)) = (frame.key, Sealed::try_from(frame.value)) {
                 copies.entry(of).or_insert_with(LogCopy::default).insert(of, entry.head, 0);
+                if frame.key == Key::Result(of) {
+                    results.insert((of.run.job, of.shard));
+                }
             }
         }
     }
@@ -38,7 +44,9 @@ pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Ho
         let through: &mut Round = reach.entry((of.run.job, of.shard)).or_default();
         *through = (copy.next - 1).max(*through);
     }
-    reach.into_iter().map(|((job, shard), through)| Holding { job, shard, through }).collect()
+    let holding =
+        |((job, shard), through)| Holding { job, shard, through, has_result: results.contains(&(job, shard)) };
+    reach.into_iter().map(holding).collect()
 }
 
 /// The jobs, and the version of the users, that a node would find in the mirror on a disk with these files.

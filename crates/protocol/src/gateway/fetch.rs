@@ -198,7 +198,7 @@ impl Gathering {
             Wanted::Reports(_) => "the job's reports".into(),
         };
         let failure = situation.ledger(world, self.job).and_then(|ledger| ledger.fate.failure.as_ref());
-        let state = world.view.jobs.get(&self.job).map(|view| view.standing.state_to_report());
+        let state = world.view.jobs.get(&self.job).map(|view| view.standing.state.clone());
         Refusal::Unavailable(match (&situation.stranded, failure, state) {
             (Some(reason), ..) => format!("{what} are out of reach: {reason}"),
             (None, Some(error), _) if self.is_lost(cx) => {

@@ -92,7 +92,7 @@ fn states_that_borrowers_send_back_are_counted() -> Result<(), Violation> {
 /// stayed there after their job had been forgotten.
 #[test]
 fn entries_that_wait_for_a_dead_replica_go_with_their_job() -> Result<(), Violation> {
-    let mut job = job("toy", Toy::in_a_row(4, 8).with_states_of(50_000), MILLI);
+    let mut job = job("toy", Toy::in_a_row(40, 4).with_states_of(100_000), MILLI);
     job.start = 5 * SECOND;
     let mut world = World::staged(Config { replay_rounds: 1, segment_bytes: 500, ..config(3) }, 4, vec![job]);
     world.run_for(4)?;

@@ -1,7 +1,8 @@
 //! The program's memory allocator.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mimalloc::sys::mi_option_purge_delay as PURGE_DELAY;
 
@@ -19,6 +20,9 @@ const MARGIN_BYTES: u64 = 256 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
+
+/// Whether the node has nothing to solve.
+static IS_IDLE: AtomicBool = AtomicBool::new(false);
 
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
 /// or far worse, so under a wide limit that lasts only while the process is near it.
@@ -51,22 +55,26 @@ pub fn keep_within(memory_bytes: u64) {
 /// Huge pages make the solver up to a quarter faster. But one small object that lives on keeps a whole huge page, and
 /// the kernel fills in again whatever is given back of one. So they are used only while there is something to solve.
 pub fn give_back_when_idle() {
-    static IS_IDLE: AtomicBool = AtomicBool::new(false);
-
     // In KiB. By default nothing less than a whole huge page is given back.
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     seamline_node::watch_idleness(|is_idle| {
         IS_IDLE.store(is_idle, Ordering::Relaxed);
         let _ = rustix::thread::disable_transparent_huge_pages(is_idle);
     });
-    std::thread::spawn(|| {
-        loop {
-            std::thread::sleep(GIVE_BACK_EVERY);
-            if IS_IDLE.load(Ordering::Relaxed) {
-                mimalloc::collect(true);
-            }
-        }
-    });
+    seamline_node::watch_waiting(give_back_if_idle);
+}
+
+/// Gives back what the calling thread has no more use for, now and then, while the node is idle.
+///
+/// Each thread has pages of its own. What others have freed in them comes back only when that thread looks.
+pub fn give_back_if_idle() {
+    thread_local! {
+        static LAST_TIME: Cell<Instant> = Cell::new(Instant::now());
+    }
+    if IS_IDLE.load(Ordering::Relaxed) && LAST_TIME.get().elapsed() >= GIVE_BACK_EVERY {
+        LAST_TIME.set(Instant::now());
+        mimalloc::collect(true);
+    }
 }
 
 /// Aborts the process as soon as it is seen to hold more than a limit, once there is one.

@@ -15,7 +15,7 @@ use seamline_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::disk::Disk;
-use crate::pool::Pool;
+use crate::pool::{Pool, before_waiting};
 use crate::quarantine::Quarantine;
 use crate::{machine, programs};
 
@@ -181,6 +181,7 @@ impl<S: Surroundings> Loop<S> {
                 self.start(output);
             }
             self.leaving.take_if(|_| self.node.has_left());
+            before_waiting();
             let first = inbox.recv_timeout(self.node.wake_after()).unwrap_or(Event::Input(Input::Tick));
             for event in std::iter::once(first).chain(inbox.try_iter().take(BATCH_MAX)) {
                 let input = match event {

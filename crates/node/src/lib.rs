@@ -45,6 +45,6 @@ pub use config::{ClusterFile, Member, NodeConfig};
 pub use disk::create_private_folder;
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
-pub use pool::watch_idleness;
+pub use pool::{watch_idleness, watch_waiting};
 pub use quarantine::{allow_quarantine, serve_quarantine};
 pub use recent_log::RecentLog;

@@ -191,7 +191,10 @@ struct EtcdThread {
 
 impl EtcdThread {
     fn start() -> std::io::Result<EtcdThread> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .on_thread_park(crate::pool::before_waiting)
+            .enable_all()
+            .build()?;
         let (handle, (_running, dropped)) = (runtime.handle().clone(), oneshot::channel());
         std::thread::Builder::new().name("etcd".into()).spawn(move || runtime.block_on(dropped))?;
         Ok(EtcdThread { runtime: handle, _running })

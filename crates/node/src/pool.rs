@@ -17,6 +17,20 @@ pub fn watch_idleness(hook: fn(bool)) {
     IDLE_HOOK.get_or_init(|| hook);
 }
 
+static WAIT_HOOK: OnceLock<fn()> = OnceLock::new();
+
+/// Has each of a node's lasting threads call `hook` whenever it is about to wait for work.
+pub fn watch_waiting(hook: fn()) {
+    WAIT_HOOK.get_or_init(|| hook);
+}
+
+/// Calls [that hook](watch_waiting).
+pub(crate) fn before_waiting() {
+    if let Some(hook) = WAIT_HOOK.get() {
+        hook();
+    }
+}
+
 type Work = Box<dyn FnOnce() + Send>;
 
 /// Runs work in the order given. A thread starts only when work would otherwise wait, so a small job starts few.
@@ -94,6 +108,7 @@ impl Shared {
     }
 
     fn next(&self) -> Option<Work> {
+        before_waiting();
         let mut state = self.state.lock().unwrap();
         state.idle += 1;
         state =

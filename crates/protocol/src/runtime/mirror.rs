@@ -42,6 +42,10 @@ impl Mirror {
             let mut ledger = Ledger::new(job, nonce);
             ledger.apply(&Delta { job, nonce, parts: parts.into_values().collect() });
             self.merge(storage, &ledger);
+            if self.ledgers.get(&job).is_none_or(|kept| kept.nonce != nonce) {
+                // Its header was damaged, or it is of a rival submission.
+                remove_parts(storage, job, nonce);
+            }
         }
     }
 
@@ -101,8 +105,7 @@ impl Mirror {
         ledger.apply(delta);
         let after = ledger.version();
         if after.nonce != before.nonce || after.is_forgotten() != before.is_forgotten() {
-            let key = |part| Key::Ledger { job, nonce: before.nonce, part };
-            storage.remove_all(key(PartName::Header), key(PartName::Fate(FateVersion::MAX)));
+            remove_parts(storage, job, before.nonce);
             self.durable.remove(&job);
         }
         // Even with nothing new, the leader evidently does not know what we have.
@@ -179,5 +182,31 @@ impl Mirror {
             self.unsaved.clone().into_iter().for_each(|job| self.save(storage, job));
             self.save_users(storage);
         }
+    }
+}
+
+fn remove_parts(storage: &mut Storage, job: JobId, nonce: u32) {
+    let key = |part| Key::Ledger { job, nonce, part };
+    storage.remove_all(key(PartName::Header), key(PartName::Fate(FateVersion::MAX)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::job::ledger::Fate;
+
+    /// Seed 1001012404 of the simulator. No ledger had these parts, so not even forgetting the job removed them.
+    #[test]
+    fn parts_whose_header_was_damaged_are_removed_at_the_start() {
+        let (job, nonce) = (JobId(1), 2);
+        let part = Part::Fate(3, Fate { cancelled: true, ..Fate::default() });
+        let key = Key::Ledger { job, nonce, part: part.name() };
+        let mut storage = Storage::default();
+        storage.put(key, encode(&part));
+
+        let mut mirror = Mirror::default();
+        mirror.found(job, nonce, &encode(&part));
+        mirror.start(&mut storage);
+        assert!(!storage.is_known(&key));
     }
 }

@@ -1,10 +1,11 @@
 //! Jobs whose data is far worse than admission expected.
 
-use seamline_protocol::{Config, JobState, Profile, Request};
+use seamline_protocol::{Config, JobState, Mode, Profile, Request};
 
 use super::{config, job, keeps_to_its_memory};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
+use crate::faults::Fault;
 use crate::referee::Violation;
 use crate::toy::Toy;
 use crate::world::World;
@@ -55,5 +56,41 @@ fn a_job_that_outgrows_its_disk_stays_paused_says_how_much_and_resumes() -> Resu
     world.employ(0, Client { job: 0, request: forget, role: Role::Owner });
     world.run_until(|world| !world.has_clients())?;
     assert!(matches!(world.known[1].ending, Some(JobState::Done(_))));
+    world.conclude()
+}
+
+/// Seeds 4001005788 and 4001011215. One process that saves no states outgrows its disk for a while. The entries that
+/// it had no room for were dropped, and their shards could not be restored to make them again.
+#[test]
+fn one_process_that_outgrows_its_disk_goes_on_where_it_was() -> Result<(), Violation> {
+    let first = job("first", Toy::in_a_row(500, 1).with_outputs_of(10_000).understated(), MILLI);
+    let mut second = job("second", Toy::in_a_row(100, 60).with_outputs_of(10_000).understated(), MILLI);
+    second.start = 60 * SECOND;
+    let config = Config { mode: Mode::Scratch, replay_rounds: 1, ..nodes_with(1 << 30, 10 << 20) };
+    let mut world = World::staged(config, 1, vec![first, second]);
+    world.run_until(|world| !world.known[1].pauses.is_empty() || world.known[1].ending.is_some())?;
+    assert!(world.known[0].ending.is_some() && world.known[1].ending.is_none());
+
+    let forget = Request::Forget(world.scenario.jobs[0].id());
+    world.employ(0, Client { job: 0, request: forget, role: Role::Owner });
+    world.conclude()
+}
+
+/// Seed 4001010634. Jobs that had room one after another lose all their results, and are all fetched at once. They
+/// were recomputed side by side, filled every disk, and none could end.
+#[test]
+fn recomputations_take_turns_on_the_disk() -> Result<(), Violation> {
+    let jobs = (0..8).map(|number| {
+        let mut job = job(&format!("toy {number}"), Toy::in_a_row(20, 6).with_states_of(100_000), MILLI);
+        job.start = number * 20 * SECOND;
+        job
+    });
+    let mut world = World::staged(Config { replay_rounds: 1, ..nodes_with(1 << 30, 9 << 20) }, 3, jobs.collect());
+    world.run_until(|world| !world.has_clients())?;
+    world.run_for(30)?;
+    assert!(world.known.iter().all(|known| known.ending.is_some()));
+    for host in 0..3 {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
     world.conclude()
 }

@@ -1,12 +1,16 @@
 //! An etcd that has forgotten, and what a recovery makes of it.
 
-use seamline_protocol::{Cursor, EtcdHealth, MemoryEtcd, Request};
+use std::sync::Arc;
+
+use seamline_protocol::{Bug, Cursor, EtcdHealth, MemoryEtcd, Request};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{Micros, SECOND};
 use crate::client::{Client, Role};
+use crate::cluster::Tamper;
 use crate::faults::{Fault, Remedy};
-use crate::referee::Violation;
+use crate::host::Host;
+use crate::referee::{Promise, Violation};
 use crate::store::Health;
 use crate::toy::Toy;
 use crate::world::World;
@@ -157,4 +161,26 @@ fn the_first_reports_of_an_archived_job_do_not_hide_a_pause() -> Result<(), Viol
         world.employ(0, Client { job: 0, request, role: Role::Owner });
     }
     world.conclude()
+}
+
+/// Leaders die one after another while some reads of etcd are stale. That does no harm, unless a new leader believes
+/// such a read. Random faults bring a takeover and a stale read together less than once in a few thousand seeds.
+#[test]
+fn taking_over_by_a_stale_read_is_caught() -> Result<(), Violation> {
+    let play = |tamper: Option<Tamper>| {
+        let mut world = under_way()?;
+        world.cluster.tamper = tamper;
+        world.kill_all(SECOND)?;
+        world.cluster.store.stale = Some(world.cluster.store.content.clone());
+        world.run_until(|world| world.known[0].round >= 4)?;
+        for _ in 0..30 {
+            world.run_until(|world| world.cluster.hosts.iter().any(Host::leads))?;
+            world.kill(world.leader(), SECOND)?;
+            world.pester(10)?;
+        }
+        world.conclude()
+    };
+    let tamper = Tamper::WithNodes(Arc::new(|node| node.plant(Bug::TrustAStaleRead)));
+    assert_eq!(play(Some(tamper)).map_err(|violation| violation.promise), Err(Promise::Durability));
+    play(None)
 }

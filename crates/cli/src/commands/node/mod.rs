@@ -93,6 +93,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     }
     let failed = |why: std::io::Error| Failure::Failed(format!("the node cannot start: {why}"));
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.on_thread_park(crate::allocator::give_back_if_idle);
     let runtime = runtime.worker_threads(node.threads.div_ceil(8)).enable_all().build().map_err(failed)?;
     runtime.block_on(async {
         let mut asked_to_leave = signal(SignalKind::user_defined1()).map_err(failed)?;

@@ -124,6 +124,8 @@ pub struct Storage {
     failure: Option<(String, u64)>,
     /// The entries that there was no room for, and their lengths. They count until there is, or their job has ended.
     refused: BTreeMap<Key, u64>,
+    /// In a process alone, those entries themselves. Its runners keep none, and may be unable to make them again.
+    held_back: BTreeMap<Key, Bytes>,
     /// What the node says of that, and when it last turned one away.
     overflow: Option<(String, Duration)>,
 
@@ -163,7 +165,7 @@ impl Storage {
     }
 
     pub fn is_known(&self, key: &Key) -> bool {
-        self.is_durable(key) || self.pending.contains_key(key)
+        self.is_durable(key) || self.pending.contains_key(key) || self.held_back.contains_key(key)
     }
 
     /// Whether the disk is behind, so that nothing more should be given to it that can be asked for again.
@@ -211,6 +213,9 @@ impl Storage {
             return self.put(key, value);
         }
         self.refused.insert(key, value.len() as u64);
+        if cx.config.is_alone() {
+            self.held_back.insert(key, value);
+        }
         self.overflow = Some((self.shortage(cx), cx.now));
     }
 
@@ -227,9 +232,13 @@ impl Storage {
     pub fn review_overflow(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
         if self.overflow.as_ref().is_some_and(|(_, when)| cx.since(*when) > cx.config.failure_timeout) {
             self.refused.retain(|key, _| matches!(key, Key::Entry { of, .. } if !has_ended(of.run.job)));
+            self.held_back.retain(|key, _| self.refused.contains_key(key));
             if self.refused.values().sum::<u64>() <= self.room_for_entries(cx) {
                 self.refused.clear();
                 self.overflow = None;
+                for (key, value) in std::mem::take(&mut self.held_back) {
+                    self.put(key, value);
+                }
             }
         }
     }
@@ -243,13 +252,15 @@ impl Storage {
     }
 
     pub fn remove(&mut self, key: &Key) {
+        self.held_back.remove(key);
         self.unqueue(key);
         self.unindex(key);
     }
 
     /// Removes the keys from `first` to `last`.
     pub fn remove_all(&mut self, first: Key, last: Key) {
-        let pending = self.pending.range(first..=last).map(|(key, _)| *key);
+        let held_back = self.held_back.range(first..=last).map(|(key, _)| *key);
+        let pending = self.pending.range(first..=last).map(|(key, _)| *key).chain(held_back);
         let keys: Vec<Key> = self.index.range(first..=last).map(|(key, _)| *key).chain(pending).collect();
         keys.iter().for_each(|key| self.remove(key));
     }

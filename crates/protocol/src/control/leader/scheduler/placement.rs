@@ -38,6 +38,8 @@ pub fn place_job(
     let Some(plan) = job.plan() else { return false };
     let old = nodes.view().slots(job.committed.run()).to_vec();
     let started = !old.is_empty() || job.committed.len() > 0;
+    // The recomputation of an archived job begins with nothing on disk, as a new job does.
+    let has_disk = !old.is_empty() || (started && !job.committed.is_archived());
     let mut slots = old.clone();
     // If no view has outlived the last leader, any tile may be the reason.
     let suspect_until = if job.is_inherited && !plan.alone { job.horizon() } else { 0 };
@@ -48,7 +50,7 @@ pub fn place_job(
     }
     let wait = |reason| waiting_state(job, started, reason);
     let is_tried = too_few.is_none() && held_by.is_none();
-    let state = match (too_few, held_by, no_disk.filter(|_| !started)) {
+    let state = match (too_few, held_by, no_disk.filter(|_| !has_disk)) {
         (Some(reason), ..) => JobState::Paused(reason),
         (None, Some(ahead), _) => wait(format!("job {ahead} is before it in line, and waits for memory or disk")),
         (None, None, Some(reason)) => JobState::Queued(reason),
@@ -63,7 +65,7 @@ pub fn place_job(
     }
     if job.committed.has_ended() && job.committed.len() == 0 {
         slots.fill(Slot::default());
-    } else if started || state == JobState::Running {
+    } else if has_disk || state == JobState::Running {
         assign_replicas(pool, job, &plan, copies, &mut slots);
     } else {
         slots.clear();
@@ -80,7 +82,7 @@ pub fn place_job(
     lacks_room
 }
 
-/// Why a job that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
+/// Why a run that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
 /// their estimates, and so are those that have only just ended, whose files the nodes have yet to report.
 pub fn lack_of_disk(
     cx: &Context,
@@ -90,10 +92,12 @@ pub fn lack_of_disk(
     is_gone: impl Fn(&Job) -> bool,
 ) -> Option<String> {
     let has_started = |id: &JobId| nodes.board.view.jobs.get(id).is_some_and(|view| !view.slots.is_empty());
-    let plan = jobs.get(id).filter(|job| !job.committed.has_ended() && !has_started(&id))?.plan()?;
+    let has_rounds_to_run = |job: &Job| !job.committed.has_ended() || job.committed.is_rewound();
+    let job = jobs.get(id).filter(|job| has_rounds_to_run(job) && !has_started(&id))?;
+    let plan = job.plan()?;
     let profiles = nodes.profiles();
     let memory = sum(profiles.iter().map(|profile| job_memory(profile.memory)));
-    let is_writing = |job: &Job| !job.committed.has_ended() || cx.since(job.last_active) < cx.config.heartbeat;
+    let is_writing = |job: &Job| has_rounds_to_run(job) || cx.since(job.last_active) < cx.config.heartbeat;
     let running = jobs.iter().filter(|(id, job)| is_writing(job) && has_started(id) && !is_gone(job));
     let reserved =
         sum(running.filter_map(|(_, job)| job.plan()).map(|plan| disk_needed(&plan, profiles.len(), memory)));
@@ -101,7 +105,12 @@ pub fn lack_of_disk(
     let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
     // These are sums over all nodes, and jobs that share them never lie evenly.
     let needed = disk_needed(&plan, profiles.len(), memory).saturating_mul(if reserved > 0 { 2 } else { 1 });
-    let others = jobs.iter().any(|(other, job)| other != id && job.plan().is_some());
+    // A job that is recomputed has had room before, so it waits only for those that are writing.
+    let others = if job.committed.is_archived() {
+        reserved > 0
+    } else {
+        jobs.iter().any(|(other, job)| other != id && job.plan().is_some())
+    };
     (needed > free && others)
         .then(|| shortage("disk", needed, free) + " until other jobs end or are forgotten" + &worth_forgetting(jobs))
 }

@@ -3,6 +3,8 @@
 //! A [`Folder`] or a [`Mosaic`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
 //! them opens it as a [`Grid`] and reads only the rectangles that it needs.
 
+#![forbid(unsafe_code)]
+
 pub mod access;
 pub mod ahead;
 mod blob;
@@ -25,8 +27,8 @@ pub use folder::{Fingerprint, Folder};
 pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
-    BeliefFile, CertificateFile, Finished, GraphLabelFile, GraphMarginalFile, Hidden, LabelFile, OutputError, Staged,
-    colour, export, leftovers,
+    BeliefFile, CertificateFile, CodeTable, Finished, GraphLabelFile, GraphMarginalFile, Hidden, LabelFile,
+    OutputError, Staged, colour, export, leftovers,
 };
 pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use size::Size;

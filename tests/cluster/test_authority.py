@@ -388,6 +388,36 @@ def test_recover_keeps_what_only_one_part_of_the_survivors_disks_holds(up, work,
     assert cluster.fetch(earlier.id()).tobytes() == labels.tobytes()
 
 
+@pytest.mark.parametrize("lost", ["files", "etcd"])
+def test_an_ended_jobs_reports_outlast_a_recovery_or_are_said_to_be_lost(up, tmp_path, lost):
+    """The input changes, every result is lost, and so is the quorum. One node keeps its member of etcd, or only its ledgers."""
+    cluster, model = up(5), tmp_path / "model"
+    model.mkdir()
+    client = cluster.follow(rig.write_frustrated(model, 12, 1), "--tile", 12, "--shards", 1, "--tolerance", 0, "--max-rounds", 5)
+    assert client.job() and client.seen("round")
+    rig.until(lambda: cluster.count_in_logs(f"job {client.id()} is archived"), "the job to be archived")
+    copies = {node["node"]: node["copies"] for node in cluster.get("usage")}
+    survivor = next(name for name, node in cluster.nodes().items() if not copies[node["address"]])
+    cluster.voters()
+    cluster.kill(*cluster.pids)
+    rig.write_frustrated(model, 12, 2)
+    names = [folder.name for folder in cluster.folder.glob("n*")]
+    cluster.wipe(*(name for name in names if name != survivor))
+    shutil.rmtree(cluster.disk(survivor) / lost)
+    cluster.start(*names)
+    assert cluster.recover(at=survivor)["recovered"]
+
+    def follow():
+        response, body = cluster.call(cluster.addresses()[0], "GET", f"jobs/{client.id()}/events")
+        return response.status != 503 and [json.loads(line) for line in body.splitlines()]
+
+    events = rig.until(follow, "a final answer")
+    if lost == "files":
+        assert [event for event in events if event["event"] == "round"] == client.seen("round")
+    else:
+        assert events[0]["error"] == "stopped" and "cannot be recomputed" in events[0]["message"]
+
+
 def test_recover_names_and_keeps_the_data_of_etcd_that_it_cannot_read(up):
     cluster = up(3)
     earlier = cluster.follow("mosaic:96x96,seed=1", "--tile", 32)

@@ -350,6 +350,7 @@ impl World {
         self.copies.condemn(&self.cluster.hosts, host);
         self.kill(host, length)?;
         self.cluster.tell(format_args!("n{host} loses its disk"));
+        self.operator.with_another_disk.push(host);
         let host = &mut self.cluster.hosts[host];
         host.disk = old;
         host.disk.ailment = None;

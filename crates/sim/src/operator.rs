@@ -28,6 +28,8 @@ pub struct Operator {
     last_turmoil: Micros,
     /// The survivors of a recovery that is not over.
     survivors: Vec<usize>,
+    /// Those of them that have got another disk since it began. The leader may have heard them before that.
+    pub with_another_disk: Vec<usize>,
 }
 
 impl World {
@@ -119,6 +121,7 @@ impl World {
         cluster.chronicle.reach("the cluster is recovered");
         cluster.recover(&survivors);
         self.operator.survivors = survivors;
+        self.operator.with_another_disk.clear();
         self.operator.last_turmoil = cluster.now();
         self.operator.etcd_was_harmed = false;
         self.expect_what_survivors_hold();
@@ -133,7 +136,7 @@ impl World {
     /// Holds later answers to what is on the survivors' disks now.
     pub(crate) fn expect_what_survivors_hold(&mut self) {
         let (mut held, mut users_version) = (Vec::<JobStatus>::new(), 0);
-        for &host in &self.operator.survivors {
+        for &host in self.operator.survivors.iter().filter(|host| !self.operator.with_another_disk.contains(host)) {
             let (jobs, version) = audit_mirror(self.cluster.hosts[host].disk.durable());
             held.extend(jobs);
             users_version = users_version.max(version);
@@ -153,6 +156,7 @@ impl World {
                 // A job that is lost altogether may be submitted anew.
                 round_before_recovery: best.map_or(0, |_| known.round_before_recovery.max(known.round)),
                 was_recovered: true,
+                is_making_room: false,
                 ..known.clone()
             };
         }

@@ -87,6 +87,8 @@ pub struct Known {
     pub cancelling: bool,
     /// Whether anyone has asked to forget it.
     pub forgetting: bool,
+    /// Whether its owner has done so for another job's sake, since the last recovery, which may have brought it back.
+    pub is_making_room: bool,
     /// The latest version of the users that its clients were shown.
     pub users_version: u64,
     /// Whether the cluster has been recovered.

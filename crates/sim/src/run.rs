@@ -24,6 +24,9 @@ const SCRUB: Micros = 10 * SECOND;
 /// How long a node may keep the part of a message that a stray packet brought.
 const ECHO_KEPT: Micros = 10 * SECOND;
 
+/// Uploads that no job names are kept for an hour. This leaves a client the time to read them.
+const BLOBS_KEPT: Micros = 3_600 * SECOND - PATIENCE;
+
 /// What a node or etcd may keep when there is no job.
 const IDLE_DISK_BYTES: u64 = 4 << 10;
 
@@ -80,9 +83,11 @@ impl World {
         self.within_patience(World::check_repaired)?;
         self.on_each_job(|world, number| {
             let job = &world.scenario.jobs[number];
-            let blobs = job.submission.blobs[..world.known[number].blobs]
+            let known = &world.known[number];
+            let may_have_expired = (known.forgetting || known.shards.is_none()) && world.cluster.now() >= BLOBS_KEPT;
+            let blobs = job.submission.blobs[..known.blobs]
                 .iter()
-                .filter(|_| !world.blobs_lost())
+                .filter(|_| !world.blobs_lost() && !may_have_expired)
                 .map(|&blob| Request::GetBlob(blob));
             blobs.chain([Request::Fetch(job.id())]).collect()
         })
@@ -140,7 +145,8 @@ impl World {
     /// Forgets the ended jobs, as a job that waits for their disk asks its owner to.
     fn make_room(&mut self) {
         for job in 0..self.known.len() {
-            if self.known[job].ending.is_some() && !std::mem::replace(&mut self.known[job].forgetting, true) {
+            if self.known[job].ending.is_some() && !std::mem::replace(&mut self.known[job].is_making_room, true) {
+                self.known[job].forgetting = true;
                 self.employ(
                     0,
                     Client { job, request: Request::Forget(self.scenario.jobs[job].id()), role: Role::Owner },

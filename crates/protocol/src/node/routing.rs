@@ -147,7 +147,7 @@ impl Node {
         let sheddable = standing.map_or(0, |it| it.sheddable.saturating_sub(it.saved.saturating_sub(rounds)));
         world.mirror.shed(storage, job, sheddable);
         if world.mirror.version(job).is_forgotten() {
-            cx.links.drop_queued(job);
+            cx.links.give_up_for(cx.now, job);
         }
         replica.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);

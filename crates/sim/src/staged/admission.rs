@@ -94,3 +94,21 @@ fn recomputations_take_turns_on_the_disk() -> Result<(), Violation> {
     }
     world.conclude()
 }
+
+/// Seed 4002016626. A job that needs nearly all the disk loses its place in a power cut before it has saved a round.
+/// What it had written then counted against it, and it waited for the end of a job that was waiting behind it.
+#[test]
+fn jobs_that_have_not_started_do_not_wait_for_each_other() -> Result<(), Violation> {
+    for disk in (6 << 20..12 << 20).step_by(1 << 19) {
+        let jobs = ["first", "second"].map(|key| {
+            let mut job = job(key, Toy::in_a_row(20, 2).with_states_of(100_000), SECOND);
+            job.heavy = true;
+            job
+        });
+        let mut world = World::staged(Config { replay_rounds: 1, ..nodes_with(1 << 30, disk) }, 3, jobs.into());
+        world.run_for(6)?;
+        world.black_out(0, SECOND)?;
+        world.conclude()?;
+    }
+    Ok(())
+}

@@ -164,9 +164,9 @@ fn the_first_reports_of_an_archived_job_do_not_hide_a_pause() -> Result<(), Viol
 }
 
 /// Leaders die one after another while some reads of etcd are stale. That does no harm, unless a new leader believes
-/// such a read. Random faults bring a takeover and a stale read together less than once in a few thousand seeds.
+/// such a read. Unlike the seeds that catch this, it does not depend on luck.
 #[test]
-fn taking_over_by_a_stale_read_is_caught() -> Result<(), Violation> {
+fn a_leader_that_believes_a_stale_read_is_caught() -> Result<(), Violation> {
     let play = |tamper: Option<Tamper>| {
         let mut world = under_way()?;
         world.cluster.tamper = tamper;

@@ -115,3 +115,16 @@ fn entries_that_wait_for_a_slow_disk_go_with_their_job() -> Result<(), Violation
     world.run_until(|world| !world.has_clients())?;
     world.clean_up()
 }
+
+/// Seed 2002009174. A large message had been begun for a node that is gone. It was kept for 8 s, though the leader had
+/// long said that the node is down.
+#[test]
+fn a_message_that_was_begun_for_a_dead_node_is_given_up() -> Result<(), Violation> {
+    let mut job = job("toy", Toy::in_a_row(4, 2).with_states_of(2_000_000), MILLI);
+    job.start = 5 * SECOND;
+    let mut world = World::staged(Config { replay_rounds: 1, segment_bytes: 500, ..config(3) }, 4, vec![job]);
+    world.run_for(4)?;
+    world.damage(Fault::Scrap, (world.leader() + 1) % 4, 0)?;
+    world.run_until(|world| !world.has_clients())?;
+    world.clean_up()
+}

@@ -112,18 +112,11 @@ impl Links {
         bytes
     }
 
-    /// Drops the large messages of a job that have yet to be begun. They may be waiting for a peer that is dead.
-    pub fn drop_queued(&mut self, job: JobId) {
-        for link in self.links.values_mut() {
-            for (message, bytes) in std::mem::take(&mut link.large) {
-                if message.job() == Some(job) && !matches!(message, Message::Parcel(..)) {
-                    link.subjects.remove(&message.subject());
-                    link.large_bytes -= bytes;
-                    self.queued_bytes -= bytes;
-                } else {
-                    link.large.push_back((message, bytes));
-                }
-            }
+    /// Gives up early on the silent peers for which messages of a forgotten job are waiting. They may well be dead.
+    pub fn give_up_for(&mut self, now: Duration, job: JobId) {
+        let is_stuck = |_: &Key, link: &mut Link| now > link.last_heard + self.heartbeat && link.has_message_of(job);
+        for (_, link) in self.links.extract_if(.., is_stuck) {
+            self.queued_bytes -= link.large_bytes;
         }
     }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use super::packet::{Fragment, Packet};
 use super::route::Route;
 use super::window::{self, Trip, Window};
+use crate::api::JobId;
 use crate::codec::{decode, encode_part};
 use crate::transport::message::{Message, Subject};
 
@@ -85,6 +86,11 @@ impl Link {
 
     pub fn has_large(&self) -> bool {
         self.rest.is_some() || !self.large.is_empty()
+    }
+
+    pub fn has_message_of(&self, job: JobId) -> bool {
+        let begun = self.rest.iter().map(|rest| &rest.message);
+        begun.chain(self.large.iter().map(|(message, _)| message)).any(|message| message.job() == Some(job))
     }
 
     pub fn pack_small(&mut self, packet: &mut Packet) {

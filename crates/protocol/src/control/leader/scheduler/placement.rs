@@ -105,13 +105,13 @@ pub fn lack_of_disk(
     let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
     // These are sums over all nodes, and jobs that share them never lie evenly.
     let needed = disk_needed(&plan, profiles.len(), memory).saturating_mul(if reserved > 0 { 2 } else { 1 });
-    // A job that is recomputed has had room before, so it waits only for those that are writing.
-    let others = if job.committed.is_archived() {
-        reserved > 0
-    } else {
-        jobs.iter().any(|(other, job)| other != id && job.plan().is_some())
+    // Jobs that are waiting too will free nothing. And one that is recomputed has had room beside the ended ones before.
+    let is_worth_waiting_for = |(other, it): (JobId, &Job)| {
+        let keeps_disk = has_started(&other) || it.committed.len() > 0;
+        other != id && it.plan().is_some() && keeps_disk
     };
-    (needed > free && others)
+    let may_get_room = if job.committed.is_archived() { reserved > 0 } else { jobs.iter().any(is_worth_waiting_for) };
+    (needed > free && may_get_room)
         .then(|| shortage("disk", needed, free) + " until other jobs end or are forgotten" + &worth_forgetting(jobs))
 }
 

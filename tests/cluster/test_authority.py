@@ -396,7 +396,7 @@ def test_an_ended_jobs_reports_outlast_a_recovery_or_are_said_to_be_lost(up, tmp
     client = cluster.follow(rig.write_frustrated(model, 12, 1), "--tile", 12, "--shards", 1, "--tolerance", 0, "--max-rounds", 5)
     assert client.job() and client.seen("round")
     rig.until(lambda: cluster.count_in_logs(f"job {client.id()} is archived"), "the job to be archived")
-    copies = {node["node"]: node["copies"] for node in cluster.get("usage")}
+    copies = {node["address"]: node["copies"] for node in cluster.get("usage")}
     survivor = next(name for name, node in cluster.nodes().items() if not copies[node["address"]])
     cluster.voters()
     cluster.kill(*cluster.pids)

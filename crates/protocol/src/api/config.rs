@@ -56,7 +56,7 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// How many shards a job gets for each thread of the cluster, unless its submission says otherwise.
     pub shards_per_thread: u32,
-    /// How many rounds pass between two savings of a shard's states, and so about the longest replay.
+    /// For how many rounds a shard works before it logs its states, in a small cluster. That is about the longest replay.
     pub replay_rounds: u32,
     /// Tiles are only lent if a second of work on them takes no more bytes than this to send.
     pub loan_bytes_per_second: u64,

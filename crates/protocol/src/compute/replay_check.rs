@@ -33,7 +33,8 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
     let mut replays = 0;
     for (layout, log) in layouts.iter().zip(job.run(&layouts)) {
         let mut folded: Vec<Entry> = Vec::new();
-        for (round, entry) in (0..).zip(&log) {
+        for (round, Logged { entry, .. }) in (0..).zip(&log) {
+            folded.pop_if(|last| last.head.kind == Kind::Quiet);
             folded.push(entry.clone());
             let end = if entry.head.kind == Kind::Snapshot {
                 job.check(layout, &folded, &log, round + 2);
@@ -41,7 +42,7 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
                 folded = vec![entry::fold(&folded, best).expect("an unbroken log")];
                 Round::MAX
             } else {
-                replays += 1;
+                replays += usize::from(folded.iter().any(|entry| entry.head.kind == Kind::Plain));
                 round + 3
             };
             job.check(layout, &folded, &log, end);
@@ -53,6 +54,12 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
 struct Job<'a> {
     program: &'a dyn Program,
     decisions: Vec<Decision>,
+}
+
+#[derive(Clone)]
+struct Logged {
+    entry: Entry,
+    received: Vec<Border>,
 }
 
 /// A shard between two rounds.
@@ -93,38 +100,37 @@ impl Job<'_> {
         awake
     }
 
-    /// Each shard's log, from a run that nothing disturbs.
-    fn run(&self, layouts: &[Layout]) -> Vec<Vec<Entry>> {
+    /// Each shard's rounds, from a run that nothing disturbs.
+    fn run(&self, layouts: &[Layout]) -> Vec<Vec<Logged>> {
         let mut shards: Vec<Running> = layouts.iter().map(|layout| self.restore(layout, &[])).collect();
         let mut logs = vec![Vec::new(); layouts.len()];
         for round in 0..self.decisions.len() as Round {
-            let mut told: Vec<Border> = Vec::new();
+            let mut sent: Vec<Border> = Vec::new();
             let mut awake = Vec::new();
             for (layout, shard) in layouts.iter().zip(&mut shards) {
                 let woken = self.advance(layout, shard, round);
-                for &index in &woken {
-                    told.extend(layout.written(index, &shard.tiles[index as usize]).told());
-                }
+                sent.extend(layout.outgoing(&shard.tiles, &woken));
                 awake.push(woken);
             }
             for ((layout, shard), awake) in layouts.iter().zip(&mut shards).zip(awake) {
-                let heard = told.iter().filter(|border| layout.plan.shard_of(border.to) == layout.shard);
-                let activity = Activity { round, awake, heard: heard.cloned().collect() };
+                let received = sent.iter().filter(|border| layout.plan.shard_of(border.to) == layout.shard);
+                let received: Vec<Border> = received.cloned().collect();
+                let activity = Activity { round, awake, received: received.clone() };
                 let (entry, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.log_state, activity);
-                logs[layout.shard as usize].push(entry);
+                logs[layout.shard as usize].push(Logged { entry, received });
             }
         }
         logs
     }
 
     /// Restores a shard from the `start` of its log, and holds its rounds before `end` against the `whole` log.
-    fn check(&self, layout: &Layout, start: &[Entry], whole: &[Entry], end: Round) {
+    fn check(&self, layout: &Layout, start: &[Entry], whole: &[Logged], end: Round) {
         let mut shard = self.restore(layout, start);
         let restored = start.last().expect("a log").head.round;
-        for logged in whole.iter().take(end as usize).skip(restored as usize + 1) {
+        for Logged { entry: logged, received } in whole.iter().take(end as usize).skip(restored as usize + 1) {
             let round = logged.head.round;
             let awake = self.advance(layout, &mut shard, round);
-            let activity = Activity { round, awake, heard: logged.body().expect("an entry").heard };
+            let activity = Activity { round, awake, received: received.clone() };
             let (again, _) = shard::seal(self.program, layout, &mut shard.tiles, &mut shard.log_state, activity);
             let shard = layout.shard;
             assert!(

@@ -1,4 +1,7 @@
-//! A shard's log: one entry a round, holding every record that the shard wrote or read in it.
+//! A shard's log: an entry for each round in which the shard wrote or read anything, holding what changed.
+//!
+//! An entry also stands for the empty rounds before it, so a shard that sleeps adds nothing to its log. Only the end of
+//! its sleep so far has to be on disk, as a [quiet](Kind::Quiet) entry, which the next entry replaces.
 //!
 //! An entry is a pure function of the job, the shard and the round, down to the choice of when it carries the tiles'
 //! states. So it does not matter who made it, or how often, and a log may be put together from any copies.
@@ -10,6 +13,7 @@ use seamline_model::{Record, Round, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{append, decode, decode_prefix, encode, encoded_len, hash64};
+use crate::job::patch::Patch;
 
 /// All that the leader needs of a shard's round. It stays the same while the shard sleeps undisturbed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +29,8 @@ pub struct Mark {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
+    /// Nothing has happened since the entry before.
+    Quiet,
     /// Some states can only be had by replay.
     Plain,
     /// With this entry the log has every tile's state, so it can be folded here.
@@ -43,6 +49,8 @@ impl Kind {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    /// The first round that the entry stands for. Nothing happened from then until its own round.
+    pub since: Round,
     pub round: Round,
     pub kind: Kind,
     /// The digest of the log before this entry. It keeps a log from being pieced together from two that differ.
@@ -50,7 +58,14 @@ pub struct Head {
     pub mark: Mark,
 }
 
-/// What one tile told another across the edge of a shard.
+impl Head {
+    /// Whether the entry stands for a round, and so is the one to follow a log that has all rounds before that.
+    pub fn covers(&self, round: Round) -> bool {
+        (self.since..=self.round).contains(&round)
+    }
+}
+
+/// What one tile sent another across the edge of a shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Border {
     pub from: TileId,
@@ -64,21 +79,39 @@ impl Border {
     }
 }
 
-/// The round of a tile that was awake.
+/// A border from another shard, as a change to the last one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BorderUpdate {
+    pub from: TileId,
+    pub to: TileId,
+    pub patch: Patch,
+}
+
+/// The record of a tile that was awake, as a change to its last one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TileUpdate {
     pub tile: TileId,
-    pub record: Record,
+    pub borders: Vec<Patch>,
+    pub note: Bytes,
+    pub output: Patch,
     pub has_state: bool,
     /// The borders that changed and go to another shard: their place in the record, and the tile that reads them.
-    pub told: Vec<(u32, TileId)>,
+    pub sent: Vec<(u32, TileId)>,
 }
 
 impl TileUpdate {
-    pub fn told(&self) -> impl Iterator<Item = Border> {
-        self.told.iter().filter_map(|&(side, to)| {
-            Some(Border { from: self.tile, to, bytes: self.record.borders.get(side as usize)?.clone() })
-        })
+    /// The new record, given the last.
+    pub fn apply(&self, last: &Record) -> Option<Record> {
+        let border = |(side, patch): (usize, &Patch)| patch.apply(last.borders.get(side).map_or(&[], |old| old));
+        let borders = self.borders.iter().enumerate().map(border).collect::<Option<_>>()?;
+        Some(Record { borders, note: self.note.clone(), output: self.output.apply(&last.output)? })
+    }
+
+    /// The borders that other shards were sent, given the new record.
+    pub fn sent<'a>(&'a self, record: &'a Record) -> impl Iterator<Item = Border> + 'a {
+        let border =
+            |&(side, to)| Some(Border { from: self.tile, to, bytes: record.borders.get(side as usize)?.clone() });
+        self.sent.iter().filter_map(border)
     }
 }
 
@@ -86,7 +119,7 @@ impl TileUpdate {
 pub struct Body {
     pub written: Vec<TileUpdate>,
     /// The borders from other shards that changed.
-    pub heard: Vec<Border>,
+    pub received: Vec<BorderUpdate>,
     /// In a snapshot, the states that have changed since the last one and are not empty.
     pub states: Vec<(TileId, Bytes)>,
     /// In a folded entry, the best round as of it, and that round's outputs where `written` has others.
@@ -107,6 +140,13 @@ impl Entry {
         let mut bytes = Vec::with_capacity(encoded_len(&(&head, body)));
         append(&(&head, body), &mut bytes);
         Entry { head, bytes: bytes.into() }
+    }
+
+    /// The entry that says that nothing has happened from the `last` one until a round.
+    pub fn quiet(last: &Head, round: Round) -> Entry {
+        let since = if last.kind == Kind::Quiet { last.since } else { last.round + 1 };
+        let head = Head { since, round, kind: Kind::Quiet, parent: last.mark.digest, mark: last.mark.clone() };
+        Entry::new(head, &Body::default())
     }
 
     pub fn body(&self) -> Option<Body> {
@@ -131,15 +171,10 @@ impl TryFrom<Bytes> for Entry {
 
 /// The digest of a log after one more entry.
 pub fn chain_digest(digest: u64, round: Round, body: &Body) -> u64 {
-    if body.written.is_empty() && body.heard.is_empty() {
+    if body.written.is_empty() && body.received.is_empty() {
         return digest;
     }
-    hash64(&[&digest.to_le_bytes(), &round.to_le_bytes(), &encode(&(&body.written, &body.heard))])
-}
-
-/// Whether an entry is the one to follow a log that has the rounds before `next`.
-pub fn follows(head: &Head, next: Round) -> bool {
-    head.round == next || (head.kind.is_folded() && head.round > next)
+    hash64(&[&digest.to_le_bytes(), &round.to_le_bytes(), &encode(&(&body.written, &body.received))])
 }
 
 /// Each tile's output as of `round`, from an unbroken log that reaches it. `None` if it has been folded away.
@@ -147,7 +182,10 @@ pub fn outputs(log: &[Entry], round: Round) -> Option<BTreeMap<TileId, Bytes>> {
     let mut outputs = BTreeMap::new();
     for entry in log.iter().filter(|entry| entry.head.round <= round || entry.head.kind.is_folded()) {
         let body = entry.body()?;
-        outputs.extend(body.written.into_iter().map(|written| (written.tile, written.record.output)));
+        for update in body.written {
+            let output: &mut Bytes = outputs.entry(update.tile).or_default();
+            *output = update.output.apply(output)?;
+        }
         if entry.head.round > round {
             if body.best_round != round {
                 return None;
@@ -158,28 +196,58 @@ pub fn outputs(log: &[Entry], round: Round) -> Option<BTreeMap<TileId, Bytes>> {
     Some(outputs)
 }
 
+/// What a shard sent to others in each round of an unbroken log, but for the rounds that are empty or folded.
+pub fn sent_borders(log: &[Entry]) -> Option<BTreeMap<Round, Vec<Border>>> {
+    let mut records: BTreeMap<TileId, Record> = BTreeMap::new();
+    let mut sent: BTreeMap<Round, Vec<Border>> = BTreeMap::new();
+    for entry in log {
+        for update in entry.body()?.written {
+            let record = records.entry(update.tile).or_default();
+            *record = update.apply(record)?;
+            sent.entry(entry.head.round).or_default().extend(update.sent(record));
+        }
+    }
+    Some(sent)
+}
+
 /// One base that stands for an unbroken log. `best` is the best round as of its last.
 pub fn fold(log: &[Entry], best: Round) -> Option<Entry> {
-    let mut best_outputs = outputs(log, best)?;
-    let (mut written, mut heard, mut states) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let mut records: BTreeMap<TileId, Record> = BTreeMap::new();
+    let mut inboxes: BTreeMap<(TileId, TileId), Bytes> = BTreeMap::new();
+    let mut states = BTreeMap::new();
     for entry in log {
         let body = entry.body()?;
-        for step in body.written {
-            states.remove(&step.tile);
-            written.insert(step.tile, TileUpdate { told: Vec::new(), ..step });
+        for update in body.written {
+            let record = records.entry(update.tile).or_default();
+            *record = update.apply(record)?;
+            states.remove(&update.tile);
         }
-        heard.extend(body.heard.into_iter().map(|border| ((border.from, border.to), border)));
+        for BorderUpdate { from, to, patch } in body.received {
+            let border = inboxes.entry((from, to)).or_default();
+            *border = patch.apply(border)?;
+        }
         states.extend(body.states);
     }
-    best_outputs.retain(|tile, output| written.get(tile).is_none_or(|last| last.record.output != *output));
+    let mut best_outputs = outputs(log, best)?;
+    best_outputs.retain(|tile, output| records.get(tile).is_none_or(|last| last.output != *output));
+
+    let whole_record = |(&tile, record): (&TileId, &Record)| TileUpdate {
+        tile,
+        borders: record.borders.iter().map(Patch::whole).collect(),
+        note: record.note.clone(),
+        output: Patch::whole(&record.output),
+        has_state: states.contains_key(&tile),
+        sent: Vec::new(),
+    };
+    let whole_border = |(&(from, to), border)| BorderUpdate { from, to, patch: Patch::whole(border) };
     let body = Body {
-        written: written.into_values().collect(),
-        heard: heard.into_values().collect(),
+        written: records.iter().map(whole_record).collect(),
+        received: inboxes.iter().map(whole_border).collect(),
         states: states.into_iter().collect(),
         best_round: best,
         best_outputs: best_outputs.into_iter().collect(),
     };
-    Some(Entry::new(Head { kind: Kind::Base, ..log.last()?.head.clone() }, &body))
+    Some(Entry::new(Head { since: 0, kind: Kind::Base, ..log.last()?.head.clone() }, &body))
 }
 
 #[cfg(test)]
@@ -190,11 +258,17 @@ mod tests {
     fn log(rounds: &[&[u32]]) -> Vec<Entry> {
         let entry = |(round, awake): (Round, &&[u32])| {
             let name = Bytes::from(vec![round as u8]);
-            let record = Record { output: name.clone(), ..Record::default() };
-            let step = |&tile| TileUpdate { tile: TileId(tile), record: record.clone(), has_state: true, told: vec![] };
+            let step = |&tile| TileUpdate {
+                tile: TileId(tile),
+                borders: vec![],
+                note: Bytes::new(),
+                output: Patch::whole(&name),
+                has_state: true,
+                sent: vec![],
+            };
             let states = awake.iter().map(|&tile| (TileId(tile), name.clone())).collect();
             let body = Body { written: awake.iter().map(step).collect(), states, ..Body::default() };
-            Entry::new(Head { round, kind: Kind::Snapshot, parent: 0, mark: Mark::default() }, &body)
+            Entry::new(Head { since: round, round, kind: Kind::Snapshot, parent: 0, mark: Mark::default() }, &body)
         };
         (0..).zip(rounds).map(entry).collect()
     }

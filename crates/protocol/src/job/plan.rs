@@ -57,6 +57,10 @@ const TILE_OVERHEAD_BYTES: u64 = 256;
 const SHARD_OVERHEAD_BYTES: u64 = 4096;
 /// Shards take turns to save their states. Even when all logs are long, only one in so many does in a round.
 pub const STAGGER: u32 = 4;
+/// The other nodes share the replay of a dead node's shards, so more nodes can afford a longer one. It has its usual
+/// length for every so many nodes, until they outnumber the shards that one node has.
+const NODES_PER_REPLAY: u32 = 8;
+const REPLAY_FACTOR_MAX: u32 = 4;
 /// A job is long if it would keep the whole cluster busy for more than this.
 const BRIEF_MAX: Duration = Duration::from_secs(2);
 /// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
@@ -69,6 +73,7 @@ pub struct Plan {
     pub shards: u32,
     pub window: Round,
     pub replicas: u32,
+    /// For how many rounds a shard works before it logs its tiles' states.
     pub replay_rounds: u32,
     /// Whether tiles' states are ever logged. Without them the log serves results, but cannot restore a shard.
     pub resumable: bool,
@@ -90,6 +95,9 @@ impl Plan {
             alone: config.is_alone(),
             is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
         };
+        if !plan.sheds() {
+            plan.replay_rounds *= (nodes.len() as u32 / NODES_PER_REPLAY).clamp(1, REPLAY_FACTOR_MAX);
+        }
         let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
         let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
         let tiles_max = nodes.iter().map(|node| plan.tiles_in_a_shard(node)).max().unwrap_or(1);

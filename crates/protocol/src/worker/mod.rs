@@ -1,4 +1,13 @@
 //! The shards that a node runs.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `runner`, `seams`, `tiles` | One shard: its round, the borders that it exchanges, and its tiles |
+//! | `run` | All of a job's shards on this node, in the order of their urgency |
+//! | `schedule`, `turns` | Which shard gets a thread, and how memory is divided |
+//! | `spilling` | Moving tiles, entries and borders to the disk when memory is short |
+//! | `lending`, `helper`, `timesheet` | Working for other nodes, and the times by which the leader evens out the work |
+//! | `sums`, `progress` | What the leader and the live page are told |
 
 mod helper;
 mod lending;
@@ -19,8 +28,6 @@ use std::time::Duration;
 
 use seamline_model::Program;
 
-use crate::compute::task::Finished;
-use crate::compute::task::Outcome;
 use helper::Helper;
 use run::Run;
 use runner::Runner;
@@ -29,6 +36,7 @@ pub use tiles::SPILL_PREFIX;
 use turns::Turns;
 
 use crate::api::{Address, JobId};
+use crate::compute::task::{Finished, Outcome};
 use crate::job::entry::Border;
 use crate::job::ledger::{Header, Ledger};
 use crate::job::plan::{RunId, Shard, ShardId};
@@ -38,14 +46,14 @@ use crate::runtime::world::World;
 use crate::transport::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
 
 /// A task that is with the driver.
-struct Out {
+struct RunningTask {
     of: ShardId,
     owner: Owner,
     started: Duration,
     is_replay: bool,
 }
 
-impl Out {
+impl RunningTask {
     fn retried_job(&self) -> Option<&Arc<Header>> {
         match &self.owner {
             Owner::Retry(header, _) => Some(header),
@@ -65,7 +73,7 @@ enum Owner {
 #[derive(Default)]
 pub struct Worker {
     runs: BTreeMap<JobId, Run>,
-    tasks: BTreeMap<u64, Out>,
+    tasks: BTreeMap<u64, RunningTask>,
     helper: Helper,
     turns: Turns,
     /// The last budget's share for decoded input.
@@ -143,13 +151,13 @@ impl Worker {
     }
 
     /// In a flood borders are dropped, and asked for again when they are needed.
-    pub fn hear(&mut self, cx: &mut Context, seam: SeamRound, borders: Vec<Border>) {
+    pub fn receive(&mut self, cx: &mut Context, seam: SeamRound, borders: Vec<Border>) {
         if self.bytes() > self.flood_bytes && self.is_spilling() && !borders.is_empty() {
             return;
         }
         self.with(seam.of.run.shard(seam.to), |runner| {
             if seam.round >= runner.next {
-                runner.seams.hear(cx, seam.of.shard, seam.round, borders);
+                runner.seams.receive(cx, seam.of.shard, seam.round, borders);
             }
         });
     }
@@ -160,8 +168,8 @@ impl Worker {
 
     /// Answers a replica. A runner that has dropped what is needed starts again.
     pub fn want_log(&mut self, cx: &mut Context, world: &World, replica: &Address, request: LogRequest) {
-        if self.with(request.of, |runner| runner.has_spilled(request.from)) == Some(true) {
-            self.serve_spilled(replica.clone(), request.of, Spilled::Entry(request.from));
+        if let Some(round) = self.with(request.of, |runner| runner.spilled_entry(request.from)).flatten() {
+            self.serve_spilled(replica.clone(), request.of, Spilled::Entry(round));
         } else if self.with(request.of, |runner| runner.give_log(cx, world, replica, request)) == Some(false) {
             self.restart(cx, world, request.of);
         }
@@ -172,7 +180,7 @@ impl Worker {
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
-        let Some(Out { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
+        let Some(RunningTask { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
         let failed_turn = finished.failed_turn.map(|turn| (of, turn));
         let (life, outcome) = match (owner, finished.outcome) {

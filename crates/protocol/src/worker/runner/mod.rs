@@ -31,7 +31,6 @@ use crate::job::entry::Entry;
 use crate::job::plan::{Plan, ShardId};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::world::World;
-use crate::transport::message::Message;
 
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
@@ -85,6 +84,9 @@ pub struct Runner {
     /// The log while it is being loaded, and then the entries that replicas may still need from us.
     kept: BTreeMap<Round, Entry>,
     spilled: SpilledEntries,
+    /// The replicas have been sent the rounds before this one. Any later ones were quiet, and this entry says so.
+    pub sent_until: Round,
+    unsent: Option<Entry>,
     /// The digest and the sums of each round that is sealed and not saved.
     pub sums: BTreeMap<Round, (u64, Bytes)>,
     timesheet: Timesheet,
@@ -110,6 +112,8 @@ impl Runner {
             seams: Seams::default(),
             kept: BTreeMap::new(),
             spilled: BTreeMap::new(),
+            sent_until: 0,
+            unsent: None,
             sums: BTreeMap::new(),
             timesheet: Timesheet::default(),
         };
@@ -166,6 +170,7 @@ impl Runner {
             self.forget_entries(cx, frontier);
         }
         self.seams.follow(cx, world, self.id, self.next);
+        self.replicate_if_due(cx, world);
     }
 
     /// Repeats what is overdue, and says whether the runner is still of use: the log may have overtaken it.
@@ -193,7 +198,7 @@ impl Runner {
             Stage::Restoring if self.tasks == 0 => Some(NextStep::Restore),
             Stage::Resting => Some(NextStep::Begin),
             Stage::Advancing { queue, .. } if !queue.is_empty() => Some(NextStep::Continue),
-            Stage::Listening if self.seams.has_heard(self.next) => Some(NextStep::Seal),
+            Stage::Listening if self.seams.has_received(self.next) => Some(NextStep::Seal),
             _ => None,
         }
     }
@@ -245,7 +250,7 @@ impl Runner {
         let queue = if directive == self.directive { active.into() } else { (0..all).collect() };
         self.stage = Stage::Advancing { queue, out: BTreeMap::new() };
         self.directive = directive;
-        self.tell_if_advanced(cx, world);
+        self.send_if_advanced(cx, world);
     }
 
     /// Seals a round in which nothing happened, which needs neither a thread nor the tiles.
@@ -262,8 +267,7 @@ impl Runner {
     }
 
     fn activity(&mut self) -> Activity {
-        let (awake, heard) = (std::mem::take(&mut self.awake), self.seams.take(self.next));
-        Activity { round: self.next, awake, heard }
+        Activity { round: self.next, awake: std::mem::take(&mut self.awake), received: self.seams.take(self.next) }
     }
 
     /// The work for its next step. Advancing takes a `share`th of the tiles still to be asked, within the `limits`.
@@ -286,14 +290,17 @@ impl Runner {
             return Some(Work::Advance { first, loan, awake_max: limits.awake, upcoming });
         }
         self.stage = Stage::Sealing;
-        let (tiles, log_state) = (std::mem::take(&mut self.tiles.in_memory), std::mem::take(&mut self.log_state));
+        let tiles = std::mem::take(&mut self.tiles.in_memory);
+        let log_state = std::mem::take(&mut self.log_state);
         Some(Work::Seal { layout, tiles, log_state, activity: self.activity() })
     }
 
     /// Copies of some tiles that are still to be asked: for a task here, or for a helper until they are `due`.
     pub fn lend(&mut self, cx: &mut Context, share: usize, most: usize, due: Option<Duration>) -> Option<Loan> {
         let Stage::Advancing { queue, out } = &mut self.stage else { return None };
-        let (mut tiles, mut bytes, most) = (Vec::new(), 0, most.min(queue.len().div_ceil(share)));
+        let most = most.min(queue.len().div_ceil(share));
+        let mut tiles = Vec::new();
+        let mut bytes = 0;
         while self.tiles.is_here()
             && tiles.len() < most
             && (due.is_none() || bytes < LOAN_BYTES_MAX)
@@ -336,7 +343,7 @@ impl Runner {
                 }
             }
         }
-        self.tell_if_advanced(cx, world);
+        self.send_if_advanced(cx, world);
     }
 
     /// Whether results may come at any moment, so that the tiles had better stay in memory.
@@ -348,14 +355,20 @@ impl Runner {
         self.tasks -= 1;
         match outcome {
             Outcome::Retried => {}
-            Outcome::Restored(layout, restored) => {
+            Outcome::Restored(layout, mut restored) => {
                 self.seams.open(layout.seams());
-                for (round, borders) in restored.told {
-                    self.seams.tell(cx, self.id, &self.plan, round, borders);
+                let base = self.kept.values().next().filter(|entry| entry.head.kind.is_folded());
+                let unfolded = base.map_or(0, |base| base.head.round + 1);
+                let still_needed = if self.is_lost(world) { 0 } else { self.frontier(world) };
+                for round in unfolded.max(still_needed)..self.next {
+                    self.seams.send(cx, self.id, &self.plan, round, restored.sent.remove(&round).unwrap_or_default());
                 }
-                (self.layout, self.tiles.in_memory, self.log_state) =
-                    (Some(layout), restored.tiles, restored.log_state);
-                (self.stage, self.born) = (Stage::Resting, cx.now);
+                self.layout = Some(layout);
+                self.tiles.in_memory = restored.tiles;
+                self.log_state = restored.log_state;
+                self.sent_until = self.next;
+                self.stage = Stage::Resting;
+                self.born = cx.now;
                 self.timesheet.restored(self.next.saturating_sub(1), took);
                 self.reconcile(cx, world);
             }
@@ -367,22 +380,22 @@ impl Runner {
                 self.repay(cx, world, paid, each);
             }
             Outcome::Sealed(tiles, log_state, sealed) => {
-                (self.tiles.in_memory, self.log_state) = (tiles, log_state);
+                self.tiles.in_memory = tiles;
+                self.log_state = log_state;
                 self.timesheet.spend(took);
                 self.sealed(cx, world, sealed);
             }
         }
     }
 
-    fn tell_if_advanced(&mut self, cx: &mut Context, world: &World) {
+    fn send_if_advanced(&mut self, cx: &mut Context, world: &World) {
         let (Stage::Advancing { queue, out }, Some(layout)) = (&self.stage, &self.layout) else { return };
         if !queue.is_empty() || !out.is_empty() {
             return;
         }
         self.awake.sort_unstable();
-        let written = self.awake.iter().map(|&index| layout.written(index, &self.tiles.in_memory[index as usize]));
-        let borders = written.flat_map(|written| written.told().collect::<Vec<_>>()).collect();
-        self.seams.tell(cx, self.id, &self.plan, self.next, borders);
+        let borders = layout.outgoing(&self.tiles.in_memory, &self.awake);
+        self.seams.send(cx, self.id, &self.plan, self.next, borders);
         self.stage = Stage::Listening;
         if self.next < self.frontier(world) {
             self.seams.ask(cx, world, self.id, self.next, true);
@@ -390,17 +403,11 @@ impl Runner {
     }
 
     fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Entry, Bytes)) {
-        for replica in world.view.replicas(self.id, cx.address()) {
-            cx.send(replica, Message::Entry(self.id, entry.clone()));
-        }
         if self.plan.has_sums() && self.next >= self.frontier(world) {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));
         }
         self.timesheet.sealed(self.next, entry.head.kind);
-        // A node that is alone hands the entry to itself, which cannot fail short of the disk's failing.
-        if !self.plan.alone {
-            self.kept.insert(self.next, entry);
-        }
+        self.append(cx, world, entry);
         self.next += 1;
         self.stage = Stage::Resting;
     }

@@ -84,7 +84,9 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Testing the solver from outside](testing-the-solver-from-outside.md) | How to know the right answer to a hard scene |
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
 | [Six seeds](six-seeds.md) | Where a node held memory that nobody counted |
-| [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
+| [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine got wrong once in 4,000 runs, and what three more such runs found |
+| [An ended job's reports](an-ended-jobs-reports.md) | How they outlast a recovery, and when a client is told that they are lost |
+| [What ended jobs cost](what-ended-jobs-cost.md) | Attempts on the leader's memory and on the time of a takeover |
 @@@
 | [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |

@@ -8,10 +8,10 @@ ones at f850ce2, on 64 cores. **25 of them broke a promise.** None gave a wrong 
 | 633373 | An ended job showed a later round | A node came back on a disk from before a recovery, and answered from its old mirror. The status was unconfirmed, but false | Mended. A node shows nothing until a leader has checked its mirror against the last recovery |
 | 627680 | The solver panicked | The fault that alters a replayed output left a tile with kept blocks and no labels | Mended. The job now fails, as it should, for records that differ |
 | 600258 | A recovery hung | A survivor's users went through relays with empty disks, which passed nothing on. Nobody answered the trials of the direct way | Mended |
-| 617869, 634513, 663118, 4000602447, 4000602827, 4000605338, 8000604945, 8000606172, 8000606281 | Clients wait for ever for an ended job | In the six that we read, the job's reports were out of reach and its input had changed. In the three that we read closely, five or more disks had been wiped | **Open** |
-| 612687, 614578, 2000601632, 8000600520, 8000603838, 8000606743 | etcd does not come back by itself | Not found. The cluster stays paused until it is recovered | **Open** |
-| 646386, 2000600135, 4000604009, 4000606079 | A job runs on too few machines | Not examined | **Open** |
-| 601196, 2000601097, 1000607257 | A node keeps files or memory without a job | Not examined | **Open** |
+| 617869, 634513, 663118, 4000602447, 4000602827, 4000605338, 8000604945, 8000606172, 8000606281 | Clients wait for ever for an ended job | In the six that we read, the job's reports were out of reach and its input had changed. In the three that we read closely, five or more disks had been wiped | [Mended](an-ended-jobs-reports.md) |
+| 612687, 614578, 2000601632, 8000600520, 8000603838, 8000606743 | etcd does not come back by itself | Not found. The cluster stays paused until it is recovered | [Mended](voters-in-doubt.md) |
+| 646386, 2000600135, 4000604009, 4000606079 | A job runs on too few machines | Not examined | [Mended](voters-in-doubt.md) |
+| 601196, 2000601097, 1000607257 | A node keeps files or memory without a job | Not examined | Mended, see below |
 
 Replay these at f850ce2. The third mending changes the timing of packets, so most of the open seeds now take another course, and several pass for that
 reason alone. The whole run has not been repeated since.
@@ -27,3 +27,37 @@ one recovery old.
 **A race that no seed showed.** `test_waiting` failed once on a busy machine: a job whose upload was lost told its client `resumed`. The client's events were not kept, so the
 cause is read from the code. A round that is judged just before a pause may be committed during it, and both the leader and the stream took that for a resumption. Neither does now.
 No test forces that order.
+
+## The next day
+
+The table's causes are as we first wrote them. Replayed at f850ce2, all nine waiting seeds had a recovery in them, and [one cause](an-ended-jobs-reports.md). The three leaks had three.
+
+| Seed | Cause | Mending |
+|---|---|---|
+| 601196 | No leak at all. The user's etcd was put back to before a recovery, and nodes with empty disks told the client that the job to be forgotten did not exist | That of seed 646386: [a survivor halts such an etcd](voters-in-doubt.md) |
+| 2000601097 | 917 KB of entries waited 8 s in the link to a dead replica | Forgetting a job gives up the silent links that hold its messages |
+| 1000607257 | A slow disk's queue had the first entries of many shards. Only shards with something on disk had their entries taken out | The whole job's range is removed |
+
+**A wrong guess:** both leaks of memory came within 12 s of a node's death, so we took them for one. Weighing the node part by part showed that the second had nothing in its links.
+
+Then we ran fresh seeds three more times, on 192 cores, in about four minutes each. The second and third runs had twice the share of crowded clusters.
+
+| Run | Seeds | Failed | Seed | Cause | Mending |
+|---|---|---|---|---|---|
+| 77e53f0 | 100,320 | 4 | 4001005788, 4001011215 | A process alone keeps no entries, since handing one to itself "cannot fail". Since it keeps to its `--disk`, it can. Without `--state` the shard could then not be restored | Storage holds such entries back until there is room |
+| | | | 4001010634 | Ten archived jobs lost their results and were recomputed at once, past admission. They filled every disk | A recomputation waits for disk while others are writing |
+| | | | 1001012404 | A flipped bit in a ledger's header left its rounds on disk for ever | They are removed at the start |
+| f03d264 | 100,800 | 6 | 8002005949 | Two voters, one on an old disk, started in the middle of a change and lacked a commit | See [the voters' entry](voters-in-doubt.md) |
+| | | | 4002016626 | A job lost its place in a power cut. Its own old entries counted against it, and it waited for a job that was waiting behind it | A job waits only for those that keep disk |
+| | | | 2002009174 | Our first mending of 2000601097 dropped only the messages that had not been begun | It now drops the link |
+| | | | 2026325, 4002003762, 4002006453 | The simulator was wrong, as below | |
+| 21437f0 | 100,800 | 1 | 4003020372 | The simulator was wrong | |
+
+Each cause in the system is kept as a scenario or a test that fails without its mending. The four mistakes of the simulator were these.
+
+- **2026325.** A survivor got an old disk after the recovery had heard it, and the check demanded what was on that disk. It now demands only what survivors held when the recovery began and hold still.
+- **4002003762.** A recovery from an old disk brought forgotten jobs back, and their owner never forgot them again for the job that waited. The owner now does.
+- **4002006453.** The check read the uploads of jobs that had been forgotten more than an hour before. Those are promised for an hour.
+- **4003020372.** A late visitor submitted a job after the clean-up, and its node was weighed as if it had none. The run now waits for its last visitor.
+
+Every run of this size has found something new, so the next may too. The rate has fallen from one in 4,000 to one in 100,000, and still no seed has given a wrong bit.

@@ -47,6 +47,7 @@ impl World {
         self.run_for_up_to(50)?;
         self.cluster.tell(format_args!("AFTERMATH"));
         self.last_storm = Micros::MAX;
+        let mut last_visit = 0;
         for _ in 0..self.dice.among(1..=6) {
             let fault = self.dice.one_of(&FAULTS);
             if fault == Fault::OldDisk {
@@ -62,11 +63,17 @@ impl World {
             if self.dice.percent(50) {
                 let number = self.dice.below(self.known.len());
                 let visitor = Client::visitor(number, &self.scenario.jobs[number], &self.known[number], &mut self.dice);
-                self.cluster.alarm(self.dice.scale(MILLI..=10 * SECOND), Alarm::Ask(Box::new(visitor)));
+                let delay = self.dice.scale(MILLI..=10 * SECOND);
+                self.cluster.alarm(delay, Alarm::Ask(Box::new(visitor)));
+                last_visit = last_visit.max(self.cluster.now() + delay);
             }
             self.run_for_up_to(8)?;
         }
         self.calm();
+        // A visitor may submit a job that was refused before, and must not do so after the clean-up.
+        while self.cluster.now() < last_visit {
+            self.run_a_second()?;
+        }
         Ok(true)
     }
 

@@ -4,7 +4,7 @@
 in up to 16 of the job's results, but in no ledger, and a recovery filled the new etcd from ledgers alone. So each recovery silently halved their protection, and
 once the results were lost as well, and the input had changed, nothing was left.
 
-**A wrong guess.** We had written that these seeds needed only a final refusal, since five or more disks had been wiped. But in five of the nine the nodes ran their own etcd,
+**A wrong guess.** We had written that these seeds needed only a final refusal, since five or more disks had been wiped. But in six of the nine the nodes ran their own etcd,
 and a survivor's old member may well have had every report. A recovery read that member, took the ledgers, and deleted the rest.
 
 A survivor can hold the reports in three places: a result, its member of the old etcd, and a mirror that missed the archiving.

@@ -15,7 +15,7 @@ use seamline_model::{Decision, InputError, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{JobId, JobState, JobStatus, Publication, Recomputed, Submission};
-use crate::codec::encoded_len;
+use crate::codec::{decode, encode, encoded_len};
 use crate::job::plan::{Plan, RunId};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -291,6 +291,17 @@ impl Ledger {
     /// Whether old controller states and directives may be gone, so that a rewound run has to be decided again.
     pub fn drops_decisions(&self) -> bool {
         self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.sheds())
+    }
+
+    /// A copy that shares no memory with this one.
+    ///
+    /// What ended jobs leave was allocated among their logs and tiles, and keeps the allocator from giving those pages
+    /// back. Copies that are made one after another lie close together.
+    pub fn repacked(&self) -> Ledger {
+        let parts = encode(&self.since(&Version::default()));
+        let mut copy = Ledger::new(self.job, self.nonce);
+        copy.apply(&decode(&parts).expect("it has just been encoded"));
+        copy
     }
 
     /// Replaces an ended job's rounds by a summary.

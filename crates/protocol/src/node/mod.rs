@@ -25,6 +25,9 @@ use crate::runtime::world::World;
 use crate::transport::message::Report;
 use crate::worker::Worker;
 
+/// An idle node repacks what it keeps of ended jobs, if there have been so many since it last did.
+const JOBS_BETWEEN_REPACKINGS: usize = 100;
+
 /// One process's part in the protocol.
 pub struct Node {
     cx: Context,
@@ -50,6 +53,8 @@ pub struct Node {
     stirred: bool,
     last_tick: Duration,
     reported_disk_error: bool,
+    /// How many jobs the mirror had when the node last repacked what it keeps of them.
+    jobs_when_repacked: usize,
 }
 
 impl Node {
@@ -76,6 +81,7 @@ impl Node {
             stirred: false,
             last_tick: Duration::ZERO,
             reported_disk_error: false,
+            jobs_when_repacked: 0,
         }
     }
 
@@ -413,6 +419,14 @@ impl Node {
         self.worker.tick(cx, world);
         self.replica.tick(cx, world, storage);
         self.blobs.tick(cx, world);
+        if world.view.jobs.is_empty() && world.mirror.ledgers.len() >= self.jobs_when_repacked + JOBS_BETWEEN_REPACKINGS
+        {
+            self.jobs_when_repacked = world.mirror.ledgers.len();
+            world.mirror.repack();
+            if let Some(leader) = &mut self.leader {
+                leader.repack();
+            }
+        }
     }
 
     fn disk_error(&self) -> Option<&String> {

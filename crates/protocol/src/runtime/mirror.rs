@@ -177,6 +177,12 @@ impl Mirror {
         };
     }
 
+    /// See [`Ledger::repacked`].
+    pub fn repack(&mut self) {
+        self.ledgers = self.ledgers.iter().map(|(&job, ledger)| (job, ledger.repacked())).collect();
+        self.durable = self.durable.iter().map(|(&job, &version)| (job, version)).collect();
+    }
+
     pub fn tick(&mut self, storage: &mut Storage) {
         if storage.error().is_none() {
             self.unsaved.clone().into_iter().for_each(|job| self.save(storage, job));

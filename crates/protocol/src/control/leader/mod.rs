@@ -170,6 +170,14 @@ impl Leader {
         self.scheduler.resync(cx);
     }
 
+    /// See [`Ledger::repacked`](crate::job::ledger::Ledger::repacked).
+    pub fn repack(&mut self) {
+        self.jobs.repack();
+        for peer in self.nodes.up.values_mut() {
+            peer.results = peer.results.iter().map(|(&run, shards)| (run, shards.clone())).collect();
+        }
+    }
+
     /// When it next has something to do, besides its ticks.
     pub fn due(&self, cx: &Context) -> Option<Duration> {
         let placement = self.scheduler.due(cx, &self.nodes).filter(|_| self.phase == Phase::Leading);

@@ -105,6 +105,16 @@ impl Jobs {
         }
     }
 
+    /// See [`Ledger::repacked`].
+    pub fn repack(&mut self) {
+        for job in self.jobs.values_mut().filter(|job| job.is_over() && job.is_committed()) {
+            job.committed = job.committed.repacked();
+            job.draft = job.committed.clone();
+            job.pins = std::mem::take(&mut job.pins).into_iter().collect();
+        }
+        self.jobs = std::mem::take(&mut self.jobs).into_iter().collect();
+    }
+
     /// All that is committed.
     pub fn into_ledgers(self) -> Vec<Ledger> {
         self.jobs.into_values().map(|job| job.committed).collect()

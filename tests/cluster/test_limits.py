@@ -50,18 +50,18 @@ def test_a_forgotten_jobs_files_go_though_every_node_restarts_at_once(up):
     rig.until(lambda: fullest_disk(cluster) < before / 8, "the files to go")
 
 
-def test_of_more_than_a_thousand_ended_jobs_the_busiest_user_loses_the_oldest(up):
+def test_more_than_a_thousand_ended_jobs_are_all_kept(up):
     cluster = up(3)
-    address, token = cluster.addresses()[0], rig.succeed("user", "add", "ada", "--cluster", cluster.folder).strip()
+    address = cluster.addresses()[0]
 
-    def run(key, headers=None):
-        submit = lambda: cluster.call(address, "POST", "jobs", {"key": str(key), "model": "mosaic:4x4"}, headers)
+    def run(key):
+        submit = lambda: cluster.call(address, "POST", "jobs", {"key": str(key), "model": "mosaic:4x4"})
         job = rig.until(lambda: json.loads(submit()[1]).get("job"), "a job")
         cluster.call(address, "GET", f"jobs/{job}/events")
         return job
 
-    adas, oldest = run(0, {"Authorization": f"Bearer {token}"}), run(0)
     with ThreadPoolExecutor(16) as pool:
-        newest = list(pool.map(run, range(1, 1010)))[-900:]
-    kept = rig.until(lambda: names if len(names := {job["job"] for job in cluster.jobs()}) == 1000 else None, "a thousand jobs")
-    assert oldest not in kept and kept >= {adas, *newest}
+        jobs = list(pool.map(run, range(1010)))
+    rig.until(lambda: cluster.count_in_logs(f"job {jobs[-1]} is archived"), "the last job to be archived")
+    assert {job["job"] for job in cluster.jobs()} == set(jobs)
+    assert cluster.fetch(jobs[0]).size == 16

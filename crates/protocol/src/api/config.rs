@@ -62,8 +62,8 @@ pub struct Config {
     pub loan_bytes_per_second: u64,
     /// The size at which a log file is closed and the next begun.
     pub segment_bytes: u64,
-    /// How many ended jobs are remembered, with their results. Beyond that the oldest is forgotten.
-    pub ended_jobs_kept: usize,
+    /// With so many ended jobs, new ones are refused until some are forgotten. Every node keeps each in memory.
+    pub ended_jobs_max: usize,
     /// How long a node that is down stays among the members.
     pub absence_kept: Duration,
     /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
@@ -83,7 +83,7 @@ impl Config {
             replay_rounds: 32,
             loan_bytes_per_second: 12 << 20,
             segment_bytes: 8 << 20,
-            ended_jobs_kept: 1000,
+            ended_jobs_max: 10_000,
             absence_kept: Duration::from_secs(3600),
             resident_bytes: u64::MAX,
         }

@@ -110,3 +110,19 @@ fn nodes_that_are_long_gone_leave_the_members_while_a_job_runs() -> Result<(), V
     assert!(!world.cluster.chronicle.reached.contains("shards are taken for lost"));
     world.conclude()
 }
+
+#[test]
+fn a_cluster_full_of_ended_jobs_refuses_their_owner_and_forgets_none() -> Result<(), Violation> {
+    let jobs = (0..10).map(|number| {
+        let mut job = job(&format!("toy {number}"), Toy::in_a_row(1, 2), MILLI);
+        job.start = number * 5 * SECOND;
+        job.heavy = number == 8;
+        job.submission.claim.user = if number == 9 { "bob" } else { "ann" }.into();
+        job
+    });
+    let mut world = World::staged(Config { ended_jobs_max: 8, ..config(3) }, 3, jobs.collect());
+    world.run_for(100)?;
+    let refused: Vec<usize> = (0..10).filter(|&number| world.known[number].ending.is_none()).collect();
+    assert_eq!(refused, [8]);
+    world.conclude()
+}

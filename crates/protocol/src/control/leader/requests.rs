@@ -21,8 +21,9 @@ use crate::transport::message::Message;
 
 const WAITING_MAX: usize = 4096;
 const UNFINISHED_JOBS_MAX: usize = 1000;
-/// Each user may have so many even then, so that nobody can fill the queue against the others.
-const UNFINISHED_JOBS_EACH: usize = 8;
+/// Each user may have so many unfinished jobs, and so many ended ones, even when the cluster has its fill of either. So
+/// nobody can fill it against the others.
+const JOBS_EACH: usize = 8;
 
 #[derive(Default)]
 pub struct Requests {
@@ -198,10 +199,19 @@ fn submit(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, submission: &Submiss
     if let Some(reason) = estimate.refusal {
         return Err(Refusal::TooLarge(reason));
     }
-    let unfinished = || jobs.iter().map(|(_, job)| job).filter(|job| !job.draft.has_ended()).filter_map(Job::claim);
-    let own = unfinished().filter(|claim| claim.user == submission.claim.user).count();
-    if unfinished().count() >= UNFINISHED_JOBS_MAX && own >= UNFINISHED_JOBS_EACH {
+    let is_full = |has_ended: bool, most: usize| {
+        let claims =
+            || jobs.iter().filter(|(_, job)| job.draft.has_ended() == has_ended).filter_map(|(_, job)| job.claim());
+        claims().count() >= most && claims().filter(|claim| claim.user == submission.claim.user).count() >= JOBS_EACH
+    };
+    if is_full(false, UNFINISHED_JOBS_MAX) {
         return Err(Refusal::Unavailable(format!("{UNFINISHED_JOBS_MAX} jobs are waiting already")));
+    }
+    if is_full(true, cx.config.ended_jobs_max) {
+        return Err(Refusal::TooLarge(format!(
+            "the cluster keeps {} ended jobs, and can take no more; remove some with `seamline forget`, and give new ones a lifetime with --forget-after",
+            cx.config.ended_jobs_max
+        )));
     }
     let nonce = cx.new_nonce() as u32;
     let job = jobs.add(cx, id, nonce);

@@ -1,7 +1,5 @@
-//! What changes about a job merely with time: its progress, the fetches that pin it, its retirement, its forgetting.
+//! What changes about a job merely with time: its progress, the fetches that pin it, and its retirement.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::archive::archive_if_stored;
@@ -38,7 +36,6 @@ impl Reviewer {
         }
         jobs.drop_empty_runs(nodes.view());
         nodes.board.trim(&nodes.up);
-        forget_oldest(cx, jobs);
     }
 }
 
@@ -60,32 +57,4 @@ fn retire_if_idle(cx: &Context, jobs: &mut Jobs, id: JobId) {
     let is_whole = (0..job.plan().map_or(0, |plan| plan.shards)).all(|shard| copies.reach(shard) >= job.frontier);
     job.retired =
         job.committed.fate.failure.is_some() || (is_whole && !job.committed.is_rewound() && job.stuck.is_none());
-}
-
-/// While too many ended jobs are remembered, the user who has the most loses the oldest that nobody is reading.
-fn forget_oldest(cx: &Context, jobs: &mut Jobs) {
-    let ended = jobs.iter().filter(|(_, job)| job.draft.has_ended());
-    let mut ended: Vec<_> = ended.filter_map(|(id, job)| Some((job.draft.header.as_ref()?, job, id))).collect();
-    let excess = ended.len().saturating_sub(cx.config.ended_jobs_kept);
-    if excess == 0 {
-        return;
-    }
-    // A user's newest job has rank 1, the one before it rank 2, and so on. The highest ranks go first.
-    ended.sort_unstable_by_key(|(header, _, id)| Reverse((header.submitted, *id)));
-    let mut kept: BTreeMap<&str, usize> = BTreeMap::new();
-    let mut idle = Vec::new();
-    for (header, job, id) in ended {
-        let rank = kept.entry(&header.submission.claim.user).or_default();
-        *rank += 1;
-        if job.pins.is_empty() && !job.draft.is_publishing() {
-            idle.push((Reverse(*rank), header.submitted, id, job.retired));
-        }
-    }
-    idle.sort_unstable();
-    // One that has only just ended is waited for, so that no newer job goes in its place.
-    for (.., id, _) in idle.into_iter().take(excess).filter(|&(.., is_retired)| is_retired) {
-        if let Some(job) = jobs.edit(id) {
-            job.draft.forget();
-        }
-    }
 }

@@ -20,9 +20,11 @@
 //! | `output` | From the tiles' outputs to a file |
 //! | `evaluate` | How well a finished map matches its annotations |
 //! | `sketch` | From some of them to a small picture |
+//! | `backdrop` | The same of the guide image |
 
 #![forbid(unsafe_code)]
 
+mod backdrop;
 mod contained;
 mod engine;
 mod evaluate;
@@ -35,6 +37,7 @@ mod spec;
 mod task;
 mod upload;
 
+pub use backdrop::{BACKDROP_STEP_MAX, Backdrop};
 pub use engine::engine;
 pub use evaluate::evaluate;
 pub use model::{
@@ -42,6 +45,7 @@ pub use model::{
     Window, read_graph_weights, read_weights,
 };
 pub use output::{Block, Canvas, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink};
+pub use seamline_raster::rects;
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::{Goal, Settings, Task};

@@ -35,7 +35,8 @@ pub enum ImageFile {
 pub struct FeatureFiles {
     /// The features.
     pub features: ImageFile,
-    guide: Option<ImageFile>,
+    /// The guide.
+    pub guide: Option<ImageFile>,
 }
 
 /// Scenes that have been checked, in the order of their names.
@@ -123,7 +124,8 @@ impl ImageFile {
         if found == wanted {
             return Ok(());
         }
-        let (name, own) = (other.name(), self.name());
+        let name = other.name();
+        let own = self.name();
         Err(InputError::Invalid(format!(
             "{name} has shape {found:?}, but {own} has [H,W] = {wanted:?}; make them alike"
         )))
@@ -142,7 +144,8 @@ impl FeatureFiles {
     /// Checks a raster of features, or a folder with `features` and perhaps `guide`. A guide that is named comes first.
     pub fn describe(name: &str, guide: Option<&str>) -> Result<FeatureFiles, InputError> {
         let parse = |name: &str| Place::parse(name).map_err(InputError::Invalid);
-        let (place, mut guide) = (parse(name)?, guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?);
+        let place = parse(name)?;
+        let mut guide = guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?;
         if crate::is_raster(name) {
             return FeatureFiles::new(ImageFile::describe(&place)?, guide);
         }

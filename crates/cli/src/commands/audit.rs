@@ -8,7 +8,7 @@ use seamline_job::{Goal, Reading, Settings, Task};
 use seamline_model::{Program, Shape};
 use serde_json::json;
 
-use super::jobs::Cluster;
+use super::login::Cluster;
 use super::{describe, open_grid};
 use crate::failure::Failure;
 use crate::terminal;

@@ -16,12 +16,12 @@
 //! | `.zarr` at a path | In a hidden folder beside OUT | A rename |
 //! | `.zarr` in a store | In a folder in OUT, and then beside the chunks of the old result | Moves the metadata |
 
+mod assembler;
 mod attempt;
 mod cog;
 mod encoder;
 mod product;
 mod pyramid;
-mod quilt;
 mod vrt;
 mod xml;
 mod zarr;
@@ -203,6 +203,21 @@ impl Output {
             Format::Zarr => check_marker().map(|()| None),
         };
         Ok(PieceWriter { output: self.clone(), piece, cog: cog.map_err(|cause| self.failed(cause))?, overview: None })
+    }
+
+    /// Encodes and stores every piece, from the bytes of all the product's pixels.
+    pub fn write_whole(&self, values: &[u8]) -> Result<(), OutputError> {
+        let extent = self.product.extent();
+        if values.len() != extent.area() * self.product.content.pixel_bytes() {
+            return Err(OutputError::Unusable(format!("the values for {} have the wrong size", self.place)));
+        }
+        for piece in self.product.pieces() {
+            let blocks = self.encoder(piece).add(extent, (0, 0), values).map_err(|cause| self.failed(cause))?;
+            let mut writer = self.piece_writer(piece)?;
+            blocks.into_iter().try_for_each(|block| writer.add(block))?;
+            writer.finish()?;
+        }
+        Ok(())
     }
 
     /// Does all that can be done unseen. Every piece must have been finished.

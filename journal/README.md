@@ -87,7 +87,6 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine got wrong once in 4,000 runs, and what three more such runs found |
 | [An ended job's reports](an-ended-jobs-reports.md) | How they outlast a recovery, and when a client is told that they are lost |
 | [What ended jobs cost](what-ended-jobs-cost.md) | Attempts on the leader's memory and on the time of a takeover |
-@@@
 | [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |

@@ -69,8 +69,8 @@ impl Replica {
         let Some(ledger) = world.ledger(job) else { return };
         let run = ledger.run();
         let runs = RunId::all_of(job);
-        let shards = runs.start().shard(0)..=runs.end().shard(Shard::MAX);
-        for id in self.copies.range(shards).map(|(&id, _)| id).collect::<Vec<_>>() {
+        let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
+        for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
             // Only a view vouches that our ledger is the present one.
             if ledger.has_outlived(id.run) && world.view.run(run).is_some() {
                 self.discard(storage, id);
@@ -82,6 +82,11 @@ impl Replica {
         }
         self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
         let has_logs = needs_log(ledger, run);
+        if !has_logs {
+            // A shard whose first entries are still on their way to the disk has no copy yet.
+            let entry = |of, round, form| Key::Entry { of, round, form };
+            storage.remove_all(entry(first, 0, Form::Single), entry(last, Round::MAX, Form::Base));
+        }
         let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_replica(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
         let slots = if has_logs { world.view.slots(run) } else { &[] };

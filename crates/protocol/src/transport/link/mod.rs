@@ -19,7 +19,7 @@ use packet::{Fragment, Way, Wish};
 use peer::{FRAGMENT_BYTES, Flight, Link};
 use window::Window;
 
-use crate::api::{Address, Config};
+use crate::api::{Address, Config, JobId};
 use crate::codec::encoded_len;
 use crate::transport::message::{Lane, Message, Subject};
 
@@ -110,6 +110,14 @@ impl Links {
         }
         if may_wait { &mut self.gathering.0 } else { &mut self.stirred }.insert(key);
         bytes
+    }
+
+    /// Gives up early on the silent peers for which messages of a forgotten job are waiting. They may well be dead.
+    pub fn give_up_for(&mut self, now: Duration, job: JobId) {
+        let is_stuck = |_: &Key, link: &mut Link| now > link.last_heard + self.heartbeat && link.has_message_of(job);
+        for (_, link) in self.links.extract_if(.., is_stuck) {
+            self.queued_bytes -= link.large_bytes;
+        }
     }
 
     /// Whether large messages have lately been coming from a peer.

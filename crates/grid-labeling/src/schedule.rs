@@ -275,9 +275,9 @@ pub(crate) fn solve<'a, W: Word>(
             let affordable = (budget - pixel_sweeps) / subproblem.awake_pixels().max(1);
             sweeps = (2 * sweeps).min(affordable.clamp(2, SWEEPS_MAX) as u32);
         } else {
- let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
- sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(6);
-}
+            let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
+            sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(6);
+        }
     }
     let has_met_aim = local_gap.total() <= target(&local_gap);
     Ok(Solved { labels, local_gap, pixel_sweeps, has_met_aim })

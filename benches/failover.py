@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """How long a client hears of no new round after each kind of fault, on six local nodes. Every answer is checked."""
+import re
 import statistics
 import time
 from pathlib import Path
@@ -28,12 +29,17 @@ def recover(cluster, names):
     cluster.recover()
 
 
-# Each is given the cluster, the client, the leader, four other voters, and a node that is none of those.
+BOTH_LEADERS = "the leader is killed, and leads etcd too if it is a voter"
+
+# Each is given the cluster, the client, the leader, four other voters, and a node that is none of those. The first of
+# those voters leads etcd.
 FAULTS = {
     "none": lambda c, client, leader, voters, plain: None,
     "a worker is killed": lambda c, client, leader, voters, plain: c.kill(plain),
-    "a voter is frozen": lambda c, client, leader, voters, plain: c.freeze(voters[0]),
+    "etcd's leader is killed": lambda c, client, leader, voters, plain: c.kill(voters[0]),
+    "a voter is frozen": lambda c, client, leader, voters, plain: c.freeze(voters[1]),
     "the leader is killed": lambda c, client, leader, voters, plain: c.kill(leader),
+    BOTH_LEADERS: lambda c, client, leader, voters, plain: c.kill(leader),
     "the leader is killed and restarted": lambda c, client, leader, voters, plain: restart(c, leader),
     "all are killed and restarted": lambda c, client, leader, voters, plain: restart(c, *c.pids),
     "two voters are gone for good": lambda c, client, leader, voters, plain: c.kill(*voters[:2]),
@@ -50,10 +56,11 @@ def trial(folder, fault, arguments, expected):
         up_seconds, leader = time.time() - started, cluster.leader()
         voters = [name for name in cluster.voters() if name != leader][:4]
         (plain,) = cluster.pids.keys() - {leader, *voters}
+        cluster.let_lead_etcd(leader if fault is FAULTS[BOTH_LEADERS] and leader in cluster.voters() else voters[0])
         client = cluster.follow(*arguments)
         client.advance(5)
         told = fault(cluster, client, leader, voters, plain)
-        assert client.job().answer == expected.answer
+        cluster.finish(client, expected)
         times = [at for at, event in zip(client.times, client.events) if event["event"] == "round"]
         return up_seconds, max(later - earlier for earlier, later in zip(times, times[1:])), told
     finally:
@@ -66,14 +73,17 @@ def spread(values):
 
 
 def main():
-    results = {name: [] for name in FAULTS}
-    for seed in bench.seeds(bench.parser(__doc__).parse_args()):
+    cli = bench.parser(__doc__)
+    cli.add_argument("--only", default="", help="a regular expression for the faults to try")
+    a = cli.parse_args()
+    results = {name: [] for name in FAULTS if re.search(a.only, name)}
+    for seed in bench.seeds(a):
         with bench.scratch() as folder:
             model = rig.write_frustrated(Path(folder), 120, seed)
-            arguments = (model, "--tile", 20, "--tolerance", 0, "--max-rounds", 60, "--patience", 60)
+            arguments = (model, "--tile", 20, "--tolerance", 0, "--max-rounds", 200, "--patience", 200)
             expected = jobs.label(*arguments)
-            for name, fault in FAULTS.items():
-                results[name].append(trial(Path(folder), fault, arguments, expected))
+            for name in results:
+                results[name].append(trial(Path(folder), FAULTS[name], arguments, expected))
     bench.header("Fault; seconds, median (worst)", "`cluster up`", "Longest silence", "Until `paused`")
     for name, trials in results.items():
         bench.row(name, *map(spread, zip(*trials)))

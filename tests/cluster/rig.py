@@ -8,6 +8,7 @@ import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import threading
 import time
@@ -142,6 +143,24 @@ class Cluster:
             return len(voters) == min(len(machines), 5) and voters
 
         return until(look, "all the voters")
+
+    def let_lead_etcd(self, name):
+        """Has etcd's leader hand over to the voter on this node."""
+        authority, own = self.identity()
+        tls = ssl.create_default_context(cafile=authority)
+        tls.load_cert_chain(own)
+        nodes = self.nodes()
+
+        def call(voter, method, body):
+            host, port = nodes[voter]["address"].rsplit(":", 1)
+            with contextlib.closing(http.client.HTTPSConnection(host, int(port) + 1, context=tls)) as connection:
+                connection.request("POST", f"/v3/maintenance/{method}", json.dumps(body))
+                return json.loads(connection.getresponse().read())
+
+        member = call(name, "status", {})["header"]["member_id"]
+        for voter in self.voters():
+            call(voter, "transfer-leadership", {"targetID": member})
+        until(lambda: call(name, "status", {}).get("leader") == member, f"{name} to lead etcd")
 
     def machine(self, name):
         return name

@@ -181,7 +181,12 @@ impl<S: Surroundings> Loop<S> {
                 self.start(output);
             }
             self.leaving.take_if(|_| self.node.has_left());
-            let first = inbox.recv_timeout(self.node.wake_after()).unwrap_or(Event::Input(Input::Tick));
+            let wait = self.node.wake_after();
+            let due = Instant::now() + wait;
+            let first = inbox.recv_timeout(wait).unwrap_or(Event::Input(Input::Tick));
+            if let Some(delay) = Instant::now().checked_duration_since(due) {
+                self.node.handle(self.clock.now(), Input::Overslept(delay));
+            }
             for event in std::iter::once(first).chain(inbox.try_iter().take(BATCH_MAX)) {
                 let input = match event {
                     Event::Input(input) => input,

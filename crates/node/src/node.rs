@@ -67,6 +67,8 @@ impl Node {
         let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, config.niceness)
             .map_err(no_thread)?;
 
+        let informed = driver.clone();
+        links.on_refusal(move |peer| informed.input(Input::Refused(peer)));
         let inbound = driver.clone();
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
         let observer = Observer::new(&config, driver.clone(), to_peers);

@@ -10,7 +10,7 @@ use crate::agenda::{Micros, SECOND};
 const LINE_MAX: usize = 600;
 
 /// What only a node's log shows: a phrase in it, and the name under which it is counted.
-const RECOVERIES: [(&str, &str); 11] = [
+const RECOVERIES: [(&str, &str); 12] = [
     (" is archived", "a job is archived"),
     ("some results is gone", "an archived job is rewound"),
     ("every copy of", "shards are taken for lost"),
@@ -20,6 +20,7 @@ const RECOVERIES: [(&str, &str); 11] = [
     ("rewinding", "a job is rewound"),
     ("gives way to job", "a job is paused for one of a higher priority"),
     ("before it in line", "a job that waits holds back another"),
+    (" stutters", "a node is found to stutter"),
     ("steps down", "a leader steps down"),
     ("gave different records", "a recomputation exposes a changed input"),
 ];

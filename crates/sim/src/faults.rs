@@ -31,7 +31,7 @@ pub enum Fault {
     Ambush,
     /// All but too few machines are down, for long enough that the job must say so.
     Shortage,
-    /// A process is stopped, and continued.
+    /// A process is stopped, and continued. Sometimes it goes on to stutter.
     Freeze,
     /// A driver's thread stalls while its tasks and its disk go on, so that much arrives at once.
     Stall,
@@ -121,7 +121,10 @@ impl World {
         let (host, length) = (self.victim(), self.dice.scale(10 * MILLI..=20 * SECOND));
         self.cluster.tell(format_args!("FAULT {fault:?} (n{host}, {} ms)", length / MILLI));
         let struck = match fault {
-            Fault::Kill => self.kill(host, length)?,
+            Fault::Kill => {
+                self.cluster.hosts[host].refuses = self.cluster.hosts[host].process.is_some() && self.dice.percent(50);
+                self.kill(host, length)?
+            }
             Fault::PowerCut => self.cut_power(host, length)?,
             Fault::Blackout => self.black_out(0, length)?,
             Fault::Shortage => {
@@ -136,7 +139,13 @@ impl World {
                 self.plots.ambush = Some(self.dice.one_of(&[Sent, Appended, Synced, Deleted, Proposed, Answered]));
                 true
             }
-            Fault::Freeze => self.cluster.freeze(host, length),
+            Fault::Freeze => {
+                if self.dice.percent(25) {
+                    let (stop, stops) = (self.dice.scale(50 * MILLI..=3 * SECOND), self.dice.among(2..=10));
+                    self.cluster.alarm(length + stop / 9, Alarm::Stutter { host, stop, stops });
+                }
+                self.cluster.freeze(host, length)
+            }
             Fault::Stall => self.cluster.stall(host, length / 10),
             Fault::Wipe | Fault::OldDisk | Fault::Corrupt | Fault::Scrap => self.damage(fault, host, length)?,
             Fault::Disaster => {
@@ -374,6 +383,7 @@ impl World {
         let (share, ways) =
             (self.dice.one_of(&[0, 40]), self.dice.one_of(&[[true, true], [true, false], [false, true]]));
         let inside: Vec<_> = ends.iter().copied().filter(|&end| end == host || self.dice.percent(share)).collect();
+        self.cluster.network.cuts_refuse = self.dice.percent(25);
         let spares_store = self.dice.percent(40);
         let mut links = Vec::new();
         for (a, b) in ends.iter().flat_map(|&a| ends.iter().map(move |&b| (a, b))) {

@@ -47,6 +47,8 @@ pub struct Host {
     pub process: Option<Process>,
     /// When the node last went down.
     pub down_since: Micros,
+    /// Whether its machine refuses connections while the node is down. Otherwise it is silent.
+    pub refuses: bool,
     /// Whether its node has been asked to leave.
     pub leaving: bool,
     /// Whether it has left for good.
@@ -116,6 +118,7 @@ impl Host {
             clock_skew: 0,
             process: None,
             down_since: 0,
+            refuses: false,
             leaving: false,
             retired: false,
             load,

@@ -59,6 +59,8 @@ pub struct Network {
     pub weather: Weather,
     /// When the last message that is repeated arrives again.
     pub last_echo: Micros,
+    /// Whether a cut refuses connections, as a firewall may, so that a living node seems to have died.
+    pub cuts_refuse: bool,
     dice: Dice,
     cut: BTreeSet<(usize, usize)>,
     /// The machines on the far side of a cut that goes both ways.
@@ -71,7 +73,16 @@ impl Network {
     /// A whole network in fair weather.
     pub fn new(dice: Dice) -> Network {
         let (cut, afar, sending_until, last_arrival) = Default::default();
-        Network { weather: Weather::FAIR, last_echo: 0, dice, cut, afar, sending_until, last_arrival }
+        Network {
+            weather: Weather::FAIR,
+            last_echo: 0,
+            cuts_refuse: false,
+            dice,
+            cut,
+            afar,
+            sending_until,
+            last_arrival,
+        }
     }
 
     /// Loses all that `from` sends to `to`, and nothing that goes the other way.
@@ -108,7 +119,7 @@ impl Network {
         let sent = self.sending_until.entry((from, lane)).or_default();
         *sent = now.max(*sent) + bytes * SECOND / weather.bytes_per_second;
         let mut arrival = *sent + weather.latency + self.dice.scale(0..=weather.jitter);
-        if !self.carries(from, to) || self.dice.percent(weather.loss_percent) {
+        if (!self.carries(from, to) && !self.cuts_refuse) || self.dice.percent(weather.loss_percent) {
             return [None, None];
         }
         if !weather.reorders {

@@ -83,6 +83,15 @@ pub struct Trial {
     /// Freezes each machine for 2 s, about once in 100 s; in learning, once in 200 rounds.
     #[arg(long)]
     pub freezes: bool,
+    /// From the submission on, lets one worker run for a tenth of each cycle of so many milliseconds.
+    #[arg(long)]
+    pub stutter: Option<u64>,
+    /// Makes that the leader.
+    #[arg(long, requires = "stutter")]
+    pub of_leader: bool,
+    /// Has the machines of killed nodes refuse connections, as after a crash. Otherwise they fall silent.
+    #[arg(long)]
+    pub refusals: bool,
     /// Kills this many machines for 10 s during the job, the leader first, and the last for good.
     #[arg(long, default_value_t = 0)]
     pub kills: usize,
@@ -132,6 +141,7 @@ enum Alarm {
     Submit,
     Ask(Request),
     Freeze,
+    Stutter(usize, Micros),
     Kill(usize),
     Massacre,
     Start(usize),
@@ -335,6 +345,10 @@ impl Course<'_> {
                     host.hardware.slowness_percent *= 1_000;
                 }
                 let workers: Vec<usize> = (0..nodes).filter(|&host| !cluster.hosts[host].leads()).collect();
+                if let Some(cycle) = self.trial.stutter {
+                    let leader = cluster.hosts.iter().position(Host::leads).filter(|_| self.trial.of_leader);
+                    cluster.alarm(0, Alarm::Stutter(leader.unwrap_or(workers[0]), cycle * MILLI));
+                }
                 let links = workers.iter().flat_map(|&from| workers.iter().map(move |&to| (from, to)));
                 let is_dead = |_: &_| self.trial.dead_links > 0 && self.dice.percent(self.trial.dead_links);
                 links.filter(is_dead).for_each(|(from, to)| cluster.network.cut(from, to));
@@ -350,11 +364,16 @@ impl Course<'_> {
                 cluster.freeze(self.dice.below(nodes), 2 * SECOND);
                 cluster.alarm(self.dice.among(0..=2 * self.trial.between_freezes() / nodes as u64), Alarm::Freeze);
             }
+            Alarm::Stutter(host, cycle) => {
+                cluster.freeze(host, cycle * 9 / 10);
+                cluster.alarm(cycle, Alarm::Stutter(host, cycle));
+            }
             Alarm::Kill(number) => {
                 let leader = (number == 0).then(|| cluster.hosts.iter().position(Host::leads)).flatten();
                 let host = leader.unwrap_or_else(|| self.dice.below(nodes));
                 cluster.tell(format_args!("n{host} is killed"));
                 cluster.kill(host);
+                cluster.hosts[host].refuses = self.trial.refusals;
                 cluster.hosts[host].retired |= number + 1 == self.trial.kills;
                 cluster.alarm(10 * SECOND, Alarm::Start(host));
             }
@@ -363,6 +382,7 @@ impl Course<'_> {
                 for host in leader.into_iter().chain((1..self.trial.massacre).map(|_| self.dice.below(nodes))) {
                     cluster.tell(format_args!("n{host} is killed"));
                     cluster.kill(host);
+                    cluster.hosts[host].refuses = self.trial.refusals;
                 }
             }
             Alarm::Start(host) => cluster.start(host),

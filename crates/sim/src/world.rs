@@ -66,6 +66,12 @@ pub enum Alarm {
     Remedy(Remedy),
     /// This host loses power.
     Ambush(usize),
+    /// This host is stopped so many more times, and runs for a tenth of the time.
+    Stutter {
+        host: usize,
+        stop: Micros,
+        stops: u64,
+    },
     /// The operator creates the cluster.
     Creation,
     /// The nodes look after their own etcd.
@@ -209,6 +215,11 @@ impl World {
             Alarm::Ambush(host) if self.storming => {
                 let length = self.dice.scale(10 * MILLI..=10 * SECOND);
                 self.cut_power(host, length)?;
+            }
+            Alarm::Stutter { host, stop, stops } => {
+                if self.storming && stops > 0 && self.cluster.freeze(host, stop) {
+                    self.cluster.alarm(stop + stop / 9, Alarm::Stutter { host, stop, stops: stops - 1 });
+                }
             }
             Alarm::Greetings => {
                 self.cluster.tend_etcd();

@@ -16,6 +16,9 @@ const SHORT_ROUNDS: Trial = Trial {
     straggler: false,
     starved_leader: false,
     freezes: false,
+    stutter: None,
+    of_leader: false,
+    refusals: false,
     kills: 0,
     massacre: 0,
     crowding: 1,
@@ -60,6 +63,27 @@ fn nor_does_a_leader_that_has_no_time_to_compute() {
     for trial in [SHORT_ROUNDS, LONG_ROUND] {
         let (even, starved) = (seconds(trial.clone()), seconds(Trial { starved_leader: true, ..trial }));
         assert!(starved <= 1.25 * even, "{even} s became {starved} s");
+    }
+}
+
+#[test]
+fn nor_does_a_worker_or_a_leader_that_stutters() {
+    let eight = Trial { nodes: 8, side: 4_096, tile_micros: 2_000, rounds: Some(450), ..SHORT_ROUNDS };
+    let seven = seconds(eight.clone()) * 8.0 / 7.0;
+    for cycle in [100, 500, 2_500] {
+        for of_leader in [false, true] {
+            let slowed = seconds(Trial { stutter: Some(cycle), of_leader, ..eight.clone() });
+            assert!(slowed <= 1.25 * seven, "{seven} s became {slowed} s in cycles of {cycle} ms, leader: {of_leader}");
+        }
+    }
+}
+
+#[test]
+fn a_crash_that_refuses_connections_stalls_a_job_for_under_two_seconds() {
+    let quick = Trial { tile_micros: 4_000, rounds: Some(200), refusals: true, ..SHORT_ROUNDS };
+    for massacre in [1, 2] {
+        let timing = Trial { massacre, ..quick.clone() }.run().unwrap_or_else(|violation| panic!("{violation}"));
+        assert!(timing.silence <= 2_000_000, "{timing}");
     }
 }
 

@@ -32,7 +32,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
 pub use seamline_protocol::voters::VOTERS_MAX;
-use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Membership};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -333,8 +333,10 @@ impl Etcd {
 
     async fn note_nodes(self: Arc<Self>, driver: Driver) {
         loop {
-            let members = driver.membership().await.members;
+            let Membership { members, ready, .. } = driver.membership().await;
             let pause = NOTE_EVERY + NOTE_PAUSE_PER_NODE * members.len() as u32;
+            let me = members.iter().find(|member| *member.profile.address == self.peers.address);
+            self.peers.set_stutters(ready && me.is_some_and(|me| me.stutters));
             if members.iter().any(|member| member.up) {
                 self.peers.note_nodes(members.iter().map(|member| member.profile.address.to_string()).collect()).await;
             }

@@ -41,6 +41,7 @@ pub struct Greeting {
     pub running_log: Option<Log>,
     /// It could start a member now.
     pub is_able: bool,
+    /// It wants no member, and asks to be relieved of any that it has.
     pub is_leaving: bool,
     /// It is trying to create a cluster just now.
     pub is_creating: bool,
@@ -82,6 +83,7 @@ struct Known {
     /// The nodes of this identity that have been heard, by address.
     heard: BTreeMap<String, Heard>,
     is_leaving: bool,
+    stutters: bool,
     is_creating: bool,
 }
 
@@ -131,6 +133,11 @@ impl Peers {
     /// Asks to be relieved of this node's member.
     pub fn begin_to_leave(&self) {
         self.known.lock().unwrap().is_leaving = true;
+    }
+
+    /// While the node stutters it asks for the same, since every commit might wait for it.
+    pub fn set_stutters(&self, stutters: bool) {
+        self.known.lock().unwrap().stutters = stutters;
     }
 
     pub fn set_creating(&self, is_creating: bool) {
@@ -202,7 +209,7 @@ impl Peers {
             member: self.supervisor.state(),
             running_log: None,
             is_able: self.supervisor.is_able(),
-            is_leaving: known.is_leaving,
+            is_leaving: known.is_leaving || known.stutters,
             callers: known.heard.len(),
             salvage_error: self.salvage_error.lock().unwrap().clone(),
         }

@@ -1,11 +1,12 @@
 //! The sending side: a bounded queue for each peer and lane, and a task that empties it into a stream.
 //!
-//! A dead peer refuses the connection, and its queue is thrown away. A frozen one stops reading, and its queue fills
-//! until an unanswered ping ends the stream. Neither delays a packet to anybody else.
+//! A dead peer refuses the connection, which is reported, and its queue is thrown away. A frozen one stops reading, and
+//! its queue fills until an unanswered ping ends the stream. Neither delays a packet to anybody else.
 
 use std::collections::{HashMap, VecDeque};
+use std::io::ErrorKind;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use futures_util::{Stream, StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
 use seamline_protocol::{Address, Lane};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -43,6 +45,9 @@ const BULK_PING_TIMEOUT: Duration = Duration::from_secs(15);
 /// The wait after a failure, so that a dead peer is not called once for each packet.
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 
+/// A process that ends closes its sockets one by one, and has closed them all after this long.
+const EXIT_TIME: Duration = Duration::from_millis(5);
+
 /// A stream that has carried nothing for this long is closed.
 const IDLE_MAX: Duration = Duration::from_secs(20);
 
@@ -54,6 +59,7 @@ pub(crate) struct Links {
     runtime: Handle,
     open: Mutex<HashMap<(Address, Lane), Arc<Link>>>,
     lane_bytes: [AtomicUsize; 2],
+    on_refusal: OnceLock<Box<dyn Fn(Address) + Send + Sync>>,
 }
 
 struct Link {
@@ -72,8 +78,20 @@ struct Queue {
 impl Links {
     /// Must be called on the runtime that is to do the sending.
     pub fn new(cluster: &str, tls: Arc<ClientConfig>, traffic: Arc<Traffic>) -> Arc<Links> {
-        let (cluster, runtime) = (cluster.to_owned(), Handle::current());
-        Arc::new(Links { cluster, tls, traffic, runtime, open: Mutex::default(), lane_bytes: Default::default() })
+        Arc::new(Links {
+            cluster: cluster.to_owned(),
+            tls,
+            traffic,
+            runtime: Handle::current(),
+            open: Mutex::default(),
+            lane_bytes: Default::default(),
+            on_refusal: OnceLock::new(),
+        })
+    }
+
+    /// Has `report` called with each peer that is found not to listen on the control lane.
+    pub fn on_refusal(&self, report: impl Fn(Address) + Send + Sync + 'static) {
+        self.on_refusal.get_or_init(|| Box::new(report));
     }
 
     /// Queues a packet, or drops it if there is no room. Never waits, and may be called from any thread.
@@ -110,13 +128,23 @@ impl Links {
                 tracing::debug!(peer = %link.address, lane = lane_name(link.lane), %error, "a stream failed");
                 let dropped = std::iter::from_fn(|| self.pop(&link)).count();
                 self.traffic.dropped_packets.fetch_add(dropped as u64, Relaxed);
-                sleep(RECONNECT_AFTER).await;
+                tokio::join!(self.report_if_refused(&link), sleep(RECONNECT_AFTER));
             }
             let mut open = self.open.lock().unwrap();
             if link.queue.lock().unwrap().packets.is_empty() {
                 open.remove(&(link.address.clone(), link.lane));
                 return;
             }
+        }
+    }
+
+    /// A stream can fail for many reasons. Only a refusal of a new connection says that the process is gone.
+    async fn report_if_refused(&self, link: &Link) {
+        let Some(report) = self.on_refusal.get().filter(|_| link.lane == Lane::Control) else { return };
+        sleep(EXIT_TIME).await;
+        let outcome = timeout(RECONNECT_AFTER, TcpStream::connect(&*link.address)).await;
+        if matches!(outcome, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused) {
+            report(link.address.clone());
         }
     }
 

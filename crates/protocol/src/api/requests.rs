@@ -409,6 +409,8 @@ pub struct Member {
     pub incarnation: u64,
     /// Whether the leader hears from it.
     pub up: bool,
+    /// Whether it is stopped so often that the others do its work.
+    pub stutters: bool,
 }
 
 /// How far one node has come with its shards of a job. It is for people to look at, and nothing is decided by it.

@@ -3,7 +3,7 @@
 //! Who leads is the value of one key of etcd, the [`Leadership`]. Every transaction of the leader compares that key with
 //! the value that it last wrote and writes a new one, so a deposed leader can commit nothing, and neither can one whose
 //! etcd has gone backwards. There are no leases: a node that has heard nothing from the leader, and sees the key stand
-//! still as well, swaps itself in.
+//! still as well, swaps itself in. So does one whose connection the leader's machine refuses, and that takes no waiting.
 //!
 //! A read may be stale. So whatever a node concludes from one, it acts by a swap that compares the value that it read.
 
@@ -48,6 +48,8 @@ pub struct Candidate {
     pub silence: Duration,
     /// A node without a view would make a poorer leader.
     pub has_view: bool,
+    /// A term whose leader has refused it a connection.
+    pub dead_term: Option<u64>,
     pub leads: bool,
 }
 
@@ -190,7 +192,8 @@ impl Election {
         self.loss.as_ref().filter(|(term, _)| *term == leadership.term).map(|(_, evidence)| evidence.clone())
     }
 
-    fn is_vacant(&self, cx: &Context, leadership: &Leadership, Candidate { silence, has_view, .. }: Candidate) -> bool {
+    fn is_vacant(&self, cx: &Context, leadership: &Leadership, candidate: Candidate) -> bool {
+        let Candidate { silence, has_view, dead_term, .. } = candidate;
         let (heartbeat, timeout) = (cx.config.heartbeat, cx.config.failure_timeout);
         let timeout = if has_view { timeout } else { timeout + heartbeat };
         // A leader that takes over a crowd has the most to do at first, and a successor would have it all to do again.
@@ -202,6 +205,7 @@ impl Election {
         // A new leader is weak until nodes join it, so we try that first.
         let is_out_of_reach = leadership.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
         let is_ours_to_take = leadership.term == 0
+            || dead_term == Some(leadership.term)
             || leadership.incarnation == cx.config.incarnation
             || leadership.heir.as_ref() == Some(cx.address());
         cx.now >= self.abstain_until && (is_ours_to_take || (still && silence >= timeout) || is_out_of_reach)

@@ -55,6 +55,8 @@ pub struct Follower {
     /// The leader's address and term, from etcd.
     leader: Option<(Address, u64)>,
     session: Option<Session>,
+    /// The leader has refused a connection, and has not been heard since.
+    is_leader_dead: bool,
     last_heard: Duration,
     last_sent: Option<Duration>,
     /// When a leader that takes jobs was last seen to commit. To be heard is not enough: it may have lost etcd long ago.
@@ -88,13 +90,25 @@ impl Follower {
         }
     }
 
+    pub fn give_up_leader(&mut self) {
+        self.is_leader_dead = true;
+    }
+
+    /// The leader's term, if the leader is known to have died in it.
+    pub fn dead_term(&self) -> Option<u64> {
+        self.leader.as_ref().filter(|_| self.is_leader_dead).map(|&(_, term)| term)
+    }
+
     pub fn forget_leader(&mut self) {
         self.leader = None;
         self.end_session();
     }
 
     pub fn end_session(&mut self) {
-        (self.session, self.last_sent, self.is_current) = (None, None, false);
+        self.session = None;
+        self.last_sent = None;
+        self.is_current = false;
+        self.is_leader_dead = false;
     }
 
     pub fn has_ticket(&self, ticket: u64) -> bool {
@@ -188,6 +202,7 @@ impl Follower {
     ) -> Option<BTreeSet<JobId>> {
         let session = self.session.as_mut().filter(|session| session.ticket == news.ticket)?;
         self.last_heard = cx.now;
+        self.is_leader_dead = false;
         if self.is_current && session.serial.is_some_and(|serial| serial < news.serial) {
             self.last_commit = cx.now;
         }

@@ -4,3 +4,4 @@ pub mod election;
 pub mod follower;
 pub mod leader;
 pub mod leadership;
+pub mod stalls;

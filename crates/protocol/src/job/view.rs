@@ -216,13 +216,12 @@ impl View {
         self.members.get(self.slot(id)?.runner? as usize)
     }
 
-    /// A shard's replicas, `me` first if it is one.
+    /// A shard's replicas, `me` first if it is one, and those that stutter last.
     pub fn replicas(&self, id: ShardId, me: &Address) -> Vec<&Address> {
         let places = self.slot(id).map_or(&[][..], |slot| &slot.replicas);
-        let members = places.iter().filter_map(|&place| self.members.get(place as usize));
-        let mut replicas: Vec<_> = members.map(|member| &member.profile.address).collect();
-        replicas.sort_by_key(|&address| address != me);
-        replicas
+        let mut replicas: Vec<_> = places.iter().filter_map(|&place| self.members.get(place as usize)).collect();
+        replicas.sort_by_key(|member| (member.profile.address != *me, member.stutters));
+        replicas.into_iter().map(|member| &member.profile.address).collect()
     }
 }
 

@@ -11,6 +11,7 @@ use crate::control::election::Election;
 use crate::control::follower::{CROWD, Follower};
 use crate::control::leader::{Leader, Snapshot};
 use crate::control::leadership::Leadership;
+use crate::control::stalls::Stalls;
 use crate::gateway::fetch::Fetcher;
 use crate::gateway::front::{Front, Situation};
 use crate::job::ledger::Part;
@@ -48,7 +49,8 @@ pub struct Node {
     leaving: bool,
     /// Whether anything has happened since the consequences were last drawn.
     stirred: bool,
-    last_tick: Duration,
+    next_tick: Duration,
+    stalls: Stalls,
     reported_disk_error: bool,
 }
 
@@ -74,7 +76,8 @@ impl Node {
             salvaged: Vec::new(),
             leaving: false,
             stirred: false,
-            last_tick: Duration::ZERO,
+            next_tick: Duration::ZERO,
+            stalls: Stalls::default(),
             reported_disk_error: false,
         }
     }
@@ -86,6 +89,8 @@ impl Node {
         self.stirred = true;
         match input {
             Input::Tick => {}
+            Input::Overslept(stall) => self.stalls.add(cx.now, stall),
+            Input::Refused(peer) => self.refused(&peer),
             Input::Leave => (self.leaving, self.blobs.leaving) = (true, true),
             Input::Packet(packet) if packet.onward().is_some() => {
                 let is_for_member = packet.onward().is_some_and(|to| self.world.view.place_of(to).is_some());
@@ -127,7 +132,7 @@ impl Node {
         let due = [self.report_due(), self.storage.due(&self.cx), self.cx.links.due(self.cx.linger()), news]
             .into_iter()
             .flatten()
-            .fold(self.last_tick + self.tick_period(), Duration::min);
+            .fold(self.next_tick, Duration::min);
         due.saturating_sub(self.cx.now).max(Duration::from_micros(100))
     }
 
@@ -270,8 +275,8 @@ impl Node {
         if !self.started && self.storage.is_ready() {
             self.start();
         }
-        if self.cx.since(self.last_tick) >= self.tick_period() {
-            self.last_tick = self.cx.now;
+        if self.cx.now >= self.next_tick {
+            self.next_tick = self.cx.now + self.draw_tick_period();
             self.tick();
         }
         loop {
@@ -322,7 +327,7 @@ impl Node {
             self.lead_alone();
         }
         while let Some(leader) = self.leader.as_mut().filter(|leader| leader.resignation.is_none()) {
-            if self.leaving {
+            if self.leaving || leader.should_hand_over(&self.cx) {
                 leader.abdicate(&mut self.cx);
             }
             leader.flush(&mut self.cx, &mut self.programs);
@@ -381,8 +386,10 @@ impl Node {
         })
     }
 
-    fn tick_period(&self) -> Duration {
-        self.cx.config.heartbeat / 5
+    /// A fifth of a heartbeat on average. Even ticks could fall in step with a stutter, and never be late.
+    fn draw_tick_period(&mut self) -> Duration {
+        let percent = 10 + (self.cx.new_nonce() % 21) as u32;
+        self.cx.config.heartbeat * percent / 100
     }
 
     fn tick(&mut self) {
@@ -404,7 +411,12 @@ impl Node {
         self.follower.tick(cx, world);
         let (silence, has_leader) = (self.follower.silence(cx), self.follower.leader().is_some());
         let pause = pause_between_looks(cx, world, silence);
-        if self.leader.is_none() && !cx.config.is_alone() && (!has_leader || silence > cx.config.heartbeat + pause) {
+        if self.follower.dead_term().is_some() {
+            self.election.look(cx, Duration::ZERO);
+        } else if self.leader.is_none()
+            && !cx.config.is_alone()
+            && (!has_leader || silence > cx.config.heartbeat + pause)
+        {
             self.election.look(cx, pause);
         }
         self.leader.iter_mut().for_each(|leader| leader.tick(cx));
@@ -439,6 +451,7 @@ impl Node {
             disk_error: self.disk_error().cloned(),
             disk_used: self.storage.bytes() + self.blobs.bytes() + self.cx.spilled_bytes,
             leaving: self.leaving,
+            stall_level: self.stalls.level(self.cx.now),
             pins: std::mem::take(&mut self.fetcher.pins),
             wire_bytes: std::mem::take(&mut self.cx.wire_bytes).into_iter().collect(),
             ..Report::default()

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Node;
 use crate::api::{Address, BlobId, JobId, Refusal, Request, Users};
 use crate::control::election::{Candidate, Outcome, Succession};
+use crate::control::follower::CROWD;
 use crate::control::leader::Leader;
 use crate::gateway::fetch::Wanted;
 use crate::runtime::driver::{DiskOp, DiskReply, EtcdReply, Output};
@@ -87,6 +88,16 @@ impl Node {
             (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
             (Message::Repayment(paid), _) => worker.repay(cx, world, paid),
             (message, _) => self.blobs.receive(cx, world, storage.bytes(), from, message),
+        }
+    }
+
+    /// A peer has probably died. If it was the leader, only a few nodes hurry to etcd, and the winner tells the rest.
+    pub(super) fn refused(&mut self, peer: &Address) {
+        if let Some(leader) = &mut self.leader {
+            leader.refused(&mut self.cx, peer);
+        } else if self.follower.leader() == Some(peer) && self.world.me.is_some_and(|me| (me as usize) < CROWD) {
+            self.follower.give_up_leader();
+            self.election.look(&mut self.cx, Duration::ZERO);
         }
     }
 
@@ -223,6 +234,7 @@ impl Node {
         let candidate = Candidate {
             silence: self.follower.silence(cx),
             has_view: self.world.me.is_some(),
+            dead_term: self.follower.dead_term(),
             leads: self.leader.is_some(),
         };
         match self.election.etcd_done(cx, id, outcome, candidate) {

@@ -1,6 +1,7 @@
 //! What passes between a [`Node`](crate::Node) and the code that drives it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_model::{InputError, Program};
@@ -14,6 +15,10 @@ use crate::transport::message::Lane;
 pub enum Input {
     /// Time passed; see [`Node::wake_after`](crate::Node::wake_after).
     Tick,
+    /// The driver woke so much later than it had asked to. Time that it spent on the node's own work does not count.
+    Overslept(Duration),
+    /// A peer's machine refused a connection, so the peer has probably died. Without this its silence would tell.
+    Refused(Address),
     /// The node is to hand over its work and its copies; see [`Node::has_left`](crate::Node::has_left).
     Leave,
     /// A peer's packet arrived, on either lane.

@@ -211,6 +211,8 @@ pub struct Report {
     pub disk_error: Option<String>,
     pub disk_used: u64,
     pub leaving: bool,
+    /// How much the node has lately been stopped against its will.
+    pub stall_level: Duration,
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,

@@ -9,7 +9,7 @@ mod outputs;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::{
@@ -195,6 +195,7 @@ impl<A> Cluster<A> {
             tamper(&mut node);
         }
         *process = Some(Process::new(node, life, now));
+        self.hosts[host].refuses = false;
         self.tell(format_args!("n{host} starts"));
         if let Some(identity) = self.hosts[host].disk.identity.clone() {
             self.give(host, Input::Identity(identity));
@@ -323,6 +324,9 @@ impl<A> Cluster<A> {
         let mut chores = process.inbox.len() as u64;
         process.turn_due = false;
         let began = Instant::now();
+        if process.awake_since == now && process.tick_at < now {
+            process.node.handle(clock, Input::Overslept(Duration::from_micros(now - process.tick_at)));
+        }
         process.inbox.drain(..).for_each(|input| process.node.handle(clock, input));
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         self.hosts[host].load.thinking += began.elapsed();

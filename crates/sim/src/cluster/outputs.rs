@@ -87,6 +87,12 @@ impl<A> Cluster<A> {
 
     pub(super) fn receive(&mut self, from: usize, to: usize, lane: Lane, packet: Bytes) {
         if self.hosts[to].process.is_none() || !self.network.carries(from, to) {
+            let is_refused =
+                if self.network.carries(from, to) { self.hosts[to].refuses } else { self.network.cuts_refuse };
+            if is_refused && lane == Lane::Control {
+                self.chronicle.reach("a connection is refused");
+                self.give(from, Input::Refused(self.hosts[to].config.profile.address.clone()));
+            }
             return;
         }
         if lane == Lane::Control {

@@ -156,6 +156,7 @@ impl Leader {
             self.resignation = Some("etcd does not answer".into());
         }
         sessions::end_silent(cx, &mut self.nodes, &mut self.jobs);
+        sessions::find_stutterers(cx, &mut self.nodes);
         self.resign_if_blind(cx);
         if self.phase < Phase::Leading {
             return;
@@ -297,6 +298,16 @@ impl Leader {
         self.broadcaster.answer(place);
     }
 
+    /// A node's machine has refused a connection.
+    pub fn refused(&mut self, cx: &mut Context, address: &Address) {
+        let Some(&place) = self.nodes.places.get(address) else { return };
+        if self.nodes.view().members[place as usize].up {
+            self.takeover.do_not_wait_for(address);
+            self.nodes.note_crash(cx);
+            sessions::mark_down(cx, &mut self.nodes, &mut self.jobs, place);
+        }
+    }
+
     /// Takes the users that a survivor has kept.
     pub fn take_users(&mut self, users: Users) {
         if self.committer.leadership.recovering && users.version > self.jobs.drafted_users.version {
@@ -354,14 +365,21 @@ impl Leader {
 
 /// How it leaves office.
 impl Leader {
-    /// Takes a leader that is leaving a step further: it names an heir, and once that is committed, resigns.
+    /// Whether its own node stutters, or it has already begun to hand over.
+    pub fn should_hand_over(&self, cx: &Context) -> bool {
+        let stutters = self.nodes.places.get(cx.address()).is_some_and(|&me| self.nodes.stutters(me));
+        let has_better_heir = || self.heir(cx).is_some_and(|heir| !self.nodes.stutters(self.nodes.places[heir]));
+        self.committer.leadership.heir.is_some() || (stutters && has_better_heir())
+    }
+
+    /// Takes a handover a step further: the leader names an heir, and once that is committed, resigns.
     pub fn abdicate(&mut self, cx: &mut Context) {
         if self.phase < Phase::Leading || !self.committer.is_idle() {
             return;
         }
         if let Some(heir) = &self.committer.leadership.heir {
             cx.send(heir, Message::Hello);
-            self.resignation = Some("it is leaving".into());
+            self.resignation = Some(format!("it hands over to {heir}"));
         } else if let Some(heir) = self.heir(cx) {
             self.committer.leadership.heir = Some(heir.clone());
             self.committer.commit(cx, None, Vec::new(), std::iter::empty());
@@ -370,8 +388,9 @@ impl Leader {
 
     /// A node that could take over.
     pub fn heir(&self, cx: &Context) -> Option<&Address> {
-        let staying = self.nodes.up.iter().filter(|(_, peer)| !peer.leaving);
-        staying.map(|(&place, _)| self.nodes.address(place)).rfind(|&address| address != cx.address())
+        let staying = self.nodes.up.iter().filter(|(_, peer)| !peer.leaving).map(|(&place, _)| place);
+        let others = staying.filter(|&place| self.nodes.address(place) != cx.address());
+        others.max_by_key(|&place| !self.nodes.stutters(place)).map(|place| self.nodes.address(place))
     }
 
     pub fn etcd_error(&self) -> Option<&String> {

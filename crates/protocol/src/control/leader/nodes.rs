@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use seamline_model::InputError;
 
-use crate::api::{Address, JobId, Profile};
+use crate::api::{Address, JobId, Member, Profile};
 use crate::codec::encode;
 use crate::job::ledger::Version;
 use crate::job::plan::{RunId, ShardId};
@@ -101,6 +101,7 @@ pub struct Peer {
     pub disk_error: Option<String>,
     pub disk_used: u64,
     pub leaving: bool,
+    pub stall_level: Duration,
     pub appetite: Appetite,
     /// It has been told whom to help since its last report.
     pub has_lender: bool,
@@ -148,10 +149,16 @@ pub struct Offer {
 pub struct Absence {
     /// When a node last came or went.
     pub last_turnover: Duration,
+    last_crash: Option<Duration>,
     most_are_up: bool,
 }
 
 impl Absence {
+    /// Whether a node has crashed so lately that it may be restarting, with all its copies.
+    pub fn may_be_a_restart(self, cx: &Context) -> bool {
+        self.last_crash.is_some_and(|crash| cx.since(crash) < cx.config.failure_timeout)
+    }
+
     /// Whether it is time to give up on the return of copies that have been missed since some moment.
     pub fn has_lasted(self, cx: &Context, since: Duration) -> bool {
         cx.since(since.max(self.last_turnover)) > cx.config.failure_timeout * if self.most_are_up { 3 } else { 15 }
@@ -166,6 +173,7 @@ pub struct Nodes {
     /// Since when each member that is down has been known to be.
     pub down_since: BTreeMap<Address, Duration>,
     last_turnover: Duration,
+    last_crash: Option<Duration>,
     generation: u64,
 }
 
@@ -179,6 +187,7 @@ impl Nodes {
             offers: BTreeMap::new(),
             down_since: BTreeMap::new(),
             last_turnover: cx.now,
+            last_crash: None,
             generation: 0,
         }
     }
@@ -221,7 +230,7 @@ impl Nodes {
     }
 
     pub fn absence(&self) -> Absence {
-        Absence { last_turnover: self.last_turnover, most_are_up: self.most_are_up() }
+        Absence { last_turnover: self.last_turnover, last_crash: self.last_crash, most_are_up: self.most_are_up() }
     }
 
     /// Rises whenever a node comes, goes, or becomes able or unable to do something.
@@ -232,6 +241,21 @@ impl Nodes {
     /// A node has come or gone.
     pub fn note_turnover(&mut self, cx: &Context) {
         self.last_turnover = cx.now;
+        self.generation += 1;
+    }
+
+    /// A node has been given up at once, and not for its silence.
+    pub fn note_crash(&mut self, cx: &Context) {
+        self.last_crash = Some(cx.now);
+    }
+
+    pub fn stutters(&self, place: Place) -> bool {
+        self.view().members[place as usize].stutters
+    }
+
+    pub fn set_stutters(&mut self, place: Place, stutters: bool) {
+        let member = Member { stutters, ..self.view().members[place as usize].clone() };
+        self.board.post(Change::Member(place, member));
         self.generation += 1;
     }
 

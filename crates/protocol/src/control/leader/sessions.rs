@@ -1,13 +1,16 @@
 //! The leader's dealings with each node: letting it join, taking its reports, giving it up.
 
+use std::time::Duration;
+
 use seamline_model::InputError;
 
 use super::jobs::{Job, Jobs};
 use super::nodes::{Nodes, Offer, Peer};
 use crate::api::{Address, Bug, Member, Profile};
+use crate::control::stalls;
 use crate::job::view::{Change, Place, slot_changes};
 use crate::runtime::context::Context;
-use crate::transport::message::{Join, Lane, Message, Report, Subject};
+use crate::transport::message::{Appetite, Join, Lane, Message, Report, Subject};
 
 /// More nodes than this, and than a sixteenth of all, seldom die at once.
 const FEW_NODES: usize = 8;
@@ -36,6 +39,7 @@ pub fn renew(
         admit(cx, nodes, jobs, profile, offer);
     }
     let place = nodes.places[from];
+    let stutters = nodes.stutters(place);
     let peer = nodes.up.get_mut(&place).filter(|peer| report.number > peer.report)?;
     peer.rejected.clear();
     if report.view != peer.view {
@@ -46,7 +50,8 @@ pub fn renew(
     peer.view = report.view;
     peer.disk_used = report.disk_used;
     peer.loads = std::mem::take(&mut report.loads).into_iter().collect();
-    peer.appetite = report.appetite;
+    peer.appetite = if stutters { Appetite::None } else { report.appetite };
+    peer.stall_level = report.stall_level;
     peer.users_version = report.users_version;
     for &(job, version) in &report.ledgers {
         peer.ledgers.insert(job, version);
@@ -102,7 +107,8 @@ fn admit(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs, profile: Profile,
     if nodes.view().members.get(place as usize).is_some_and(|known| known.incarnation != offer.incarnation) {
         suspect_shards_of(nodes, jobs, place);
     }
-    let member = Member { profile, incarnation: offer.incarnation, up: true };
+    let stutters = nodes.view().members.get(place as usize).is_some_and(|known| known.stutters);
+    let member = Member { profile, incarnation: offer.incarnation, up: true, stutters };
     if nodes.view().members.get(place as usize) != Some(&member) {
         nodes.board.post(Change::Member(place, member));
     }
@@ -161,6 +167,22 @@ pub fn end_silent(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
     let silent = nodes.up.iter().filter(|(_, peer)| cx.since(peer.last_heard) > patience);
     for place in silent.map(|(&place, _)| place).collect::<Vec<_>>() {
         mark_down(cx, nodes, jobs, place);
+    }
+}
+
+/// Takes note of the nodes that have begun to [stutter](stalls), and of those that have ceased to.
+pub fn find_stutterers(cx: &mut Context, nodes: &mut Nodes) {
+    let levels: Vec<(Place, Duration)> = nodes.up.iter().map(|(&place, peer)| (place, peer.stall_level)).collect();
+    let mut sorted: Vec<Duration> = levels.iter().map(|&(_, level)| level).collect();
+    sorted.sort_unstable();
+    for (place, level) in levels {
+        let did_before = nodes.stutters(place);
+        let stutters = stalls::stutters(level, sorted[sorted.len() / 2], did_before);
+        if stutters != did_before {
+            let news = if stutters { "stutters" } else { "runs smoothly again" };
+            cx.log(format!("{} {news}", nodes.profile(place).name));
+            nodes.set_stutters(place, stutters);
+        }
     }
 }
 

@@ -42,6 +42,13 @@ impl Takeover {
         Takeover { began: cx.now, expected: expected_nodes(cx, last, view), predecessor: last.address.clone() }
     }
 
+    /// A node that the last leader counted on has died.
+    pub fn do_not_wait_for(&mut self, address: &Address) {
+        if let Some(expected) = self.expected.as_mut().filter(|_| *address != self.predecessor) {
+            *expected = expected.saturating_sub(1).max(1);
+        }
+    }
+
     /// Whether enough nodes have shown what they have. To lead sooner would be safe, but would take
     /// the copies of those that are late for lost.
     pub fn has_gathered(&self, cx: &Context, nodes: &Nodes, jobs: &Jobs) -> bool {

@@ -42,7 +42,8 @@ impl Job {
         if lost.iter().any(|&shard| !slots[shard as usize].lost) {
             // Nobody waits for the results of an ended job, so nodes that have only just gone get time to come back.
             let can_wait = self.committed.has_ended() && self.pins.is_empty() && !is_rewound;
-            if can_wait && cx.since(absence.last_turnover) < 3 * cx.config.failure_timeout {
+            let is_recent = cx.since(absence.last_turnover) < 3 * cx.config.failure_timeout;
+            if (can_wait && is_recent) || absence.may_be_a_restart(cx) {
                 return;
             }
             cx.log(format!(

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::placement::spared;
+use super::placement::is_spared;
 use super::pool::Pool;
 use crate::api::{JobId, JobState};
 use crate::codec::mix;
@@ -173,7 +173,7 @@ fn settled_loads(cx: &Context, nodes: &Nodes, job: &Job) -> Vec<(Place, Load)> {
     let run = job.committed.run();
     let is_able = |peer: &Peer| is_prompt(cx, peer) && peer.can_run(run.job);
     let settled = nodes.up.iter().filter(|(_, peer)| peer.view >= Some(peer.reassigned) && is_able(peer));
-    let settled = settled.filter(|(place, _)| Some(**place) != spared(cx, nodes, job));
+    let settled = settled.filter(|(place, _)| !is_spared(cx, nodes, job, **place));
     let load = |(&place, peer): (&Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());
     let mut loads: Vec<(Place, Load)> = settled.map(load).collect();
     loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));

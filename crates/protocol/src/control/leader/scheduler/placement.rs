@@ -17,10 +17,11 @@ use crate::runtime::context::Context;
 /// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
 pub const GROUP: Shard = 8;
 
-/// The leader of a crowd, or a slow one, may have no time to compute, and every round would wait for its shards.
-pub fn spared(cx: &Context, nodes: &Nodes, job: &Job) -> Option<Place> {
-    let has_no_time = nodes.up.len() > CROWD || job.spares_leader;
-    nodes.places.get(cx.address()).copied().filter(|_| has_no_time)
+/// Whether a node may have no time to compute, so that every round would wait for its shards. That goes for one that
+/// stutters, for the leader of a crowd, and for a slow leader.
+pub fn is_spared(cx: &Context, nodes: &Nodes, job: &Job, place: Place) -> bool {
+    let is_leading_hard = nodes.up.len() > CROWD || job.spares_leader;
+    nodes.stutters(place) || (is_leading_hard && nodes.address(place) == cx.address())
 }
 
 /// Says whether the job is left waiting for room. One that is [held](super) by another is not even tried.
@@ -52,10 +53,8 @@ pub fn place_job(
         (Some(reason), ..) => JobState::Paused(reason),
         (None, Some(ahead), _) => wait(format!("job {ahead} is before it in line, and waits for memory or disk")),
         (None, None, Some(reason)) => JobState::Queued(reason),
-        (None, None, None) => {
-            assign_runners(nodes, spared(cx, nodes, job), pool, job, &plan.as_placed(started), &mut slots)
-                .map_or_else(wait, |()| JobState::Running)
-        }
+        (None, None, None) => assign_runners(cx, nodes, pool, job, &plan.as_placed(started), &mut slots)
+            .map_or_else(wait, |()| JobState::Running),
     };
     let lacks_room = is_tried && state != JobState::Running && !job.committed.has_ended();
     if state == JobState::Running && old.iter().all(|slot| slot.runner.is_none()) {
@@ -150,11 +149,11 @@ fn lack_of_machines(cx: &Context, nodes: &Nodes) -> Option<String> {
     })
 }
 
-/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory. The
-/// `spared` node gets some only if they fit nowhere else.
+/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory. Nodes
+/// that are [spared](is_spared) get some only if they fit nowhere else.
 fn assign_runners(
+    cx: &Context,
     nodes: &Nodes,
-    spared: Option<Place>,
     pool: &mut Pool,
     job: &Job,
     plan: &Plan,
@@ -165,8 +164,8 @@ fn assign_runners(
     // By name, so that after a power cut a shard is likely to run where it did, beside a copy of its log.
     let mut candidates: Vec<Place> = nodes.up.keys().copied().filter(|&place| can_run(place)).collect();
     candidates.sort_by_key(|&place| &nodes.profile(place).name);
-    for spared in [spared, None] {
-        let will_do = |place: Place| can_run(place) && Some(place) != spared;
+    for may_spare in [true, false] {
+        let will_do = |place: Place| can_run(place) && !(may_spare && is_spared(cx, nodes, job, place));
         let needs_runner = |slot: &&mut Slot| job.needs_runner(slot) && !slot.runner.is_some_and(will_do);
         let orphans: Vec<&mut Slot> = slots.iter_mut().filter(needs_runner).collect();
         let willing: Vec<Place> = candidates.iter().copied().filter(|&place| will_do(place)).collect();

@@ -35,8 +35,9 @@ A window remains. If two voters stop at once they are removed one after the othe
 
 ## Creating a cluster on full disks
 The test that we restored showed two faults. A seed with a full disk kept the others from creating the cluster, because its address came first. And a disk with room for
-the identity but not for etcd's log got an identity that no etcd could serve. Now a node without 70 MB offers no member. A seed no longer says that it *has* the order, but
-that it is *carrying it out*, and two that see each other both retry after a random pause. That also closes a race in which two orders could make two clusters.
+the identity but not for etcd's log got an identity that no etcd could serve. Now a node without 70 MB offers no member. 
+Our first way to choose among several nodes with the order was a flag, "I am creating", at which any other backed off. The test hung once in nine runs. We had not kept the logs, but only seeds are
+asked for the flag, so two nodes that are not both seeds could each create a cluster. Now a creator reserves every seed for 3 s, in a fixed order, and one that fails lets that lapse.
 
 ## A planted bug that had become hard to catch
 With the new timing, thousands of seeds went by without catching the leader that trusts a stale read. It needs a takeover in the few seconds in which etcd is flaky. Half of

@@ -4,6 +4,7 @@
 //! the identity into the etcd that those start. If it dies on the way, the cluster pauses, and can be recovered.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -23,6 +24,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const BOOTSTRAP_LIMIT: Duration = Duration::from_secs(10);
 const CALLS_AT_ONCE: usize = 64;
 
+/// How long a seed stays reserved for the node that is creating a cluster.
+const RESERVATION: Duration = Duration::from_secs(3);
+
 /// How long `recover` waits for a quorum, which outlasts an election and a cold start.
 const QUORUM_WAIT: Duration = Duration::from_secs(10);
 
@@ -38,24 +42,17 @@ pub struct Bootstrap {
 }
 
 /// Creates a cluster once the operator has ordered it, unless this node finds one to join first.
-///
-/// Several seeds may have the order. Each says that it is creating before it asks the others, and gives up if another
-/// says so too, so at most one goes on. All try again after a pause of random length.
 pub async fn create_when_ordered(etcd: &Etcd) {
     let mut last_reason = String::new();
     while etcd.peers.identity().is_none() {
-        if etcd.peers.folder.has_order() {
-            etcd.peers.set_creating(true);
-            let outcome = create(etcd).await;
-            etcd.peers.set_creating(false);
-            if let Err(reason) = outcome
-                && reason != last_reason
-            {
-                tracing::info!("the cluster is not created yet: {reason}");
-                last_reason = reason;
-            }
+        if etcd.peers.folder.has_order()
+            && let Err(reason) = create(etcd).await
+            && reason != last_reason
+        {
+            tracing::info!("the cluster is not created yet: {reason}");
+            last_reason = reason;
         }
-        sleep(RETRY_AFTER * (10 + random() % 20) as u32 / 10).await;
+        sleep(RETRY_AFTER).await;
     }
 }
 
@@ -77,12 +74,43 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
         if answer.identity.is_some() {
             return Ok(());
         }
-        if answer.is_creating && answer.address != peers.address {
-            return Err(format!("{seed} has the same order"));
-        }
         nodes.push(answer);
     }
-    found(etcd, &identity, &nodes, None).await
+    let outcome = match reserve_seeds(peers).await {
+        Ok(()) => found(etcd, &identity, &nodes, None).await,
+        refusal => refusal,
+    };
+    if outcome.is_err() {
+        // The fault may be this node's own, such as a full disk. So it lets its reservations lapse.
+        sleep(RESERVATION + Duration::from_millis(1000 + random() % 1000)).await;
+    }
+    outcome
+}
+
+/// Several nodes may have the order. Each seed is reserved for one of them at a time, so only one can get all seeds.
+async fn reserve_seeds(peers: &Peers) -> Result<(), String> {
+    for seed in BTreeSet::from_iter(&peers.seeds) {
+        if !peers.call(seed, "reserve", &peers.address, RESERVATION).await.unwrap_or(false) {
+            return Err(format!("another node has the same order, and has reserved the seed {seed}"));
+        }
+    }
+    Ok(())
+}
+
+/// The node whose cluster a seed has promised to join, and when it promised.
+#[derive(Default)]
+pub struct Reservation(Mutex<Option<(String, Instant)>>);
+
+impl Reservation {
+    /// Makes the promise to this `creator`, unless one to another still holds.
+    pub fn grant(&self, creator: String) -> bool {
+        let mut promise = self.0.lock().unwrap();
+        let is_free = promise.as_ref().is_none_or(|(other, since)| *other == creator || since.elapsed() > RESERVATION);
+        if is_free {
+            *promise = Some((creator, Instant::now()));
+        }
+        is_free
+    }
 }
 
 /// Gives the survivors a new identity and a new etcd, and returns that identity, unless the cluster needs none.

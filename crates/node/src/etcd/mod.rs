@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use axum::extract::State;
 use axum::routing::post;
 use axum::{Json, Router};
 use bytes::Bytes;
@@ -43,7 +44,8 @@ use self::directory::client_url;
 use self::duties::Duties;
 use self::folder::Folder;
 pub use self::folder::{Creation, order_creation};
-use self::peers::Peers;
+use self::founding::{Bootstrap, Reservation};
+use self::peers::{Greeting, Peers};
 pub use self::process::Program;
 use self::supervisor::{MemberState, Supervisor};
 use crate::driver::Driver;
@@ -101,6 +103,7 @@ pub(crate) struct Etcd {
     http: reqwest::Client,
     /// The nonce of the identity that the protocol has been given, or 0.
     told: AtomicU64,
+    reservation: Reservation,
     recovering: tokio::sync::Mutex<()>,
     /// All work is done here. The member is killed when the thread that started it ends.
     runtime: Handle,
@@ -133,6 +136,7 @@ impl Etcd {
             cluster: node.cluster.clone(),
             http,
             told: AtomicU64::new(0),
+            reservation: Reservation::default(),
             recovering: Default::default(),
             runtime,
         })
@@ -155,19 +159,13 @@ impl Etcd {
     /// The routes through which nodes talk about etcd. Nobody else may reach them.
     pub fn routes(self: &Arc<Self>) -> Router {
         let route = |name: &str| format!("/v1/peer/{}/{name}", self.cluster);
-        let [a, b, c, d] = std::array::from_fn(|_| self.clone());
-        let greet = async move |Json(greeting)| Json(a.run(async |etcd| etcd.peers.answer(greeting).await).await);
-        let join = async move |Json(invitation)| {
-            Json(b.run(async |etcd| duties::join(&etcd.peers, &etcd.http, invitation).await).await)
-        };
-        let bootstrap = async move |Json(order)| {
-            Json(c.run(async move |etcd| founding::bootstrap(&etcd.peers, &order).await).await)
-        };
         Router::new()
-            .route(&route("greet"), post(greet))
-            .route(&route("join"), post(join))
-            .route(&route("bootstrap"), post(bootstrap))
-            .route(&route("addresses"), post(async move || Json(d.peers.addresses())))
+            .route(&route("greet"), post(answer_greeting))
+            .route(&route("join"), post(answer_invitation))
+            .route(&route("reserve"), post(answer_reservation))
+            .route(&route("bootstrap"), post(answer_bootstrap))
+            .route(&route("addresses"), post(async |State(etcd): Own| Json(etcd.peers.addresses())))
+            .with_state(self.clone())
     }
 
     /// Does some work in a task of its own, so that a caller who hangs up cannot leave it half done.
@@ -343,6 +341,25 @@ impl Etcd {
             sleep(pause).await;
         }
     }
+}
+
+/// What a route's handler gets of its own node.
+type Own = State<Arc<Etcd>>;
+
+async fn answer_greeting(State(etcd): Own, Json(greeting): Json<Greeting>) -> Json<Greeting> {
+    Json(etcd.run(async |etcd| etcd.peers.answer(greeting).await).await)
+}
+
+async fn answer_invitation(State(etcd): Own, Json(invitation): Json<Greeting>) -> Json<Result<(), String>> {
+    Json(etcd.run(async |etcd| duties::join(&etcd.peers, &etcd.http, invitation).await).await)
+}
+
+async fn answer_reservation(State(etcd): Own, Json(creator): Json<String>) -> Json<bool> {
+    Json(etcd.peers.identity().is_none() && etcd.reservation.grant(creator))
+}
+
+async fn answer_bootstrap(State(etcd): Own, Json(order): Json<Bootstrap>) -> Json<Result<(), String>> {
+    Json(etcd.run(async move |etcd| founding::bootstrap(&etcd.peers, &order).await).await)
 }
 
 /// What all of a cluster's keys begin with.

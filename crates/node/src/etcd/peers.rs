@@ -43,8 +43,6 @@ pub struct Greeting {
     pub is_able: bool,
     /// It wants no member, and asks to be relieved of any that it has.
     pub is_leaving: bool,
-    /// It is trying to create a cluster just now.
-    pub is_creating: bool,
     /// How many nodes have greeted it. The more there are, the less often each should.
     pub callers: usize,
     /// Why the data of its old member could not be read for the last recovery.
@@ -84,7 +82,6 @@ struct Known {
     heard: BTreeMap<String, Heard>,
     is_leaving: bool,
     stutters: bool,
-    is_creating: bool,
 }
 
 struct Heard {
@@ -138,10 +135,6 @@ impl Peers {
     /// While the node stutters it asks for the same, since every commit might wait for it.
     pub fn set_stutters(&self, stutters: bool) {
         self.known.lock().unwrap().stutters = stutters;
-    }
-
-    pub fn set_creating(&self, is_creating: bool) {
-        self.known.lock().unwrap().is_creating = is_creating;
     }
 
     /// Every address that this node knows, its own included.
@@ -203,7 +196,6 @@ impl Peers {
         Greeting {
             address: self.address.clone(),
             machine: self.machine.clone(),
-            is_creating: known.is_creating,
             identity,
             directory: known.directory.clone(),
             member: self.supervisor.state(),

@@ -9,7 +9,7 @@
 //! | [`graph`] | The region graph, and its pieces |
 //! | `image` | Features and annotations, to learn from |
 //! | [`codec`], [`report`] | The bytes of records, and the events that clients see |
-//! | `isa`, [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
+//! | [`simd`], [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
 //!
 //! Nothing here knows of files, sockets, threads or time.
 
@@ -20,11 +20,11 @@ pub mod codec;
 pub mod controller;
 pub mod graph;
 pub mod report;
+pub mod simd;
 
 mod dense;
 mod grid;
 mod image;
-mod isa;
 mod lockstep;
 pub mod math;
 mod program;
@@ -34,8 +34,8 @@ mod wrapper;
 pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
 pub use image::{Image, Pixels, Scene, UNLABELED};
-pub use isa::{Isa, Level};
 pub use lockstep::{Lockstep, inbox};
 pub use program::{Decision, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
+pub use simd::{Isa, Level};
 pub use tiling::{Side, Tiling};
 pub use wrapper::{Wrapped, Wrapper};

@@ -37,7 +37,8 @@ A window remains. If two voters stop at once they are removed one after the othe
 The test that we restored showed two faults. A seed with a full disk kept the others from creating the cluster, because its address came first. And a disk with room for
 the identity but not for etcd's log got an identity that no etcd could serve. Now a node without 70 MB offers no member. 
 Our first way to choose among several nodes with the order was a flag, "I am creating", at which any other backed off. The test hung once in nine runs. We had not kept the logs, but only seeds are
-asked for the flag, so two nodes that are not both seeds could each create a cluster. Now a creator reserves every seed for 3 s, in a fixed order, and one that fails lets that lapse.
+asked for the flag, so two nodes that are not both seeds could each create a cluster. Now a creator reserves every seed for 3 s, in a fixed order, and one that fails lets that lapse. Those that are refused must ask again at once: when they rested too,
+a node with a full disk kept winning, and the test failed once in eight.
 
 ## A planted bug that had become hard to catch
 With the new timing, thousands of seeds went by without catching the leader that trusts a stale read. It needs a takeover in the few seconds in which etcd is flaky. Half of

@@ -23,7 +23,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(8);
 pub struct Client {
     http: reqwest::Client,
     prefix: String,
-    favourite: AtomicUsize,
+    current_member: AtomicUsize,
     term: AtomicU64,
     /// Calls that have failed since the last success.
     failures: AtomicU32,
@@ -32,16 +32,16 @@ pub struct Client {
 impl Client {
     /// A client for the keys under `prefix`. Clients with different values of `first` start at different members.
     pub fn new(http: reqwest::Client, prefix: String, first: u16) -> Client {
-        Client { http, prefix, favourite: AtomicUsize::new(first.into()), term: 0.into(), failures: 0.into() }
+        Client { http, prefix, current_member: AtomicUsize::new(first.into()), term: 0.into(), failures: 0.into() }
     }
 
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
     pub async fn apply(&self, urls: &[String], op: &EtcdOp) -> Result<EtcdReply, CallError> {
         let mut failure = CallError::NotSent("any address".into());
-        let first = self.favourite.load(Relaxed);
+        let first = self.current_member.load(Relaxed);
         for turn in first..first + urls.len() {
             let member = Gateway::new(&self.http, &urls[turn % urls.len()]);
-            match self.attend(&member, member.apply(&self.prefix, op)).await {
+            match self.wait_for(&member, member.apply(&self.prefix, op)).await {
                 Ok((reply, term)) => {
                     self.term.store(term, Relaxed);
                     self.failures.store(0, Relaxed);
@@ -50,7 +50,7 @@ impl Client {
                 Err(error) => failure = error,
             }
             self.failures.fetch_add(1, Relaxed);
-            self.favourite.store(turn + 1, Relaxed);
+            self.current_member.store(turn + 1, Relaxed);
             if matches!((&failure, op), (CallError::Unknown(..), EtcdOp::Swap { .. })) {
                 break;
             }
@@ -59,7 +59,7 @@ impl Client {
     }
 
     /// Waits for a call to a member, for as long as that is worth it.
-    async fn attend<T>(
+    async fn wait_for<T>(
         &self,
         member: &Gateway,
         call: impl Future<Output = Result<T, CallError>>,

@@ -42,20 +42,20 @@ pub struct Duties {
     /// Counted from the first greeting that failed, so that a node which was frozen itself accuses nobody.
     silent_since: BTreeMap<MemberId, Instant>,
     /// The most nodes that any answering node knows.
-    crowd: u32,
+    cluster_size: u32,
     /// Whether any node that has a member answered in the last round.
     has_reached_a_member: bool,
 }
 
 impl Duties {
     pub fn new(peers: Arc<Peers>) -> Duties {
-        Duties { peers, silent_since: BTreeMap::new(), crowd: 0, has_reached_a_member: false }
+        Duties { peers, silent_since: BTreeMap::new(), cluster_size: 0, has_reached_a_member: false }
     }
 
     /// Runs for ever.
     pub async fn run(mut self) {
         loop {
-            let pause = self.round().await;
+            let pause = self.take_turn().await;
             sleep(pause).await;
             let leads = matches!(self.peers.supervisor.state(), MemberState::Running { role: Role::Leader, .. });
             if !leads && self.peers.trouble.borrow().is_none() {
@@ -65,7 +65,7 @@ impl Duties {
     }
 
     /// Greets the members, does what is due, and says how long to pause.
-    async fn round(&mut self) -> Duration {
+    async fn take_turn(&mut self) -> Duration {
         let peers = self.peers.clone();
         let identity = peers.identity();
         let before = peers.supervisor.state();
@@ -76,7 +76,7 @@ impl Duties {
         };
         let asked = Instant::now();
         let answers = self.greet().await;
-        self.crowd = answers.iter().map(|answer| answer.callers as u32).fold(self.crowd, u32::max);
+        self.cluster_size = answers.iter().map(|answer| answer.callers as u32).fold(self.cluster_size, u32::max);
 
         self.has_reached_a_member = answers.iter().any(|answer| answer.member != MemberState::Absent);
         let has_leader = answers.iter().any(|answer| answer.member.has_leader());
@@ -93,16 +93,16 @@ impl Duties {
             _ => {}
         }
         self.silent_since.clear();
-        PAUSE + self.crowds_share()
+        PAUSE + self.pause_for_size()
     }
 
     fn idle_pause(&self) -> Duration {
-        IDLE_PAUSE + 9 * self.crowds_share()
+        IDLE_PAUSE + 9 * self.pause_for_size()
     }
 
-    fn crowds_share(&self) -> Duration {
+    fn pause_for_size(&self) -> Duration {
         let is_member = self.peers.directory().at(&self.peers.address).is_some();
-        if is_member { Duration::ZERO } else { PAUSE_PER_NODE * self.crowd }
+        if is_member { Duration::ZERO } else { PAUSE_PER_NODE * self.cluster_size }
     }
 
     /// Greets the members, and other nodes in case the members have moved or the cluster has been recovered.
@@ -163,13 +163,13 @@ impl Duties {
             let health = self.health(id, answers.iter().find(|answer| answer.address == address));
             members.push(Member { id, node: Candidate { address, machine }, is_learner, health });
         }
-        let candidates = self.peers.candidates(PAUSE + IDLE_PAUSE + 10 * PAUSE_PER_NODE * self.crowd);
+        let candidates = self.peers.candidates(PAUSE + IDLE_PAUSE + 10 * PAUSE_PER_NODE * self.cluster_size);
         let Some(change) = voters::next_change(&members, &candidates) else {
             return if members.iter().any(|member| member.is_learner) { SHORT_PAUSE } else { PAUSE };
         };
 
         let gateway = &self.peers.supervisor.gateway;
-        if !succeeds(settle(gateway)).await {
+        if !succeeds(commit_two_writes(gateway)).await {
             return PAUSE;
         }
         let machine_of = |id| members.iter().find(|member| member.id == id).map_or("", |member| &member.node.machine);
@@ -241,7 +241,7 @@ pub async fn join(peers: &Peers, http: &reqwest::Client, invitation: Greeting) -
 
 /// Commits two writes. A majority then has on disk that the last change of membership is over, and any stopped voter is
 /// behind them. Without that, a power cut in the next change could leave a cold start waiting for a removed voter.
-async fn settle(gateway: &Gateway) -> Result<(), CallError> {
+async fn commit_two_writes(gateway: &Gateway) -> Result<(), CallError> {
     let put = vec![("settled".into(), Bytes::new())];
     let write = EtcdOp::Swap { key: "never set".into(), expect: None, put, delete: Vec::new() };
     for _ in 0..2 {

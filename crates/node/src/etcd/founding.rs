@@ -76,13 +76,11 @@ async fn create(etcd: &Etcd) -> Result<(), String> {
         }
         nodes.push(answer);
     }
-    let outcome = match reserve_seeds(peers).await {
-        Ok(()) => found(etcd, &identity, &nodes, None).await,
-        refusal => refusal,
-    };
+    reserve_seeds(peers).await?;
+    let outcome = found(etcd, &identity, &nodes, None).await;
     if outcome.is_err() {
         // The fault may be this node's own, such as a full disk. So it lets its reservations lapse.
-        sleep(RESERVATION + Duration::from_millis(1000 + random() % 1000)).await;
+        sleep(RESERVATION + 10 * RETRY_AFTER).await;
     }
     outcome
 }

@@ -182,7 +182,8 @@ impl Etcd {
 
     /// What this node knows.
     pub fn report(&self) -> EtcdReport {
-        let (identity, directory) = (self.peers.identity(), self.peers.directory());
+        let identity = self.peers.identity();
+        let directory = self.peers.directory();
         let is_listed = |id| directory.voters().any(|voter| voter.id == id);
         EtcdReport {
             recoveries: identity.as_ref().map_or(0, |identity| identity.recoveries),

@@ -339,7 +339,9 @@ impl Peers {
             );
         }
         let directory = self.directory();
-        let (mut running, mut silent, mut lost) = (0, Vec::new(), Vec::new());
+        let mut running = 0;
+        let mut silent = Vec::new();
+        let mut lost = Vec::new();
         for voter in directory.voters() {
             match answers.iter().find(|answer| answer.address == voter.address) {
                 None => silent.push(voter.machine.as_str()),

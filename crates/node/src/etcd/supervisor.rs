@@ -78,12 +78,12 @@ pub struct Supervisor {
     certificates: Identity,
     state: Mutex<MemberState>,
     rest_until: Mutex<Instant>,
-    slot: tokio::sync::Mutex<Slot>,
+    process: tokio::sync::Mutex<Process>,
 }
 
 /// Whoever holds this may start and stop the member.
 #[derive(Default)]
-struct Slot {
+struct Process {
     identity: Option<ClusterIdentity>,
     child: Option<Child>,
     /// For how long the child has given no status. It is added up try by try, so a pause of the machine hardly counts.
@@ -109,7 +109,7 @@ impl Supervisor {
             certificates,
             state: Mutex::new(log.map_or(MemberState::Absent, MemberState::Stopped)),
             rest_until: Mutex::new(Instant::now()),
-            slot: tokio::sync::Mutex::new(Slot { identity, ..Slot::default() }),
+            process: tokio::sync::Mutex::new(Process { identity, ..Process::default() }),
         }
     }
 
@@ -135,30 +135,30 @@ impl Supervisor {
 
     /// Stops the member, and runs only members of this identity's etcd from now on.
     pub async fn switch_to(&self, identity: &ClusterIdentity) {
-        let mut slot = self.slot.lock().await;
-        slot.stop().await;
-        slot.identity = Some(identity.clone());
+        let mut process = self.process.lock().await;
+        process.stop().await;
+        process.identity = Some(identity.clone());
         // There is a log already if only the identity's own file was damaged.
         self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
     }
 
     /// Starts the member on its data, if that still has the `log` for which a cold start was allowed.
     pub async fn restart(&self, identity: &ClusterIdentity, log: Log) -> io::Result<()> {
-        let mut slot = self.slot_of(identity).await?;
+        let mut process = self.process_of(identity).await?;
         if self.state() != MemberState::Stopped(log) {
             return Err(io::Error::other("the member has changed meanwhile"));
         }
-        self.spawn(&mut slot, identity, Start::Restart)
+        self.spawn(&mut process, identity, Start::Restart)
     }
 
     /// Starts a member with no data, in place of any that the node had.
     pub async fn start_afresh(&self, identity: &ClusterIdentity, start: Start<'_>) -> io::Result<()> {
-        let mut slot = self.slot_of(identity).await?;
-        slot.stop().await;
+        let mut process = self.process_of(identity).await?;
+        process.stop().await;
         self.set_state(MemberState::Absent);
         let (folder, wiped) = (self.folder.clone(), identity.clone());
         spawn_blocking(move || folder.wipe_member(&wiped)).await??;
-        self.spawn(&mut slot, identity, start)
+        self.spawn(&mut process, identity, start)
     }
 
     /// Starts an etcd that is none of the cluster's, on a copy of old data, at an `address` that nobody else knows.
@@ -172,22 +172,22 @@ impl Supervisor {
         self.program.as_ref().ok_or_else(|| io::Error::other("this node has no etcd program"))
     }
 
-    async fn slot_of(&self, identity: &ClusterIdentity) -> io::Result<tokio::sync::MutexGuard<'_, Slot>> {
-        let slot = self.slot.lock().await;
-        if slot.identity.as_ref() != Some(identity) {
+    async fn process_of(&self, identity: &ClusterIdentity) -> io::Result<tokio::sync::MutexGuard<'_, Process>> {
+        let process = self.process.lock().await;
+        if process.identity.as_ref() != Some(identity) {
             return Err(io::Error::other("the cluster has been recovered meanwhile"));
         }
-        Ok(slot)
+        Ok(process)
     }
 
-    fn spawn(&self, slot: &mut Slot, identity: &ClusterIdentity, start: Start) -> io::Result<()> {
+    fn spawn(&self, process: &mut Process, identity: &ClusterIdentity, start: Start) -> io::Result<()> {
         let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
             let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
             self.program()?
                 .spawn(&Place { listen: &self.listen, address: &self.address, data, certificates, log }, start)
         });
-        slot.child = Some(spawned.inspect_err(|_| self.rest())?);
-        slot.silence = Duration::ZERO;
+        process.child = Some(spawned.inspect_err(|_| self.rest())?);
+        process.silence = Duration::ZERO;
         self.set_state(MemberState::Starting);
         Ok(())
     }
@@ -199,28 +199,28 @@ impl Supervisor {
     /// Keeps [`Supervisor::state`] up to date, for ever.
     pub async fn watch(&self) {
         loop {
-            let Some(pid) = self.slot.lock().await.pid() else {
+            let Some(pid) = self.process.lock().await.pid() else {
                 sleep(LOOK_EVERY).await;
                 continue;
             };
             let asked = Instant::now();
             let status = timeout(STATUS_LIMIT, self.gateway.status()).await.ok().and_then(Result::ok);
-            let mut slot = self.slot.lock().await;
-            if slot.pid() == Some(pid) {
-                slot.silence += asked.elapsed().min(STATUS_LIMIT) + LOOK_EVERY;
-                self.examine(&mut slot, status).await;
+            let mut process = self.process.lock().await;
+            if process.pid() == Some(pid) {
+                process.silence += asked.elapsed().min(STATUS_LIMIT) + LOOK_EVERY;
+                self.examine(&mut process, status).await;
             }
-            drop(slot);
+            drop(process);
             sleep(if self.state().has_leader() { LOOK_CALMLY_EVERY } else { LOOK_EVERY }).await;
         }
     }
 
-    async fn examine(&self, slot: &mut Slot, status: Option<Status>) {
-        let exit = slot.child.as_mut().and_then(|child| child.try_wait().ok()?);
-        if exit.is_some() || (status.is_none() && slot.silence > HANG) {
-            self.bury(slot, exit).await;
+    async fn examine(&self, process: &mut Process, status: Option<Status>) {
+        let exit = process.child.as_mut().and_then(|child| child.try_wait().ok()?);
+        if exit.is_some() || (status.is_none() && process.silence > HANG) {
+            self.clean_up(process, exit).await;
         } else if let Some(Status { header, leader, is_learner, .. }) = status {
-            slot.silence = Duration::ZERO;
+            process.silence = Duration::ZERO;
             let id = header.member_id;
             let role = match leader {
                 0 => Role::Leaderless,
@@ -235,8 +235,8 @@ impl Supervisor {
     }
 
     /// Deals with a member that has exited, or hangs.
-    async fn bury(&self, slot: &mut Slot, exit: Option<ExitStatus>) {
-        slot.stop().await;
+    async fn clean_up(&self, process: &mut Process, exit: Option<ExitStatus>) {
+        process.stop().await;
         let log_file = self.folder.member_log();
         match exit {
             Some(exit) if exit.success() => tracing::info!("etcd: this node's member was removed, and has stopped"),
@@ -249,12 +249,12 @@ impl Supervisor {
             self.set_state(MemberState::Absent);
             sleep(REST).await;
         }
-        let identity = slot.identity.as_ref().expect("a member runs under an identity");
+        let identity = process.identity.as_ref().expect("a member runs under an identity");
         self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
     }
 }
 
-impl Slot {
+impl Process {
     fn pid(&self) -> Option<u32> {
         self.child.as_ref()?.id()
     }

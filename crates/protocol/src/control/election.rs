@@ -61,7 +61,8 @@ pub struct Election {
     /// The leadership's last value, and when that was first seen.
     seen: Option<(Bytes, Duration)>,
     /// The term that it names, and when that was first seen.
-    term: (u64, Duration),
+    term: u64,
+    term_seen: Duration,
     has_seen_a_takeover: bool,
     /// The highest serial that this node knows etcd to have committed.
     highest_serial: u64,
@@ -170,9 +171,10 @@ impl Election {
         if self.seen.as_ref().is_none_or(|(seen, _)| seen != value) {
             self.seen = Some((value.clone(), cx.now));
         }
-        if leadership.term != self.term.0 {
-            self.has_seen_a_takeover = self.term.0 != 0;
-            self.term = (leadership.term, cx.now);
+        if leadership.term != self.term {
+            self.has_seen_a_takeover = self.term != 0;
+            self.term = leadership.term;
+            self.term_seen = cx.now;
         }
         if !candidate.leads && self.is_vacant(cx, &leadership, candidate) {
             self.claim(cx, value, leadership);
@@ -192,23 +194,40 @@ impl Election {
         self.loss.as_ref().filter(|(term, _)| *term == leadership.term).map(|(_, evidence)| evidence.clone())
     }
 
+    /// Whether this node may claim the lead.
     fn is_vacant(&self, cx: &Context, leadership: &Leadership, candidate: Candidate) -> bool {
-        let Candidate { silence, has_view, dead_term, .. } = candidate;
-        let (heartbeat, timeout) = (cx.config.heartbeat, cx.config.failure_timeout);
-        let timeout = if has_view { timeout } else { timeout + heartbeat };
-        // A leader that takes over a crowd has the most to do at first, and a successor would have it all to do again.
-        let is_settling_in = leadership.nodes as usize > CROWD && cx.since(self.term.1) < 8 * timeout;
-        let timeout = if is_settling_in && self.has_seen_a_takeover { 3 * timeout } else { timeout };
+        if cx.now < self.abstain_until {
+            return false;
+        }
+        let has_no_leader = leadership.term == 0 || candidate.dead_term == Some(leadership.term);
+        let is_ours = leadership.incarnation == cx.config.incarnation || leadership.heir.as_ref() == Some(cx.address());
+        if has_no_leader || is_ours {
+            return true;
+        }
+
+        let timeout = self.election_timeout(cx, leadership, candidate);
         // Looking began two heartbeats into the silence, and the leader's last transaction may be younger than that.
-        let still =
-            self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) + 3 * heartbeat >= timeout.max(5 * heartbeat));
+        let stillness_needed = timeout.saturating_sub(3 * cx.config.heartbeat).max(2 * cx.config.heartbeat);
+        let stands_still = self.seen.as_ref().is_some_and(|(_, since)| cx.since(*since) >= stillness_needed);
+        let seems_dead = stands_still && candidate.silence >= timeout;
         // A new leader is weak until nodes join it, so we try that first.
-        let is_out_of_reach = leadership.weak && silence >= 2 * timeout && cx.since(self.term.1) >= timeout;
-        let is_ours_to_take = leadership.term == 0
-            || dead_term == Some(leadership.term)
-            || leadership.incarnation == cx.config.incarnation
-            || leadership.heir.as_ref() == Some(cx.address());
-        cx.now >= self.abstain_until && (is_ours_to_take || (still && silence >= timeout) || is_out_of_reach)
+        let is_out_of_reach =
+            leadership.weak && candidate.silence >= 2 * timeout && cx.since(self.term_seen) >= timeout;
+        seems_dead || is_out_of_reach
+    }
+
+    /// The silence after which this node takes the leader for dead.
+    fn election_timeout(&self, cx: &Context, leadership: &Leadership, candidate: Candidate) -> Duration {
+        let mut timeout = cx.config.failure_timeout;
+        if !candidate.has_view {
+            timeout += cx.config.heartbeat;
+        }
+        // A leader that takes over a crowd has the most to do at first, and a successor would have it all to do again.
+        let is_settling_in = leadership.nodes as usize > CROWD && cx.since(self.term_seen) < 8 * timeout;
+        if is_settling_in && self.has_seen_a_takeover {
+            timeout *= 3;
+        }
+        timeout
     }
 
     fn claim(&mut self, cx: &mut Context, value: &Bytes, last: Leadership) {

@@ -26,15 +26,20 @@ const GAP_PER_NODE: Duration = Duration::from_micros(200);
 /// So many nodes may all turn to etcd, or to the leader, at one moment.
 pub const CROWD: usize = 32;
 
+/// The least time between two reports, or two broadcasts, among so many nodes.
 pub fn gap(cx: &Context, nodes: usize) -> Duration {
     (GAP_PER_NODE * nodes.saturating_sub(1) as u32).min(cx.config.heartbeat / 2)
 }
 
 #[derive(Default)]
 struct Session {
+    /// The leader's random name for the session.
     ticket: u64,
+    /// That of the last report.
     number: u64,
+    /// Whether any report has been acknowledged.
     acknowledged: bool,
+    /// The version of the view that has come in this session.
     view: Option<u64>,
     /// The serial of the leader's last transaction, as its latest news gave it.
     serial: Option<u64>,
@@ -126,12 +131,15 @@ impl Follower {
         let expected =
             self.leader.as_ref().is_some_and(|leader| leader.1 == term) && incarnation == cx.config.incarnation;
         if expected && self.session.is_none() {
-            (self.session, self.last_sent) = (Some(Session { ticket, ..Session::default() }), None);
+            self.session = Some(Session { ticket, ..Session::default() });
+            self.last_sent = None;
             self.last_heard = cx.now;
             world.mirror.changed = world.mirror.ledgers.keys().copied().collect();
             replica.results.report_all();
             replica.changed = replica.shards().collect();
-            replica.changed.clone().into_iter().for_each(|of| replica.reported(of, None));
+            for of in replica.changed.clone() {
+                replica.reported(of, None);
+            }
         }
     }
 
@@ -164,8 +172,12 @@ impl Follower {
         let Some(session) = &mut self.session else {
             return cx.send(leader, Message::Join(Join { term: *term, incarnation: cx.config.incarnation }));
         };
-        (session.number, session.waiting, session.owes_receipt) = (session.number + 1, true, false);
-        (report.ticket, report.number, report.view) = (session.ticket, session.number, session.view);
+        session.number += 1;
+        session.waiting = true;
+        session.owes_receipt = false;
+        report.ticket = session.ticket;
+        report.number = session.number;
+        report.view = session.view;
         report.profile = (!session.acknowledged).then(|| cx.config.profile.clone());
         session.copies.extend(std::mem::take(&mut replica.changed).into_iter().map(|of| (of, 0)));
         for (&of, next) in &mut session.copies {
@@ -180,9 +192,11 @@ impl Follower {
         report.recoveries = world.mirror.recoveries;
         report.users_version = world.mirror.users.version;
         for (job, version) in session.lacking.drain(..) {
-            report.offers.extend(world.ledger(job).map(|ledger| ledger.since(&version.unwrap_or_default())));
+            let Some(ledger) = world.ledger(job) else { continue };
+            let mut offer = ledger.since(&version.unwrap_or_default());
+            offer.truncate(Delta::BYTES);
+            report.offers.push(offer);
         }
-        report.offers.iter_mut().for_each(|offer| _ = offer.truncate(Delta::BYTES));
         cx.send(leader, Message::Report(Box::new(report)));
     }
 
@@ -208,11 +222,14 @@ impl Follower {
         }
         session.serial = session.serial.max(Some(news.serial));
         if session.waiting && news.report == session.number {
-            (session.waiting, session.acknowledged) = (false, true);
+            session.waiting = false;
+            session.acknowledged = true;
             session.ledgers.clear();
             session.results.clear();
             session.lacking.clone_from(&news.lacking);
-            std::mem::take(&mut session.copies).into_iter().for_each(|(of, next)| replica.reported(of, Some(next)));
+            for (of, next) in std::mem::take(&mut session.copies) {
+                replica.reported(of, Some(next));
+            }
         }
         let update = news.view.as_ref().filter(|update| Some(update.version) > session.view);
         Some(update.and_then(|update| self.take_view(cx, world, update)).unwrap_or_default())
@@ -220,7 +237,8 @@ impl Follower {
 
     /// Applies the changes that are new, if they follow on from the view that we have. Gives the jobs that they touch.
     fn take_view(&mut self, cx: &Context, world: &mut World, update: &ViewNews) -> Option<BTreeSet<JobId>> {
-        let (session, changes) = (self.session.as_mut()?, decode::<Vec<Change>>(&update.changes)?);
+        let session = self.session.as_mut()?;
+        let changes: Vec<Change> = decode(&update.changes)?;
         session.owes_receipt |= update.is_large();
         let mut touched = BTreeSet::new();
         let seen = if update.whole {
@@ -234,7 +252,8 @@ impl Follower {
             self.has_new_members |= matches!(change, Change::Member(..));
             world.view.apply(change);
         }
-        (session.view, self.is_current) = (Some(update.version), true);
+        session.view = Some(update.version);
+        self.is_current = true;
         if update.whole || world.me.is_none() || changes.iter().any(|change| matches!(change, Change::Depart(_))) {
             world.me = world.view.place_of(cx.address());
         }

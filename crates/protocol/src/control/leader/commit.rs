@@ -86,12 +86,11 @@ pub struct Committer {
 
 impl Committer {
     pub fn new(cx: &mut Context, leadership: Leadership) -> Committer {
-        let (stored, step) = (encode(&leadership), (!cx.config.is_alone()).then_some(Step::Load));
         let mut committer = Committer {
             confirmed_serial: leadership.serial,
+            stored: encode(&leadership),
             leadership,
-            stored,
-            step,
+            step: (!cx.config.is_alone()).then_some(Step::Load),
             op: None,
             sent: cx.now,
             began: (cx.now, cx.wall),
@@ -184,7 +183,8 @@ impl Committer {
                 EtcdOp::Swap { key: LEADER_KEY.into(), expect: Some(self.stored.clone()), put, delete }
             }
         };
-        (self.op, self.sent) = (Some(cx.etcd(op)), cx.now);
+        self.op = Some(cx.etcd(op));
+        self.sent = cx.now;
     }
 
     /// Repeats a step that failed or was never answered.

@@ -3,6 +3,8 @@
 //! A link never resends. It only knows what is *in flight*: sent, with no later packet known to have arrived. That is
 //! enough to [limit the bytes](window) in flight, and to ignore a repeated request whose answer is still on its way, so the
 //! layers above may ask as often as they like without making a slow link slower. Small messages bypass all this.
+//!
+//! Packets are numbered and acknowledged as in QUIC (RFC 9002), whose words we use.
 
 mod packet;
 mod peer;
@@ -15,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 pub use packet::Packet;
-use packet::{Fragment, Way, Wish};
-use peer::{FRAGMENT_BYTES, Flight, Link};
+use packet::{Ack, AckRequest, Fragment, Path};
+use peer::{FRAGMENT_BYTES, Link, SentPacket};
 use window::Window;
 
 use crate::api::{Address, Config};
@@ -25,8 +27,8 @@ use crate::transport::message::{Lane, Message, Subject};
 
 const SMALL_BYTES: usize = 1 << 10;
 /// No link has more in flight, however quick it is.
-const FLYING_BYTES_MAX: usize = 2 << 20;
-/// A flight that is this old has left our own queue. Its peer may be frozen, and must not hold up the others.
+const BYTES_IN_FLIGHT_MAX: usize = 2 << 20;
+/// A packet that is this old has left our own queue. Its peer may be frozen, and must not hold up the others.
 const STALE: Duration = window::QUEUE_TIME.saturating_mul(4);
 
 type Key = (Address, Lane);
@@ -50,15 +52,16 @@ pub struct Links {
     last_number: u64,
     links: BTreeMap<Key, Link>,
     /// The links that may have something to send.
-    stirred: BTreeSet<Key>,
-    /// Those with records that may wait for company, and when such were last sent.
-    gathering: (BTreeSet<Key>, Duration),
+    ready: BTreeSet<Key>,
+    /// Those with small records that are being batched, and when the last batch was sent.
+    batched: BTreeSet<Key>,
+    last_batch: Duration,
     queued_bytes: usize,
     /// That of the bulk lane as a whole.
     window: Window,
-    /// The flights that count against it, by number: when they were sent, and their bytes.
-    flying: BTreeMap<u64, (Duration, usize)>,
-    flying_bytes: usize,
+    /// The packets in flight that count against it, by number: when they were sent, and their bytes.
+    in_flight: BTreeMap<u64, (Duration, usize)>,
+    bytes_in_flight: usize,
     /// The links that wait for room in a window.
     blocked: BTreeSet<Key>,
 }
@@ -74,19 +77,21 @@ impl Links {
             queue_bytes_max: crate::job::plan::queue_bytes(config.profile.memory) as usize,
             last_number: 0,
             links: BTreeMap::new(),
-            stirred: BTreeSet::new(),
-            gathering: Default::default(),
+            ready: BTreeSet::new(),
+            batched: BTreeSet::new(),
+            last_batch: Duration::ZERO,
             queued_bytes: 0,
             window: Window::default(),
-            flying: BTreeMap::new(),
-            flying_bytes: 0,
+            in_flight: BTreeMap::new(),
+            bytes_in_flight: 0,
             blocked: BTreeSet::new(),
         }
     }
 
     /// Queues a message, unless it is on its way already or the queues are full. Gives the bytes queued.
     pub fn send(&mut self, now: Duration, to: &Address, message: Message) -> usize {
-        let (key, bytes) = ((to.clone(), message.lane()), encoded_len(&message));
+        let key = (to.clone(), message.lane());
+        let bytes = encoded_len(&message);
         let may_wait = matches!(message, Message::Entry(..) | Message::Borders(..)) && bytes < FRAGMENT_BYTES;
         let link = self.links.entry(key.clone()).or_default();
         if link.is_idle() {
@@ -108,7 +113,11 @@ impl Links {
             link.large_bytes += bytes;
             self.queued_bytes += bytes;
         }
-        if may_wait { &mut self.gathering.0 } else { &mut self.stirred }.insert(key);
+        if may_wait {
+            self.batched.insert(key);
+        } else {
+            self.ready.insert(key);
+        }
         bytes
     }
 
@@ -121,7 +130,7 @@ impl Links {
     /// Passes on a packet between two nodes that cannot reach each other.
     pub fn relay(&self, mut packet: Packet) -> Option<Outgoing> {
         let to = packet.onward().filter(|&to| *to != self.address && packet.cluster == self.cluster)?.clone();
-        packet.way = Way::Through(self.address.clone());
+        packet.path = Path::Through(self.address.clone());
         let (lane, packet) = (packet.lane, packet.encode());
         (packet.len() <= Packet::BYTES_MAX).then_some(Outgoing { to, lane, packet })
     }
@@ -137,30 +146,32 @@ impl Links {
             return Vec::new();
         }
         let key = (packet.from, packet.lane);
-        if packet.heard.0 == self.incarnation {
-            self.land(&key, packet.heard.1, now.saturating_sub(packet.heard_since));
+        if packet.ack.incarnation == self.incarnation {
+            self.acknowledge(&key, packet.ack.number, now.saturating_sub(packet.ack_delay));
         }
         let fragment = packet.fragment.as_ref().filter(|_| key.1 == Lane::Bulk);
         let is_refused = fragment.is_some_and(|fragment| !self.has_room_for(&key, fragment));
         let link = self.links.entry(key.clone()).or_default();
-        if link.heard.0 != packet.incarnation {
-            (link.heard, link.first_heard) = ((packet.incarnation, 0), packet.number);
+        if link.ack.incarnation != packet.incarnation {
+            link.ack = Ack { incarnation: packet.incarnation, number: 0 };
+            link.first_heard = packet.number;
             link.partial.clear();
         }
-        if packet.number > link.heard.1 {
-            (link.heard.1, link.heard_at) = (packet.number, now);
+        if packet.number > link.ack.number {
+            link.ack.number = packet.number;
+            link.heard_at = now;
         }
         link.last_heard = now;
-        let relay = if let Way::Through(relay) = packet.way { Some(relay) } else { None };
+        let relay = if let Path::Through(relay) = packet.path { Some(relay) } else { None };
         link.route.heard(now, relay.filter(|relay| ![&key.0, &self.address].contains(&relay)), packet.hears_directly);
-        link.is_owing |= packet.wish != Wish::Never;
-        link.answer |= packet.wish == Wish::AtOnce;
-        if packet.wish != Wish::Never && encoded_len(&(&packet.messages, &packet.fragment)) > SMALL_BYTES {
+        link.owes_ack |= packet.ack_request != AckRequest::Never;
+        link.ack_at_once |= packet.ack_request == AckRequest::AtOnce;
+        if packet.ack_request != AckRequest::Never && encoded_len(&(&packet.messages, &packet.fragment)) > SMALL_BYTES {
             link.last_large = Some(now);
         }
         let mut messages = packet.messages;
         messages.extend(packet.fragment.filter(|_| !is_refused).and_then(|fragment| link.assemble(now, fragment)));
-        self.stirred.insert(key);
+        self.ready.insert(key);
         messages
     }
 
@@ -174,35 +185,35 @@ impl Links {
     }
 
     /// The peer has had our packet with this number. Had it answered at once, we would have known at time `known`.
-    fn land(&mut self, key: &Key, number: u64, known: Duration) {
+    fn acknowledge(&mut self, key: &Key, number: u64, known: Duration) {
         let Some(link) = self.links.get_mut(key) else { return };
         link.route.arrived(number);
-        let Some(last) = std::iter::from_fn(|| link.land(number))
-            .inspect(|flight| {
-                self.flying_bytes -= self.flying.remove(&flight.number).map_or(0, |(_, bytes)| bytes);
-                self.window.delivered += flight.bytes;
-            })
-            .last()
-        else {
-            return;
-        };
+        let mut last = None;
+        while let Some(sent) = link.acknowledge(number) {
+            if let Some((_, bytes)) = self.in_flight.remove(&sent.number) {
+                self.bytes_in_flight -= bytes;
+            }
+            self.window.delivered += sent.bytes;
+            last = Some(sent);
+        }
+        let Some(last) = last else { return };
         // Only the very packet that was heard tells the time. A later one may be a probe for those that were lost.
         if key.1 == Lane::Bulk
             && last.number == number
-            && let Some(trip) = link.time(known.saturating_sub(last.sent))
+            && let Some(sample) = link.sample_rtt(known.saturating_sub(last.sent))
         {
-            link.window.adapt(last.delivered[0], trip);
-            self.window.adapt(last.delivered[1], trip);
+            link.window.adapt(last.delivered_by_link, sample);
+            self.window.adapt(last.delivered_by_all, sample);
         }
-        self.stirred.append(&mut self.blocked);
+        self.ready.append(&mut self.blocked);
     }
 
-    /// Answers what is unanswered, probes where an answer is overdue, and forgets silent peers. `relay` draws a node
+    /// Sends the acknowledgements that are owed, probes where one is overdue, and forgets silent peers. `relay` draws a node
     /// through which a peer might be reached.
     pub fn tick(&mut self, now: Duration, mut relay: impl FnMut(&Address) -> Option<Address>) {
-        while let Some(oldest) = self.flying.first_entry().filter(|oldest| now > oldest.get().0 + STALE) {
-            self.flying_bytes -= oldest.remove().1;
-            self.stirred.append(&mut self.blocked);
+        while let Some(oldest) = self.in_flight.first_entry().filter(|oldest| now > oldest.get().0 + STALE) {
+            self.bytes_in_flight -= oldest.remove().1;
+            self.ready.append(&mut self.blocked);
         }
         self.links.retain(|key, link| {
             if now > link.last_heard + 2 * self.timeout {
@@ -210,32 +221,32 @@ impl Links {
                 return false;
             }
             link.drop_lost_messages(now, self.heartbeat, 2 * self.timeout);
-            link.answer |= link.is_owing;
+            link.ack_at_once |= link.owes_ack;
             link.route.review(now, self.timeout, || relay(&key.0));
-            let is_waiting = !link.flights.is_empty() || link.route.is_in_doubt();
+            let is_waiting = !link.in_flight.is_empty() || link.route.awaits_answer();
             // Ever more seldom: a peer that is behind would only fall further behind.
             let pause = link.last_sent.saturating_sub(link.last_heard).clamp(self.heartbeat / 2, self.timeout / 2);
             link.probe |= is_waiting && now >= link.last_sent + pause;
-            if link.answer || link.probe {
-                self.stirred.insert(key.clone());
+            if link.ack_at_once || link.probe {
+                self.ready.insert(key.clone());
             }
             true
         });
     }
 
-    /// When the records that are gathering are to be sent.
+    /// When the records that are being batched are to be sent.
     pub fn due(&self, linger: Duration) -> Option<Duration> {
-        (!self.gathering.0.is_empty()).then(|| self.gathering.1 + linger)
+        (!self.batched.is_empty()).then(|| self.last_batch + linger)
     }
 
     /// Sends all that may be sent, but records no more often than they are to `linger`.
     pub fn flush(&mut self, now: Duration, linger: Duration, outputs: &mut VecDeque<impl From<Outgoing>>) {
         if self.due(linger).is_some_and(|due| due <= now) {
-            self.stirred.append(&mut self.gathering.0);
-            self.gathering.1 = now;
+            self.ready.append(&mut self.batched);
+            self.last_batch = now;
         }
         // Links take turns, a packet each, so that the first cannot take all of the window.
-        let mut turns: VecDeque<Key> = std::mem::take(&mut self.stirred).into_iter().collect();
+        let mut turns: VecDeque<Key> = std::mem::take(&mut self.ready).into_iter().collect();
         let first = self.last_number as usize % turns.len().max(1);
         turns.rotate_left(first);
         while let Some(key) = turns.pop_front() {
@@ -248,15 +259,15 @@ impl Links {
     fn room(&self, lane: Lane, link: &Link) -> Room {
         // No one peer gets all of the shared window, in case it freezes.
         let (own, shared) = match lane {
-            Lane::Control => (FLYING_BYTES_MAX, usize::MAX),
-            Lane::Bulk => (link.window.bytes.min(self.window.bytes / 2).min(FLYING_BYTES_MAX), self.window.bytes),
+            Lane::Control => (BYTES_IN_FLIGHT_MAX, usize::MAX),
+            Lane::Bulk => (link.window.bytes.min(self.window.bytes / 2).min(BYTES_IN_FLIGHT_MAX), self.window.bytes),
         };
         let free = |part: usize| {
-            (own / part).saturating_sub(link.flying_bytes).min((shared / part).saturating_sub(self.flying_bytes))
+            (own / part).saturating_sub(link.bytes_in_flight).min((shared / part).saturating_sub(self.bytes_in_flight))
         };
         let bytes = match free(1) {
             free @ window::BYTES_MIN.. => free.min(FRAGMENT_BYTES),
-            _ if link.flights.is_empty() => window::BYTES_MIN,
+            _ if link.in_flight.is_empty() => window::BYTES_MIN,
             _ => 0,
         };
         Room { bytes, quiet_bytes: free(4) }
@@ -271,7 +282,9 @@ impl Links {
             self.blocked.insert(key.clone());
         }
         let sends_large = link.has_large() && room.bytes > 0;
-        (sends_large || link.answer || link.probe || !link.small.is_empty()).then_some(())?;
+        if !sends_large && !link.ack_at_once && !link.probe && link.small.is_empty() {
+            return None;
+        }
 
         self.last_number += 1;
         let mut packet = Packet {
@@ -280,10 +293,10 @@ impl Links {
             incarnation: self.incarnation,
             lane,
             number: self.last_number,
-            heard: link.heard,
-            heard_since: now.saturating_sub(link.heard_at),
-            wish: if link.probe { Wish::Soon } else { Wish::Never },
-            way: Way::Direct,
+            ack: link.ack,
+            ack_delay: now.saturating_sub(link.heard_at),
+            ack_request: if link.probe { AckRequest::Soon } else { AckRequest::Never },
+            path: Path::Direct,
             hears_directly: link.route.hears_directly(now, self.heartbeat),
             messages: Vec::new(),
             fragment: None,
@@ -291,7 +304,7 @@ impl Links {
         if link.route.tries_directly(now, self.heartbeat) {
             // With no number, since it must not pass for the arrival of those before it. It asks for an answer, since
             // the relay may pass nothing on, and then only that answer brings us back to the direct way.
-            let trial = Packet { number: 0, wish: Wish::Soon, ..packet.clone() };
+            let trial = Packet { number: 0, ack_request: AckRequest::Soon, ..packet.clone() };
             outputs.push_back(Outgoing { to: peer.clone(), lane, packet: trial.encode() }.into());
         }
         link.pack_small(&mut packet);
@@ -299,21 +312,31 @@ impl Links {
             self.queued_bytes -= link.large_bytes;
             let (bytes, subjects) = link.pack_large(&mut packet, room.bytes);
             self.queued_bytes += link.large_bytes;
-            let (number, delivered) = (packet.number, [link.window.delivered, self.window.delivered]);
-            link.flights.push_back(Flight { number, bytes, sent: now, delivered, subjects });
-            link.flying_bytes += bytes;
+            link.in_flight.push_back(SentPacket {
+                number: packet.number,
+                bytes,
+                sent: now,
+                delivered_by_link: link.window.delivered,
+                delivered_by_all: self.window.delivered,
+                subjects,
+            });
+            link.bytes_in_flight += bytes;
             if lane == Lane::Bulk {
-                self.flying.insert(number, (now, bytes));
-                self.flying_bytes += bytes;
+                self.in_flight.insert(packet.number, (now, bytes));
+                self.bytes_in_flight += bytes;
             }
-            packet.wish = if bytes > room.quiet_bytes { Wish::AtOnce } else { Wish::Soon };
+            packet.ack_request = if bytes > room.quiet_bytes { AckRequest::AtOnce } else { AckRequest::Soon };
         }
         if packet.messages.iter().any(Message::is_request) {
             link.route.asked(now, packet.number);
         }
-        link.last_sent = if packet.wish == Wish::Never { link.last_sent } else { now };
-        (link.answer, link.probe, link.is_owing) = (false, false, false);
-        packet.way = link.route.relay.as_ref().map_or(Way::Direct, |_| Way::Onward(peer.clone()));
+        if packet.ack_request != AckRequest::Never {
+            link.last_sent = now;
+        }
+        link.ack_at_once = false;
+        link.probe = false;
+        link.owes_ack = false;
+        packet.path = link.route.relay.as_ref().map_or(Path::Direct, |_| Path::Onward(peer.clone()));
         let to = link.route.relay.as_ref().unwrap_or(peer).clone();
         outputs.push_back(Outgoing { to, lane, packet: packet.encode() }.into());
         Some(())
@@ -329,6 +352,6 @@ fn is_too_much(limit: usize, held: usize, bytes: usize) -> bool {
 /// What a link may send now of large messages.
 struct Room {
     bytes: usize,
-    /// A packet with more than this fills a window so far that it should be answered at once.
+    /// A packet with more than this fills a window so far that it should be acknowledged at once.
     quiet_bytes: usize,
 }

@@ -12,26 +12,33 @@ use crate::transport::message::{Lane, Message};
 /// A peer's packet, checked and decoded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packet {
+    /// The nonce of the cluster's identity.
     pub(super) cluster: u64,
     pub(crate) from: Address,
     pub(super) incarnation: u64,
     pub(super) lane: Lane,
     pub(super) number: u64,
-    /// The receiver's incarnation, and the highest number that has arrived from it.
-    pub(super) heard: (u64, u64),
-    /// How long ago that one came.
-    pub(super) heard_since: Duration,
-    pub(super) wish: Wish,
-    pub(super) way: Way,
+    pub(super) ack: Ack,
+    /// How long ago the acknowledged packet came.
+    pub(super) ack_delay: Duration,
+    pub(super) ack_request: AckRequest,
+    pub(super) path: Path,
     /// Whether the receiver's packets have lately come by the direct way.
     pub(super) hears_directly: bool,
     pub(super) messages: Vec<Message>,
     pub(super) fragment: Option<Fragment>,
 }
 
-/// When the sender would like to hear that a packet has come.
+/// An acknowledgement: the highest number that has arrived from one life of the peer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Ack {
+    pub(super) incarnation: u64,
+    pub(super) number: u64,
+}
+
+/// When the sender would like a packet to be acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Wish {
+pub(super) enum AckRequest {
     Never,
     Soon,
     /// Its window is filling.
@@ -39,7 +46,7 @@ pub(super) enum Wish {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Way {
+pub(super) enum Path {
     Direct,
     /// The receiver is to pass it on to this node.
     Onward(Address),
@@ -75,7 +82,7 @@ impl Packet {
 
     /// The node for which a relay has been given it.
     pub(crate) fn onward(&self) -> Option<&Address> {
-        if let Way::Onward(to) = &self.way { Some(to) } else { None }
+        if let Path::Onward(to) = &self.path { Some(to) } else { None }
     }
 
     pub(crate) fn encode(&self) -> Bytes {

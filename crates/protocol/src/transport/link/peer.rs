@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::packet::{Fragment, Packet};
+use super::packet::{Ack, Fragment, Packet};
 use super::route::Route;
-use super::window::{self, Trip, Window};
+use super::window::{self, RttSample, Window};
 use crate::codec::{decode, encode_part};
 use crate::transport::message::{Message, Subject};
 
@@ -25,25 +25,28 @@ pub struct Link {
     rest: Option<Unfinished>,
     /// Large messages that are queued or in flight.
     pub subjects: BTreeSet<Subject>,
-    pub flights: VecDeque<Flight>,
-    pub flying_bytes: usize,
+    pub in_flight: VecDeque<SentPacket>,
+    pub bytes_in_flight: usize,
     pub window: Window,
-    /// The least time that a packet has taken.
-    quickest: Option<Duration>,
+    /// The least round-trip time so far.
+    min_rtt: Option<Duration>,
     pub last_sent: Duration,
+    /// An empty packet is to ask for an acknowledgement.
     pub probe: bool,
     pub route: Route,
 
-    pub heard: (u64, u64),
-    /// When the packet with that number came.
+    /// What our next packet will acknowledge, and when that came.
+    pub ack: Ack,
     pub heard_at: Duration,
     /// The number of the first. A message that began before it went to an earlier life of this node, and has no use.
     pub first_heard: u64,
     /// When a packet last came, or the link last had nothing to wait for.
     pub last_heard: Duration,
     pub last_large: Option<Duration>,
-    pub is_owing: bool,
-    pub answer: bool,
+    /// An acknowledgement is to go with the next packet, or at the next tick.
+    pub owes_ack: bool,
+    /// One is to go at once.
+    pub ack_at_once: bool,
     /// The latest few messages of which only some fragments have come.
     pub partial: BTreeMap<u64, Partial>,
 }
@@ -57,12 +60,13 @@ struct Unfinished {
 }
 
 /// A packet with large messages that is not known to have arrived.
-pub struct Flight {
+pub struct SentPacket {
     pub number: u64,
     pub bytes: usize,
     pub sent: Duration,
-    /// What had been delivered when it was sent: by this link, and by all.
-    pub delivered: [usize; 2],
+    /// The bytes that had been delivered when it was sent.
+    pub delivered_by_link: usize,
+    pub delivered_by_all: usize,
     pub subjects: Vec<Subject>,
 }
 
@@ -99,7 +103,8 @@ impl Link {
 
     /// Adds up to `room` bytes of large messages. Gives how many, and the subjects of those that the packet completes.
     pub fn pack_large(&mut self, packet: &mut Packet, room: usize) -> (usize, Vec<Subject>) {
-        let (mut packed, mut subjects) = (0, Vec::new());
+        let mut packed = 0;
+        let mut subjects = Vec::new();
         while self.rest.is_none()
             && self.large.front().is_some_and(|(_, bytes)| packed == 0 || packed + bytes <= room)
             && let Some((message, bytes)) = self.large.pop_front()
@@ -127,21 +132,26 @@ impl Link {
         (packed, subjects)
     }
 
-    /// The next flight that is over, if the packet with this number has arrived: all before that one have arrived
+    /// The next packet that is no longer in flight, if that with this number has arrived: all before it have arrived
     /// too, or never will.
-    pub fn land(&mut self, number: u64) -> Option<Flight> {
-        let flight =
-            self.flights.front().is_some_and(|flight| flight.number <= number).then(|| self.flights.pop_front())??;
-        flight.subjects.iter().for_each(|subject| _ = self.subjects.remove(subject));
-        self.flying_bytes -= flight.bytes;
-        self.window.delivered += flight.bytes;
-        Some(flight)
+    pub fn acknowledge(&mut self, number: u64) -> Option<SentPacket> {
+        if self.in_flight.front()?.number > number {
+            return None;
+        }
+        let sent = self.in_flight.pop_front()?;
+        for subject in &sent.subjects {
+            self.subjects.remove(subject);
+        }
+        self.bytes_in_flight -= sent.bytes;
+        self.window.delivered += sent.bytes;
+        Some(sent)
     }
 
-    /// Judges the time that a packet took. The first has nothing to be held against.
-    pub fn time(&mut self, took: Duration) -> Option<Trip> {
-        let quickest = self.quickest.replace(self.quickest.map_or(took, |quickest| quickest.min(took)))?;
-        Some(Trip { took, allowed: quickest + window::QUEUE_TIME })
+    /// Takes a sample of the round-trip time. The first has nothing to be held against.
+    pub fn sample_rtt(&mut self, took: Duration) -> Option<RttSample> {
+        let before = self.min_rtt;
+        self.min_rtt = Some(before.map_or(took, |min_rtt| min_rtt.min(took)));
+        Some(RttSample { took, allowed: before? + window::QUEUE_TIME })
     }
 
     /// Drops the messages that will never be whole. A fragment may be `late` by so much, and a sender `silent` so long.

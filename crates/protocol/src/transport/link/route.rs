@@ -11,7 +11,7 @@ use crate::api::Address;
 #[derive(Default)]
 pub struct Route {
     /// The first packet with a request that is not known to have arrived, and since when the present way is on trial.
-    doubt: Option<(u64, Duration)>,
+    unanswered: Option<(u64, Duration)>,
     /// The node that passes packets on.
     pub relay: Option<Address>,
     /// When a packet last came by the direct way, and when one last went.
@@ -21,16 +21,16 @@ pub struct Route {
 
 impl Route {
     pub fn asked(&mut self, now: Duration, number: u64) {
-        self.doubt.get_or_insert((number, now));
+        self.unanswered.get_or_insert((number, now));
     }
 
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt.is_some()
+    pub fn awaits_answer(&self) -> bool {
+        self.unanswered.is_some()
     }
 
     /// The peer has had our packets up to this number.
     pub fn arrived(&mut self, number: u64) {
-        self.doubt.take_if(|(asked, _)| *asked <= number);
+        self.unanswered.take_if(|(asked, _)| *asked <= number);
     }
 
     /// A packet has come, through a relay or not, and says whether its sender hears us directly.
@@ -52,15 +52,20 @@ impl Route {
     /// Takes another way if the present one has had its time.
     pub fn review(&mut self, now: Duration, timeout: Duration, other: impl FnOnce() -> Option<Address>) {
         let patience = if self.relay.is_some() { timeout / 2 } else { timeout };
-        if let Some((_, since)) = self.doubt.as_mut().filter(|(_, since)| now >= *since + patience) {
-            (*since, self.relay) = (now, other());
+        if let Some((_, since)) = &mut self.unanswered
+            && now >= *since + patience
+        {
+            *since = now;
+            self.relay = other();
         }
     }
 
     /// Whether to send an empty packet by the direct way too.
     pub fn tries_directly(&mut self, now: Duration, heartbeat: Duration) -> bool {
         let is_due = self.relay.is_some() && now >= self.tried_directly + heartbeat;
-        self.tried_directly = if is_due { now } else { self.tried_directly };
+        if is_due {
+            self.tried_directly = now;
+        }
         is_due
     }
 }

@@ -35,12 +35,12 @@ fn deliver(to: &mut Links, packets: impl IntoIterator<Item = Bytes>) -> Vec<Blob
 
 #[test]
 fn a_long_message_arrives_whole_a_window_at_a_time_whatever_the_order() {
-    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 3 * FLYING_BYTES_MAX + 1));
+    let (mut a, mut b, (id, message)) = (links("a", 1), links("b", 2), blob(0, 3 * BYTES_IN_FLIGHT_MAX + 1));
     a.send(NOW, &"b".into(), message);
     let mut arrived = Vec::new();
     while let flight @ [_, ..] = &packets(&mut a)[..] {
         assert!(arrived.is_empty() && packets(&mut a).is_empty());
-        assert!(flight.iter().map(Bytes::len).sum::<usize>() < FLYING_BYTES_MAX + FRAGMENT_BYTES);
+        assert!(flight.iter().map(Bytes::len).sum::<usize>() < BYTES_IN_FLIGHT_MAX + FRAGMENT_BYTES);
         arrived = deliver(&mut b, flight.iter().rev().cloned());
         deliver(&mut a, packets(&mut b));
     }

@@ -7,6 +7,7 @@
 //! window = delivered during a packet's flight / the time of that flight x (least time ever + QUEUE_TIME)
 //! ```
 //!
+//! That is the bandwidth-delay product, with the delivery rate measured as in BBR (Cardwell and others, 2016).
 //! A prompt packet can only widen the window, and a late one only narrow it, so a lull changes nothing. Each link has a
 //! window, for a thin link at the far end, and all of a node's links share another, for its own.
 
@@ -32,7 +33,7 @@ pub struct Window {
 
 /// How long a packet took, and how long it may take.
 #[derive(Clone, Copy)]
-pub struct Trip {
+pub struct RttSample {
     pub took: Duration,
     pub allowed: Duration,
 }
@@ -45,7 +46,7 @@ impl Default for Window {
 
 impl Window {
     /// A packet has arrived that was sent when so much had been `delivered`.
-    pub fn adapt(&mut self, delivered: usize, Trip { took, allowed }: Trip) {
+    pub fn adapt(&mut self, delivered: usize, RttSample { took, allowed }: RttSample) {
         let carried = self.delivered - delivered;
         let fitting = (carried as f64 * allowed.div_duration_f64(took).min(GROWTH as f64)) as usize;
         self.bytes = if took <= allowed { self.bytes.max(fitting) } else { self.bytes.min(fitting).max(2 * BYTES_MIN) };

@@ -170,11 +170,16 @@ fn assign_runners(
         let orphans: Vec<&mut Slot> = slots.iter_mut().filter(needs_runner).collect();
         let willing: Vec<Place> = candidates.iter().copied().filter(|&place| will_do(place)).collect();
         if let Some(runners) = pool.choose_runners(plan, &willing, orphans.len()) {
-            orphans.into_iter().zip(runners).for_each(|(slot, runner)| slot.runner = Some(runner));
+            for (slot, runner) in orphans.into_iter().zip(runners) {
+                slot.runner = Some(runner);
+            }
             return Ok(());
         }
     }
-    let own = slots.iter_mut().filter_map(|slot| slot.runner.take()).filter(|&place| can_run(place)).count() as u64;
+    let own = slots.iter().filter(|slot| slot.runner.is_some_and(can_run)).count() as u64;
+    for slot in slots {
+        slot.runner = None;
+    }
     let available = pool.free_memory_of(plan, &candidates).saturating_add(own * plan.shard_memory());
     Err(match nodes.up.values().find_map(|peer| peer.input_error(id)) {
         Some(error) => format!("too few nodes can open the job: {error}"),
@@ -184,7 +189,9 @@ fn assign_runners(
 
 fn assign_replicas(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slots: &mut [Slot]) {
     // The replicas last chosen, and the first shard and the runner of the group that shares them.
-    let (mut chosen, mut first, mut runner): (Vec<Place>, Shard, _) = (Vec::new(), 0, None);
+    let mut chosen: Vec<Place> = Vec::new();
+    let mut first: Shard = 0;
+    let mut runner = None;
     for (shard, slot) in (0..).zip(slots) {
         slot.replicas = pool.keep_replicas(plan, slot, copies, shard, job.frontier);
         let kept = slot.replicas.len();
@@ -192,7 +199,8 @@ fn assign_replicas(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slo
             continue;
         }
         if shard >= first + GROUP || slot.runner != runner {
-            (first, runner) = (shard, slot.runner);
+            first = shard;
+            runner = slot.runner;
             // A runner that holds its own shard saves a third of the traffic.
             chosen = runner.filter(|_| kept == 0).into_iter().collect();
         }

@@ -28,6 +28,7 @@ struct Node {
     /// The most that any of its jobs needs beside its shards. They share it, by running fewer tasks at once.
     node_memory: u64,
     task_memory: u64,
+    /// The disk that its replicas are expected to take.
     held: u64,
 }
 
@@ -61,9 +62,11 @@ impl Pool {
     fn idle(cluster: &Nodes) -> Pool {
         let mut machines = BTreeMap::new();
         let nodes = (0..).zip(&cluster.view().members).map(|(place, member)| {
-            let (profile, peer, count) = (&member.profile, cluster.up.get(&place), machines.len());
+            let profile = &member.profile;
+            let peer = cluster.up.get(&place);
+            let next_machine = machines.len();
             Node {
-                machine: *machines.entry(&profile.machine).or_insert(count),
+                machine: *machines.entry(&profile.machine).or_insert(next_machine),
                 up: peer.is_some(),
                 fit: peer.is_some_and(|peer| peer.is_fit()),
                 threads: profile.threads.max(1).into(),

@@ -43,3 +43,16 @@ a node with a full disk kept winning, and the test failed once in eight.
 ## A planted bug that had become hard to catch
 With the new timing, thousands of seeds went by without catching the leader that trusts a stale read. It needs a takeover in the few seconds in which etcd is flaky. Half of
 those spells now cut the leader's power as well, and seed 708 catches it.
+
+## A voter that did not know that it was removed
+The next hundred thousand seeds had one in which etcd *lost a commit*, 8002005949. Of three voters, one stopped and was removed, a second was wiped and removed, and the third then returned on a
+disk from before all that. Cut off from the present voters, they looked exactly like three voters after a power cut, one with an empty disk, and those may start. The model had not
+shown it, since it damages one disk in all and does not count a removal as a repair.
+
+| Option | Why not, or why |
+|---|---|
+| Never start while a voter's disk is empty, unless enough others report | Closes it wholly. But three machines with a power cut and one lost disk would need an operator, and we promise that they do not |
+| Require an answer from every known node | A machine that is gone for good would block the start, and nodes that joined later are not known |
+| **A member that has heard of its own removal never starts** | Built. Nodes already pass etcd's list of members around and keep it on disk. The simulator now does so too |
+
+If that member was down from before its removal until the old disk came back, and none of the three meets anybody who knows better, then nothing can tell. `docs/guarantees.md` now says so.

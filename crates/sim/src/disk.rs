@@ -23,6 +23,8 @@ pub struct Disk {
     pub identity: Option<seamline_protocol::ClusterIdentity>,
     /// The data of the node's member of etcd, likewise.
     pub member: Option<crate::etcd::Data>,
+    /// The newest list of etcd's members that its node has heard of.
+    pub directory: crate::etcd::Directory,
 }
 
 /// Trouble that passes and, by itself, loses nothing that was synced.

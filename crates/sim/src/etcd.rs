@@ -89,6 +89,13 @@ impl Data {
     }
 }
 
+/// Etcd's members, as some member that had a leader once listed them.
+#[derive(Clone, Debug, Default)]
+pub struct Directory {
+    index: u64,
+    members: BTreeSet<MemberId>,
+}
+
 /// A member that runs.
 #[derive(Clone, Debug, Default)]
 pub struct Running {
@@ -228,8 +235,12 @@ impl Etcd<'_> {
         for host in (first..self.hosts.len()).chain(0..first) {
             let Some(process) = self.hosts[host].process.as_ref().filter(|_| self.is_awake(host)) else { continue };
             match &process.member {
-                None if self.hosts[host].disk.member.is_some() => happenings.extend(self.cold_start(host)),
-                None => {}
+                None => {
+                    self.learn_directory(host);
+                    if self.hosts[host].disk.member.is_some() {
+                        happenings.extend(self.cold_start(host));
+                    }
+                }
                 Some(member) if member.leads => happenings.extend(self.lead(host)),
                 Some(_) if !self.has_leader(host) && self.dice.percent(50) => happenings.extend(self.campaign(host)),
                 Some(_) => {}
@@ -238,8 +249,27 @@ impl Etcd<'_> {
         happenings
     }
 
+    /// A node that runs no member greets the others, and keeps the newest list of members that any has.
+    fn learn_directory(&mut self, host: usize) {
+        for other in self.fellows(host) {
+            let theirs = if self.has_leader(other) {
+                let Data { commit, applied, .. } = self.data(other);
+                Directory { index: *commit, members: &applied.voters | &applied.learners }
+            } else {
+                self.hosts[other].disk.directory.clone()
+            };
+            if theirs.index > self.hosts[host].disk.directory.index {
+                self.hosts[host].disk.directory = theirs;
+            }
+        }
+    }
+
     fn cold_start(&mut self, host: usize) -> Option<Happening> {
         let own = self.data(host).clone();
+        let Directory { index, members } = &self.hosts[host].disk.directory;
+        if own.log().is_removed_by(*index, members.iter().copied()) && !self.skips_cold_start {
+            return None;
+        }
         let mut reports = Vec::new();
         for other in self.fellows(host) {
             let data = self.hosts[other].disk.member.as_ref();
@@ -375,6 +405,10 @@ impl Etcd<'_> {
 
     /// How the node of the `leader` finds a member, given the member's host if that answers.
     fn health(&mut self, leader: usize, id: MemberId, answering: Option<usize>) -> Health {
+        let at = self.registry.hosts[id as usize];
+        if self.hosts[at].refuses && self.is_linked(leader, at) {
+            return Health::Crashed;
+        }
         let now = self.now;
         let silent_since = &mut self.member_mut(leader).silent_since;
         let Some(host) = answering else {

@@ -59,7 +59,11 @@ impl Duties {
             sleep(pause).await;
             let leads = matches!(self.peers.supervisor.state(), MemberState::Running { role: Role::Leader, .. });
             if !leads && self.peers.trouble.borrow().is_none() {
-                let _ = timeout(self.idle_pause(), self.peers.hurry.notified()).await;
+                tokio::select! {
+                    () = sleep(self.idle_pause()) => {}
+                    () = self.peers.hurry.notified() => {}
+                    () = self.peers.supervisor.elected.notified() => {}
+                }
             }
         }
     }
@@ -136,6 +140,9 @@ impl Duties {
             return;
         }
         let directory = self.peers.directory();
+        if log.is_removed_by(directory.index, directory.members.iter().map(|member| member.id)) {
+            return;
+        }
         let mut reports = Vec::new();
         for answer in answers.iter().filter(|answer| answer.address != self.peers.address) {
             if let MemberState::Stopped(log) = &answer.member {
@@ -160,7 +167,9 @@ impl Duties {
         self.silent_since.retain(|id, _| listed.iter().any(|member| member.id == *id));
         let mut members = Vec::new();
         for Listing { id, address, machine, is_learner } in listed {
-            let health = self.health(id, answers.iter().find(|answer| answer.address == address));
+            let answer = answers.iter().find(|answer| answer.address == address);
+            let has_crashed = answer.is_none() && self.peers.has_refused(&address);
+            let health = if has_crashed { Health::Crashed } else { self.health(id, answer) };
             members.push(Member { id, node: Candidate { address, machine }, is_learner, health });
         }
         let candidates = self.peers.candidates(PAUSE + IDLE_PAUSE + 10 * PAUSE_PER_NODE * self.cluster_size);

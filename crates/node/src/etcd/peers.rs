@@ -4,6 +4,7 @@
 //! member. None of that is agreed on here: an identity comes from the operator, and a directory from etcd.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -80,6 +81,7 @@ struct Known {
     nodes: Vec<String>,
     /// The nodes of this identity that have been heard, by address.
     heard: BTreeMap<String, Heard>,
+    refusing: BTreeSet<String>,
     is_leaving: bool,
     stutters: bool,
 }
@@ -238,10 +240,26 @@ impl Peers {
         let answer = if address == self.address {
             greeting
         } else {
-            self.call(&address, "greet", &greeting, GREETING_LIMIT).await.ok()?
+            let outcome = self.call(&address, "greet", &greeting, GREETING_LIMIT).await;
+            self.note_refusal(address, outcome.as_ref().is_err_and(is_refusal));
+            outcome.ok()?
         };
         self.hear(&answer).await;
         Some(answer)
+    }
+
+    fn note_refusal(&self, address: String, has_refused: bool) {
+        let refusing = &mut self.known.lock().unwrap().refusing;
+        if has_refused {
+            refusing.insert(address);
+        } else {
+            refusing.remove(&address);
+        }
+    }
+
+    /// Whether the machine at an address refused the connection for the last greeting.
+    pub fn has_refused(&self, address: &str) -> bool {
+        self.known.lock().unwrap().refusing.contains(address)
     }
 
     /// Calls one of the [routes](super::Etcd::routes) of another node.
@@ -378,6 +396,12 @@ impl Greeting {
             MemberState::Starting | MemberState::Running { .. } => false,
         }
     }
+}
+
+fn is_refusal(error: &reqwest::Error) -> bool {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source());
+    let mut io_errors = causes.filter_map(|cause| cause.downcast_ref::<io::Error>());
+    io_errors.any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// A node with a full disk must still find its cluster, so it carries on with what it has in memory.

@@ -9,6 +9,7 @@ use seamline_protocol::ClusterIdentity;
 use seamline_protocol::voters::{Log, MemberId};
 use serde::{Deserialize, Serialize};
 use tokio::process::Child;
+use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -71,6 +72,8 @@ impl MemberState {
 pub struct Supervisor {
     /// The member, at the address that the node listens on, so that trouble in the network cannot pass for a hang.
     pub gateway: Gateway,
+    /// Wakes whoever waits for the member to become etcd's leader.
+    pub elected: Notify,
     program: Option<Program>,
     folder: Folder,
     listen: String,
@@ -102,6 +105,7 @@ impl Supervisor {
         let log = identity.as_ref().and_then(|identity| Wal::read(&folder.member_data(identity)).ok()?.log().ok());
         Supervisor {
             gateway: Gateway::new(http, &client_url(&node.listen.to_string())),
+            elected: Notify::new(),
             program,
             folder,
             listen: node.listen.to_string(),
@@ -229,6 +233,9 @@ impl Supervisor {
                 _ => Role::Follower,
             };
             self.set_state(MemberState::Running { id, role });
+            if role == Role::Leader {
+                self.elected.notify_waiters();
+            }
         } else {
             self.set_state(MemberState::Starting);
         }

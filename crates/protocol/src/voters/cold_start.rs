@@ -215,6 +215,14 @@ impl<'a> Survey<'a> {
 }
 
 impl Log {
+    /// Whether a list of the `members` as of some `index` shows that this one was removed after it had stopped.
+    ///
+    /// Such a member must not ask for a cold start. Together with an old disk and an empty one it could pass for the
+    /// whole of a membership that is long gone, and no log of the three would say otherwise.
+    pub fn is_removed_by(&self, index: u64, mut members: impl Iterator<Item = MemberId>) -> bool {
+        index > self.position.last_index && members.all(|member| member != self.member)
+    }
+
     /// The memberships by which it, or a voter with the same entries, may be counting.
     fn in_force(&self) -> impl Iterator<Item = &Voters> {
         self.former.iter().chain([&self.voters])

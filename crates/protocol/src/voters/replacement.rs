@@ -24,6 +24,8 @@ pub enum Health {
     Starting,
     /// Its node answers, and does not run it.
     Stopped,
+    /// Its node's machine refuses connections.
+    Crashed,
     /// Its node has asked to be relieved.
     Leaving,
     /// Its node has not answered for so long.
@@ -102,7 +104,7 @@ pub fn next_change(members: &[Member], candidates: &[Candidate]) -> Option<Chang
 impl Member {
     fn is_gone(&self) -> bool {
         match self.health {
-            Health::Stopped | Health::Leaving => true,
+            Health::Stopped | Health::Crashed | Health::Leaving => true,
             Health::Silent(silence) => silence >= SILENCE_MAX,
             Health::Serving | Health::Starting => false,
         }

@@ -54,6 +54,7 @@ impl<A> Cluster<A> {
             Meeting::Adopt => {
                 self.tell(format_args!("n{host} adopts the identity {other}"));
                 self.process(host).member = None;
+                self.hosts[host].disk.directory = Default::default();
                 self.hosts[host].disk.identity = Some(other.clone());
                 if let Some(data) = self.hosts[host].disk.member.take() {
                     self.give(host, Input::Salvaged(pairs(data.content())));

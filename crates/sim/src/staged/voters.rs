@@ -117,3 +117,37 @@ fn a_leader_that_wakes_to_find_etcd_gone_does_not_put_off_the_pause() -> Result<
     }
     Ok(())
 }
+
+/// Seed 8002005949. Of three voters, one has stopped and is removed, one is wiped and removed, and the third returns on
+/// a disk from before all that. Cut off from the present voters, they passed for three of which one had an empty disk.
+#[test]
+fn a_removed_voter_makes_no_quorum_with_an_old_disk_and_an_empty_one() -> Result<(), Violation> {
+    let mut world = with_voters(3)?;
+    let (restored, followers) = world.etcd_roles();
+    let (removed, wiped) = (followers[0], followers[1]);
+    world.tend_until(|world| {
+        world.log_of(removed).map(|log| log.position) == world.log_of(restored).map(|log| log.position)
+    });
+    world.kill(removed, FOR_GOOD)?;
+    let old_disk = world.cluster.hosts[restored].disk.clone();
+    world.cluster.start(removed);
+    // Nodes that are leaving get no new member.
+    world.cluster.hosts[removed].leaving = true;
+    world.cluster.hosts[wiped].leaving = true;
+    for _ in 0..3 {
+        world.add_host();
+    }
+    let votes =
+        |world: &World, member| world.log_of(3).is_none_or(|log| log.voters.len() != 4 || log.voters.contains(&member));
+    world.run_until(|world| !votes(world, removed as u64) && !votes(world, wiped as u64))?;
+    world.run_for(2)?;
+
+    for host in 0..3 {
+        world.cluster.network.cross(host);
+    }
+    assert!(world.damage(Fault::Wipe, wiped, SECOND)?);
+    world.replace_disk(Fault::OldDisk, restored, old_disk, SECOND)?;
+    world.run_for(10)?;
+    assert_eq!(world.log_of(restored).map(|log| log.voters.len()), Some(3));
+    Ok(())
+}

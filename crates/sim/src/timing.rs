@@ -75,6 +75,9 @@ pub struct Trial {
     /// in 64 goes on until the last round at the full cost.
     #[arg(long, requires = "rounds")]
     pub weather: bool,
+    /// Has all that weather lie in the western fifth instead, as a sea does, with states that a move must replay.
+    #[arg(long, requires = "weather")]
+    pub coast: bool,
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
     pub uneven: bool,
@@ -232,6 +235,7 @@ impl Trial {
         let toy = Toy::standing_in(tiling, needs, bedtime, last_round);
         let program = match self.learning {
             Some(lag) => toy.with_weights(lag),
+            None if self.coast => toy.with_late_bedtimes(coast(tiling)).with_states(),
             None if self.weather => toy.with_late_bedtimes(weather(tiling)),
             None if self.hard => toy.with_states(),
             None => toy,
@@ -320,6 +324,12 @@ fn weather(tiling: Tiling) -> BTreeMap<TileId, Round> {
         }
     }
     bedtimes
+}
+
+/// The same for a sea that covers the western fifth.
+fn coast(tiling: Tiling) -> BTreeMap<TileId, Round> {
+    let tiles = (0..tiling.tiles()).map(TileId);
+    tiles.filter(|&tile| tiling.position(tile).1 < tiling.columns() / 5).map(|tile| (tile, COARSE_ROUNDS)).collect()
 }
 
 impl Course<'_> {

@@ -12,6 +12,7 @@ const SHORT_ROUNDS: Trial = Trial {
     window: None,
     learning: None,
     weather: false,
+    coast: false,
     uneven: false,
     hard: false,
     straggler: false,

@@ -5,12 +5,13 @@ use std::time::{Duration, SystemTime};
 
 use seamline_job::Destination;
 use seamline_node::Client;
-use seamline_node::api::{BestView, Error, JobId, JobView, State, Window};
+use seamline_node::api::{Error, JobId, JobView, State, Window};
 use serde_json::json;
 
-use super::publish;
-use super::users::Login;
+use super::login::Cluster;
+use super::results::{Answer, fetch};
 use crate::failure::Failure;
+use crate::frontend::Frontend;
 use crate::report::{Reporter, listing};
 use crate::{signals, terminal};
 
@@ -64,26 +65,24 @@ pub enum Command {
     Forget(Forget),
 }
 
-/// The variable that stands in for `--cluster`.
-pub const CLUSTER_VARIABLE: &str = "SEAMLINE_CLUSTER";
-
+/// Which of a cluster's jobs are meant.
 #[derive(clap::Args)]
 pub struct Filter {
     /// Only this user's jobs
     #[arg(long, value_name = "NAME")]
-    user: Option<String>,
+    pub user: Option<String>,
 
     /// Only your own jobs
     #[arg(long, conflicts_with = "user")]
-    mine: bool,
+    pub mine: bool,
 
     /// Only jobs in these states: queued, running, paused, publishing, done, cancelled or failed
     #[arg(long, value_name = "STATE,...", value_delimiter = ',', value_parser = state)]
-    state: Vec<State>,
+    pub state: Vec<State>,
 
     /// Only jobs that were submitted longer ago than this, such as 12h or 30d
     #[arg(long, value_name = "AGE", value_parser = humantime::parse_duration)]
-    older_than: Option<Duration>,
+    pub older_than: Option<Duration>,
 }
 
 #[derive(clap::Args)]
@@ -105,20 +104,6 @@ pub struct Forget {
 }
 
 #[derive(clap::Args)]
-pub struct Cluster {
-    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node (or of several, with commas)
-    #[arg(long, value_name = "DIR_OR_URL", env = CLUSTER_VARIABLE)]
-    cluster: String,
-
-    #[command(flatten)]
-    login: Login,
-
-    /// Print one JSON object a line
-    #[arg(long)]
-    pub json: bool,
-}
-
-#[derive(clap::Args)]
 pub struct Job {
     /// The job's name, its key, or the start of its id
     job: String,
@@ -130,8 +115,8 @@ pub struct Job {
 impl Command {
     pub fn run(self) -> Result<(), Failure> {
         match self {
-            Command::Jobs { filter, on } => on.list(&filter.apply(&on.connect()?)?),
-            Command::Nodes(on) => on.list_nodes(),
+            Command::Jobs { filter, on } => list(&on, &filter.apply(&on.connect()?)?),
+            Command::Nodes(on) => on.connect()?.nodes()?.iter().try_for_each(|node| on.show(node, listing::of_node)),
             Command::Drain { node, on } => drain(&on.connect()?, &node),
             Command::Status(job) => job.show_after(Client::status),
             Command::Log(job) => job.log(),
@@ -143,27 +128,16 @@ impl Command {
     }
 }
 
-impl Cluster {
-    pub fn connect(&self) -> Result<Client, Failure> {
-        self.login.connect(&self.cluster)
+fn list(on: &Cluster, jobs: &[JobView]) -> Result<(), Failure> {
+    if on.json {
+        return jobs.iter().try_for_each(|job| terminal::print(json!(job)));
     }
-
-    fn list(&self, jobs: &[JobView]) -> Result<(), Failure> {
-        if self.json { jobs.iter().try_for_each(|job| self.show(job)) } else { terminal::print(listing::of_jobs(jobs)) }
-    }
-
-    fn list_nodes(&self) -> Result<(), Failure> {
-        let line = |node| if self.json { json!(node).to_string() } else { listing::of_node(&node) };
-        self.connect()?.nodes()?.into_iter().map(line).try_for_each(terminal::print)
-    }
-
-    fn show(&self, job: &JobView) -> Result<(), Failure> {
-        terminal::print(if self.json { json!(job).to_string() } else { listing::of_job(job) })
-    }
+    terminal::print(listing::of_jobs(jobs))
 }
 
 impl Filter {
-    fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
+    /// Their statuses, oldest first.
+    pub fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
         let user = if self.mine { Some(client.me()?.name) } else { self.user.clone() };
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         let mut jobs = client.jobs()?;
@@ -196,7 +170,7 @@ impl Forget {
         if self.dry_run {
             let mut jobs = client.jobs()?;
             jobs.retain(|job| job.job.parse().is_ok_and(|id| ids.contains(&id)));
-            return self.on.list(&jobs);
+            return list(&self.on, &jobs);
         }
         let mut refusals = Vec::new();
         for id in ids {
@@ -229,13 +203,12 @@ impl Job {
 
     fn show_after(&self, request: fn(&Client, JobId) -> Result<JobView, Error>) -> Result<(), Failure> {
         let (client, job) = self.find()?;
-        self.on.show(&request(&client, job)?)
+        self.on.show(&request(&client, job)?, listing::of_job)
     }
 
     fn log(&self) -> Result<(), Failure> {
         let (client, job) = self.find()?;
-        let text = |line| if self.on.json { json!(line).to_string() } else { listing::of_log_line(&line) };
-        client.log(job)?.into_iter().map(text).try_for_each(terminal::print)
+        client.log(job)?.iter().try_for_each(|line| self.on.show(line, listing::of_log_line))
     }
 
     fn watch(&self, from: u32) -> Result<(), Failure> {
@@ -254,17 +227,9 @@ impl Job {
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
         let (client, job) = self.find()?;
         let mut reporter = Reporter::new(self.on.json);
-        let whole = Destination { path: output, confidence, window: None };
-        Destination::check_apart(whole.paths(), &[])?;
-        let claim = |best: &BestView| {
-            let window = window.map(|window| window.within(&best.model)).transpose()?;
-            Ok::<_, Failure>(Destination { window, ..whole.clone() }.claim(&best.task, &best.model)?)
-        };
-        let (best, written) = signals::while_writing(&whole, || {
-            let (best, draft) = client.write(job, claim, |done| reporter.step("writing", done))?;
-            publish(draft, &best.report).map(|written| (best, written))
-        })?;
+        let to = Destination { path: output, confidence, window: None };
+        let Answer { files, best, .. } = fetch(&client, job, to, window, &mut reporter)?;
         reporter.event(&best.report)?;
-        reporter.remark(format_args!("wrote {written}, from {}", listing::of_round(&best.report)))
+        reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))
     }
 }

@@ -14,7 +14,7 @@ use super::palette::{Palette, Translation};
 use super::screening::{Choice, Demands, OVERRUN, Scores, Screened, screen};
 use super::{Beyond, EDGE, Subproblem};
 use crate::penalty::Way;
-use crate::simd::{LANES, Lanes, Word, vectorised};
+use crate::simd::{LANES, Lanes, Word, sized, vectorised};
 use crate::units::Units;
 
 /// The blocks in one read of the model.
@@ -50,8 +50,9 @@ impl<'a, W: Word> Loader<'a, W> {
     ///
     /// The blocks that it reads are awake: the blank ones, and those whose kept term of the bound is of no use.
     pub fn load(&mut self, state: &'a [u8], labels: Option<&[Label]>) -> Result<Subproblem<'a, W>, InputError> {
-        let (mut subproblem, mut at) =
-            (Subproblem { units: self.units, rect: self.rect, blocks: Vec::new(), state }, 0);
+        let blocks = Vec::with_capacity(self.rect.height.div_ceil(EDGE) * self.rect.width.div_ceil(EDGE));
+        let mut subproblem = Subproblem { units: self.units, rect: self.rect, blocks, state };
+        let mut at = 0;
         if state.is_empty() {
             self.grid.expect(self.rect);
         }
@@ -116,9 +117,9 @@ impl<'a, W: Word> Loader<'a, W> {
             let translation = Translation::new(&old.palette, &block.palette);
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
                 // Lanes beyond the last label start as the rest too: with a table, the cap may be more than is due.
-                let messages = edges.messages.chunks_exact(old.vectors()).enumerate();
-                let messages = messages.map(|(edge, old)| (old, old[old.len() - 1][LANES - 1], edge));
-                translation.apply_all::<S>(messages, &mut new.messages);
+                let m = old.vectors();
+                let message = |edge| (edges.message(edge, m), edges.message(edge, m)[m - 1][LANES - 1]);
+                translation.apply_all::<S>(edges.strengths.len(), message, |edge| edge, &mut new.messages);
             }
         });
         subproblem.blocks[index] = block;
@@ -166,14 +167,16 @@ impl<'a, W: Word> Loader<'a, W> {
     fn build(&self, place: Rect, wish: Wish<'_>, labels: Option<&[Label]>) -> Block<W> {
         let (units, Rect { height, width, .. }) = (self.units, place);
         let (y, x) = ((place.top - self.part.top) as usize, (place.left - self.part.left) as usize);
-        let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1));
-        let down = window(&self.patch.along, self.part.width, (y, x), (height + 1, width));
+        let mut buffers = [[0; EDGE * (EDGE + 1)]; 2];
+        let [across, down] = &mut buffers;
+        let across = window(&self.patch.across, self.part.width + 1, (y, x), (height, width + 1), across);
+        let down = window(&self.patch.along, self.part.width, (y, x), (height + 1, width), down);
         let stride = self.part.width * units.labels;
         let words = &self.patch.scores[y * stride + x * units.labels..];
         let mut hash = 0;
         if self.grid.can_change() {
             let rows = words.chunks(stride).take(height).map(|row| cast_slice(&row[..width * units.labels]));
-            let parts = [cast_slice(&across), cast_slice(&down)].into_iter().chain(rows);
+            let parts = [cast_slice(across), cast_slice(down)].into_iter().chain(rows);
             hash = parts.map(XxHash3_64::oneshot).fold(0, mix);
         }
 
@@ -188,21 +191,22 @@ impl<'a, W: Word> Loader<'a, W> {
         };
         let choice = if let Wish::Same(palette) = wish { Choice::Given(palette) } else { Choice::Smallest(demands) };
         let scores = Scores { words, stride, height, width, labels: units.labels };
-        let sum = |strengths: &[u32]| strengths.iter().map(|&strength| u64::from(strength)).sum::<u64>();
-        let strength = sum(&across) + sum(&down);
-        let in_use = |strengths: &[u32]| strengths.iter().map(|&strength| u32::from(strength > 0)).sum::<u32>();
-        let edges = in_use(&across) + in_use(&down);
+        let (strength, edges) = vectorised!(units.isa, _S => {
+            let sum = |strengths: &[u32]| strengths.iter().map(|&strength| u64::from(strength)).sum::<u64>();
+            let in_use = |strengths: &[u32]| strengths.iter().map(|&strength| u32::from(strength > 0)).sum::<u32>();
+            (sum(across) + sum(down), in_use(across) + in_use(down))
+        });
         let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest.get();
         let Screened { palette, costs, is_blank, ceiling } = screen(units.isa, scores, cap, choice);
 
         // The edges to the left and above are those of other blocks.
-        let others = across.iter().step_by(width + 1).map(|&left| u64::from(left)).sum::<u64>() + sum(&down[..width]);
+        let others = across.iter().step_by(width + 1).chain(&down[..width]).map(|&other| u64::from(other)).sum::<u64>();
         let ceiling = ceiling - (strength - others) as i64 * i64::from(units.penalty.floor);
         let mut block =
             Block { costs, input: Input { ceiling, hash, is_blank }, is_awake: true, ..Block::empty(place, palette) };
         vectorised!(units.isa, S => {
             block.table = block.palette.merge::<S, W>(&units.penalty, units.labels);
-            for (edges, strengths) in block.edges.iter_mut().zip([&across, &down]) {
+            for (edges, strengths) in block.edges.iter_mut().zip([across, down]) {
                 for (own, &strength) in edges.strengths.iter_mut().zip(strengths) {
                     *own = units.strength(strength);
                 }
@@ -251,8 +255,8 @@ impl<'a, W: Word> Loader<'a, W> {
             let translation = Translation::from_labels(self.units.labels, &block.palette);
             let mut own: [Vec<Lanes<W>>; 3] = std::array::from_fn(|_| vec![[W::ZERO; LANES]; block.length(side) * n]);
             vectorised!(self.units.isa, S => for (own, theirs) in own.iter_mut().zip([&beyond.multipliers, &beyond.steering]) {
-                let theirs = theirs[block.offset(side) * all..].chunks_exact(all).take(block.length(side));
-                translation.apply_all::<S>(theirs.enumerate().map(|(edge, lanes)| (lanes, W::ZERO, edge)), own);
+                let message = |edge| (&theirs[(block.offset(side) + edge) * all..][..all], W::ZERO);
+                translation.apply_all::<S>(block.length(side), message, |edge| edge, own);
             });
             let [multipliers, steering, seam_messages] = own;
             block.rims[side as usize] = Some(Rim { multipliers, steering, seam_messages });
@@ -271,11 +275,17 @@ fn pieces(rect: Rect, height: usize, width: usize) -> impl Iterator<Item = Rect>
     (rect.top..rect.bottom()).step_by(height).flat_map(row).filter_map(move |piece| piece.intersection(rect))
 }
 
-#[inline(always)]
-fn window(array: &[u32], stride: usize, (y, x): (usize, usize), (height, width): (usize, usize)) -> Vec<u32> {
-    let mut window = Vec::with_capacity(height * width);
-    for row in y..y + height {
-        window.extend_from_slice(&array[row * stride + x..][..width]);
-    }
+/// Copies a rectangle of an array into the front of `buffer`.
+fn window<'a>(
+    array: &[u32],
+    stride: usize,
+    (y, x): (usize, usize),
+    (height, width): (usize, usize),
+    buffer: &'a mut [u32],
+) -> &'a [u32] {
+    let window = &mut buffer[..height * width];
+    sized!(width, [16, 17] => for (row, copy) in (y..).zip(window.chunks_exact_mut(width)) {
+        copy.copy_from_slice(&array[row * stride + x..][..width]);
+    });
     window
 }

@@ -85,6 +85,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The simulator](the-simulator.md) | How to meet rare faults, and replay them |
 | [Six seeds](six-seeds.md) | Where a node held memory that nobody counted |
 | [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
+| [Crashes and stutters](crashes-and-stutters.md) | How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent |
 | [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |

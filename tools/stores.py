@@ -58,9 +58,14 @@ class S3:
             self.client.put_object(Bucket=self.bucket, Key=str(path.relative_to(folder)), Body=path.read_bytes())
 
     def download(self, folder):
+        """Copies every object. One that is deleted meanwhile is missing from the copy, as it is from the store."""
         for key in self.keys():
+            try:
+                content = self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read()
+            except self.client.exceptions.NoSuchKey:
+                continue
             Path(folder, key).parent.mkdir(parents=True, exist_ok=True)
-            Path(folder, key).write_bytes(self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read())
+            Path(folder, key).write_bytes(content)
         return Path(folder)
 
 

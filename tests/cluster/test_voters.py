@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import ssl
+import time
 
 import pytest
 
@@ -115,3 +116,23 @@ def test_etcd_compacts_its_history(up):
 
     rig.until(lambda: "has been compacted" in read_the_past(), "the first revision to be compacted")
     assert cluster.jobs() == []
+
+
+def test_a_leader_that_stutters_gives_up_the_lead_and_its_vote_and_gets_a_vote_back_when_it_is_well(up, long_work):
+    cluster = up(5)
+    cluster.voters()
+    victim, client = cluster.leader(), cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
+    client.advance(2)
+
+    def stutter():
+        """One cycle. Says whether the victim has been relieved."""
+        cluster.signal(signal.SIGSTOP, [victim])
+        time.sleep(0.45)
+        cluster.signal(signal.SIGCONT, [victim])
+        time.sleep(0.05)
+        has_handed_over = "it hands over to" in (cluster.folder / f"logs/{victim}.log").read_text()
+        return has_handed_over and cluster.count_in_logs(f"remove the member on {victim}")
+
+    rig.until(stutter, f"{victim} to be relieved")
+    rig.until(lambda: cluster.count_in_logs(f"promote the learner on {victim}"), f"{victim} to vote again")
+    cluster.finish(client, long_work.expected)

@@ -13,7 +13,7 @@ use super::directory::{Directory, Listing, client_url, node_address, peer_url};
 use super::gateway::{CallError, Gateway, Listed};
 use super::peers::{Greeting, Peers};
 use super::process::Start;
-use super::supervisor::{MemberState, Role};
+use super::supervisor::{MemberState, Role, STATUS_LIMIT};
 
 /// The pause between two rounds of greetings, for the leader's node and for any node that cannot find a leader.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -39,6 +39,7 @@ const SEARCH_WIDTH: usize = 6;
 /// The state of the loop that every node runs when the cluster has its own etcd.
 pub struct Duties {
     peers: Arc<Peers>,
+    http: reqwest::Client,
     /// Counted from the first greeting that failed, so that a node which was frozen itself accuses nobody.
     silent_since: BTreeMap<MemberId, Instant>,
     /// The most nodes that any answering node knows.
@@ -48,8 +49,8 @@ pub struct Duties {
 }
 
 impl Duties {
-    pub fn new(peers: Arc<Peers>) -> Duties {
-        Duties { peers, silent_since: BTreeMap::new(), cluster_size: 0, has_reached_a_member: false }
+    pub fn new(peers: Arc<Peers>, http: reqwest::Client) -> Duties {
+        Duties { peers, http, silent_since: BTreeMap::new(), cluster_size: 0, has_reached_a_member: false }
     }
 
     /// Runs for ever.
@@ -168,8 +169,10 @@ impl Duties {
         let mut members = Vec::new();
         for Listing { id, address, machine, is_learner } in listed {
             let answer = answers.iter().find(|answer| answer.address == address);
-            let has_crashed = answer.is_none() && self.peers.has_refused(&address);
-            let health = if has_crashed { Health::Crashed } else { self.health(id, answer) };
+            let health = match answer {
+                Some(answer) => self.health_by_answer(id, answer),
+                None => self.health_in_silence(id, &address).await,
+            };
             members.push(Member { id, node: Candidate { address, machine }, is_learner, health });
         }
         let candidates = self.peers.candidates(PAUSE + IDLE_PAUSE + 10 * PAUSE_PER_NODE * self.cluster_size);
@@ -211,10 +214,23 @@ impl Duties {
         SHORT_PAUSE
     }
 
-    fn health(&mut self, member: MemberId, answer: Option<&Greeting>) -> Health {
-        let Some(answer) = answer else {
-            return Health::Silent(self.silent_since.entry(member).or_insert_with(Instant::now).elapsed());
-        };
+    /// A node may be too busy to answer while its member is well, so the member is asked before it is given up.
+    async fn health_in_silence(&mut self, member: MemberId, address: &str) -> Health {
+        if self.peers.has_refused(address) {
+            return Health::Crashed;
+        }
+        let silence = self.silent_since.entry(member).or_insert_with(Instant::now).elapsed();
+        if silence >= voters::SILENCE_MAX
+            && let Ok(Ok(status)) = timeout(STATUS_LIMIT, Gateway::new(&self.http, &client_url(address)).status()).await
+            && status.header.member_id == member
+            && status.leader != 0
+        {
+            return Health::Serving;
+        }
+        Health::Silent(silence)
+    }
+
+    fn health_by_answer(&mut self, member: MemberId, answer: &Greeting) -> Health {
         self.silent_since.remove(&member);
         match answer.member {
             MemberState::Absent | MemberState::Stopped(_) => Health::Stopped,

@@ -152,7 +152,7 @@ impl Etcd {
         if !self.is_foreign() {
             let supervisor = self.peers.supervisor.clone();
             tasks.spawn(async move { supervisor.watch().await });
-            tasks.spawn(Duties::new(self.peers.clone()).run());
+            tasks.spawn(Duties::new(self.peers.clone(), self.http.clone()).run());
         }
     }
 

@@ -24,7 +24,9 @@ use crate::trust::Identity;
 /// How often the member is asked how it is: while it has a leader, and otherwise.
 const LOOK_CALMLY_EVERY: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const STATUS_LIMIT: Duration = Duration::from_secs(1);
+
+/// How long a member may take to give its status.
+pub const STATUS_LIMIT: Duration = Duration::from_secs(1);
 
 /// A member that has given no status for so long hangs, and is killed.
 const HANG: Duration = Duration::from_secs(30);

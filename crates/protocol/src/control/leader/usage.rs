@@ -31,7 +31,7 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
             disk: peer.disk_used,
             // Until a round has been timed, what is left of it is the best guess.
             pace: peer.loads.values().map(|load| load.pace.max(load.backlog)).sum(),
-            is_straggling: cx.since(peer.last_heard) > 2 * cx.config.heartbeat,
+            is_straggling: nodes.stutters(place) || cx.since(peer.last_heard) > 2 * cx.config.heartbeat,
         }
     });
     let mut usage: Vec<Usage> = usage.collect();
@@ -39,6 +39,8 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
     paces.sort_unstable();
     let median = paces.get(paces.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     let limit = median.mul_f64(STRAGGLING) + cx.config.heartbeat;
-    usage.iter_mut().for_each(|node| node.is_straggling |= node.pace > limit);
+    for node in &mut usage {
+        node.is_straggling |= node.pace > limit;
+    }
     usage
 }

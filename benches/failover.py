@@ -59,6 +59,7 @@ def trial(folder, fault, arguments, expected):
         cluster.let_lead_etcd(leader if fault is FAULTS[BOTH_LEADERS] and leader in cluster.voters() else voters[0])
         client = cluster.follow(*arguments)
         client.advance(5)
+        cluster.last_fault = time.time()
         told = fault(cluster, client, leader, voters, plain)
         cluster.finish(client, expected)
         times = [at for at, event in zip(client.times, client.events) if event["event"] == "round"]

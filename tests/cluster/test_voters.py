@@ -133,6 +133,7 @@ def test_a_leader_that_stutters_gives_up_the_lead_and_its_vote_and_gets_a_vote_b
         has_handed_over = "it hands over to" in (cluster.folder / f"logs/{victim}.log").read_text()
         return has_handed_over and cluster.count_in_logs(f"remove the member on {victim}")
 
+    cluster.last_fault = time.time()
     rig.until(stutter, f"{victim} to be relieved")
     rig.until(lambda: cluster.count_in_logs(f"promote the learner on {victim}"), f"{victim} to vote again")
     cluster.finish(client, long_work.expected)

@@ -2,7 +2,8 @@
 #
 #   make          builds target/release/seamline, and installs etcd for its clusters
 #   make demo     installs Seamline into .venv, labels a satellite image, and shows the map
-#   make test     formatting, lints, Rust tests with the doc examples, and the Python tests from outside
+#   make test     formatting, lints, Rust tests with the doc examples, the Python tests from outside, and the site
+#   make docs     serves the documents as a site, at http://127.0.0.1:8000
 #   make wheel    installs the Python package into .venv, as `pip install .` would anywhere
 #   make dist     builds a wheel for other machines into out/dist, and tries it without Rust
 #   make bench    the benchmarks that need one machine; BENCHES=one_thread picks some
@@ -14,7 +15,7 @@ export PYTHON := $(CURDIR)/.venv/bin/python
 RUST_TESTS := cargo test --workspace --locked
 PYTHON_TESTS := "$(PYTHON)" -m pytest -n auto --maxprocesses 16 --dist worksteal -rs tests
 
-.PHONY: all build demo test lint build-tests test-rust test-python wheel dist bench clean
+.PHONY: all build demo test lint build-tests test-rust test-python docs wheel dist bench clean
 # Only `make test` builds side by side, once it has installed what is needed. Cargo must not take its four jobs for the cores.
 ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
@@ -58,6 +59,9 @@ test-rust: .venv/requirements.txt
 test-python: all wheel
 	@$(NEED) curl chromium
 	$(PYTHON_TESTS)
+
+docs: .venv/requirements.txt
+	"$(PYTHON)" -m mkdocs serve
 
 wheel: .venv/requirements.txt
 	@$(NEED) compiler

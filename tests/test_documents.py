@@ -67,9 +67,10 @@ def test_the_reference_of_the_commands_is_their_help():
     assert (ROOT / "docs/commands.md").read_text() == commands.reference(), fix
 
 
-def test_the_index_has_every_page():
-    index = (ROOT / "docs/README.md").read_text()
-    assert not [page.name for page in ROOT.glob("docs/*.md") if page.name != "README.md" and f"({page.name})" not in index]
+@pytest.mark.parametrize("folder", ["docs", "journal"])
+def test_the_index_has_every_page(folder):
+    index = (ROOT / folder / "README.md").read_text()
+    assert not [page.name for page in ROOT.glob(f"{folder}/*.md") if page.name != "README.md" and f"({page.name})" not in index]
 
 
 def test_the_http_api_has_every_route():

@@ -43,15 +43,14 @@ pub(crate) struct Schedule {
     pub flat_edges: usize,
     /// For each of [`CELLS`].
     pub levels: [Level; CELLS.len()],
-    /// The coarsest level starts over while its gap is closing by this part, within this many rounds.
+    /// A tile on the coarsest level has news if its gap has fallen by this part, or has doubled.
     pub coarse_progress: f64,
-    pub coarse_patience: u32,
-    /// It does not for a gap within this many times the tolerance: cells are too coarse for that to say much.
+    /// It has none if its gap is within this many times the tolerance: cells are too coarse for that to say much.
     pub coarse_leeway: f64,
-    /// For so many rounds after each start, labels follow the messages. From then on they hold together.
-    pub free_rounds: u32,
-    /// They hold together by this much in the lift, and for so many visits after it.
-    pub lifted_trust: Trust,
+    /// After news it stays on that level for so many rounds, and so do the tiles that hear of it in time.
+    pub news_rounds: u32,
+    /// On the finer levels, in the lift and for `held_visits` after it, labels hold together with this trust.
+    pub held_trust: Trust,
     pub held_visits: u32,
 }
 
@@ -83,7 +82,6 @@ pub(crate) struct Level {
     pub sweeps: u32,
     /// The part of its last move that a seam's multiplier makes again.
     pub momentum: f64,
-    pub trust: Trust,
 }
 
 impl Schedule {
@@ -130,22 +128,26 @@ impl Schedule {
             wide_blocks: 16,
             flat_edges: 32,
             levels: [
-                Level { rounds: 8, sweeps: 8, momentum: 0.85, trust: Trust::FULL },
-                Level { rounds: 4, sweeps: 10, momentum: 0.7, trust: Trust::eighths(7) },
-                Level { rounds: 3, sweeps: 8, momentum: 0.5, trust: Trust::eighths(6) },
+                Level { rounds: 11, sweeps: 24, momentum: 0.85 },
+                Level { rounds: 4, sweeps: 16, momentum: 0.7 },
+                Level { rounds: 3, sweeps: 10, momentum: 0.5 },
             ],
             coarse_progress: 0.3,
-            coarse_patience: 4,
-            coarse_leeway: 8.0,
-            free_rounds: 4,
-            lifted_trust: Trust::eighths(6),
+            coarse_leeway: 32.0,
+            news_rounds: 6,
+            held_trust: Trust::eighths(7),
             held_visits: 3,
         }
     }
 
-    /// The rounds on cells in an attempt that never starts over.
+    /// The rounds on cells in an attempt that has no news.
     pub fn attempt_rounds(&self) -> u32 {
         self.levels.iter().map(|level| level.rounds).sum()
+    }
+
+    /// The countdown of a tile that has had news.
+    pub fn countdown_after_news(&self) -> u32 {
+        self.attempt_rounds() - self.levels[0].rounds + self.news_rounds
     }
 
     /// The level of a round after which `countdown` are left, as an index into [`CELLS`].
@@ -286,7 +288,11 @@ fn sweep_and_round<W: Word>(
         for _ in 0..effort.line_passes {
             subproblem.relabel_lines(&mut proposal);
         }
-        subproblem.improve(labels, &mut proposal);
+        if effort.expands {
+            subproblem.improve_by_cut(labels, &mut proposal);
+        } else {
+            subproblem.improve(labels, &mut proposal);
+        }
     }
     (proposal, regrets)
 }

@@ -36,7 +36,8 @@ impl Guide {
         }
         let raster = Raster::describe(name)?;
         scores.check_same_grid(&raster)?;
-        let (image, extent) = (raster.open()?, raster.header.extent());
+        let image = raster.open()?;
+        let extent = raster.header.extent();
         let [height, width] = [extent.height, extent.width].map(|side| side.div_ceil(WINDOWS_ALONG).max(WINDOW));
         let middle = |cell: Rect| {
             let (height, width) = (cell.height.min(WINDOW), cell.width.min(WINDOW));
@@ -73,7 +74,9 @@ impl Guide {
         rect: Rect,
         patch: &mut Patch,
     ) -> Result<(), InputError> {
-        let (rim, bands, mut pixels) = (rect.grown(1, image.extent()), image.bands(), Pixels::default());
+        let rim = rect.grown(1, image.extent());
+        let bands = image.bands();
+        let mut pixels = Pixels::default();
         image.read(rim, &mut pixels)?;
         let [across, down] = crate::isa().run(
             #[inline(always)]

@@ -72,12 +72,15 @@ theme:
   palette: {primary: blue grey, accent: blue}
   features: [navigation.tabs, navigation.sections, navigation.footer, content.code.copy]
 
+extra_css: [docs/site.css]
+
 markdown_extensions:
   - tables
   - pymdownx.highlight
   - pymdownx.superfences
   - toc:
       permalink: true
+      toc_depth: 3
       # The anchors that GitHub gives to headings.
       slugify: !!python/object/apply:pymdownx.slugs.slugify {kwds: {case: lower}}
 
@@ -92,6 +95,7 @@ plugins:
             filters: ["!^_", "!^[A-Z_]+$"]
             heading_level: 3
             members_order: source
+            separate_signature: true
             show_if_no_docstring: true
             show_root_full_path: false
             show_root_heading: true

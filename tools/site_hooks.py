@@ -9,8 +9,7 @@ ROOT = Path(__file__).resolve().parent.parent
 PUBLISHED = ("*.md", "docs/**/*.*", "journal/*.md", "deploy/README.md", "examples/*.py", "LICENSE", "CITATION.cff")
 
 CODE_BLOCK = re.compile(r"(^```.*?^```$)", re.MULTILINE | re.DOTALL)
-LIST_ITEM = r"(?:- |1\. )"
-LIST_UNDER_A_PARAGRAPH = re.compile(rf"^(?![ #|]|- |\d+\. )(.+)\n(?={LIST_ITEM})", re.MULTILINE)
+PARAGRAPH_ABOVE_A_LIST = re.compile(r"(?<=\n\n)((?:(?!- |1\. ).+\n)+)(?=- |1\. )")
 
 
 @event_priority(100)
@@ -28,5 +27,5 @@ def on_files(files, config):
 def on_page_markdown(markdown, **_):
     """GitHub lets a list start right under a paragraph, and Python-Markdown needs an empty line between them."""
     parts = CODE_BLOCK.split(markdown)
-    parts[::2] = [LIST_UNDER_A_PARAGRAPH.sub(r"\1\n\n", prose) for prose in parts[::2]]
+    parts[::2] = [PARAGRAPH_ABOVE_A_LIST.sub(r"\1\n", prose) for prose in parts[::2]]
     return "".join(parts)

@@ -9,7 +9,7 @@ ROOT = Path(__file__).resolve().parent.parent
 PUBLISHED = ("*.md", "docs/**/*.*", "journal/*.md", "deploy/README.md", "examples/*.py", "LICENSE", "CITATION.cff")
 
 CODE_BLOCK = re.compile(r"(^```.*?^```$)", re.MULTILINE | re.DOTALL)
-PARAGRAPH_ABOVE_A_LIST = re.compile(r"(?<=\n\n)((?:(?!- |1\. ).+\n)+)(?=- |1\. )")
+PARAGRAPH_ABOVE_A_LIST = re.compile(r"(?<=\n\n)((?:(?!- |\d+\. ).+\n)+)(?=- |\d+\. )")
 
 
 @event_priority(100)

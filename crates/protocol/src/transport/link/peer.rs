@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use super::packet::{Ack, Fragment, Packet};
 use super::route::Route;
-use crate::api::JobId;
 use super::window::{self, RttSample, Window};
+use crate::api::JobId;
 use crate::codec::{decode, encode_part};
 use crate::transport::message::{Message, Subject};
 

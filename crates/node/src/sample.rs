@@ -18,7 +18,7 @@ const SAMPLES_MAX: u64 = 64;
 
 /// A tile that keeps a state after round 1 is a hard one. It is taken to log so many more records like that round's,
 /// and its state to double.
-const HARD_ROUNDS: u64 = 16;
+const HARD_ROUNDS: u64 = 32;
 
 /// Whether the job's size depends on its data at all, and is large enough for that to matter.
 pub(crate) fn is_worthwhile(outline: &Outline) -> bool {

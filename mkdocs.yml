@@ -24,7 +24,7 @@ nav:
   - Guides:
       - Making maps:
           - Connect a network: docs/networks.md
-          - Label rasters: docs/rasters.md
+          - Smooth its output: docs/smoothing.md
           - Learn a model: docs/learning.md
           - Train from polygons: docs/polygons.md
           - Run nightly: docs/nightly.md
@@ -59,6 +59,7 @@ nav:
       - Commands: docs/commands.md
       - Python API: docs/python-api.md
       - HTTP API: docs/http-api.md
+      - Rasters: docs/rasters.md
       - Grid models: docs/grids.md
       - Graph format: docs/graph-format.md
       - Promises and their tests: docs/guarantees.md

@@ -77,7 +77,8 @@ extra_css: [docs/site.css]
 
 markdown_extensions:
   - tables
-  - pymdownx.highlight
+  - pymdownx.highlight: {pygments_lang_class: true}
+  - pymdownx.snippets: {check_paths: true}
   - pymdownx.superfences
   - toc:
       permalink: true

@@ -35,16 +35,27 @@
 //!
 //! # The rounds
 //!
-//! 1. Round 1 guesses each seam's multipliers from a narrow strip, and solves every tile. Most jobs end here.
-//! 2. The tiles of a flat area, such as a cloud or a sea, then solve it together from coarse to fine.
-//! 3. Any other tile works again only while its neighbourhood has more than its share of the gap, and is closing it.
+//! In each round, each tile does the first of these that applies:
+//!
+//! ```text
+//! in round 1                    guess its seams' multipliers from narrow strips, and solve its pixels
+//! if it has a wide flat area    solve it with its neighbours on cells of 16, then 8, then 4 pixels,
+//!                               and lift those multipliers and labels to its pixels
+//! if its neighbourhood has more than its share of the gap, and is still closing it,
+//!                               take the seams' multipliers on its turn, and solve its pixels again
+//! otherwise                     sleep
+//! ```
+//!
+//! The job ends when the sum of the tiles' gaps is within the tolerance, which for most is in round 1, or when all sleep.
+//! A flat area is one where the scores hardly tell some labels apart, such as a cloud or a sea.
 //!
 //! [`Labeling`] is the whole solver, as a [`Program`](seamline_model::Program). Read it from the top down:
 //!
 //! | Module | What it decides |
 //! |---|---|
 //! | `labeling`, `policy`, `directive` | The job: its reports, when it ends, and what it tells the tiles |
-//! | `schedule`, `wake` | Every parameter, the loop that works on a subproblem, and whether a tile sleeps |
+//! | `schedule`, `wake` | Every parameter, and what a tile does in a round |
+//! | `solve` | The inner loop: how long a subproblem is swept, and where |
 //! | `tile`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
 //! | `opening`, `guesses` | The first guess at a seam, which its two tiles share |
 //! | `flats`, `pyramid` | Where a tile is flat, and its model on coarse cells |
@@ -90,6 +101,7 @@ mod schedule;
 mod seam;
 mod seam_messages;
 mod simd;
+mod solve;
 mod sparse;
 mod subproblem;
 mod tile;

@@ -1,13 +1,10 @@
-//! The solver's parameters, and the loop that works on one subproblem.
+//! The solver's parameters. They are the same for every model, and in tests.
 
-use seamline_model::{InputError, Label, Round, Side};
+use seamline_model::{Round, Side};
 
 use crate::LabelConfig;
-use crate::penalty::Way;
 use crate::pyramid::CELLS;
 use crate::seam::Trust;
-use crate::simd::Word;
-use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
 
 /// Every parameter of the schedule. None of them can make a bound untrue, and none depends on the model's size.
 ///
@@ -57,19 +54,19 @@ pub(crate) struct Schedule {
     pub held_visits: u32,
 }
 
-/// What one call of [`solve`] aims at, and may spend.
+/// What one call of [`solve`](crate::solve::solve) aims at, and may spend.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Effort {
     /// The local gap at which it ends, as a part of what the tolerance allows. The rest is left for the seams.
     pub aim: f64,
-    /// The sweeps before the first evaluation.
+    /// The sweeps before the labeling is first rounded and evaluated.
     pub opening_sweeps: u32,
     /// Its budget, in sweeps of the whole subproblem.
     pub sweeps: u32,
     /// Whether it takes the dear steps too: it sweeps every block, and widens every palette that has some of the gap.
     pub is_thorough: bool,
     pub moves: Moves,
-    /// The rows of blocks in a [sliding band](Subproblem::sweep_in_bands), if it sweeps in those. That suits noise, but
+    /// The rows of blocks in a [sliding band](crate::subproblem::Subproblem::sweep_in_bands), if it sweeps in those. That suits noise, but
     /// not a gap that has to travel.
     pub band_rows: Option<usize>,
 }
@@ -194,148 +191,6 @@ impl Schedule {
         let phase = round.isqrt().max(2);
         (phase + 1).wrapping_pow(2).wrapping_sub(round) <= self.descent_rounds.min(phase)
     }
-}
-
-pub(crate) struct Solved {
-    pub labels: Vec<Label>,
-    pub local_gap: LocalGaps,
-    pub pixel_sweeps: u64,
-    pub has_met_aim: bool,
-}
-
-/// Sweeps have stalled when so many evaluations have taken off less than an eighth of the gap. What is left is then
-/// mostly at the seams, and waits for the neighbours.
-const STALLED_EVALUATIONS: usize = 3;
-
-/// The most sweeps between two evaluations.
-const SWEEPS_MAX: u64 = 32;
-
-/// Sweeps a subproblem until its local gap is small, stops closing, or the budget is spent.
-///
-/// After a few sweeps most blocks have no gap at all. From then on only those that have, and the ring around them, are
-/// swept and labeled. `labels` may be empty. They are only ever changed for the better, as the seams steer them.
-pub(crate) fn solve<'a, W: Word>(
-    subproblem: &mut Subproblem<'a, W>,
-    loader: &mut Loader<'a, W>,
-    mut labels: Vec<Label>,
-    tolerance: f64,
-    effort: Effort,
-) -> Result<Solved, InputError> {
-    let target = |local_gap: &LocalGaps| share(effort.aim * tolerance, local_gap.energy());
-    let budget = u64::from(effort.sweeps) * subproblem.rect.area() as u64;
-    let mut local_gap = LocalGaps::new(subproblem.blocks.len());
-    if subproblem.blocks.iter().any(|block| !block.is_awake) {
-        // Of the blocks that were kept, only those wake that the new multipliers have put in trouble.
-        let was_awake = subproblem.awake();
-        subproblem.measure(&labels, &mut local_gap);
-        wake_troubled(subproblem, &local_gap, 0, true);
-        for (index, block) in subproblem.blocks.iter_mut().enumerate() {
-            block.is_awake |= effort.is_thorough || was_awake.binary_search(&index).is_ok();
-        }
-    }
-
-    let mut history = Vec::new();
-    let mut pixel_sweeps = 0;
-    let mut sweeps = effort.opening_sweeps;
-    loop {
-        // The two ways of rounding go wrong in different places, so the better parts of both are far better than either.
-        let way = if history.len().is_multiple_of(2) { Way::Forward } else { Way::Backward };
-        loader.read_awake(subproblem)?;
-        let (proposal, regrets) = sweep_and_round(subproblem, sweeps, effort, way, &mut labels);
-        subproblem.measure(&labels, &mut local_gap);
-        pixel_sweeps += u64::from(sweeps) * subproblem.awake_pixels();
-        let (gap, target) = (local_gap.total(), target(&local_gap));
-        if gap <= target {
-            break;
-        }
-
-        history.push(gap);
-        wake_troubled(subproblem, &local_gap, target, effort.band_rows.is_none() || history.len().is_multiple_of(3));
-        loader.read_awake(subproblem)?;
-        let has_stalled = history.iter().rev().nth(STALLED_EVALUATIONS).is_some_and(|&before| 8 * gap > 7 * before);
-        if has_stalled || pixel_sweeps >= budget {
-            if effort.moves == Moves::Expansions || subproblem.awake().len() <= subproblem.blocks.len() / 8 {
-                subproblem.expand(&mut labels, &proposal);
-                subproblem.measure(&labels, &mut local_gap);
-            }
-            break;
-        }
-
-        // A block gets more lanes if its rest lane was preferred. Rounding does not see one that holds the bound back
-        // only as a fraction, so for a thorough effort the local gap is reason enough.
-        let allowance = target / subproblem.blocks.len() as i64;
-        for index in subproblem.awake() {
-            let is_suspect = effort.is_thorough && history.len() == 1 && local_gap.blocks[index] > allowance;
-            if (regrets[index] > allowance || is_suspect) && !subproblem.blocks[index].palette.is_whole() {
-                loader.widen(subproblem, index, &labels)?;
-            }
-        }
-        if effort.band_rows.is_none() {
-            // A gap that is left in a few blocks closes about as 1 / sweeps, so each evaluation waits twice as long.
-            let affordable = (budget - pixel_sweeps) / subproblem.awake_pixels().max(1);
-            sweeps = (2 * sweeps).min(affordable.clamp(2, SWEEPS_MAX) as u32);
-        } else {
-            let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
-            sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(6);
-        }
-    }
-    let has_met_aim = local_gap.total() <= target(&local_gap);
-    Ok(Solved { labels, local_gap, pixel_sweeps, has_met_aim })
-}
-
-/// Sweeps, rounds, and takes into `labels` what is better. Returns the rounding, and each block's regret.
-fn sweep_and_round<W: Word>(
-    subproblem: &mut Subproblem<'_, W>,
-    sweeps: u32,
-    effort: Effort,
-    way: Way,
-    labels: &mut Vec<Label>,
-) -> (Vec<Label>, Vec<i64>) {
-    let mut proposal = if labels.is_empty() { vec![0; subproblem.rect.area()] } else { labels.clone() };
-    let regrets = if let Some(rows) = effort.band_rows {
-        subproblem.sweep_in_bands(sweeps as usize, rows, way, &mut proposal)
-    } else {
-        for _ in 1..sweeps {
-            subproblem.sweep(Seams::Closed);
-        }
-        subproblem.pass_forward(Seams::Open);
-        let halfway = (way == Way::Backward).then(|| subproblem.round(way, &mut proposal));
-        subproblem.pass_backward();
-        halfway.unwrap_or_else(|| subproblem.round(way, &mut proposal))
-    };
-    if labels.is_empty() {
-        labels.clone_from(&proposal);
-    } else {
-        if effort.moves == Moves::Lines {
-            subproblem.relabel_lines(&mut proposal);
-        }
-        if effort.moves == Moves::Quick {
-            subproblem.improve(labels, &mut proposal);
-        } else {
-            subproblem.improve_by_cut(labels, &mut proposal);
-        }
-    }
-    (proposal, regrets)
-}
-
-/// Wakes the blocks with the most local gap, until half the target is left.
-///
-/// Their neighbours wake too: the `whole_ring` of them, or only those that have some local gap.
-fn wake_troubled<W: Word>(subproblem: &mut Subproblem<'_, W>, local_gap: &LocalGaps, target: i64, whole_ring: bool) {
-    let mut troubled: Vec<usize> = (0..subproblem.blocks.len()).filter(|&index| local_gap.blocks[index] > 0).collect();
-    troubled.sort_by_key(|&index| local_gap.blocks[index]);
-    let mut is_awake = vec![false; subproblem.blocks.len()];
-    let mut left = 0;
-    for index in troubled {
-        left += local_gap.blocks[index];
-        if left > target / 2 {
-            is_awake[index] = true;
-            for near in Side::ALL.into_iter().filter_map(|side| subproblem.beside(index, side)) {
-                is_awake[near] |= whole_ring || local_gap.blocks[near] > 0;
-            }
-        }
-    }
-    subproblem.blocks.iter_mut().zip(is_awake).for_each(|(block, is_awake)| block.is_awake = is_awake);
 }
 
 /// A fraction of an energy. One multiplication rounds the same way on every processor.

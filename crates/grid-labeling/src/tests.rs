@@ -6,10 +6,11 @@ use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use seamline_model::{
-    DenseGrid, Grid, InputError, Isa, Label, Lockstep, Patch, Program, Rect, Round, Shape, Side, Step, TileId, Turn,
-    inbox,
+    Decision, DenseGrid, Grid, InputError, Isa, Label, Lockstep, Patch, Program, Record, Rect, Round, Shape, Side,
+    Step, TileId, Turn, inbox,
 };
 
+use crate::directive::Directive;
 use crate::flats::Flats;
 use crate::penalty::Way;
 use crate::policy::PartialSums;
@@ -400,5 +401,44 @@ fn the_level_of_compression_changes_no_answer() -> Result<(), InputError> {
         Ok::<_, InputError>((reports, ends))
     };
     assert!(answer_at(-1000)? == answer_at(19)?);
+    Ok(())
+}
+
+#[test]
+fn an_output_that_does_not_decode_is_an_error() -> Result<(), InputError> {
+    let job = Bay::labeling(0, 83)?;
+    let tile = job.tiling().at(0, 0);
+    let rounds = trace(&job, 40);
+    let step = |round: usize| rounds[round].0[tile.0 as usize].step.as_ref();
+    let output = |round| step(round).map(|step| &step.record.output);
+    let lift = (2..rounds.len()).find(|&round| output(round).is_some_and(|now| Some(now) != output(1)));
+    let lift = lift.expect("the bay is lifted");
+
+    let Step { record, state, .. } = step(lift - 1).expect("it was awake in its attempt");
+    let inbox = &rounds[lift].0[tile.0 as usize].inbox;
+    let partial_sums = &job.partial_sums(tile, record, inbox);
+    let record = &Record { output: record.output.iter().map(|byte| !byte).collect(), ..record.clone() };
+    let turn = Turn { tile, round: lift as Round, directive: &[], record, state, inbox, partial_sums };
+    assert!(matches!(job.advance(turn), Err(InputError::Changed(_))));
+    Ok(())
+}
+
+/// An audit relies on this.
+#[test]
+fn a_late_directive_tells_all_the_earlier_ones() -> Result<(), InputError> {
+    // The same sums in every round are those of tiles that all sleep with the gap open.
+    let sums = PartialSums { energy: 2 << 30, bound: 1 << 30, flat_pixels: 9, surplus: 50, ..PartialSums::default() };
+    let job = Bay::labeling(0, 83)?;
+    let mut decision = Decision::default();
+    let mut told = vec![Directive::default(); job.lag() as usize];
+    for round in 0..100 {
+        decision = job.decide(round, &decision.controller_state, &codec::encode(&sums));
+        told.push(codec::decode(&decision.directive));
+    }
+    let last = &told[told.len() - 1];
+    assert!(last.halvings.len() == 3 && last.gap_for_flat_pixel > 0.0);
+    for (round, directive) in (0..).zip(&told) {
+        assert_eq!(&last.as_of(round), directive, "in round {round}");
+    }
     Ok(())
 }

@@ -10,6 +10,8 @@
 //!
 //! for any `h`; half of `B + C - A - D` keeps even areas free of flow. Where a table makes that negative it is raised
 //! to 0, and so the result is only a proposal, to be fused with the labeling.
+//!
+//! With a label of its own in place of `t` for each pixel, the same cut is a fusion move (Lempitsky and others 2010).
 
 use std::cmp::Reverse;
 

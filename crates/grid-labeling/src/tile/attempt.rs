@@ -18,11 +18,12 @@ use serde::{Deserialize, Serialize};
 use super::{Neighbour, Record, Step, Task, labels_along};
 use crate::codec::{self, Compressed};
 use crate::pyramid::{Level, Pyramid, Resolution, places};
-use crate::schedule::{Effort, Moves, Solved, share, solve};
+use crate::schedule::{Effort, Moves, share};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
 use crate::seam_messages::{Detail, EXACT_BITS};
 use crate::simd::Word;
-use crate::subproblem::{Beyond, Flows, Loader, LocalGaps, Seams, Subproblem};
+use crate::solve::{solve, sweep_only};
+use crate::subproblem::{Beyond, Flows, Loader, Subproblem};
 use crate::units::Units;
 
 /// The front of a tile's state. The messages of its pixels, if it keeps any, follow it.
@@ -69,6 +70,7 @@ impl<W: Word> Task<'_, W> {
             Some(last) if last.flows.resolution.cell == resolution.cell => std::mem::take(&mut last.multipliers),
             _ => Default::default(),
         };
+
         let (beyond, seam_gap) = self.update_seams(&level, countdown, &mut multipliers);
         let labels = last.as_ref().map(|last| last.labels(self.rect, resolution.cell));
         let mut loader = Loader::new(&level, &scale.units, level.shape().rect(), &beyond);
@@ -77,6 +79,7 @@ impl<W: Word> Task<'_, W> {
         if let Some(last) = &last {
             subproblem.lift(&last.flows, resolution, self.rect, |_| true);
         }
+
         let sweeps = schedule.levels[index].sweeps;
         let effort = Effort {
             aim: 0.0,
@@ -100,25 +103,38 @@ impl<W: Word> Task<'_, W> {
         self.note.standing.coarse_rounds += 1;
         self.note.pixel_sweeps += solved.pixel_sweeps;
 
-        let mut borders = Vec::new();
-        for Neighbour { side, own, other } in self.neighbours {
-            let mut coarse = CoarseBorder { countdown: if own.is_flat { countdown } else { 0 }, cells: None };
-            if other.coarse.is_some() {
-                let strengths = level.seam_strengths(side, &scale.units);
-                // Momentum adds up any rounding, which then chokes the flow through a long bay.
-                let detail = Detail { bits: EXACT_BITS, lows: &[] };
-                let messages = self.solver.pack(&scale.units, subproblem.seam_messages(side), &strengths, detail);
-                let labels = labels_along(&subproblem, &solved.labels, side);
-                let end = End { strengths, messages, labels, ..End::default() }.encode();
-                self.note.border_bytes += end.len() as u64;
-                coarse.cells = Some((resolution.cell, end));
-            }
-            borders.push(Border { coarse: Some(coarse), ..own });
-        }
+        let borders = self.cell_borders(&level, &subproblem, &solved.labels, countdown);
         let record = Record { borders, note: self.note, output: self.turn.record.output.clone() };
         let solution = Compressed::new(&Solution { flows, labels: solved.labels, multipliers });
         let state = codec::encode_front(&Coarse { pyramid: Some(pyramid), solution: Some(solution) }, &[]);
         Ok(Step { record, state: Packed(state), ..Step::default() })
+    }
+
+    /// The tile's borders as they were, with its countdown, and its messages between cells for neighbours that have cells.
+    fn cell_borders(
+        &mut self,
+        level: &Level,
+        subproblem: &Subproblem<'_, u32>,
+        labels: &[Label],
+        countdown: u32,
+    ) -> Vec<Border> {
+        let units = &self.solver.scale.units;
+        let mut borders = Vec::new();
+        for &Neighbour { side, ref own, ref other } in &self.neighbours {
+            let mut coarse = CoarseBorder { countdown: if own.is_flat { countdown } else { 0 }, cells: None };
+            if other.coarse.is_some() {
+                let strengths = level.seam_strengths(side, units);
+                // Momentum adds up any rounding, which then chokes the flow through a long bay.
+                let detail = Detail { bits: EXACT_BITS, lows: &[] };
+                let messages = self.solver.pack(units, subproblem.seam_messages(side), &strengths, detail);
+                let labels = labels_along(subproblem, labels, side);
+                let end = End { strengths, messages, labels, ..End::default() }.encode();
+                self.note.border_bytes += end.len() as u64;
+                coarse.cells = Some((level.resolution.cell, end));
+            }
+            borders.push(Border { coarse: Some(coarse), ..own.clone() });
+        }
+        borders
     }
 
     /// The seams' multipliers for a round on a level, and the gap on those that it shares with other tiles on cells.
@@ -158,7 +174,7 @@ impl<W: Word> Task<'_, W> {
         (beyond, gap)
     }
 
-    /// Notes the `gap` of a round on the coarsest level, and tells whether that both matters and is closing.
+    /// Notes the `gap` of a round on the coarsest level, and tells whether that both matters and has moved.
     fn has_news(&mut self, resolution: Resolution, gap: i64) -> bool {
         let (schedule, units) = (&self.solver.schedule, &self.solver.units);
         let gap = share(Resolution::of_pixels(units).unit / resolution.unit, gap);
@@ -188,15 +204,4 @@ impl<W: Word> Task<'_, W> {
         let end = End::decode(&border.pixels).unpack(&self.solver.units, &neighbour.first_end().strengths);
         end.resample([Resolution::of_pixels(&self.solver.units), resolution], pixels, units, strengths)
     }
-}
-
-/// Sweeps without touching the labels.
-fn sweep_only(subproblem: &mut Subproblem<'_, u32>, labels: Vec<Label>, sweeps: u32) -> Solved {
-    for _ in 1..sweeps {
-        subproblem.sweep(Seams::Closed);
-    }
-    subproblem.sweep(Seams::Open);
-    let mut local_gap = LocalGaps::new(subproblem.blocks.len());
-    subproblem.measure(&labels, &mut local_gap);
-    Solved { labels, local_gap, pixel_sweeps: u64::from(sweeps) * subproblem.rect.area() as u64, has_met_aim: false }
 }

@@ -15,6 +15,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Tile size and sweeps](tile-size-and-sweeps.md) | How to end in round 1 |
 | [Blank areas](blank-areas.md), [flows through blanks](flows-through-blanks.md) | How the right label crosses a cloud |
 | [Coarse to fine](coarse-to-fine.md), [a local schedule](a-local-schedule.md) | What replaced the flows, and the switches on a model's size |
+| [A shorter attempt](a-shorter-attempt.md), [gaps that do not close](gaps-that-do-not-close.md) | How weather came to take a third of the rounds and of the state, and what is still missed after round 1 |
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
 | [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |

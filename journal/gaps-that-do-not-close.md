@@ -12,7 +12,7 @@ Figures are single runs on seed 1, on a busy machine. [The performance page](../
 | A patience of 10 rounds, not 20 | 36 | Not run |
 | A patience of 12, progress that reaches a quarter as far, 8 sweeps a visit and no expansions | 11 | 13 |
 | The same with the old patience | Not run | 7, and `scribbles` is 25% off |
-| **A large gap must fall faster. A stuck tile sweeps half as much, and expands only if it is flat** | 39 | 5 |
+| **A large gap must fall faster. A stuck tile sweeps half as much, and expands only if it is flat** | 34 | 4 |
 
 `ties-many-t64` once ran 300 rounds at one gap. Tiles that hovered about their aim kept lowering a tiny debt by a twentieth, and that counted as progress for the whole area. A quarter of a tile's gap now always counts, which took the scene from 542 rounds to 228.
 

@@ -55,4 +55,4 @@ shown it, since it damages one disk in all and does not count a removal as a rep
 | Require an answer from every known node | A machine that is gone for good would block the start, and nodes that joined later are not known |
 | **A member that has heard of its own removal never starts** | Built. Nodes already pass etcd's list of members around and keep it on disk. The simulator now does so too |
 
-If that member was down from before its removal until the old disk came back, and none of the three meets anybody who knows better, then nothing can tell. `docs/guarantees.md` now says so.
+If that member was down from before its removal until the old disk came back, and none of the three meets anybody who knows better, then nothing can tell. Two disks have then forgotten at once, and `docs/guarantees.md` now counts an emptied disk until its node has rejoined, and not just until it has been replaced. That is a narrower promise than we had written.

@@ -202,7 +202,9 @@ impl Gathering {
         Refusal::Unavailable(match (&situation.stranded, failure, state) {
             (Some(reason), ..) => format!("{what} are out of reach: {reason}"),
             (None, Some(error), _) if self.is_lost(cx) => {
-                return Refusal::Lost(format!("{what} are on no node that is up, and cannot be recomputed: {error}"));
+                return Refusal::Lost(format!(
+                    "{what} are on no node that the leader can reach, and cannot be recomputed: {error}"
+                ));
             }
             (None, Some(error), _) => format!("{what} are out of reach, and cannot be recomputed: {error}"),
             (None, None, Some(JobState::Paused(reason) | JobState::Queued(reason))) => {

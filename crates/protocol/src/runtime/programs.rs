@@ -30,6 +30,12 @@ struct Opened {
     opening: bool,
 }
 
+impl Opened {
+    fn has_failed_for_good(&self) -> bool {
+        self.error.as_ref().is_some_and(|(error, _)| !matches!(error, InputError::Unreadable(_)))
+    }
+}
+
 #[derive(Default)]
 pub struct Programs {
     jobs: BTreeMap<JobId, Opened>,
@@ -57,6 +63,8 @@ impl Programs {
         let Some(opened) = self.jobs.get_mut(&job) else { return };
         opened.opening = false;
         match outcome {
+            // A task that was still under way has found the input invalid or changed, and that is final.
+            Ok(_) if opened.has_failed_for_good() => {}
             Ok(program) if Outline::of(&*program) != opened.outline => {
                 self.fail(cx, job, InputError::Changed("the input no longer has the size that it had".into()), None);
             }
@@ -92,11 +100,10 @@ impl Programs {
 
     pub fn fail(&mut self, cx: &mut Context, job: JobId, error: InputError, turn: Option<(ShardId, OwnedTurn)>) {
         let Some(opened) = self.jobs.get_mut(&job) else { return };
-        let known = opened.error.as_ref().map(|(known, _)| known);
-        if known.is_some_and(|known| !matches!(known, InputError::Unreadable(_))) {
+        if opened.has_failed_for_good() {
             return;
         }
-        if known != Some(&error) {
+        if opened.error.as_ref().is_none_or(|(known, _)| *known != error) {
             cx.log(format!("job {job}: {error}"));
             self.changed = true;
         }

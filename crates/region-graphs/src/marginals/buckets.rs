@@ -23,6 +23,7 @@ struct Cluster {
     heads: Vec<usize>,
     /// A structured region that is too large to write out shares its cluster with nothing.
     is_closed: bool,
+    is_weak: bool,
 }
 
 /// A tile's clusters in order of elimination, and its robust regions that are too large for any.
@@ -40,11 +41,12 @@ pub(super) struct Buckets {
 pub(super) struct Term {
     pub variable: u32,
     pub head_port: usize,
+    pub is_weak: bool,
 }
 
 impl Buckets {
     /// `turn` orders the piece's variables. A structured region is written out if it has at most `tabulated_max` entries.
-    pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64, tabulated_max: u64) -> Buckets {
+    pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64, tabulated_max: u64, weak_below: i64) -> Buckets {
         let size = |scope: &[u32]| entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
         let sorted = |mut scope: Vec<u32>| {
             scope.sort_unstable_by_key(|&variable| std::cmp::Reverse(turn(variable)));
@@ -63,13 +65,13 @@ impl Buckets {
                 stars.push(i);
             } else {
                 let scope = sorted(region.scope.clone());
-                wait(&mut waiting, Cluster { scope, regions: vec![i], heads: Vec::new(), is_closed });
+                wait(&mut waiting, Cluster { scope, regions: vec![i], heads: Vec::new(), is_closed, is_weak: super::coupling::strength(piece, region) < weak_below });
             }
         }
         let order = sorted((0..piece.variables.len() as u32).collect()).into_iter().rev().collect();
         let mut buckets = Buckets { clusters: Vec::new(), stars, order, entries: 0 };
         while let Some((_, mut items)) = waiting.pop_first() {
-            items.sort_by_key(|item| std::cmp::Reverse(size(&item.scope)));
+            items.sort_by_key(|item| (item.is_weak, std::cmp::Reverse(size(&item.scope))));
             let first = buckets.clusters.len();
             for item in items {
                 let open = buckets.clusters[first..]
@@ -78,7 +80,7 @@ impl Buckets {
                     .filter(|cluster| !cluster.is_closed && !item.is_closed);
                 let joined = open.map(|cluster| (sorted([&cluster.scope[..], &item.scope].concat()), cluster));
                 let fitting =
-                    joined.filter(|(scope, cluster)| size(scope) <= limit || scope.len() == cluster.scope.len());
+                    joined.filter(|(scope, cluster)| (size(scope) <= limit && !item.is_weak) || scope.len() == cluster.scope.len());
                 match fitting.min_by_key(|(scope, cluster)| scope.len() - cluster.scope.len()) {
                     Some((scope, cluster)) => {
                         cluster.scope = scope;
@@ -109,11 +111,26 @@ impl Buckets {
     pub fn build(&self, frame: &mut Frame<'_>) -> (Vec<Term>, Vec<usize>) {
         let (piece, mut terms, mut head_nodes) = (frame.piece, Vec::new(), Vec::new());
         let mut before = vec![Vec::new(); piece.variables.len()];
-        for cluster in &self.clusters {
+        let mut separators: Vec<(u32, (usize, usize, Vec<u32>))> = Vec::new();
+        if super::knob("SEP", 0.0) > 0.0 {
+            for (b, second) in self.clusters.iter().enumerate() {
+                let same = (0..b).rev().take_while(|&a| self.clusters[a].scope.last() == second.scope.last());
+                let common = |a: usize| (a, b, second.scope.iter().copied().filter(|v| self.clusters[a].scope.contains(v)).collect::<Vec<_>>());
+                let mut all: Vec<_> = same.map(common).filter(|it| it.2.len() > 1).collect();
+                all.sort_by_key(|it| it.2.len());
+                for best in all.into_iter().rev().take(super::knob("SEP", 0.0) as usize) {
+                    let node = frame.add_node(entries(best.2.iter().map(|&v| piece.variables[v as usize].labels)) as u32, Source::Variable(&[0; 1 << 16]));
+                    before[*second.scope.last().unwrap() as usize].push(node as usize);
+                    separators.push((node, best));
+                }
+            }
+            frame.first_joint = frame.net.nodes.len();
+        }
+        for (index, cluster) in self.clusters.iter().enumerate() {
             let (&variable, head) = cluster.scope.split_last().expect("a cluster has two variables or more");
             let sizes: Vec<u32> =
                 cluster.scope.iter().map(|&variable| piece.variables[variable as usize].labels).collect();
-            terms.push(Term { variable, head_port: frame.net.ports.len() });
+            terms.push(Term { variable, head_port: frame.net.ports.len(), is_weak: cluster.is_weak });
             let head_size = entries(sizes[..head.len()].iter().copied()) as u32;
             head_nodes.push(if let &[single] = head { single } else { frame.add_node(head_size, Source::Nothing) });
             if let (&[region], []) = (&cluster.regions[..], &cluster.heads[..])
@@ -134,6 +151,10 @@ impl Buckets {
                 frame.net.add_dense_port(head_nodes[earlier], &sizes, &places);
                 before[variable as usize].push(head_nodes[earlier] as usize);
             }
+            for (node, scope) in separators.iter().filter(|_| true).filter(|(_, (a, b, _))| *a == index || *b == index).map(|(n, (_, _, s))| (*n, s)) {
+                let places: Vec<usize> = scope.iter().map(|v| cluster.scope.iter().position(|o| o == v).unwrap()).collect();
+                frame.net.add_dense_port(node, &sizes, &places);
+            }
         }
         let mut order: Vec<usize> =
             self.order.iter().flat_map(|&v| before[v as usize].iter().copied().chain([v as usize])).collect();
@@ -143,7 +164,7 @@ impl Buckets {
             order.push(frame.add_star(region, cost, cap) as usize);
             // Each spoke has a port at its member, and then one at the centre.
             let spokes = region.scope.iter().zip((first_port + 1..).step_by(2));
-            terms.extend(spokes.map(|(&variable, head_port)| Term { variable, head_port }));
+            terms.extend(spokes.map(|(&variable, head_port)| Term { variable, head_port, is_weak: false }));
         }
         (terms, order)
     }

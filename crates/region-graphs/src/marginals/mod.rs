@@ -12,6 +12,7 @@
 //! clusters it is the tree-reweighted bound. A graph with counting numbers of its own gets [`relax`] instead.
 
 mod buckets;
+mod coupling;
 mod order;
 mod pace;
 mod packing;
@@ -250,4 +251,8 @@ impl Algorithm for Marginals {
     fn partial_sums(&self, _: TileId, record: Record<Border, Note>, inbox: Vec<Border>) -> PartialSums {
         tile::partial_sums(record.note, &record.borders, &inbox, self.scale)
     }
+}
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }

@@ -33,6 +33,7 @@ struct ClusterSizes {
     merged_max: u64,
     /// The most in a Potts or robust region that is written out.
     tabulated_max: u64,
+    weak_below: i64,
 }
 
 /// The packings of a district's tiles.
@@ -55,14 +56,14 @@ pub(super) struct Cost {
 impl ClusterSizes {
     /// A cluster for each region, which is always affordable. With many labels no region is written out.
     fn least(header: &Header) -> ClusterSizes {
-        ClusterSizes { merged_max: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 } }
+        ClusterSizes { weak_below: 0, merged_max: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 } }
     }
 }
 
 impl Packing {
     pub fn buckets(&self, piece: &Piece) -> Buckets {
-        let ClusterSizes { merged_max, tabulated_max } = self.sizes;
-        Buckets::new(piece, |variable| self.turns[variable as usize].into(), merged_max, tabulated_max)
+        let ClusterSizes { merged_max, tabulated_max, weak_below } = self.sizes;
+        Buckets::new(piece, |variable| self.turns[variable as usize].into(), merged_max, tabulated_max, weak_below)
     }
 }
 
@@ -71,28 +72,33 @@ impl Plan {
     pub fn best(header: &Header, district: &District) -> Plan {
         let is_shared = shared_variables(&district.joined);
         let by_number = order::shared_last(&district.joined, &is_shared, |variable| variable as u32);
-        let fills = order::least_fill(&district.joined, &is_shared);
+        let mut strengths: Vec<i64> = district.joined.regions.iter().map(|region| super::coupling::strength(&district.joined, region)).collect();
+        strengths.sort_unstable();
+        let q = super::knob("Q", 0.0);
+        let weak_below = if q > 0.0 { strengths[(q * strengths.len() as f64) as usize] } else { 0 };
+        let fills = order::least_fill(&district.joined, &is_shared, weak_below);
         let by_fill = order::shared_last(&district.joined, &is_shared, |variable| fills[variable]);
 
-        let budget = entries_max(district.joined.own as u64);
+        let budget = if super::knob("B", 0.0) > 0.0 { super::knob("B", 0.0) as u64 * district.joined.own as u64 } else { entries_max(district.joined.own as u64) };
         let tile_budget = UNEVENNESS_MAX * budget / district.pieces.len() as u64;
-        let is_lone_tile = district.pieces.len() == 1 && district.is_isolated();
+        let is_lone_tile = district.pieces.len() == 1 && district.is_isolated() && super::knob("B", 0.0) == 0.0;
         let unsplit_budget = if is_lone_tile { EXACT_ENTRIES_MAX.max(budget) } else { budget };
         let mut best = Plan::new(district, &by_fill, ClusterSizes::least(header));
         for turns in [by_fill, by_number] {
             for merged_max in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
-                let plan = Plan::new(district, &turns, ClusterSizes { merged_max, tabulated_max: TABULATED_MAX });
+                let plan = Plan::new(district, &turns, ClusterSizes { weak_below, merged_max, tabulated_max: TABULATED_MAX });
                 let cost = plan.cost;
                 let fits = cost.entries <= if cost.splits == 0 { unsplit_budget } else { budget };
-                if fits && cost.tile_entries <= tile_budget && cost < best.cost {
+                if fits && merged_max as f64 <= super::knob("CAP", 1e9) && cost.tile_entries <= tile_budget && cost < best.cost {
                     best = plan;
                 }
                 // With no entries at all, every region is too large to share a cluster.
-                if cost.splits == 0 || cost.entries == 0 || cost.entries > unsplit_budget {
+                if merged_max as f64 >= super::knob("CAP", 1e9) || cost.splits == 0 || cost.entries == 0 || cost.entries > unsplit_budget {
                     break;
                 }
             }
         }
+        eprintln!("splits {} entries {} max {}", best.cost.splits, best.cost.entries, best.packings[0].sizes.merged_max);
         best
     }
 

@@ -31,6 +31,8 @@ pub(crate) struct Link {
 pub(crate) enum Source<'a> {
     Variable(&'a [Score]),
     Centre { cap: Score },
+    /// None, and no entropy either.
+    Separator,
     Nothing,
 }
 
@@ -218,7 +220,7 @@ impl<'a> Frame<'a> {
                 Source::Variable(scores) if label == REST => best_outside(scores, &lanes[..lanes.len() - 1]),
                 Source::Variable(scores) => scores[label as usize],
                 Source::Centre { cap } if label == 0 => -cap,
-                Source::Centre { .. } | Source::Nothing => 0,
+                Source::Centre { .. } | Source::Separator | Source::Nothing => 0,
             };
             scores.extend(lanes.iter().map(|label| widen(score(label), self.extra_bits)));
         }

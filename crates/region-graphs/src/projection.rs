@@ -38,8 +38,7 @@ impl Projection {
 
     /// From a table over `scope` to one over `part`.
     pub fn between<V: PartialEq>(scope: &[V], sizes: &[u32], part: &[V]) -> Projection {
-        let place = |variable| scope.iter().position(|other| other == variable).expect("a part of the scope");
-        Projection::new(sizes, &part.iter().map(place).collect::<Vec<_>>())
+        Projection::new(sizes, &places(scope, part))
     }
 
     /// Calls `visit` with the first entry of each run and its target.
@@ -96,6 +95,12 @@ impl Projection {
             *top = if is_forbidden(*top) { FORBIDDEN } else { *top + heat.score(sum) };
         }
     }
+}
+
+/// Where each variable of `part` is in `scope`.
+pub(crate) fn places<V: PartialEq>(scope: &[V], part: &[V]) -> Vec<usize> {
+    let place = |variable| scope.iter().position(|other| other == variable).expect("a part of the scope");
+    part.iter().map(place).collect()
 }
 
 /// The entries of a table whose variables have `sizes` labels, or `u64::MAX` if they are too many to count.

@@ -2,6 +2,10 @@
 //!
 //! Each region goes to the bucket of its earliest variable, and a bucket is packed into as few clusters as a limit on
 //! their entries allows. A cluster's other variables are its *head*, which goes on to a later bucket as a child region.
+//!
+//! Two clusters of one bucket must agree on the variable that they eliminate. If they share more than that, a
+//! *separator* makes them agree on all that they share, as in a join graph (Ihler, Flerova, Dechter and Otten 2012). It
+//! has no entropy of its own, so it only adds messages to minimise over, and the bound stays true.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +13,7 @@ use seamline_model::graph::{Piece, Table};
 
 use crate::frame::{Frame, Source};
 use crate::net::Kernel;
-use crate::projection::{Projection, entries};
+use crate::projection::{Projection, entries, places};
 
 /// So many of a bucket's clusters are tried for each region. A hub's bucket has thousands.
 const TRIED_MAX: usize = 32;
@@ -23,16 +27,22 @@ struct Cluster {
     heads: Vec<usize>,
     /// A structured region that is too large to write out shares its cluster with nothing.
     is_closed: bool,
-    is_weak: bool,
+}
+
+/// Two clusters of one bucket, and the variables that they share.
+struct Separator {
+    clusters: [usize; 2],
+    scope: Vec<u32>,
 }
 
 /// A tile's clusters in order of elimination, and its robust regions that are too large for any.
 pub(super) struct Buckets {
     clusters: Vec<Cluster>,
+    separators: Vec<Separator>,
     stars: Vec<usize>,
     /// The piece's variables, earliest first.
     order: Vec<u32>,
-    /// The entries of all clusters.
+    /// The entries of all clusters and of the separators' two messages.
     pub entries: u64,
 }
 
@@ -41,12 +51,11 @@ pub(super) struct Buckets {
 pub(super) struct Term {
     pub variable: u32,
     pub head_port: usize,
-    pub is_weak: bool,
 }
 
 impl Buckets {
     /// `turn` orders the piece's variables. A structured region is written out if it has at most `tabulated_max` entries.
-    pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64, tabulated_max: u64, weak_below: i64) -> Buckets {
+    pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64, tabulated_max: u64) -> Buckets {
         let size = |scope: &[u32]| entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
         let sorted = |mut scope: Vec<u32>| {
             scope.sort_unstable_by_key(|&variable| std::cmp::Reverse(turn(variable)));
@@ -65,13 +74,13 @@ impl Buckets {
                 stars.push(i);
             } else {
                 let scope = sorted(region.scope.clone());
-                wait(&mut waiting, Cluster { scope, regions: vec![i], heads: Vec::new(), is_closed, is_weak: super::coupling::strength(piece, region) < weak_below });
+                wait(&mut waiting, Cluster { scope, regions: vec![i], heads: Vec::new(), is_closed });
             }
         }
         let order = sorted((0..piece.variables.len() as u32).collect()).into_iter().rev().collect();
-        let mut buckets = Buckets { clusters: Vec::new(), stars, order, entries: 0 };
+        let mut buckets = Buckets { clusters: Vec::new(), separators: Vec::new(), stars, order, entries: 0 };
         while let Some((_, mut items)) = waiting.pop_first() {
-            items.sort_by_key(|item| (item.is_weak, std::cmp::Reverse(size(&item.scope))));
+            items.sort_by_key(|item| std::cmp::Reverse(size(&item.scope)));
             let first = buckets.clusters.len();
             for item in items {
                 let open = buckets.clusters[first..]
@@ -80,7 +89,7 @@ impl Buckets {
                     .filter(|cluster| !cluster.is_closed && !item.is_closed);
                 let joined = open.map(|cluster| (sorted([&cluster.scope[..], &item.scope].concat()), cluster));
                 let fitting =
-                    joined.filter(|(scope, cluster)| (size(scope) <= limit && !item.is_weak) || scope.len() == cluster.scope.len());
+                    joined.filter(|(scope, cluster)| size(scope) <= limit || scope.len() == cluster.scope.len());
                 match fitting.min_by_key(|(scope, cluster)| scope.len() - cluster.scope.len()) {
                     Some((scope, cluster)) => {
                         cluster.scope = scope;
@@ -97,8 +106,26 @@ impl Buckets {
                     wait(&mut waiting, Cluster { scope, heads: vec![i], ..Cluster::default() });
                 }
             }
+            for later in first..buckets.clusters.len() {
+                if let Some(separator) = buckets.separator(first, later) {
+                    buckets.entries += 2 * size(&separator.scope);
+                    buckets.separators.push(separator);
+                }
+            }
         }
         buckets
+    }
+
+    /// Ties a cluster to that earlier one of its bucket, from `first` on, with which it shares the most.
+    fn separator(&self, first: usize, later: usize) -> Option<Separator> {
+        let is_open = |cluster: usize| !self.clusters[cluster].is_closed;
+        let between = |earlier: usize| {
+            let mut scope = self.clusters[later].scope.clone();
+            scope.retain(|variable| self.clusters[earlier].scope.contains(variable));
+            Separator { clusters: [earlier, later], scope }
+        };
+        let candidates = (first..later).take(TRIED_MAX).filter(|&earlier| is_open(earlier) && is_open(later));
+        candidates.map(between).filter(|separator| separator.scope.len() > 1).max_by_key(|it| it.scope.len())
     }
 
     /// The variable that each cluster or spoke eliminates.
@@ -111,29 +138,23 @@ impl Buckets {
     pub fn build(&self, frame: &mut Frame<'_>) -> (Vec<Term>, Vec<usize>) {
         let (piece, mut terms, mut head_nodes) = (frame.piece, Vec::new(), Vec::new());
         let mut before = vec![Vec::new(); piece.variables.len()];
-        let mut separators: Vec<(u32, (usize, usize, Vec<u32>))> = Vec::new();
-        if super::knob("SEP", 0.0) > 0.0 {
-            for (b, second) in self.clusters.iter().enumerate() {
-                let same = (0..b).rev().take_while(|&a| self.clusters[a].scope.last() == second.scope.last());
-                let common = |a: usize| (a, b, second.scope.iter().copied().filter(|v| self.clusters[a].scope.contains(v)).collect::<Vec<_>>());
-                let mut all: Vec<_> = same.map(common).filter(|it| it.2.len() > 1).collect();
-                all.sort_by_key(|it| it.2.len());
-                for best in all.into_iter().rev().take(super::knob("SEP", 0.0) as usize) {
-                    let node = frame.add_node(entries(best.2.iter().map(|&v| piece.variables[v as usize].labels)) as u32, Source::Variable(&[0; 1 << 16]));
-                    before[*second.scope.last().unwrap() as usize].push(node as usize);
-                    separators.push((node, best));
-                }
-            }
-            frame.first_joint = frame.net.nodes.len();
+        let mut separators = before.clone();
+        // Besides its own head and variable, a cluster holds these nodes, each over some of its variables.
+        let mut held: Vec<Vec<(u32, &[u32])>> = vec![Vec::new(); self.clusters.len()];
+        for Separator { clusters, scope } in &self.separators {
+            let size = entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
+            let node = frame.add_node(size as u32, Source::Separator);
+            separators[scope[scope.len() - 1] as usize].push(node as usize);
+            clusters.iter().for_each(|&cluster| held[cluster].push((node, scope)));
         }
-        for (index, cluster) in self.clusters.iter().enumerate() {
+        for (cluster, mut held) in self.clusters.iter().zip(held) {
             let (&variable, head) = cluster.scope.split_last().expect("a cluster has two variables or more");
             let sizes: Vec<u32> =
                 cluster.scope.iter().map(|&variable| piece.variables[variable as usize].labels).collect();
-            terms.push(Term { variable, head_port: frame.net.ports.len(), is_weak: cluster.is_weak });
+            terms.push(Term { variable, head_port: frame.net.ports.len() });
             let head_size = entries(sizes[..head.len()].iter().copied()) as u32;
             head_nodes.push(if let &[single] = head { single } else { frame.add_node(head_size, Source::Nothing) });
-            if let (&[region], []) = (&cluster.regions[..], &cluster.heads[..])
+            if let (&[region], [], []) = (&cluster.regions[..], &cluster.heads[..], &held[..])
                 && let Table::Potts { cost } = piece.regions[region].table
             {
                 frame.add_potts(&cluster.scope, cost);
@@ -145,26 +166,23 @@ impl Buckets {
             frame.net.add_dense_port(variable, &sizes, &[head.len()]);
             for &earlier in &cluster.heads {
                 let scope = &self.clusters[earlier].scope;
-                let place =
-                    |variable| cluster.scope.iter().position(|other| other == variable).expect("it holds this head");
-                let places: Vec<usize> = scope[..scope.len() - 1].iter().map(place).collect();
-                frame.net.add_dense_port(head_nodes[earlier], &sizes, &places);
+                held.push((head_nodes[earlier], &scope[..scope.len() - 1]));
                 before[variable as usize].push(head_nodes[earlier] as usize);
             }
-            for (node, scope) in separators.iter().filter(|_| true).filter(|(_, (a, b, _))| *a == index || *b == index).map(|(n, (_, _, s))| (*n, s)) {
-                let places: Vec<usize> = scope.iter().map(|v| cluster.scope.iter().position(|o| o == v).unwrap()).collect();
-                frame.net.add_dense_port(node, &sizes, &places);
+            for (node, scope) in held {
+                frame.net.add_dense_port(node, &sizes, &places(&cluster.scope, scope));
             }
         }
+        // A separator comes after the bucket's heads. If it matched beliefs that are out of date, they would swing.
         let mut order: Vec<usize> =
-            self.order.iter().flat_map(|&v| before[v as usize].iter().copied().chain([v as usize])).collect();
+            self.order.iter().flat_map(|&v| before[v as usize].iter().chain(&separators[v as usize]).copied().chain([v as usize])).collect();
         for region in self.stars.iter().map(|&region| &piece.regions[region]) {
             let Table::Robust { cost, cap } = region.table else { unreachable!("only robust regions are stars") };
             let first_port = frame.net.ports.len();
             order.push(frame.add_star(region, cost, cap) as usize);
             // Each spoke has a port at its member, and then one at the centre.
             let spokes = region.scope.iter().zip((first_port + 1..).step_by(2));
-            terms.extend(spokes.map(|(&variable, head_port)| Term { variable, head_port, is_weak: false }));
+            terms.extend(spokes.map(|(&variable, head_port)| Term { variable, head_port }));
         }
         (terms, order)
     }

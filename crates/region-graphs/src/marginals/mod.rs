@@ -12,7 +12,6 @@
 //! clusters it is the tree-reweighted bound. A graph with counting numbers of its own gets [`relax`] instead.
 
 mod buckets;
-mod coupling;
 mod order;
 mod pace;
 mod packing;

@@ -24,9 +24,9 @@ pub(super) fn shared_last(piece: &Piece, is_shared: &[bool], rank: impl Fn(usize
 }
 
 /// Each inner variable's turn, taking always the one that joins the fewest new pairs. On a tree that is always a leaf.
-pub(super) fn least_fill(piece: &Piece, is_shared: &[bool], weak_below: i64) -> Vec<u32> {
+pub(super) fn least_fill(piece: &Piece, is_shared: &[bool]) -> Vec<u32> {
     let mut next = vec![BTreeSet::new(); piece.variables.len()];
-    for region in piece.regions.iter().filter(|region| super::coupling::strength(piece, region) >= weak_below) {
+    for region in &piece.regions {
         let members = &region.scope[..region.scope.len().min(DEGREE_MAX)];
         for &variable in &region.scope {
             for &other in members.iter().filter(|&&other| other != variable) {

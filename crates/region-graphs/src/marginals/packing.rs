@@ -3,17 +3,21 @@
 //! Each district chooses both for itself. It eliminates its inner variables first, and those that it shares with other
 //! districts last and by their numbers, so that all the districts' orders are parts of one order of the whole graph.
 
-use seamline_model::graph::{Header, Piece};
+use seamline_model::graph::{Header, Piece, Region, Table};
 use serde::{Deserialize, Serialize};
 
 use super::buckets::Buckets;
 use super::order;
 use crate::district::{self, District, Districts};
+use crate::projection::entries;
 use crate::ties::TABULATED_MAX;
 
+/// A district's clusters may have so many times the entries of its regions. That is a share and not a number, so a model
+/// gets the same clusters alone as it does within a larger one.
+const GROWTH_MAX: u64 = 48;
 /// The most entries in all of a district's clusters, if they give the exact answer in one sweep, and if they do not.
 const EXACT_ENTRIES_MAX: u64 = 1 << 22;
-const ENTRIES_MAX: u64 = 1 << 19;
+const ENTRIES_MAX: u64 = 3 << 20;
 /// No tile has more than so many times its even share of those.
 const UNEVENNESS_MAX: u64 = 8;
 
@@ -33,7 +37,6 @@ struct ClusterSizes {
     merged_max: u64,
     /// The most in a Potts or robust region that is written out.
     tabulated_max: u64,
-    weak_below: i64,
 }
 
 /// The packings of a district's tiles.
@@ -56,14 +59,14 @@ pub(super) struct Cost {
 impl ClusterSizes {
     /// A cluster for each region, which is always affordable. With many labels no region is written out.
     fn least(header: &Header) -> ClusterSizes {
-        ClusterSizes { weak_below: 0, merged_max: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 } }
+        ClusterSizes { merged_max: 0, tabulated_max: if header.labels_max <= 8 { 64 } else { 0 } }
     }
 }
 
 impl Packing {
     pub fn buckets(&self, piece: &Piece) -> Buckets {
-        let ClusterSizes { merged_max, tabulated_max, weak_below } = self.sizes;
-        Buckets::new(piece, |variable| self.turns[variable as usize].into(), merged_max, tabulated_max, weak_below)
+        let ClusterSizes { merged_max, tabulated_max } = self.sizes;
+        Buckets::new(piece, |variable| self.turns[variable as usize].into(), merged_max, tabulated_max)
     }
 }
 
@@ -72,33 +75,29 @@ impl Plan {
     pub fn best(header: &Header, district: &District) -> Plan {
         let is_shared = shared_variables(&district.joined);
         let by_number = order::shared_last(&district.joined, &is_shared, |variable| variable as u32);
-        let mut strengths: Vec<i64> = district.joined.regions.iter().map(|region| super::coupling::strength(&district.joined, region)).collect();
-        strengths.sort_unstable();
-        let q = super::knob("Q", 0.0);
-        let weak_below = if q > 0.0 { strengths[(q * strengths.len() as f64) as usize] } else { 0 };
-        let fills = order::least_fill(&district.joined, &is_shared, weak_below);
+        let fills = order::least_fill(&district.joined, &is_shared);
         let by_fill = order::shared_last(&district.joined, &is_shared, |variable| fills[variable]);
 
-        let budget = if super::knob("B", 0.0) > 0.0 { super::knob("B", 0.0) as u64 * district.joined.own as u64 } else { entries_max(district.joined.own as u64) };
+                let given: u64 = district.own_regions().map(|region| plain_entries(&district.joined, region)).sum();
+        let budget = entries_max(district.joined.own as u64).min(GROWTH_MAX * given);
         let tile_budget = UNEVENNESS_MAX * budget / district.pieces.len() as u64;
-        let is_lone_tile = district.pieces.len() == 1 && district.is_isolated() && super::knob("B", 0.0) == 0.0;
+        let is_lone_tile = district.pieces.len() == 1 && district.is_isolated();
         let unsplit_budget = if is_lone_tile { EXACT_ENTRIES_MAX.max(budget) } else { budget };
         let mut best = Plan::new(district, &by_fill, ClusterSizes::least(header));
         for turns in [by_fill, by_number] {
             for merged_max in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
-                let plan = Plan::new(district, &turns, ClusterSizes { weak_below, merged_max, tabulated_max: TABULATED_MAX });
+                let plan = Plan::new(district, &turns, ClusterSizes { merged_max, tabulated_max: TABULATED_MAX });
                 let cost = plan.cost;
                 let fits = cost.entries <= if cost.splits == 0 { unsplit_budget } else { budget };
-                if fits && merged_max as f64 <= super::knob("CAP", 1e9) && cost.tile_entries <= tile_budget && cost < best.cost {
+                if fits && cost.tile_entries <= tile_budget && cost < best.cost {
                     best = plan;
                 }
                 // With no entries at all, every region is too large to share a cluster.
-                if merged_max as f64 >= super::knob("CAP", 1e9) || cost.splits == 0 || cost.entries == 0 || cost.entries > unsplit_budget {
+                if cost.splits == 0 || cost.entries == 0 || cost.entries > unsplit_budget {
                     break;
                 }
             }
         }
-        eprintln!("splits {} entries {} max {}", best.cost.splits, best.cost.entries, best.packings[0].sizes.merged_max);
         best
     }
 
@@ -133,7 +132,8 @@ impl Plan {
         let piece = header.largest;
         // Each region may have a table of its own, and heads that add up to as much again.
         let least = 2 * piece.regions * piece.table_max.max(ClusterSizes::least(header).tabulated_max);
-        let budget = entries_max(piece.own * districts.tiles_max());
+        let given = (piece.regions * piece.table_max + piece.link_labels) * districts.tiles_max();
+        let budget = entries_max(piece.own * districts.tiles_max()).min(GROWTH_MAX * given);
         // Districts differ in size by a tile.
         let kept = least.max(budget.min(UNEVENNESS_MAX * budget / (districts.tiles_max() - 1).max(1)));
         let can_be_alone = districts.tiles_max() <= 2;
@@ -144,6 +144,14 @@ impl Plan {
 /// The budget of a district with so many variables. Only a tile that the user has made large has more than the usual.
 fn entries_max(variables: u64) -> u64 {
     ENTRIES_MAX * (variables / district::VARIABLES_MAX).max(1)
+}
+
+/// The entries that passing a region's messages costs, if it shares its cluster with nothing.
+fn plain_entries(piece: &Piece, region: &Region) -> u64 {
+    match region.table {
+        Table::Dense(_) => entries(piece.sizes(region)),
+        Table::Potts { .. } | Table::Robust { .. } => piece.sizes(region).map(u64::from).sum(),
+    }
 }
 
 /// For each variable of a piece, whether a region joins it to another piece.

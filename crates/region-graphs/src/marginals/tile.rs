@@ -52,7 +52,6 @@ pub struct Kept {
     /// The messages after the round before the last, if momentum needs them, and after the last.
     pub earlier: Vec<Score>,
     pub messages: Vec<Score>,
-    pub shares: Vec<f64>,
 }
 
 impl From<relaxation::Border> for Border {
@@ -66,6 +65,14 @@ impl From<relaxation::Border> for Border {
 struct Clusters {
     here: u32,
     all: u32,
+}
+
+/// What a node stands for. The centre of a robust region counts as a variable.
+#[derive(PartialEq)]
+enum Role {
+    Variable,
+    Head,
+    Separator,
 }
 
 /// A tile, for the length of one round.
@@ -82,8 +89,6 @@ pub(super) struct Tile<'a> {
     /// The messages after the last round, if momentum needs them.
     last: Vec<Score>,
     clusters: Vec<Clusters>,
-    shares: Vec<f64>,
-    round: u32,
 }
 
 impl<'a> Tile<'a> {
@@ -94,7 +99,7 @@ impl<'a> Tile<'a> {
         kept: Kept,
         scale: Scale,
     ) -> Tile<'a> {
-        let Kept { packing, earlier, messages, mut shares } = kept;
+        let Kept { packing, earlier, messages } = kept;
         let pace = Pace::of(turn.round, neighbours.is_empty(), packing.has_loops);
         let mut frame = Frame::bare(piece, neighbours, scale.extra_bits);
         let (terms, mut order) = packing.buckets(piece).build(&mut frame);
@@ -103,11 +108,7 @@ impl<'a> Tile<'a> {
         let (own, others) = (turn.record.borders, turn.inbox);
         let (messages, last) = pace.start(&earlier, messages);
         let clusters = vec![Clusters::default(); frame.net.nodes.len()];
-        if shares.is_empty() {
-            let w = super::knob("W", 1.0);
-            shares = terms.iter().map(|term| if term.is_weak { w } else { 1.0 }).collect();
-        }
-        let mut tile = Tile { shares, round: turn.round, frame, terms, order, own, others, scale, pace, packing, last, clusters };
+        let mut tile = Tile { frame, terms, order, own, others, scale, pace, packing, last, clusters };
         tile.weigh();
         tile.lay(messages);
         tile
@@ -139,26 +140,28 @@ impl<'a> Tile<'a> {
                 *all = if link.is_home { *all + heard } else { heard.max(*all) };
             }
         }
-        let mut totals = vec![0.0; self.clusters.len()];
-        for (term, share) in self.terms.iter().zip(&self.shares) {
-            totals[term.variable as usize] += share;
-        }
-        for ((factor, term), share) in self.frame.net.factors.iter_mut().zip(&self.terms).zip(&self.shares) {
-            let Clusters { here, all } = self.clusters[term.variable as usize];
-            factor.count = f64::from(here) * share / totals[term.variable as usize] / f64::from(all);
+        for (factor, term) in self.frame.net.factors.iter_mut().zip(&self.terms) {
+            factor.count = 1.0 / f64::from(self.clusters[term.variable as usize].all);
         }
         for node in 0..self.clusters.len() {
             let net = &self.frame.net;
-            let counts = net.ports_at(node).map(|port| net.factor_of(port).count).collect::<Vec<_>>().into_iter();
-            // The first factor at a head is the cluster that it came from.
-            let count = if self.is_head(node) { -counts.take(1).sum::<f64>() } else if node < self.frame.first_joint && node >= self.frame.piece.variables.len() { 0.0 } else { 1.0 - counts.sum::<f64>() };
+            let counts = || net.ports_at(node).map(|port| net.factor_of(port).count);
+            let count = match self.role(node) {
+                Role::Variable => 1.0 - counts().sum::<f64>(),
+                // The first factor at a head is the cluster that it came from.
+                Role::Head => -counts().take(1).sum::<f64>(),
+                Role::Separator => 0.0,
+            };
             self.frame.net.nodes[node].count = count;
         }
     }
 
-    /// Whether a node is a cluster's head, and neither a variable nor a centre.
-    fn is_head(&self, node: usize) -> bool {
-        node >= self.frame.piece.variables.len() && matches!(self.frame.sources[node], Source::Nothing)
+    fn role(&self, node: usize) -> Role {
+        match self.frame.sources[node] {
+            Source::Separator => Role::Separator,
+            Source::Nothing if node >= self.frame.piece.variables.len() => Role::Head,
+            _ => Role::Variable,
+        }
     }
 
     pub fn run(mut self) -> Step<Marginals> {
@@ -169,7 +172,7 @@ impl<'a> Tile<'a> {
         let sweeps = match (is_exact, is_alone) {
             (true, _) => 1,
             (false, true) => 4,
-            (false, false) => 2,
+            (false, false) => super::knob("SW", 2.0) as u32,
         };
         (0..sweeps).for_each(|_| self.sweep());
         let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));
@@ -190,7 +193,7 @@ impl<'a> Tile<'a> {
         for &node in &self.order {
             let (lanes, residual) = (&net.lanes[node], &mut residuals[net.lanes.range(node)]);
             if net.nodes[node].links == 0 {
-                let is_root = self.clusters[node].all == 0 && !self.is_head(node) && !(self.frame.piece.variables.len()..self.frame.first_joint).contains(&node);
+                let is_root = self.clusters[node].all == 0 && self.role(node) == Role::Variable;
                 note.sums.count(if is_root { heat } else { Heat::COLD }.soft_max(residual));
                 continue;
             }
@@ -206,22 +209,9 @@ impl<'a> Tile<'a> {
         let entries: usize = net.tables.iter().map(|table| table.len()).sum();
         note.sums.terms = (entries + 2 * net.messages.len() + net.scores.len()) as u64;
         note.sums.exact_tiles = is_exact.into();
-        let mut entropies = vec![0.0; self.terms.len()];
-        note.sums.looseness = self.looseness(&beliefs, &mut entropies);
-        let (mut shares, eta) = (self.shares.clone(), super::knob("ETA", 0.0));
-        if eta > 0.0 && (2..super::knob("UNTIL", 32.0) as u32).contains(&self.round) {
-            let mut means = vec![0.0; self.clusters.len()];
-            for ((term, factor), entropy) in self.terms.iter().zip(&net.factors).zip(&entropies) {
-                means[term.variable as usize] += factor.count * entropy;
-            }
-            let floor = super::knob("FLOOR", 0.05);
-            for (((term, factor), entropy), share) in self.terms.iter().zip(&net.factors).zip(&entropies).zip(&mut shares) {
-                let mean = means[term.variable as usize];
-                *share = (factor.count * seamline_model::math::exp(-eta * (entropy - mean) / (mean + super::knob("EPS", 1.0)))).max(floor);
-            }
-        }
+        note.sums.looseness = self.looseness(&beliefs);
         let record = Record { borders, note, output: encode_marginals(frame.piece, &probabilities) };
-        let kept = Kept { shares, packing: self.packing, earlier: self.last, messages: self.frame.net.messages };
+        let kept = Kept { packing: self.packing, earlier: self.last, messages: self.frame.net.messages };
         Step::<Marginals> {
             record,
             state: if is_exact { Kept::default() } else { kept },
@@ -233,13 +223,13 @@ impl<'a> Tile<'a> {
     ///
     /// A cluster with weight `w` counts only that share of the mutual information between its variable and its head,
     /// where Bethe's estimate would count it all. The difference is the sum of `(1 - w) * information` over the clusters.
-    fn looseness(&self, beliefs: &[Vec<Score>], entropies: &mut [f64]) -> f64 {
+    fn looseness(&self, beliefs: &[Vec<Score>]) -> f64 {
         let (net, temperature) = (&self.frame.net, self.scale.temperature);
         let distribution = |node: usize| Heat::new(temperature * net.total_count(node)).distribution(&beliefs[node]);
         let mut scratch = Scratch::default();
         let (mut colder, mut warmer) = (Vec::new(), Vec::new());
         let mut neglected = 0.0;
-        for ((factor, term), conditional) in net.factors.iter().zip(&self.terms).zip(entropies).filter(|((factor, _), _)| factor.count < 1.0) {
+        for (factor, term) in net.factors.iter().zip(&self.terms).filter(|(factor, _)| factor.count < 1.0) {
             // A soft maximum's derivative by its temperature is the entropy of what it sums over.
             let heat = temperature * factor.count;
             net.belief(term.head_port, Heat::new(0.95 * heat), &mut scratch, &mut colder);
@@ -248,7 +238,6 @@ impl<'a> Tile<'a> {
             let mean_rise: f64 =
                 distribution(net.node_of(term.head_port)).zip(rises).map(|(p, rise)| p * rise as f64).sum();
             let entropy: f64 = distribution(term.variable as usize).filter(|&p| p > 0.0).map(|p| -p * ln(p)).sum();
-            *conditional = mean_rise / (0.1 * heat);
             neglected += (1.0 - factor.count) * (entropy - mean_rise / (0.1 * heat)).max(0.0);
         }
         let joined = (0..self.frame.piece.variables.len()).filter(|&node| net.ports_at(node).next().is_some()).count();

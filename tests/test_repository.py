@@ -1,4 +1,5 @@
 """Rules about the repository itself: which crate may know which, and that it builds on anybody's machine."""
+import graphlib
 import json
 import os
 import re
@@ -135,6 +136,38 @@ def test_every_crate_comes_from_the_public_registry():
 def test_no_build_is_tied_to_the_processor_that_made_it():
     settings = [path for path in sources() if path.suffix == ".toml" or path.name == "Makefile"]
     assert not [path for path in settings if "target-cpu" in path.read_text()]
+
+
+def imports_between_modules(files):
+    """The top-level modules that each one names, directly or by way of what `lib.rs` exports. `files` maps paths to code."""
+    root = files.get("lib.rs", "")
+    module_of = {module: module for module in re.findall(r"\bmod (\w+);", root)}
+    for module, names in re.findall(r"\buse (\w+)::([^;]*);", root):
+        if module in module_of:
+            module_of = dict.fromkeys(re.findall(r"\w+", names), module) | module_of
+    imports = {}
+    for path, code in files.items():
+        parts = path.split("/")
+        module = parts[0].removesuffix(".rs")
+        to_root = "(?:crate::|%s)" % ("super::" * max(1, len(parts) - (parts[-1] == "mod.rs")))
+        names = re.findall(rf"\b{to_root}(\w+)", code)
+        for group in re.findall(rf"\b{to_root}\{{([^;]*);", code):
+            names += re.findall(r"(?<![:\w])\w+", group)
+        imports.setdefault(module, set()).update({module_of.get(name, module) for name in names} - {module})
+    return imports
+
+
+@pytest.mark.parametrize("crate", MAY_USE)
+def test_no_crate_has_an_import_cycle(crate):
+    files = {path.as_posix().partition("src/")[2]: code for path, code in code_of(crate)}
+    graphlib.TopologicalSorter(imports_between_modules(files)).prepare()
+
+
+@pytest.mark.parametrize("back", ["crate::a::A", "use crate::{A, b};", "use super::super::A;"])
+def test_a_cycle_would_be_seen(back):
+    files = {"lib.rs": "mod a; mod b; pub use a::A;", "a.rs": "use crate::b::B;", "b/c.rs": back}
+    with pytest.raises(graphlib.CycleError):
+        graphlib.TopologicalSorter(imports_between_modules(files)).prepare()
 
 
 def parts_of_protocol():

@@ -4,49 +4,17 @@ use bytes::Bytes;
 use seamline_model::{Isa, Level, Needs, Side, math, vectorised};
 
 use crate::domain::{Domain, Logs, Odds};
-use crate::plan::{FAST_NATS_MAX, Plan};
+use crate::edge::KERNELS_MAX;
+use crate::plan::{FAST_NATS_MAX, PARTS, Plan, STRIP, Settings};
 use crate::seam::{self, Seam};
-use crate::state::Kept;
+use crate::state::{self, Kept};
 use crate::subproblem::{BALANCE, READ, SEND, Subproblem};
-use crate::vector::{Eight, F32x8, F32x16, F64x8, Floats, Pair, Plain, Real, Simd, Vector, apart};
+use crate::tile::{ReadRow, TakeRow, Tile};
+use crate::vector::{Eight, F32x8, F32x16, F64x8, Pair, Plain, Real, Simd, Vector, apart};
 
 /// The part of the way to its new level that a border goes. All tiles balance at once against the same stale cavities,
 /// and where edges are strong they would otherwise swing for ever.
 const STRIDE: f64 = 0.85;
-
-/// What all tiles of a job have in common, in all its rounds.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Settings {
-    /// Labels of each pixel.
-    pub labels: usize,
-    /// Probabilities are proportional to `exp(score / temperature)`.
-    pub temperature: f64,
-    /// No strength times a penalty is ever larger than this.
-    pub cost_max: f64,
-    /// How closely beliefs must be able to agree. It decides the precision of numbers, states and borders.
-    pub tolerance: f64,
-    /// The counting number of the edges within rows; those within columns have the rest of 1. It is 1/2 for a grid. A
-    /// single row takes 1, a single column 0, and either is then solved exactly.
-    pub row_share: f64,
-}
-
-/// A tile's edges in one round. Strengths and penalties are finite and at least 0.
-#[derive(Clone, Copy, Debug)]
-pub struct Tile<'a> {
-    /// Rows of pixels.
-    pub height: usize,
-    /// Columns of pixels.
-    pub width: usize,
-    /// Strengths, as in a [`Patch`](seamline_model::Patch): those of edges that leave the grid are 0.
-    pub across: &'a [f32],
-    /// As `across`.
-    pub along: &'a [f32],
-    /// The `[labels][labels]` table, or `None` for Potts.
-    pub penalty: Option<&'a [f32]>,
-    /// The pixels to leave out, the same in every round. Their edges must have strength 0. They add nothing to the
-    /// dual, their beliefs are 0, and the mean penalties of their edges mean nothing.
-    pub skip: Option<&'a [bool]>,
-}
 
 /// What a round starts from, and what it is to do.
 #[derive(Clone, Copy, Debug)]
@@ -89,12 +57,6 @@ pub struct Outcome {
     pub pairs: Vec<f64>,
 }
 
-/// Fills a row's scores, `[width][labels]`, which must be finite.
-pub type ReadRow<'a> = &'a mut dyn FnMut(usize, &mut [f32]);
-
-/// Takes a row's beliefs, `[width][labels]`. Rows come from the top down.
-pub type TakeRow<'a> = &'a mut dyn FnMut(usize, &[f32]);
-
 /// Runs the tiles of one job.
 #[derive(Clone, Debug)]
 pub struct Inference {
@@ -123,7 +85,22 @@ impl Inference {
 
     /// The most that a tile of this size needs, apart from its output and its caller's own memory.
     pub fn needs(&self, height: usize, width: usize) -> Needs {
-        self.plan.needs(height, width)
+        let plan = &self.plan;
+        let (labels, pixels) = (plan.settings.labels, height * width);
+        let seams = [(height, plan.shares[0]), (width, plan.shares[1])]
+            .map(|(chains, share)| chains * usize::from(share > 0.0));
+        let cut_edges = 2 * (seams[0] + seams[1]);
+        let state = state::bytes_max(plan, pixels, cut_edges);
+        // Rows of weights: the pixels', the seams', those of a pass and a strip, and a table's.
+        let rows = PARTS * pixels + 5 * cut_edges + height + (STRIP + 3) * width + (KERNELS_MAX + 7) * labels;
+        let weights = rows * labels.next_multiple_of(plan.lanes()) * plan.float_bytes();
+        let edges = 2 * (pixels + height + width) * (3 * plan.float_bytes() + size_of::<f32>());
+        Needs {
+            workspace_bytes: (weights + edges + state) as u64,
+            state_bytes: state as u64,
+            border_bytes: seams.iter().map(|&edges| 2 * plan.border_bytes(edges) as u64).sum(),
+            ..Needs::default()
+        }
     }
 
     /// Runs a round of a tile.
@@ -134,40 +111,6 @@ impl Inference {
         } else {
             call.on::<Plain, Eight<f32>, Pair<Eight<f32>>, Eight<f64>>()
         })
-    }
-}
-
-impl<'a> Tile<'a> {
-    pub(crate) fn strengths(&self) -> [&'a [f32]; 2] {
-        [self.across, self.along]
-    }
-
-    #[inline(always)]
-    pub(crate) fn skips(&self, pixel: usize) -> bool {
-        self.skip.is_some_and(|skip| skip[pixel])
-    }
-
-    /// How many are not skipped.
-    pub(crate) fn pixels(&self) -> usize {
-        self.skip.map_or(self.height * self.width, |skip| skip.iter().filter(|&&skips| !skips).count())
-    }
-
-    /// The pixel at which a chain meets a side, and the place of its edge there among those of its axis.
-    pub(crate) fn cut_edge(&self, side: Side, chain: usize) -> (usize, usize) {
-        let (height, width) = (self.height, self.width);
-        match side {
-            Side::Left => (chain * width, chain * (width + 1)),
-            Side::Right => (chain * width + width - 1, chain * (width + 1) + width),
-            Side::Top => (chain, chain),
-            Side::Bottom => ((height - 1) * width + chain, height * width + chain),
-        }
-    }
-
-    /// The most nats that any pair of labels costs in any chain. No message has a weight further below 1.
-    fn reach(&self, plan: &Plan) -> f64 {
-        let largest = |values: &[f32]| f64::from(values.iter().fold(0.0, |largest, &value| value.greater(largest)));
-        let dearest = (largest(self.across) * plan.scales[0]).max(largest(self.along) * plan.scales[1]);
-        dearest * self.penalty.map_or(1.0, largest)
     }
 }
 

@@ -15,7 +15,7 @@
 //! |---|---|
 //! | `marginals`, `config`, `policy`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
-//! | `plan` | What follows from the settings: kind of number, precision, memory |
+//! | `tile`, `plan` | A tile's edges; what follows from the settings: kind of number and precision |
 //! | `subproblem`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
 //! | `seam`, `border` | What tiles publish and why the bound survives it; its bytes |
 //! | `state` | What a tile keeps |
@@ -39,9 +39,12 @@ mod state;
 mod subproblem;
 #[cfg(test)]
 mod tests;
+mod tile;
 mod vector;
 
 pub use config::MarginalsConfig;
-pub use inference::{Inference, Outcome, ReadRow, Settings, TakeRow, Tile, Visit};
+pub use inference::{Inference, Outcome, Visit};
 pub use marginals::Marginals;
 pub use output::decode_beliefs;
+pub use plan::Settings;
+pub use tile::{ReadRow, TakeRow, Tile};

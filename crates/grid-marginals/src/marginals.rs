@@ -9,9 +9,9 @@ use seamline_model::{Grid, InputError, Isa, Needs, Patch, Record, Rect, Round, T
 use twox_hash::XxHash3_64;
 
 use crate::config::{MarginalsConfig, is_chain};
-use crate::inference::{Inference, Outcome, Settings, Tile, Visit};
 use crate::output::{self, Planes};
 use crate::policy::{LAG, MarginalsPolicy, PartialSums};
+use crate::{Inference, Outcome, Settings, Tile, Visit};
 
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;

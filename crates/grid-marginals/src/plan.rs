@@ -1,10 +1,8 @@
-//! What follows from a job's settings: its kind of number, the precision of its states and borders, and its memory.
+//! What follows from a job's settings: its kind of number, and the precision of its states and borders.
 
-use seamline_model::{Needs, math};
+use seamline_model::math;
 
-use crate::edge::KERNELS_MAX;
-use crate::subproblem::{PARTS, STRIP};
-use crate::{Settings, border, state};
+use crate::border;
 
 /// The dearest edge, in nats, that the fast kernel has the range for.
 pub const FAST_NATS_MAX: f64 = 10.0;
@@ -14,6 +12,28 @@ const FAST_TOLERANCE_MIN: f64 = 1e-5;
 
 /// The most bytes that one end of a cut edge sends in a round, on average over its seam.
 const BORDER_BYTES: usize = 56;
+
+/// With few labels a pass takes so many rows at once, each a pixel behind the last, to have independent work.
+pub(crate) const STRIP: usize = 4;
+
+/// A pixel's rows of weights: its unary, its multiplier, and a message for each axis.
+pub(crate) const PARTS: usize = 4;
+
+/// What all tiles of a job have in common, in all its rounds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Settings {
+    /// Labels of each pixel.
+    pub labels: usize,
+    /// Probabilities are proportional to `exp(score / temperature)`.
+    pub temperature: f64,
+    /// No strength times a penalty is ever larger than this.
+    pub cost_max: f64,
+    /// How closely beliefs must be able to agree. It decides the precision of numbers, states and borders.
+    pub tolerance: f64,
+    /// The counting number of the edges within rows; those within columns have the rest of 1. It is 1/2 for a grid. A
+    /// single row takes 1, a single column 0, and either is then solved exactly.
+    pub row_share: f64,
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
@@ -67,23 +87,5 @@ impl Plan {
     pub fn border_bytes(&self, cut_edges: usize) -> usize {
         let full = border::bytes_max(cut_edges * self.settings.labels.next_multiple_of(self.lanes()));
         if self.is_chain { full } else { full.min(cut_edges * BORDER_BYTES) }
-    }
-
-    pub fn needs(&self, height: usize, width: usize) -> Needs {
-        let (labels, pixels) = (self.settings.labels, height * width);
-        let seams = [(height, self.shares[0]), (width, self.shares[1])]
-            .map(|(chains, share)| chains * usize::from(share > 0.0));
-        let cut_edges = 2 * (seams[0] + seams[1]);
-        let state = state::bytes_max(self, pixels, cut_edges);
-        // Rows of weights: the pixels', the seams', those of a pass and a strip, and a table's.
-        let rows = PARTS * pixels + 5 * cut_edges + height + (STRIP + 3) * width + (KERNELS_MAX + 7) * labels;
-        let weights = rows * labels.next_multiple_of(self.lanes()) * self.float_bytes();
-        let edges = 2 * (pixels + height + width) * (3 * self.float_bytes() + size_of::<f32>());
-        Needs {
-            workspace_bytes: (weights + edges + state) as u64,
-            state_bytes: state as u64,
-            border_bytes: seams.iter().map(|&edges| 2 * self.border_bytes(edges) as u64).sum(),
-            ..Needs::default()
-        }
     }
 }

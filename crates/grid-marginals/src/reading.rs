@@ -1,9 +1,8 @@
 //! What the last pass over a tile finds: its beliefs, how far they disagree, and its part of the dual.
 
 use crate::domain::Domain;
-use crate::inference::{TakeRow, Tile};
-use crate::plan::Plan;
-use crate::subproblem::STRIP;
+use crate::plan::{Plan, STRIP};
+use crate::tile::{TakeRow, Tile};
 use crate::vector::{Floats, Real, Vector};
 
 pub(crate) struct Reading<D: Domain> {

@@ -9,16 +9,10 @@
 
 use crate::domain::Domain;
 use crate::edge::{Edge, Penalty, Table};
-use crate::inference::{ReadRow, TakeRow, Tile};
-use crate::plan::Plan;
+use crate::plan::{PARTS, Plan, STRIP};
 use crate::reading::{Belief, Reading};
+use crate::tile::{ReadRow, TakeRow, Tile};
 use crate::vector::{Floats, Real, Vector, flat_mut};
-
-/// With few labels a pass takes so many rows at once, each a pixel behind the last, to have independent work.
-pub(crate) const STRIP: usize = 4;
-
-/// A pixel's rows of weights: its unary, its multiplier, and a message for each axis.
-pub(crate) const PARTS: usize = 4;
 
 /// What a pass does besides sending messages.
 pub(crate) type Mode = u8;

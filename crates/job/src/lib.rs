@@ -26,6 +26,7 @@
 mod contained;
 mod engine;
 mod evaluate;
+mod goal;
 mod masked;
 mod model;
 mod output;
@@ -37,6 +38,7 @@ mod upload;
 
 pub use engine::engine;
 pub use evaluate::evaluate;
+pub use goal::{Goal, Settings};
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
     Window, read_graph_weights, read_weights,
@@ -44,5 +46,5 @@ pub use model::{
 pub use output::{Block, Canvas, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
-pub use task::{Goal, Settings, Task};
+pub use task::Task;
 pub use upload::{BLOB_BYTES_MAX, Blobs, Upload};

@@ -1,32 +1,14 @@
 //! What is to be done with a model, and the program that does it.
 
-use std::fmt;
-
 use seamline_grid_labeling::{LabelConfig, Labeling};
 use seamline_grid_marginals::{Marginals, MarginalsConfig};
 use seamline_learn::{GraphLearning, LearnConfig, Learning};
 use seamline_model::{InputError, Program, Tiling};
 use seamline_region_graphs as regions;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::goal::{Goal, Settings, complete};
 use crate::{About, Form, Model, Opened};
-
-/// What a user wants of a model.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Goal {
-    /// Its best labeling, with a proof.
-    #[default]
-    Label,
-    /// Each variable's beliefs, with a bound on log Z.
-    Marginals,
-    /// Weights that explain its annotations.
-    Learn,
-}
-
-/// The settings that a user chose, by name. Which there are, and their defaults, depend on the goal and the model.
-pub type Settings = serde_json::Map<String, serde_json::Value>;
 
 /// A goal for one form of model, with every setting. With the model, it is all that decides the answer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,19 +107,4 @@ impl Task {
 /// The settings without `tile`, which was used up when the graph was read.
 fn untiled(settings: &Settings) -> Settings {
     settings.clone().into_iter().filter(|(name, _)| name != "tile").collect()
-}
-
-pub(crate) fn complete<Config: DeserializeOwned>(settings: &Settings, purpose: &str) -> Result<Config, InputError> {
-    serde_json::from_value(settings.clone().into())
-        .map_err(|error| InputError::Invalid(format!("these settings will not do to {purpose}: {error}")))
-}
-
-impl fmt::Display for Goal {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(match self {
-            Goal::Label => "label",
-            Goal::Marginals => "marginals",
-            Goal::Learn => "learn",
-        })
-    }
 }

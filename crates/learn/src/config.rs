@@ -3,9 +3,12 @@
 use seamline_model::{InputError, LABELS_MAX, Round};
 use serde::{Deserialize, Serialize};
 
-use crate::classes::FEW_LABELS;
-use crate::features::WINDOWS_MAX;
 use crate::training::Schedule;
+
+/// With no more classes than this, a pixel's scores are cheap enough for many features.
+pub const FEW_LABELS: usize = 32;
+/// The most windows: the widest is then 81 pixels across.
+pub const WINDOWS_MAX: usize = 4;
 
 /// The lag of an ordinary job.
 const LAG: Round = 4;

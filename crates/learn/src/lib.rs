@@ -6,9 +6,10 @@
 //! | Module | What it holds |
 //! |---|---|
 //! | `evidence` | The objective, and what an annotation means for it. Start here |
-//! | `training` | The controller of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
+//! | `training` | The policy of any learning job: exact sums, the step under a lag, the reports. It knows no grids |
 //! | `config`, `layout` | [`LearnConfig`]; where each weight is in the vector that training sees |
 //! | `classes` | The classes' weights: the classifier that they start from, their prior, gradient and curvature |
+//! | `annotations`, `sample` | What a scene's annotations say of each pixel; the windows that the start is fitted on |
 //! | `features` | From an image's bands to features and kinds of edge |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
@@ -20,6 +21,7 @@
 #![forbid(unsafe_code)]
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod annotations;
 mod classes;
 mod config;
 mod confusion;
@@ -29,6 +31,7 @@ mod features;
 mod graphs;
 mod layout;
 mod matrix;
+mod sample;
 mod scenes;
 mod training;
 mod weighted;

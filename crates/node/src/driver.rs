@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use seamline_job::{Blobs, Spec};
 use seamline_protocol::{
     Address, ClusterIdentity, Config, EtcdOp, Input, Lane, Membership, Node, Output, Packet, Refusal, Reply, Request,
 };
@@ -217,7 +218,11 @@ impl<S: Surroundings> Loop<S> {
                 }
             }
             Output::Open(job, spec) => {
-                self.openers.spawn(move || driver.input(Input::Opened(job, programs::open(&spec, &driver))));
+                // It may block, and may ask the driver for uploaded input.
+                self.openers.spawn(move || {
+                    let program = Spec::decode(&spec).and_then(|spec| spec.program(Arc::new(driver.clone())));
+                    driver.input(Input::Opened(job, program));
+                });
             }
             Output::Run(task) => {
                 let task = task.isolated(|suspect, program| self.quarantine.isolate(suspect, program));
@@ -232,5 +237,21 @@ impl<S: Surroundings> Loop<S> {
             Output::Superseded(identity) => self.surroundings.superseded(identity),
             Output::Log(line) => tracing::info!("{line}"),
         }
+    }
+}
+
+const _: () = assert!(seamline_job::BLOB_BYTES_MAX <= seamline_protocol::BlobId::BYTES_MAX);
+
+impl Blobs for Driver {
+    fn get(&self, name: &str) -> Result<Bytes, String> {
+        match self.ask_blocking(Request::GetBlob(name.parse()?)) {
+            Reply::Blob(content) => Ok(content),
+            Reply::Refused(refusal) => Err(refusal.to_string()),
+            other => Err(format!("a reply of the wrong kind: {other:?}")),
+        }
+    }
+
+    fn readers(&self) -> usize {
+        self.threads()
     }
 }

@@ -7,9 +7,8 @@
 //! | `driver`, `pool`, `disk` | The loop around the state machine, and the threads and files that do what it asks |
 //! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and etcd |
 //! | [`trust`] | Who is a node and who is a user |
-//! | `programs` | From a job's spec to its program, on any node |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
-//! | `painting` | A node's part in writing a raster: one piece at a time on each thread |
+//! | `painting`, `painters` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
 //! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
 //! | `activity`, `recent_log` | What all the nodes are doing and have lately logged, gathered only when somebody asks |
@@ -22,15 +21,16 @@ mod client;
 mod config;
 mod disk;
 mod driver;
+mod error;
 pub mod etcd;
 mod expiry;
 mod http;
 mod machine;
 mod net;
 mod node;
+mod painters;
 mod painting;
 mod pool;
-mod programs;
 mod publisher;
 mod quarantine;
 mod quota;

@@ -3,9 +3,8 @@
 //! The blocks are stored from here if the publisher wishes it and that works. Otherwise they are sent to the publisher,
 //! so a node that may write nowhere still does all the computing.
 
-use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, stream};
@@ -15,10 +14,11 @@ use seamline_model::{InputError, Round};
 use seamline_protocol::JobId;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{OnceCell, mpsc};
+use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use crate::api::Error;
+use crate::painters::Easel;
 use crate::quota::Share;
 use crate::service::Service;
 use crate::tiles;
@@ -37,19 +37,6 @@ pub(crate) enum Painted {
     Finished { is_stored: bool },
     /// The last word otherwise: an [`Error`], as JSON.
     Failed(String),
-}
-
-/// The painters in use, by job and by whether they paint its confidence.
-#[derive(Default)]
-pub(crate) struct Painters(Mutex<HashMap<(JobId, bool), Weak<SharedEasel>>>);
-
-/// The first request to need it sets it up, while the others wait.
-type SharedEasel = OnceCell<Easel>;
-
-/// A painter, and the most bytes in one of the outputs that it reads.
-struct Easel {
-    painter: Painter,
-    output_bytes: u64,
 }
 
 /// Why a piece was not finished. Only a failure to store it is worth another try on the same node.
@@ -103,17 +90,6 @@ impl Service {
         };
         let painter = spawn_blocking(open).await.map_err(|_| panicked())??;
         Ok(Easel { painter, output_bytes: best.output_bytes })
-    }
-}
-
-impl Painters {
-    fn of(&self, job: JobId, is_confidence: bool) -> Arc<SharedEasel> {
-        let mut painters = self.0.lock().unwrap();
-        painters.retain(|_, cell| cell.strong_count() > 0);
-        let known = painters.entry((job, is_confidence)).or_default();
-        let cell = known.upgrade().unwrap_or_default();
-        *known = Arc::downgrade(&cell);
-        cell
     }
 }
 

@@ -17,7 +17,7 @@ use crate::api::{
     BestView, Description, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView, Window,
 };
 use crate::driver::Driver;
-use crate::painting::Painters;
+use crate::painters::Painters;
 use crate::quarantine::Quarantine;
 use crate::quota::{Quotas, Share};
 use crate::trust::{Role, User};

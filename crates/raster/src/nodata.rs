@@ -3,8 +3,6 @@
 use seamline_model::Pixels;
 use serde::{Deserialize, Serialize};
 
-use crate::read::Bytes;
-
 /// Many programs mean the least or the greatest `f32`, and write it with too few digits. All values beyond this are alike.
 const EXTREME: f32 = 3.4e38;
 
@@ -31,11 +29,11 @@ impl Nodata {
     }
 
     /// As [`Nodata::mark`]. A byte means no data only in every band.
-    pub fn mark_bytes(self, pixels: &mut Bytes, bands: usize) {
+    pub fn mark_bytes(self, values: &[u8], valid: &mut [bool], bands: usize) {
         let Nodata::InAll(value) = self else { return };
         if f32::from(value as u8) == value {
             let blank = vec![value as u8; bands];
-            for (pixel, valid) in pixels.values.chunks_exact(bands).zip(&mut pixels.valid) {
+            for (pixel, valid) in values.chunks_exact(bands).zip(valid) {
                 *valid &= pixel != blank;
             }
         }

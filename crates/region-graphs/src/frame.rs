@@ -30,7 +30,9 @@ pub(crate) struct Link {
 #[derive(Clone, Copy)]
 pub(crate) enum Source<'a> {
     Variable(&'a [Score]),
-    Centre { cap: Score },
+    Centre {
+        cap: Score,
+    },
     /// None, and no entropy either.
     Separator,
     Nothing,

@@ -7,7 +7,7 @@ use seamline_protocol::Mode;
 
 use crate::agenda::{MILLI, SECOND};
 use crate::client::Client;
-use crate::faults::Fault;
+use crate::fault::Fault;
 use crate::referee::Violation;
 use crate::world::{Alarm, World};
 

@@ -1,10 +1,10 @@
 //! What clients ask, and what they ask next. They take any node each time, and repeat whatever was not answered.
 
 use seamline_model::{Needs, Round, TileId};
-use seamline_protocol::{BlobId, Cursor, JobId, JobState, Outline, Refusal, Reply, Request, Sample, Submission, Users};
+use seamline_protocol::{BlobId, Cursor, JobId, JobState, Outline, Refusal, Reply, Request, Sample, Submission};
 
 use crate::dice::Dice;
-use crate::referee::Known;
+use crate::referee::{Known, users};
 use crate::scenario::Job;
 
 /// One client of one job.
@@ -118,11 +118,6 @@ impl Client {
             _ => None,
         }
     }
-}
-
-/// The users of some version.
-pub fn users(version: u64) -> Users {
-    Users { version, table: "u".repeat(version.min(40) as usize).into() }
 }
 
 fn upload_or_submit(job: &Job, uploaded: usize) -> Request {

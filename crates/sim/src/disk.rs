@@ -22,7 +22,7 @@ pub struct Disk {
     /// The identity, which the driver keeps beside the folder.
     pub identity: Option<seamline_protocol::ClusterIdentity>,
     /// The data of the node's member of etcd, likewise.
-    pub member: Option<crate::etcd::Data>,
+    pub member: Option<crate::member::Data>,
 }
 
 /// Trouble that passes and, by itself, loses nothing that was synced.

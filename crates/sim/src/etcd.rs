@@ -8,12 +8,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use seamline_protocol::voters::{self, Candidate, Change, Health, Log, MemberId, Position, Report, VOTERS_MAX};
+use seamline_protocol::voters::{self, Candidate, Change, Health, MemberId, Report, VOTERS_MAX};
 use seamline_protocol::{EtcdOp, EtcdReply, MemoryEtcd};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::Dice;
 use crate::host::Host;
+use crate::member::{Data, Entry, Membership, Running};
 use crate::network::Network;
 
 /// How often members exchange heartbeats, and nodes look after them.
@@ -21,83 +22,6 @@ pub const ROUND_EVERY: Micros = 250 * MILLI;
 
 /// A member that has not heard a leader for so long has none.
 const ELECTION_TIMEOUT: Micros = SECOND;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Membership {
-    voters: BTreeSet<MemberId>,
-    learners: BTreeSet<MemberId>,
-    /// The voters before the last change of them.
-    former: BTreeSet<MemberId>,
-    /// The term and the index of that change, and of the one before.
-    changes: [(u64, u64); 2],
-}
-
-impl Membership {
-    fn has(&self, member: MemberId) -> bool {
-        self.voters.contains(&member) || self.learners.contains(&member)
-    }
-}
-
-/// An entry of the log, with all that the entries up to it have made.
-#[derive(Clone, Debug, Default)]
-struct Entry {
-    term: u64,
-    index: u64,
-    content: Rc<MemoryEtcd>,
-    membership: Membership,
-}
-
-/// What a member keeps on its node's disk.
-#[derive(Clone, Debug)]
-pub struct Data {
-    id: MemberId,
-    /// The nonce of the identity whose etcd it belongs to.
-    cluster: u64,
-    term: u64,
-    last: Entry,
-    /// The last index that it knows to be committed.
-    commit: u64,
-    /// The membership by which it counts votes: the latest that it knows to be committed.
-    applied: Membership,
-    /// A fault has put it back from a copy. Only faults look at this, to stay within what is promised.
-    pub is_old: bool,
-}
-
-impl Data {
-    /// What its log would make, were all of it committed.
-    pub fn content(&self) -> &MemoryEtcd {
-        &self.last.content
-    }
-
-    /// What its node reports of it.
-    pub fn log(&self) -> Log {
-        let Membership { voters, former, changes: [changed, horizon], .. } = self.applied.clone();
-        Log {
-            member: self.id,
-            position: Position { term: self.term, last_term: self.last.term, last_index: self.last.index },
-            former: (changed.1 == self.commit && !former.is_empty()).then_some(former),
-            pending: [self.last.membership.voters.clone()].into_iter().filter(|last| *last != voters).collect(),
-            voters,
-            horizon,
-        }
-    }
-
-    /// The voters of each membership that it may count by.
-    pub fn memberships(&self) -> Vec<BTreeSet<MemberId>> {
-        let Log { voters, former, pending, .. } = self.log();
-        former.into_iter().chain([voters]).chain(pending).collect()
-    }
-}
-
-/// A member that runs.
-#[derive(Clone, Debug, Default)]
-pub struct Running {
-    pub leads: bool,
-    /// When it last heard a leader.
-    heard: Option<Micros>,
-    /// While it leads, since when each member's node has not answered.
-    silent_since: BTreeMap<MemberId, Micros>,
-}
 
 /// What is known of all members, from outside.
 #[derive(Default)]

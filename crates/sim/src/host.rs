@@ -8,8 +8,8 @@ use seamline_protocol::{Config, Input, Node};
 
 use crate::agenda::{Micros, SECOND};
 use crate::disk::Disk;
-use crate::etcd::Running;
 use crate::input::Mount;
+use crate::member::Running;
 
 /// What a clock that was never moved shows when a run begins: some time in 2027.
 const EPOCH: Micros = 1_800_000_000 * SECOND;

@@ -2,7 +2,7 @@
 //!
 //! 1. Every report, ending and output equals that of [`Lockstep`](seamline_model::Lockstep), byte for byte.
 //! 2. No round is shown before a majority of machines have each shard of it on disk, and they keep it. What a client
-//!    was told, no later answer takes back, but after a [recovery](crate::operator), and then not without saying so.
+//!    was told, no later answer takes back, but after a [recovery](crate::world::operator), and then not without saying so.
 //! 3. Reports come in order and without a gap, and no bound is under any score.
 //! 4. A job that has had too few machines, or no etcd, for 30 seconds is not said to be running.
 //! 5. A job that is too large is refused, for want of memory, and never exists.
@@ -147,7 +147,7 @@ impl Referee<'_> {
                 let asked = if let Request::SetUsers(set) = request { set.version } else { 0 };
                 let least = self.before.users_version.max(asked);
                 require!(users.version >= least, Durability, "version {} of the users, after {least}", users.version);
-                require!(*users == crate::client::users(users.version), SameBits, "the users are {users:?}");
+                require!(*users == self::users(users.version), SameBits, "the users are {users:?}");
                 self.known.users_version = self.known.users_version.max(users.version);
             }
             _ => return Err(Violation { promise: Promise::Contract, how: format!("{request:?} got {reply:?}") }),
@@ -271,4 +271,9 @@ impl Referee<'_> {
         require!(best.spec == self.job.submission.spec, SameBits, "the job's spec has changed");
         Ok(())
     }
+}
+
+/// The users of some version.
+pub fn users(version: u64) -> seamline_protocol::Users {
+    seamline_protocol::Users { version, table: "u".repeat(version.min(40) as usize).into() }
 }

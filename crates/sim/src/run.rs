@@ -10,9 +10,9 @@ use crate::chronicle::{Detail, Reached};
 use crate::client::{Client, Role};
 use crate::cluster::Tamper;
 use crate::copies::present;
-use crate::faults::Remedy;
 use crate::referee::{Known, Promise, Violation, require};
 use crate::store::pairs;
+use crate::world::Remedy;
 use crate::world::{IDLE_MEMORY_BYTES, World};
 
 /// How long jobs may stand still in the calm, and how long repairs and clean-up may take.

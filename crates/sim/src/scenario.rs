@@ -12,7 +12,7 @@ use seamline_protocol::{BlobId, Claim, Config, JobId, Mode, Outline, Priority, P
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::dice::{Dice, mix};
-use crate::faults::Fault;
+use crate::fault::Fault;
 use crate::host::{Hardware, Host};
 use crate::input::Source;
 use crate::real;

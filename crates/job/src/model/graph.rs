@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::packed::Packed;
 use super::weighted::read_json;
-use crate::task::complete;
+use crate::goal::complete;
 use crate::{About, Form, Goal, Reading, Settings};
 
 /// The labels in a tile that is learned from, unless the user says otherwise. Its messages then take a few megabytes.

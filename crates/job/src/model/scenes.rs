@@ -58,7 +58,7 @@ impl Survey {
 
 impl Scenes {
     pub(crate) fn describe(scenes: &str, reading: &Reading, settings: &Settings) -> Result<Scenes, InputError> {
-        let mut config: LearnConfig = crate::task::complete(settings, "learn from scenes")?;
+        let mut config: LearnConfig = crate::goal::complete(settings, "learn from scenes")?;
         let mut legend = Legend::default();
         if let Some(name) = &reading.map.legend {
             legend = Legend::read(name, settings.contains_key("labels").then_some(config.labels))?;

@@ -17,9 +17,6 @@ pub use examples::{Examples, RUN_MAX};
 pub use shape::LossShape;
 pub use start::{Choice, Start};
 
-/// With no more classes than this, a pixel's scores are cheap enough for many features.
-pub const FEW_LABELS: usize = 32;
-
 /// The bias of a class that was never annotated, and so is never predicted.
 const ABSENT: f32 = -1e6;
 

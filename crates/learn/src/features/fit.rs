@@ -4,9 +4,9 @@ use seamline_model::{InputError, Isa, Pixels};
 
 use super::{Band, Contrast, Recipe, WINDOWS_MAX, contrast};
 use crate::LearnConfig;
-use crate::classes::FEW_LABELS;
+use crate::config::FEW_LABELS;
 use crate::matrix::{add_scaled, eigen};
-use crate::scenes::{Sample, Window};
+use crate::sample::{Sample, Window};
 
 /// A component with less than this share of a band's variance is only the rounding of the bands.
 const VARIANCE_MIN: f64 = 1e-8;

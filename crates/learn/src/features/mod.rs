@@ -17,12 +17,11 @@ use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::classes::Linear;
+use crate::config::WINDOWS_MAX;
 use crate::matrix::{Strided, multiply, padded};
 pub use contrast::{Contrast, NO_EDGE, TERMS};
 use plane::Plane;
 
-/// The most windows: the widest is then 81 pixels across.
-pub const WINDOWS_MAX: usize = 4;
 /// The variance below which all windows count as equally flat. It hides the rounding of squares.
 const VARIANCE_FLOOR: f32 = 1e-4;
 

@@ -1,8 +1,6 @@
 //! Learning from annotated scenes, as an [`Algorithm`]. Each scene is cut into tiles, exactly as for labeling.
 
-mod annotations;
 mod plan;
-mod sample;
 #[cfg(test)]
 mod tests;
 mod tile;
@@ -15,14 +13,13 @@ use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
 use seamline_model::{InputError, Isa, Needs, Scene, Shape, TileId, Tiling};
 
-use crate::LearnConfig;
 use crate::evidence::{Evidence, needs_of_both};
 use crate::features::Recipe;
 use crate::layout::Layout;
 use crate::training::Trainer;
 use crate::weights::EDGE_NATS_MAX;
+use crate::{LearnConfig, annotations};
 pub use plan::Plan;
-pub(crate) use sample::{Sample, Window};
 
 /// How far borders go in a round. With one sweep a round and strong edges, small tiles swing for ever at 0.85.
 const STRIDE: f64 = 0.5;

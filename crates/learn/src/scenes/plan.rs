@@ -6,12 +6,13 @@ use seamline_model::{InputError, Isa, Label, Rect, Scene, UNLABELED};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::Sample;
-use super::annotations::{self, Annotations};
-use crate::classes::{self, Choice, Examples, FEW_LABELS, Linear, LossShape, RUN_MAX, Start};
+use crate::annotations::{self, Annotations};
+use crate::classes::{self, Choice, Examples, Linear, LossShape, RUN_MAX, Start};
+use crate::config::FEW_LABELS;
 use crate::evidence::Meanings;
 use crate::features::{Recipe, TERMS};
 use crate::layout::Layout;
+use crate::sample::Sample;
 use crate::training::{Scale, Unknown, decode_weights};
 use crate::weights::{EDGE_NATS_MAX, PENALTY_MAX, Weights};
 use crate::{LearnConfig, Objective};

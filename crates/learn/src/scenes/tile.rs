@@ -7,7 +7,7 @@ use seamline_model::codec::{self, Packed};
 use seamline_model::{InputError, Record, Rect, Scene, Side};
 
 use super::Learning;
-use super::annotations::Annotations;
+use crate::annotations::Annotations;
 use crate::classes::Errors;
 use crate::features::{Features, NO_EDGE};
 use crate::matrix::{multiply, padded};

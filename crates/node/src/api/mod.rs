@@ -1,15 +1,14 @@
 //! What clients and nodes say to each other, as JSON. `docs/http-api.md` shows each of these in use.
 
 mod description;
-mod error;
 mod events;
 mod jobs;
 mod nodes;
 mod recovery;
 mod users;
 
+pub use crate::error::Error;
 pub use description::Description;
-pub use error::Error;
 pub(crate) use events::{Narrator, Position};
 pub(crate) use jobs::destination;
 pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, State};

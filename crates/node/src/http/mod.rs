@@ -26,7 +26,7 @@ use crate::api::{Error, MemberView, NodeView, UsageView};
 use crate::driver::Driver;
 use crate::etcd::{Etcd, EtcdReport};
 use crate::net::{Links, Traffic};
-use crate::painting::Painters;
+use crate::painters::Painters;
 use crate::quota::Quotas;
 use crate::service::Service;
 use crate::trust::{Registry, User};

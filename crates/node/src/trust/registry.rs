@@ -13,8 +13,8 @@ use tokio::time::timeout;
 
 use super::users::Table;
 use super::{Credentials, Token, User};
-use crate::api::Error;
 use crate::driver::Driver;
+use crate::error::Error;
 use crate::machine::since_1970;
 
 const SEAL_PURPOSE: &str = "users";

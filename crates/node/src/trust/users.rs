@@ -8,7 +8,7 @@ use seamline_protocol::{Claim, Priority};
 use serde::{Deserialize, Serialize};
 
 use super::registry::TokenHash;
-use crate::api::Error;
+use crate::error::Error;
 
 const NAME_BYTES_MAX: usize = 64;
 

@@ -21,13 +21,13 @@ use std::sync::Arc;
 use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Shape};
 use serde::{Deserialize, Serialize};
 
+use crate::read::STRIPE_BYTES;
 use crate::read::TILE_SIDE;
 use crate::{Legend, Raster, rects};
 use guide::Guide;
 pub use holes::{Holes, with_holes};
 pub use pins::Pins;
 use quantise::Quantiser;
-pub(crate) use scores::STRIPE_BYTES;
 use scores::Scores;
 pub use window::{Bounds, windowed};
 

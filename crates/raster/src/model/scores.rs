@@ -16,11 +16,8 @@ use super::ScoreKind;
 use super::quantise::Quantiser;
 use super::sparse::{Sparse, Table};
 use crate::cache::{Key, Owner, Room, Value};
-use crate::read::{Bytes, Corner, Kept, Opened, TILE_SIDE, reading_once};
+use crate::read::{Bytes, Corner, Kept, Opened, STRIPE_BYTES, TILE_SIDE, reading_once};
 use crate::rects;
-
-/// A block is read in stripes of about this many bytes, which stay in the processor's cache.
-pub(crate) const STRIPE_BYTES: usize = 256 << 10;
 
 const EXPECTED_MAX: usize = 16;
 

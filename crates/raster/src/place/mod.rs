@@ -45,6 +45,9 @@ pub(crate) struct Listing {
     pub total: u64,
 }
 
+/// The scheme of the arrays that an interpreter lends.
+pub(crate) const LENT_SCHEME: &str = "array";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Place {
@@ -70,7 +73,7 @@ impl Place {
             return Err(format!("a URL with a password or a query would show its secret to other users; {fix}"));
         }
         match scheme {
-            "s3" | "gs" | "az" | "https" | "http" | crate::read::lent::SCHEME => {
+            "s3" | "gs" | "az" | "https" | "http" | LENT_SCHEME => {
                 Ok(Place::Url(name.trim_end_matches('/').to_owned()))
             }
             _ => Err(format!("{name}: {scheme}:// is not known; give a path, https://, s3://, gs:// or az://")),

@@ -13,8 +13,8 @@ use super::guarded;
 use super::scratch::{Corner, Kept, ROOM_BYTES_MIN};
 use crate::cache::{Room, Value};
 use crate::interleave::interleave;
-use crate::model::STRIPE_BYTES;
 use crate::place::{Place, ReadAt};
+use crate::read::STRIPE_BYTES;
 use crate::rects;
 
 /// A block must be decoded whole, so one that is larger than this is refused.

@@ -85,7 +85,7 @@ impl<D: Decoder> Values for Masked<D> {
         }
         pixels.resize(rect, layout.bands);
         self.image.read_stored(rect, &mut pixels.values)?;
-        self.nodata.mark_bytes(pixels, layout.bands);
+        self.nodata.mark_bytes(&pixels.values, &mut pixels.valid, layout.bands);
         self.mask.iter().try_for_each(|mask| mask.apply(rect, &mut pixels.valid))?;
         Ok(true)
     }

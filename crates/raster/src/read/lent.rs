@@ -8,11 +8,10 @@ use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
 
 use super::{Header, Source, Values, Version};
+pub(crate) use crate::place::LENT_SCHEME as SCHEME;
 use crate::place::{Place, Stamp};
 use crate::rects::interleave;
 use crate::{Georef, Nodata};
-
-pub(crate) const SCHEME: &str = "array";
 
 static LENT: Mutex<BTreeMap<String, Arc<Array>>> = Mutex::new(BTreeMap::new());
 

@@ -108,6 +108,9 @@ trait Values: Send + Sync {
     }
 }
 
+/// A block is read in stripes of about this many bytes, which stay in the processor's cache.
+pub(crate) const STRIPE_BYTES: usize = 256 << 10;
+
 /// As [`Pixels`], for a raster of bytes.
 #[derive(Default)]
 pub(crate) struct Bytes {

@@ -174,8 +174,11 @@ impl Buckets {
             }
         }
         // A separator comes after the bucket's heads. If it matched beliefs that are out of date, they would swing.
-        let mut order: Vec<usize> =
-            self.order.iter().flat_map(|&v| before[v as usize].iter().chain(&separators[v as usize]).copied().chain([v as usize])).collect();
+        let mut order: Vec<usize> = self
+            .order
+            .iter()
+            .flat_map(|&v| before[v as usize].iter().chain(&separators[v as usize]).copied().chain([v as usize]))
+            .collect();
         for region in self.stars.iter().map(|&region| &piece.regions[region]) {
             let Table::Robust { cost, cap } = region.table else { unreachable!("only robust regions are stars") };
             let first_port = frame.net.ports.len();

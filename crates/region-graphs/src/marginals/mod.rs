@@ -251,7 +251,3 @@ impl Algorithm for Marginals {
         tile::partial_sums(record.note, &record.borders, &inbox, self.scale)
     }
 }
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}

@@ -30,8 +30,6 @@ impl Pace {
         let full = Pace { sweep_parts: 1, seam_parts: 2, momentum: None };
         if has_loops && is_alone && round >= MOMENTUM_ROUND {
             Pace { sweep_parts: 4, momentum: Some(Momentum::after(round - MOMENTUM_ROUND)), ..full }
-        } else if has_loops && super::knob("MO", 0.0) > 0.0 && round >= MOMENTUM_ROUND {
-            Pace { sweep_parts: 4, momentum: Some(Momentum::after(round - MOMENTUM_ROUND)), seam_parts: super::knob("MO", 0.0) as i64 }
         } else if has_loops && round >= LATE_ROUND {
             Pace { sweep_parts: 2, seam_parts: 4, momentum: None }
         } else {

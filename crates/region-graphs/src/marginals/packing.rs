@@ -78,7 +78,7 @@ impl Plan {
         let fills = order::least_fill(&district.joined, &is_shared);
         let by_fill = order::shared_last(&district.joined, &is_shared, |variable| fills[variable]);
 
-                let given: u64 = district.own_regions().map(|region| plain_entries(&district.joined, region)).sum();
+        let given: u64 = district.own_regions().map(|region| plain_entries(&district.joined, region)).sum();
         let budget = entries_max(district.joined.own as u64).min(GROWTH_MAX * given);
         let tile_budget = UNEVENNESS_MAX * budget / district.pieces.len() as u64;
         let is_lone_tile = district.pieces.len() == 1 && district.is_isolated();

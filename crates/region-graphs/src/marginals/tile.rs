@@ -172,7 +172,7 @@ impl<'a> Tile<'a> {
         let sweeps = match (is_exact, is_alone) {
             (true, _) => 1,
             (false, true) => 4,
-            (false, false) => super::knob("SW", 2.0) as u32,
+            (false, false) => 2,
         };
         (0..sweeps).for_each(|_| self.sweep());
         let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));

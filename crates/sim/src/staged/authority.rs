@@ -5,10 +5,11 @@ use seamline_protocol::{Cursor, EtcdHealth, MemoryEtcd, Request};
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{Micros, SECOND};
 use crate::client::{Client, Role};
-use crate::faults::{Fault, Remedy};
+use crate::fault::Fault;
 use crate::referee::Violation;
 use crate::store::Health;
 use crate::toy::Toy;
+use crate::world::Remedy;
 use crate::world::World;
 
 /// Three nodes, and a job of slow rounds of which clients have seen two.

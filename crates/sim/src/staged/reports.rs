@@ -4,7 +4,7 @@ use seamline_protocol::{MemoryEtcd, audit};
 
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
-use crate::faults::Fault;
+use crate::fault::Fault;
 use crate::referee::Violation;
 use crate::scenario::EtcdKind;
 use crate::toy::Toy;

@@ -7,7 +7,7 @@ use seamline_protocol::{Config, JobId, Request};
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
-use crate::faults::Fault;
+use crate::fault::Fault;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::Violation;
 use crate::toy::Toy;

@@ -4,11 +4,13 @@ use seamline_protocol::voters::Log;
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::SECOND;
-use crate::etcd::{Data, Registry};
-use crate::faults::{Fault, Remedy};
+use crate::etcd::Registry;
+use crate::fault::Fault;
+use crate::member::Data;
 use crate::referee::Violation;
 use crate::scenario::EtcdKind;
 use crate::toy::Toy;
+use crate::world::Remedy;
 use crate::world::World;
 
 /// So many voters, and a job of slow rounds that is under way.

@@ -14,8 +14,8 @@ use seamline_model::{InputError, Pixels, Rect};
 
 use super::scratch::Corner;
 use super::{Bytes, Header, Source, Values, Version};
-use crate::model::STRIPE_BYTES;
 use crate::place::{Place, Stamp};
+use crate::read::STRIPE_BYTES;
 use crate::{Format, Georef, Nodata, rects, side_by_side};
 pub(super) use list::is_list;
 use plan::{Bands, Piece, Plan};
@@ -282,13 +282,13 @@ impl Values for Mosaic {
             return Ok(false);
         }
         if piece.nodata != file.values.nodata() {
-            piece.nodata.mark_bytes(pixels, self.bands());
+            piece.nodata.mark_bytes(&pixels.values, &mut pixels.valid, self.bands());
         }
         if touching.len() > 1 && pixels.valid.contains(&false) {
             return Ok(false);
         }
         if self.plan.nodata != piece.nodata {
-            self.plan.nodata.mark_bytes(pixels, self.bands());
+            self.plan.nodata.mark_bytes(&pixels.values, &mut pixels.valid, self.bands());
         }
         Ok(true)
     }

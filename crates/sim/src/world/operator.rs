@@ -7,8 +7,8 @@ use seamline_protocol::voters::needed_for_cold_start;
 use seamline_protocol::{EtcdHealth, JobState, JobStatus, Mode, audit_mirror};
 
 use crate::agenda::{Micros, SECOND};
-use crate::etcd::Data;
-use crate::faults::Fault;
+use crate::fault::Fault;
+use crate::member::Data;
 use crate::referee::{Known, Violation, require};
 use crate::world::World;
 

@@ -1,20 +1,25 @@
 //! A cluster with its faults, its clients and its checks, one step at a time.
 
+mod drift;
+mod faults;
+mod operator;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_protocol::{JobState, Mode, Node, Refusal, Reply, Request};
 
+use self::drift::Drift;
+use self::faults::Plots;
+pub use self::faults::Remedy;
+use self::operator::Operator;
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
 use crate::client::{Client, Role};
 use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
-use crate::drift::Drift;
 use crate::etcd::{ROUND_EVERY, Registry};
-use crate::faults::{Plots, Remedy};
 use crate::host::Host;
-use crate::operator::Operator;
 use crate::referee::{Known, Promise, Referee, Violation, require};
 use crate::scenario::{EtcdKind, Scenario};
 

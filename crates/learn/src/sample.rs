@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
 
-use super::annotations::checked;
+use crate::annotations::checked;
 use crate::evidence::Meanings;
 
 /// The height and width of a window.

@@ -5,8 +5,9 @@ use seamline_protocol::Request;
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::client::{Client, Role};
-use crate::faults::{Fault, Remedy};
+use crate::fault::Fault;
 use crate::referee::Violation;
+use crate::world::Remedy;
 use crate::world::{Alarm, World};
 
 /// Most hosts of the far side go at once, and the others within this time.

@@ -1,13 +1,13 @@
-//! Everything that can go wrong, and how it mends.
+//! How each kind of fault strikes, and how it mends.
 
 use std::collections::BTreeSet;
 
-use clap::ValueEnum;
-use seamline_protocol::{EtcdHealth, MemoryEtcd, Mode};
+use seamline_protocol::{EtcdHealth, MemoryEtcd};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::cluster::{Deed, ETCD};
 use crate::disk::{Ailment, Disk};
+use crate::fault::Fault;
 use crate::host::Host;
 use crate::network::Weather;
 use crate::referee::Violation;
@@ -17,61 +17,6 @@ use crate::world::{Alarm, World};
 
 /// Long enough for a job to owe its clients a pause.
 const SHORTAGE: Micros = 40 * SECOND;
-
-/// A kind of fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Fault {
-    /// A process is killed. What it wrote and did not sync is still there, and still not synced.
-    Kill,
-    /// A machine loses power.
-    PowerCut,
-    /// All machines do.
-    Blackout,
-    /// A machine loses power just after the next deed of some kind.
-    Ambush,
-    /// All but too few machines are down, for long enough that the job must say so.
-    Shortage,
-    /// A process is stopped, and continued.
-    Freeze,
-    /// A driver's thread stalls while its tasks and its disk go on, so that much arrives at once.
-    Stall,
-    /// A node comes back with an empty disk.
-    Wipe,
-    /// A node comes back with an old copy of its disk.
-    OldDisk,
-    /// A file is damaged, under a running node or not.
-    Corrupt,
-    /// Many disks are wiped at once.
-    Disaster,
-    /// A disk is full, or fails half of its operations.
-    SickDisk,
-    /// Two groups of hosts are cut off from each other, in one direction or both.
-    Partition,
-    /// Some links are cut, each in one direction.
-    CutLinks,
-    /// All links are slow, or lose, repeat, garble and reorder packets.
-    FoulWeather,
-    /// A clock jumps, forwards or back.
-    ClockJump,
-    /// Etcd is down, or it is slow, loses replies and serves stale reads.
-    SickEtcd,
-    /// The user's etcd comes back empty.
-    LostEtcd,
-    /// The user's etcd is put back as it once was, under a running leader.
-    OldEtcd,
-    /// A new node joins.
-    Join,
-    /// A node is asked to leave, and is scrapped with its disk as soon as it says that it has.
-    Leave,
-    /// A node is scrapped with its disk, without warning.
-    Scrap,
-    /// A machine cannot read the input.
-    Unreadable,
-    /// A job's input changes.
-    ChangedInput,
-    /// An impatient operator recovers a cluster whose etcd does not serve, without the nodes that do not answer.
-    Recover,
-}
 
 /// What is done some time after a fault, or when the storm ends.
 #[derive(Clone, Copy, Debug)]
@@ -96,23 +41,6 @@ pub struct Plots {
     /// Copies of disks from all through the run.
     pub backups: Vec<(usize, Disk)>,
     old_etcd: Option<MemoryEtcd>,
-}
-
-impl Fault {
-    /// Every kind.
-    pub fn all() -> impl Iterator<Item = Fault> {
-        Fault::value_variants().iter().copied()
-    }
-
-    /// Whether nodes in this mode have to withstand it.
-    pub fn can_strike(self, mode: Mode) -> bool {
-        use Fault::*;
-        match mode {
-            Mode::Scratch => matches!(self, Freeze | Stall | ClockJump),
-            Mode::Alone => matches!(self, Freeze | Stall | ClockJump | Kill | PowerCut | Ambush),
-            Mode::Cluster { .. } => true,
-        }
-    }
 }
 
 impl World {

@@ -1,0 +1,32 @@
+//! The painters that a node has set up, which all requests for one job share.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
+
+use seamline_job::Painter;
+use seamline_protocol::JobId;
+use tokio::sync::OnceCell;
+
+/// The painters in use, by job and by whether they paint its confidence.
+#[derive(Default)]
+pub(crate) struct Painters(Mutex<HashMap<(JobId, bool), Weak<SharedEasel>>>);
+
+/// The first request to need it sets it up, while the others wait.
+type SharedEasel = OnceCell<Easel>;
+
+/// A painter, and the most bytes in one of the outputs that it reads.
+pub(crate) struct Easel {
+    pub painter: Painter,
+    pub output_bytes: u64,
+}
+
+impl Painters {
+    pub fn of(&self, job: JobId, is_confidence: bool) -> Arc<SharedEasel> {
+        let mut painters = self.0.lock().unwrap();
+        painters.retain(|_, cell| cell.strong_count() > 0);
+        let known = painters.entry((job, is_confidence)).or_default();
+        let cell = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&cell);
+        cell
+    }
+}

@@ -125,6 +125,32 @@ def test_isolated_variables_change_nothing_for_the_rest(tmp_path):
     assert jobs.marginals(padded).done["log_z_bound"] == pytest.approx(jobs.marginals(alone).done["log_z_bound"], abs=1e-2)
 
 
+def test_joined_copies_have_marginals_as_good_as_one_copy(tmp_path):
+    """Copies in a chain, joined by factors without scores, fill two districts."""
+    one, copies = spin_glass(16, 6, seed=5), 36
+    size = len(one.sizes)
+    chain = uai.Model(one.sizes * copies, [])
+    for first in range(0, size * copies, size):
+        for scope, table in one.factors:
+            chain.add([first + variable for variable in scope], table)
+        if first:
+            chain.add([first - 1, first], np.ones((2, 2)))
+    alone = jobs.marginals(one.write(tmp_path / "one.uai"), "--max-rounds", 6).done
+    joined = jobs.marginals(chain.write(tmp_path / "chain.uai"), "--max-rounds", 6).done
+    assert joined["log_z_bound"] / copies < alone["log_z_bound"] + 3
+
+
+def test_a_large_graph_of_integers_is_solved_as_precisely_as_a_small_one(tmp_path):
+    """Pairs of variables, whose log Z is known. At a temperature of 1 they need more bits than the scores have."""
+    pairs, folder = 4500, tmp_path / "graph"
+    folder.mkdir()
+    (folder / "graph.json").write_text(json.dumps({"version": 1, "chunks": 1}))
+    numbers, scores = np.arange(2 * pairs), np.tile(np.int16([[1, 0], [0, 2]]), (pairs, 1))
+    np.savez(folder / "chunk-0.npz", variables=numbers, scores=scores, edge_scopes=numbers.reshape(-1, 2), edge_cost=np.full(pairs, 1))
+    log_z = pairs * np.log(np.exp([[1, 3 - 1], [0 - 1, 2]]).sum())
+    assert 0 <= jobs.marginals(folder).done["log_z_bound"] - log_z < 1e-3
+
+
 @pytest.mark.parametrize("strength, is_poor", [(0.2, False), (8, True)])
 def test_marginals_that_are_poor_say_so(tmp_path, strength, is_poor):
     done = jobs.marginals(spin_glass(30, strength, seed=4).write(tmp_path / "model.uai")).done

@@ -1,8 +1,8 @@
 //! Computes the engine's fingerprint: a hash of everything that this crate's programs are built from.
 //!
 //! That is the source of this crate and of the workspace's crates below it, the locked release of every library that
-//! they use, the features chosen for those, and the flags for C code. Nobody has to remember to raise a version, and a change that stays within the
-//! cluster's runtime or the commands leaves the fingerprint as it is.
+//! they use, the features chosen for those, and the flags for C code. Nobody has to remember to raise a version, and a
+//! change that stays within the cluster's runtime or the commands leaves the fingerprint as it is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

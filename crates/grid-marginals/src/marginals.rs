@@ -16,8 +16,8 @@ use crate::{Inference, Outcome, Settings, Tile, Visit};
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;
 
-/// An `f64` cannot tell two beliefs apart beside more nats than this. A job that is colder still runs at the temperature
-/// that gives so many, where one unit of score is already tens of thousands of nats.
+/// An `f64` cannot tell two beliefs apart beside more nats than this. A job that is colder still runs at the
+/// temperature that gives so many, where one unit of score is already tens of thousands of nats.
 const NATS_MAX: f64 = (1u64 << 36) as f64;
 
 /// A grid and the config to find its marginals with.

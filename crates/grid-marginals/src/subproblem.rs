@@ -58,7 +58,8 @@ impl<'a, D: Domain> Subproblem<'a, D> {
         }
     }
 
-    /// Makes the cells from the scores. Each pixel's greatest goes to the dual, and none stays over `depth` nats below it.
+    /// Makes the cells from the scores. Each pixel's greatest goes to the dual, and none stays over `depth` nats below
+    /// it.
     #[inline(always)]
     pub fn load(&mut self, depth: f64, read: ReadRow<'_>) {
         let (labels, vectors, width) = (self.plan.settings.labels, self.vectors, self.tile.width);

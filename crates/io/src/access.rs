@@ -44,7 +44,8 @@ pub struct Fence {
     pub memory_bytes: u64,
 }
 
-/// The path of something to write. For as long as this is held, no link that is swapped in can lead it to another folder.
+/// The path of something to write. For as long as this is held, no link that is swapped in can lead it to another
+/// folder.
 #[derive(Debug)]
 pub struct Pinned {
     path: PathBuf,

@@ -1,4 +1,5 @@
-//! A few threads that wait for disks and stores, so that the solver's threads need not. They only fetch, and never decode.
+//! A few threads that wait for disks and stores, so that the solver's threads need not. They only fetch, and never
+//! decode.
 //!
 //! A thread ends as soon as there is nothing to fetch, so that none outlives a job in a host such as Python.
 

@@ -1,7 +1,8 @@
-//! Where models come from and where results go, but for rasters: `.npy` files, region graphs, and the built-in workloads.
+//! Where models come from and where results go, but for rasters: `.npy` files, region graphs, and the built-in
+//! workloads.
 //!
-//! A [`Folder`] or a [`Mosaic`] is a small description that is made once, checks its input, and can be sent to other machines. Each of
-//! them opens it as a [`Grid`] and reads only the rectangles that it needs.
+//! A [`Folder`] or a [`Mosaic`] is a small description that is made once, checks its input, and can be sent to other
+//! machines. Each of them opens it as a [`Grid`] and reads only the rectangles that it needs.
 
 #![forbid(unsafe_code)]
 

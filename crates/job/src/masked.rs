@@ -1,7 +1,8 @@
 //! A program whose outputs also say which pixels have no data.
 //!
-//! The solvers know nothing of holes, and whoever writes the result may not be able to read the input. So a tile's holes
-//! are found once, when it first has an output, and ride at the end of that from then on, followed by their length.
+//! The solvers know nothing of holes, and whoever writes the result may not be able to read the input. So a tile's
+//! holes are found once, when it first has an output, and ride at the end of that from then on, followed by their
+//! length.
 
 use std::sync::Arc;
 
@@ -34,7 +35,8 @@ impl Map {
         if self.has_holes { split(output).map(|(own, _)| own) } else { Some(output) }
     }
 
-    /// The values of a tile's pixels, as `decode` finds them in the solver's output, and `blank` where there is no data.
+    /// The values of a tile's pixels, as `decode` finds them in the solver's output, and `blank` where there is no
+    /// data.
     fn decode<T: Copy>(
         &self,
         output: &[u8],

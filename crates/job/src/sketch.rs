@@ -1,7 +1,7 @@
 //! A small picture of any part of a saved result, at any scale, for a map to show.
 //!
-//! Each of its dots shows one pixel of the grid. Seen from afar every dot would lie in another tile, and a picture would
-//! cost gigabytes. Then squares of dots show the same pixel, so that no picture reads more than a fixed amount.
+//! Each of its dots shows one pixel of the grid. Seen from afar every dot would lie in another tile, and a picture
+//! would cost gigabytes. Then squares of dots show the same pixel, so that no picture reads more than a fixed amount.
 
 use std::ops::Range;
 

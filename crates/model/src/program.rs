@@ -4,8 +4,8 @@
 //!
 //! 1. Every tile [advances](Program::advance), from its own and its neighbours' records as of round `r - 1`.
 //! 2. Every tile finds its [partial sums](Program::partial_sums), from its own and its neighbours' records as of `r`.
-//! 3. The partial sums, and the [transient sums](Step::transient_sums) of the tiles that were awake, are [merged](Program::merge) in any
-//!    order, and the total is [decided](Program::decide).
+//! 3. The partial sums, and the [transient sums](Step::transient_sums) of the tiles that were awake, are
+//!    [merged](Program::merge) in any order, and the total is [decided](Program::decide).
 //!
 //! A tile that sleeps through a round leaves no record, so its record "as of" a round is the last that it left. Round
 //! 0 has no records before it and is not reported. [`Lockstep`](crate::Lockstep) is this page as code.
@@ -140,7 +140,8 @@ pub struct Needs {
     /// How many of its states the controller is given besides the last. A long history then costs each round only its
     /// own part.
     pub older_states: Round,
-    /// Guesses at the mean state of a tile, and at its mean record, for ordinary data. 0 means as much as for the worst.
+    /// Guesses at the mean state of a tile, and at its mean record, for ordinary data. 0 means as much as for the
+    /// worst.
     pub usual_state_bytes: u64,
     /// See [`Needs::usual_state_bytes`].
     pub usual_record_bytes: u64,

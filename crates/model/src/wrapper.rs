@@ -4,8 +4,8 @@ use bytes::Bytes;
 
 use crate::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
 
-/// Whatever implements this becomes a [`Program`] in a [`Wrapped`], with the tiles of its [inner](Wrapper::inner) one. It
-/// writes only the methods that it changes, and the others are passed on.
+/// Whatever implements this becomes a [`Program`] in a [`Wrapped`], with the tiles of its [inner](Wrapper::inner) one.
+/// It writes only the methods that it changes, and the others are passed on.
 pub trait Wrapper: Send + Sync {
     /// The program that is wrapped.
     fn inner(&self) -> &dyn Program;

@@ -16,9 +16,9 @@ use seamline_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::disk::Disk;
+use crate::machine;
 use crate::pool::Pool;
 use crate::quarantine::Quarantine;
-use crate::{machine, programs};
 
 /// The most inputs that are handled before their outputs are started, so that a flood cannot hold back a heartbeat.
 const BATCH_MAX: usize = 256;

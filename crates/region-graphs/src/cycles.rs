@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use seamline_model::TileId;
 use seamline_model::graph::{Piece, Region, Score};
 
-use crate::frame::Frame;
 use crate::projection::{Projection, entries};
 use crate::scores::max;
+use crate::subproblem::Subproblem;
 use crate::ties::{Cycle, Joint, Ties, can_be_tied};
 
 /// The most entries in a cycle's region.
@@ -31,10 +31,10 @@ fn pair(a: u32, b: u32) -> Pair {
 
 /// For each tile that owns one of `regions`, its joints and candidates.
 pub(crate) fn plan<'a>(piece: &Piece, regions: impl Iterator<Item = &'a Region>) -> BTreeMap<TileId, Ties> {
-    let mut holders: BTreeMap<Pair, Vec<&Region>> = BTreeMap::new();
+    let mut regions_with: BTreeMap<Pair, Vec<&Region>> = BTreeMap::new();
     for region in regions.filter(|region| region.scope.len() <= ARITY_MAX && can_be_tied(piece, region)) {
         for (i, &a) in region.scope.iter().enumerate() {
-            region.scope[..i].iter().for_each(|&b| holders.entry(pair(a, b)).or_default().push(region));
+            region.scope[..i].iter().for_each(|&b| regions_with.entry(pair(a, b)).or_default().push(region));
         }
     }
     let sizes = |scope: &[u32]| scope.iter().map(|&v| piece.variables[v as usize].labels).collect::<Vec<_>>();
@@ -42,13 +42,13 @@ pub(crate) fn plan<'a>(piece: &Piece, regions: impl Iterator<Item = &'a Region>)
         |cycle: &[u32]| (0..cycle.len()).map(|i| pair(cycle[i], cycle[(i + 1) % cycle.len()])).collect::<Vec<_>>();
     // A cycle goes to the tile that is home to most of its sides.
     let host = |cycle: &[u32]| {
-        let homes: Vec<TileId> = sides(cycle).iter().map(|side| holders[side][0].owner).collect();
+        let homes: Vec<TileId> = sides(cycle).iter().map(|side| regions_with[side][0].owner).collect();
         *homes.iter().max_by_key(|&home| homes.iter().filter(|&other| other == home).count()).expect("sides")
     };
-    let cycles = candidates(piece, &holders);
+    let cycles = candidates(piece, &regions_with);
 
     // The sides that get a joint, and the tiles whose cycles need it.
-    let overlaps = holders.iter().filter(|(_, regions)| regions.len() > 1);
+    let overlaps = regions_with.iter().filter(|(_, regions)| regions.len() > 1);
     let mut users: BTreeMap<Pair, BTreeSet<TileId>> = overlaps.map(|(&side, _)| (side, BTreeSet::new())).collect();
     for cycle in &cycles {
         for side in sides(cycle) {
@@ -57,7 +57,7 @@ pub(crate) fn plan<'a>(piece: &Piece, regions: impl Iterator<Item = &'a Region>)
     }
     let (mut plans, mut places) = (BTreeMap::<TileId, Ties>::new(), BTreeMap::new());
     for (side, mut tiles) in users {
-        let (regions, home) = (&holders[&side], holders[&side][0].owner);
+        let (regions, home) = (&regions_with[&side], regions_with[&side][0].owner);
         tiles.extend(regions.iter().map(|region| region.owner));
         for &tile in &tiles {
             let joints = &mut plans.entry(tile).or_default().joints;
@@ -82,9 +82,9 @@ pub(crate) fn plan<'a>(piece: &Piece, regions: impl Iterator<Item = &'a Region>)
 }
 
 /// The cycles, each from its lowest variable round.
-fn candidates(piece: &Piece, holders: &BTreeMap<Pair, Vec<&Region>>) -> Vec<Vec<u32>> {
+fn candidates(piece: &Piece, regions_with: &BTreeMap<Pair, Vec<&Region>>) -> Vec<Vec<u32>> {
     let mut next = vec![Vec::new(); piece.variables.len()];
-    for &[a, b] in holders.keys() {
+    for &[a, b] in regions_with.keys() {
         next[a as usize].push(b);
         next[b as usize].push(a);
     }
@@ -97,11 +97,12 @@ fn candidates(piece: &Piece, holders: &BTreeMap<Pair, Vec<&Region>>) -> Vec<Vec<
     for a in 0..next.len() as u32 {
         let mut found = Vec::new();
         for (b, c) in beyond(a, a).flat_map(|b| beyond(a, b).map(move |c| (b, c))) {
-            match holders.get(&[b, c]) {
+            match regions_with.get(&[b, c]) {
                 Some(regions) if regions.iter().any(|region| region.scope.contains(&a)) => {}
                 Some(_) => found.push(vec![a, b, c]),
                 None => {
-                    let closes = |&d: &u32| holders.contains_key(&pair(d, c)) && !holders.contains_key(&[a, d]);
+                    let closes =
+                        |&d: &u32| regions_with.contains_key(&pair(d, c)) && !regions_with.contains_key(&[a, d]);
                     found.extend(beyond(b, a).filter(closes).map(|d| vec![a, b, d, c]));
                 }
             }
@@ -119,7 +120,7 @@ fn candidates(piece: &Piece, holders: &BTreeMap<Pair, Vec<&Region>>) -> Vec<Vec<
     cycles.into_iter().take(CYCLES_PER_VARIABLE * next.len()).take_while(fits).collect()
 }
 
-impl Frame<'_> {
+impl Subproblem<'_> {
     /// How far the dual would fall at once if a cycle's region were added and its sides believed as `beliefs` says.
     pub fn frustration(&self, cycle: &Cycle, beliefs: &[Vec<Score>]) -> Score {
         let mut together = vec![0; entries(cycle.sizes.clone()) as usize];

@@ -1,18 +1,18 @@
 //! Inference on a region graph by dual decomposition over fixed tiles.
 //!
-//! [`Labeling`] and [`Marginals`] are [`Program`](seamline_model::Program)s, and [`relax`] is the round of one tile that
-//! learning builds on. All three pass messages on the same net, at temperatures from 0 up.
+//! [`Labeling`] and [`Marginals`] are [`Program`](seamline_model::Program)s, and [`relax`] is the round of one tile
+//! that learning builds on. All three pass messages on the same factor graph, at temperatures from 0 up.
 //!
 //! | Module | What it decides |
 //! |---|---|
-//! | `label` | Labeling: a tile's round, the labels in play, annealing, reports and endings |
+//! | `label` | Labeling: a tile's round, the labels in play, annealing and reports |
 //! | `marginals` | Marginals: the entropy that bounds log Z, and a tile's round |
 //! | `relaxation` | Beliefs and the dual under given counting numbers |
 //! | `search` | From a rounded labeling to an allowed one, and on to a better one |
 //! | `seam`, `vectors` | What crosses a seam, and the multipliers that follow from it |
-//! | `frame`, `ties`, `cycles` | Which nodes and factors a tile has |
+//! | `subproblem`, `ties`, `cycles` | Which nodes and factors a tile has |
 //! | `district` | How small tiles share a wider view |
-//! | `net`, `momentum` | Messages, passes and the dual |
+//! | `factor_graph`, `momentum` | Messages, passes and the dual |
 //! | `lanes`, `projection`, `ragged`, `scores` | The vectors and tables that those are made of |
 //!
 //! ```
@@ -38,18 +38,18 @@
 
 mod cycles;
 mod district;
-mod frame;
+mod factor_graph;
 mod label;
 mod lanes;
 mod marginals;
 mod momentum;
-mod net;
 mod projection;
 mod ragged;
 mod relaxation;
 mod scores;
 mod seam;
 mod search;
+mod subproblem;
 mod ties;
 mod vectors;
 

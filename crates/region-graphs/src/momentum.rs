@@ -2,7 +2,7 @@
 
 use seamline_model::graph::Score;
 
-use crate::net::clamp;
+use crate::factor_graph::clamp;
 use crate::scores::is_forbidden;
 
 const SHARE_MAX: f64 = 0.97;

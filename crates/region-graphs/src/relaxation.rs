@@ -14,11 +14,11 @@ use seamline_model::graph::{Header, Piece, Region, Score, Table};
 use seamline_model::{Needs, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::{Frame, Link};
-use crate::net::{Factor, Kernel, Net, Scratch};
+use crate::factor_graph::{Factor, FactorGraph, Kernel, Scratch};
 use crate::projection::{each_labeling, entries};
 use crate::scores::{Heat, distance, extra_bits};
 use crate::seam::Seam;
+use crate::subproblem::{Link, Subproblem};
 use crate::ties::{self, Joint};
 use crate::vectors::{LANE_BYTES, Vectors};
 
@@ -26,7 +26,7 @@ use crate::vectors::{LANE_BYTES, Vectors};
 const COUNT_MIN: f64 = 0.01;
 /// A robust region with no more entries than this is written out, which makes its beliefs exact.
 const ROBUST_ENTRIES_MAX: u64 = 1 << 10;
-/// Offers are rounded to this share of the temperature.
+/// Messages are rounded to this share of the temperature.
 pub(crate) const GRAIN: f64 = 1.0 / (1u64 << 22) as f64;
 
 /// One round of one tile. Its scores may differ from the last round's, but not what they forbid.
@@ -86,7 +86,7 @@ pub enum RegionBelief {
 /// What a tile tells one neighbour.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Border {
-    offers: Vectors,
+    messages: Vectors,
     /// The counting number of each copy on the other side.
     counts: Vec<f64>,
 }
@@ -120,119 +120,121 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     let Visit { piece, neighbours, borders: own, inbox: others, .. } = visit;
     let nothing = Border::default();
     let seam =
-        |i| Seam { own: &own.get(i).unwrap_or(&nothing).offers, other: &others.get(i).unwrap_or(&nothing).offers };
+        |i| Seam { own: &own.get(i).unwrap_or(&nothing).messages, other: &others.get(i).unwrap_or(&nothing).messages };
     let seams: Vec<_> = (0..neighbours.len()).map(seam).collect();
-    let (mut frame, joints) = (Frame::bare(piece, neighbours, extra_bits), ties::children(piece));
+    let (mut subproblem, joints) = (Subproblem::bare(piece, neighbours, extra_bits), ties::children(piece));
     let is_small = |region: &Region| {
         matches!(region.table, Table::Robust { .. }) && entries(piece.sizes(region)) <= ROBUST_ENTRIES_MAX
     };
-    let firsts = frame.add_regions(&joints, neighbours, is_small);
-    frame.net.connect();
-    let counts = share_counts(&mut frame, &firsts, &joints, others);
-    frame.lay(frame.all_lanes(), &seams);
-    frame.net.resume(visit.messages.to_vec());
+    let firsts = subproblem.add_regions(&joints, neighbours, is_small);
+    subproblem.graph.connect();
+    let counts = share_counts(&mut subproblem, &firsts, &joints, others);
+    subproblem.set_lanes(subproblem.all_lanes(), &seams);
+    subproblem.graph.resume(visit.messages.to_vec());
 
-    let unit = (1u128 << (visit.fraction_bits + frame.extra_bits)) as f64;
+    let unit = (1u128 << (visit.fraction_bits + subproblem.extra_bits)) as f64;
     let temperature = visit.temperature * unit;
-    frame.net.sweep_warm(&frame.in_order(), visit.sweeps, temperature);
+    subproblem.graph.sweep_warm(&subproblem.in_order(), visit.sweeps, temperature);
 
-    let offers = frame.offers(GRAIN * temperature, usize::MAX).0.into_iter().zip(counts);
-    let borders: Vec<Border> = offers.map(|(offers, counts)| Border { offers, counts }).collect();
+    let messages = subproblem.seam_messages(GRAIN * temperature, usize::MAX).0.into_iter().zip(counts);
+    let borders: Vec<Border> = messages.map(|(messages, counts)| Border { messages, counts }).collect();
 
     let heat = |count: f64| Heat::new(temperature * count);
-    let (mut beliefs, mut disagreement) = (vec![Vec::new(); frame.net.nodes.len()], vec![0.0; frame.net.nodes.len()]);
-    for node in frame.in_order() {
-        beliefs[node] = frame.net.node_probabilities(node, heat(frame.net.nodes[node].count));
-        disagreement[node] = frame.net.dispute(node, temperature, &beliefs[node]) as f32;
+    let (mut beliefs, mut disagreement) =
+        (vec![Vec::new(); subproblem.graph.nodes.len()], vec![0.0; subproblem.graph.nodes.len()]);
+    for node in subproblem.in_order() {
+        beliefs[node] = subproblem.graph.node_probabilities(node, heat(subproblem.graph.nodes[node].count));
+        disagreement[node] = subproblem.graph.disagreement(node, temperature, &beliefs[node]) as f32;
     }
-    for ((seam, links), border) in seams.iter().zip(&frame.links).zip(&borders) {
+    for ((seam, links), border) in seams.iter().zip(&subproblem.links).zip(&borders) {
         for (i, (link, &given)) in links.iter().zip(&border.counts).enumerate() {
             let node = link.node as usize;
-            let count = if link.is_home { given } else { frame.net.nodes[node].count };
-            let dispute = distance(heat(count).distribution(&seam.mean(i, &frame.net.lanes[node])), &beliefs[node]);
+            let count = if link.is_home { given } else { subproblem.graph.nodes[node].count };
+            let dispute =
+                distance(heat(count).distribution(&seam.mean(i, &subproblem.graph.lanes[node])), &beliefs[node]);
             disagreement[node] = disagreement[node].max(dispute as f32);
         }
     }
-    let believe = |(region, first): (&Region, u32)| region_belief(&frame, region, first as usize, temperature);
+    let believe = |(region, first): (&Region, u32)| region_belief(&subproblem, region, first as usize, temperature);
     Relaxed {
         borders,
-        dual: frame.net.dual(temperature, |node| !frame.is_idle(node)).map(|dual| dual as f64 / unit),
+        dual: subproblem.graph.dual(temperature, |node| !subproblem.is_idle(node)).map(|dual| dual as f64 / unit),
         regions: piece.own_regions().zip(firsts).map(believe).collect(),
         variables: beliefs[..piece.own].iter().flatten().map(|&belief| belief as f32).collect(),
         worst_disagreement: disagreement.iter().copied().fold(0.0, f32::max),
         disagreement: disagreement[..piece.own].to_vec(),
-        messages: frame.net.messages,
+        messages: subproblem.graph.messages,
     }
 }
 
 /// Gives every node and factor its counting number, and says what each link gives its copy.
 ///
 /// A child region leaves half of its count with its joint, and a node at home shares half among its copies.
-fn share_counts(frame: &mut Frame<'_>, firsts: &[u32], joints: &[Joint], others: &[Border]) -> Vec<Vec<f64>> {
-    let (piece, net) = (frame.piece, &mut frame.net);
+fn share_counts(subproblem: &mut Subproblem<'_>, firsts: &[u32], joints: &[Joint], others: &[Border]) -> Vec<Vec<f64>> {
+    let (piece, graph) = (subproblem.piece, &mut subproblem.graph);
     let count = |given: Option<f32>| given.map_or(1.0, f64::from).max(COUNT_MIN);
     let mut cover = vec![0.0; piece.variables.len()];
     for region in &piece.regions {
         region.scope.iter().for_each(|&variable| cover[variable as usize] += count(region.count));
     }
-    for ((node, variable), cover) in net.nodes.iter_mut().zip(piece.own_variables()).zip(cover) {
+    for ((node, variable), cover) in graph.nodes.iter_mut().zip(piece.own_variables()).zip(cover) {
         node.count = count(variable.count).max(1.0 - cover);
     }
     let children: BTreeMap<u64, usize> =
         joints.iter().enumerate().filter_map(|(i, joint)| Some((joint.child?, i))).collect();
-    let ends = firsts.iter().skip(1).copied().chain([net.factors.len() as u32]);
+    let ends = firsts.iter().skip(1).copied().chain([graph.factors.len() as u32]);
     for ((region, &first), end) in piece.own_regions().zip(firsts).zip(ends) {
         let mut count = count(region.count);
         if let Some(joint) = children.get(&region.number) {
             count /= 2.0;
-            net.nodes[frame.first_joint + joint].count = count;
+            graph.nodes[subproblem.first_joint + joint].count = count;
         }
         for factor in first as usize..end as usize {
-            net.factors[factor].count = count;
-            if let Kernel::Spoke(_) = net.factors[factor].kernel {
-                let centre = centre_of(net, &net.factors[factor]);
-                net.nodes[centre].count = count;
+            graph.factors[factor].count = count;
+            if let Kernel::Spoke(_) = graph.factors[factor].kernel {
+                let centre = centre_of(graph, &graph.factors[factor]);
+                graph.nodes[centre].count = count;
             }
         }
     }
     let given = |link: &Link| {
-        let node = net.nodes[link.node as usize];
+        let node = graph.nodes[link.node as usize];
         if link.is_home { node.count / f64::from(2 * node.links) } else { 0.0 }
     };
-    let counts: Vec<Vec<f64>> = frame.links.iter().map(|links| links.iter().map(given).collect()).collect();
-    for (seam, links) in frame.links.iter().enumerate() {
+    let counts: Vec<Vec<f64>> = subproblem.links.iter().map(|links| links.iter().map(given).collect()).collect();
+    for (seam, links) in subproblem.links.iter().enumerate() {
         let heard = others.get(seam).map_or(&[][..], |other| &other.counts);
         for (i, link) in links.iter().enumerate().filter(|(_, link)| !link.is_home) {
-            net.nodes[link.node as usize].count = heard.get(i).copied().unwrap_or(1.0);
+            graph.nodes[link.node as usize].count = heard.get(i).copied().unwrap_or(1.0);
         }
     }
-    for (links, counts) in frame.links.iter().zip(&counts) {
-        links.iter().zip(counts).for_each(|(link, count)| net.nodes[link.node as usize].count -= count);
+    for (links, counts) in subproblem.links.iter().zip(&counts) {
+        links.iter().zip(counts).for_each(|(link, count)| graph.nodes[link.node as usize].count -= count);
     }
     counts
 }
 
-fn centre_of(net: &Net<'_>, spoke: &Factor) -> usize {
-    net.node_of(spoke.ports.start + 1)
+fn centre_of(graph: &FactorGraph<'_>, spoke: &Factor) -> usize {
+    graph.node_of(spoke.ports.start + 1)
 }
 
-fn region_belief(frame: &Frame<'_>, region: &Region, first: usize, temperature: f64) -> RegionBelief {
-    let (net, mut scratch) = (&frame.net, Scratch::default());
-    let (factor, heat) = (&net.factors[first], Heat::new(temperature * net.factors[first].count));
-    let mut differing = |factor: &Factor| net.differing(factor, heat, &mut scratch);
+fn region_belief(subproblem: &Subproblem<'_>, region: &Region, first: usize, temperature: f64) -> RegionBelief {
+    let (graph, mut scratch) = (&subproblem.graph, Scratch::default());
+    let (factor, heat) = (&graph.factors[first], Heat::new(temperature * graph.factors[first].count));
+    let mut differing = |factor: &Factor| graph.differing(factor, heat, &mut scratch);
     match (factor.kernel, region.table) {
         (Kernel::Potts(_), _) => RegionBelief::Charges { cost: differing(factor), cap: 0.0 },
         (Kernel::Spoke(_), _) => RegionBelief::Charges {
-            cost: net.factors[first..][..region.scope.len()].iter().map(differing).sum(),
-            cap: net.node_probabilities(centre_of(net, factor), heat)[0],
+            cost: graph.factors[first..][..region.scope.len()].iter().map(differing).sum(),
+            cap: graph.node_probabilities(centre_of(graph, factor), heat)[0],
         },
         (Kernel::Dense(table), Table::Dense(_)) => RegionBelief::Entries(
-            net.entry_probabilities(factor, table, heat).into_iter().map(|belief| belief as f32).collect(),
+            graph.entry_probabilities(factor, table, heat).into_iter().map(|belief| belief as f32).collect(),
         ),
         (Kernel::Dense(table), structured) => {
-            let sizes: Vec<u32> = frame.piece.sizes(region).collect();
+            let sizes: Vec<u32> = subproblem.piece.sizes(region).collect();
             let (mut charged, mut capped) = (0.0, 0.0);
-            let mut beliefs = net.entry_probabilities(factor, table, heat).into_iter();
+            let mut beliefs = graph.entry_probabilities(factor, table, heat).into_iter();
             each_labeling(&sizes, |labels| {
                 let strays = -Table::Robust { cost: 1, cap: Score::MAX }.entry(&[], sizes.iter().copied(), labels);
                 let belief = beliefs.next().expect("a belief for each entry");

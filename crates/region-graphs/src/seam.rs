@@ -1,25 +1,26 @@
 //! The multipliers on links, for the convex problems: labeling, and the relaxation that learning uses.
 //!
-//! Each end of a link *offers* it a vector, `a` and `b`, which it takes off its own node. The link's term of the dual is
+//! Each end of a link sends it a *message*, `a` and `b`, which it takes off its own node. The link's term of the dual
+//! is
 //!
 //! ```text
 //! max over labels x of  a(x) + b(x)
 //! ```
 //!
-//! Each offer has one writer, so the bound holds for *any* two records, however long either tile has slept. A round
+//! Each message has one writer, so the bound holds for *any* two records, however long either tile has slept. A round
 //! begins with each end taking back half of what the link holds, which is the multiplier `(b - a) / 2` for the first,
 //! and ends with each leaving its node's residual with the link. Neither step raises the dual.
 
 use seamline_model::graph::{FORBIDDEN, Score};
 
-use crate::frame::{Frame, Link};
 use crate::lanes::align;
 use crate::momentum::Momentum;
 use crate::ragged::Ragged;
 use crate::scores::{Heat, add, is_forbidden, max};
+use crate::subproblem::{Link, Subproblem};
 use crate::vectors::Vectors;
 
-/// The last offers of both sides of a seam. In round 0 there are none.
+/// The last messages of both sides of a seam. In round 0 there are none.
 #[derive(Clone, Copy)]
 pub(crate) struct Seam<'a> {
     pub own: &'a Vectors,
@@ -31,13 +32,14 @@ impl Seam<'_> {
         self.own.len() > 0 && self.other.len() > 0
     }
 
-    /// Calls `combine` with both offers of a link, for each of these lanes. A lane that either forbids stays forbidden.
+    /// Calls `combine` with both messages of a link, for each of these lanes. A lane that either forbids stays
+    /// forbidden.
     fn combined(self, link: usize, lanes: &[u32], combine: impl Fn(Score, Score) -> Score) -> Vec<Score> {
         let mut both = vec![0; 2 * lanes.len()];
         let (own, other) = both.split_at_mut(lanes.len());
         if self.is_open() {
-            for (offers, out) in [(self.own, &mut *own), (self.other, &mut *other)] {
-                let (from, values) = offers.get(link);
+            for (messages, out) in [(self.own, &mut *own), (self.other, &mut *other)] {
+                let (from, values) = messages.get(link);
                 align(from, values, lanes, Heat::COLD, out);
             }
         }
@@ -72,9 +74,9 @@ impl Seam<'_> {
     }
 }
 
-impl Frame<'_> {
-    /// Gives the net these lanes, with the nodes' own scores and their multipliers.
-    pub fn lay(&mut self, lanes: Ragged<u32>, seams: &[Seam<'_>]) {
+impl Subproblem<'_> {
+    /// Gives the factor graph these lanes, with the nodes' own scores and their multipliers.
+    pub fn set_lanes(&mut self, lanes: Ragged<u32>, seams: &[Seam<'_>]) {
         self.multipliers.clear();
         for (seam, links) in seams.iter().zip(&self.links) {
             for (i, link) in links.iter().enumerate() {
@@ -86,56 +88,56 @@ impl Frame<'_> {
         for (lane, &multiplier) in linked_lanes(&self.links, &lanes).zip(&self.multipliers) {
             scores[lane] = add(scores[lane], multiplier);
         }
-        self.net.lay(lanes, scores);
+        self.graph.set_lanes(lanes, scores);
     }
 
     /// The multipliers, then the messages: the tile's part of a point of the dual.
     pub fn point(&self) -> Vec<Score> {
-        [&self.multipliers[..], &self.net.messages].concat()
+        [&self.multipliers[..], &self.graph.messages].concat()
     }
 
     /// Goes on beyond this point, away from the last. A link hands over only a small part of what its tile believes
     /// in each round, and without momentum a long flow would take thousands.
-    pub fn hasten(&mut self, last: &[Score], momentum: Momentum) {
+    pub fn extrapolate(&mut self, last: &[Score], momentum: Momentum) {
         let (multipliers, messages) = last.split_at(self.multipliers.len());
-        let lanes = linked_lanes(&self.links, &self.net.lanes);
+        let lanes = linked_lanes(&self.links, &self.graph.lanes);
         for ((multiplier, &before), lane) in self.multipliers.iter_mut().zip(multipliers).zip(lanes) {
             let step = momentum.further(before, *multiplier) - *multiplier;
             *multiplier += step;
-            self.net.scores[lane] = add(self.net.scores[lane], step);
+            self.graph.scores[lane] = add(self.graph.scores[lane], step);
         }
-        momentum.carry(messages, &mut self.net.messages);
+        momentum.carry(messages, &mut self.graph.messages);
     }
 
-    /// The next offers on each seam, and the sum of the linked nodes' terms once they are made. Each offer is
+    /// The next messages on each seam, and the sum of the linked nodes' terms once they are made. Each message is
     /// rounded to the `grain`, and cut down to `lanes_max` lanes.
-    pub fn offers(&self, grain: f64, lanes_max: usize) -> (Vec<Vectors>, Option<i128>) {
-        let net = &self.net;
-        let (mut residuals, mut residual) = (vec![0; net.scores.len()], Vec::new());
-        let linked = || (0..net.nodes.len()).filter(|&node| net.nodes[node].links > 0);
+    pub fn seam_messages(&self, grain: f64, lanes_max: usize) -> (Vec<Vectors>, Option<i128>) {
+        let graph = &self.graph;
+        let (mut residuals, mut residual) = (vec![0; graph.scores.len()], Vec::new());
+        let linked = || (0..graph.nodes.len()).filter(|&node| graph.nodes[node].links > 0);
         for node in linked() {
-            net.residual(node, &mut residual);
-            residuals[net.lanes.range(node)].copy_from_slice(&residual);
+            graph.residual(node, &mut residual);
+            residuals[graph.lanes.range(node)].copy_from_slice(&residual);
         }
         let (mut left, mut multipliers, mut all) = (residuals.clone(), &self.multipliers[..], Vec::new());
         for links in &self.links {
-            let mut offers = Vectors::new(grain);
+            let mut messages = Vectors::new(grain);
             for node in links.iter().map(|link| link.node as usize) {
-                let (lanes, range) = (&net.lanes[node], net.lanes.range(node));
+                let (lanes, range) = (&graph.lanes[node], graph.lanes.range(node));
                 let multiplier = multipliers.split_off(..lanes.len()).expect("one for each link");
-                let (top, links) = (max(&residuals[range.clone()]), Score::from(net.nodes[node].links));
-                let offer = |(&residual, &multiplier): (&Score, &Score)| {
+                let (top, links) = (max(&residuals[range.clone()]), Score::from(graph.nodes[node].links));
+                let message = |(&residual, &multiplier): (&Score, &Score)| {
                     if is_forbidden(residual) { FORBIDDEN } else { (residual - top) / links - multiplier }
                 };
-                let mut offer: Vec<Score> = residuals[range.clone()].iter().zip(multiplier).map(offer).collect();
-                offers.push(lanes, &mut offer, lanes_max);
-                for ((left, offer), multiplier) in left[range].iter_mut().zip(offer).zip(multiplier) {
-                    *left -= if is_forbidden(*left) { 0 } else { offer + multiplier };
+                let mut message: Vec<Score> = residuals[range.clone()].iter().zip(multiplier).map(message).collect();
+                messages.push(lanes, &mut message, lanes_max);
+                for ((left, message), multiplier) in left[range].iter_mut().zip(message).zip(multiplier) {
+                    *left -= if is_forbidden(*left) { 0 } else { message + multiplier };
                 }
             }
-            all.push(offers);
+            all.push(messages);
         }
-        let term = |node| Some(max(&left[net.lanes.range(node)])).filter(|&term| !is_forbidden(term)).map(i128::from);
+        let term = |node| Some(max(&left[graph.lanes.range(node)])).filter(|&term| !is_forbidden(term)).map(i128::from);
         (all, linked().map(term).sum())
     }
 }

@@ -1,6 +1,7 @@
 //! Vectors in registers, which are those of [`fearless_simd`].
 //!
-//! They are for x86 only. Its `max` and `min` treat NaN and -0 as [`Floats`] asks, and those of other processors do not.
+//! They are for x86 only. Its `max` and `min` treat NaN and -0 as [`Floats`] asks, and those of other processors do
+//! not.
 
 use std::ops::{Add, Div, Mul, Sub};
 

@@ -23,7 +23,8 @@ pub struct Options<'a> {
     pub tile: Option<u64>,
     /// The size of a tile where neither `tile` nor the chunks decide it, if not [`TILE`].
     pub usual_tile: Option<u64>,
-    /// The most memory for a graph that is read whole; by default, three quarters of this machine's, or an eighth of a node's.
+    /// The most memory for a graph that is read whole; by default, three quarters of this machine's, or an eighth of a
+    /// node's.
     pub memory_bytes: Option<u64>,
     /// Whether the job is to use features. It turns them on for `regions:`.
     pub needs_features: bool,
@@ -115,7 +116,8 @@ impl GraphSource {
         GraphSource::of(Origin::Scenes { path: path.to_string_lossy().into_owned(), graphs })
     }
 
-    /// Checks a graph and settles its tiles. A folder's chunks are its tiles, unless it has only one or `tile` is given.
+    /// Checks a graph and settles its tiles. A folder's chunks are its tiles, unless it has only one or `tile` is
+    /// given.
     pub fn describe(model: &str, options: Options) -> Result<GraphSource, InputError> {
         if options.evidence.is_some() && !is_uai(model) {
             return Err(InputError::Invalid(format!("--evidence is for UAI models, and {model} is not one")));

@@ -111,7 +111,8 @@ impl ByFamilies {
             for (features, pixel) in features.iter().zip(&mut pixels) {
                 *pixel = self.prepare(features);
             }
-            // One family's weights fit in the registers. Its store reaches a score into the next, which puts that right.
+            // One family's weights fit in the registers. Its store reaches a score into the next, which puts that
+            // right.
             for (family, &own) in self.own[..LAST_FAMILY].iter().enumerate() {
                 for (pixel, scores) in pixels.iter().zip(&mut *scores) {
                     scores[family * SIBLINGS as usize..][..16].copy_from_slice(&self.siblings(&own, pixel, family));

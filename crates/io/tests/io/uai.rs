@@ -169,7 +169,8 @@ fn tiles_have_a_small_cut_and_are_the_same_everywhere() {
     let cut = |tile| whole.cut(tile).pieces().to_vec();
     let pieces = cut(400);
     let cut_edges = pieces.iter().map(|piece| piece.extent().cut_links).sum::<u64>() / 4;
-    // 32 squares, as many as there are tiles, would cut about 930. The exact figure shows any dependence on the platform.
+    // 32 squares, as many as there are tiles, would cut about 930. The exact figure shows any dependence on the
+    // platform.
     assert_eq!(cut_edges, 1154);
     std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| assert!(cut(400) == pieces)))));
     for tile in [1, 2, 3, 32, 400, 9999, 10_000, u64::MAX] {

@@ -10,8 +10,8 @@ use serde_json::json;
 use crate::{About, Form, Model, Opened, Window};
 
 const SMOOTHING: f64 = 1.0;
-/// The smoothing and the sharpness for a guide, if neither is given. An ordinary pair of pixels then costs about as much
-/// as with 1 and 1, but flat areas hold together better, and borders follow the image more closely.
+/// The smoothing and the sharpness for a guide, if neither is given. An ordinary pair of pixels then costs about as
+/// much as with 1 and 1, but flat areas hold together better, and borders follow the image more closely.
 const GUIDED: (f64, f64) = (5.0, 8.0);
 
 /// The part of [`Reading`](crate::Reading) that has to do with rasters.

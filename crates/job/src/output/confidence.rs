@@ -21,7 +21,8 @@ use crate::About;
 /// A sum over the labels is made of this many partial sums, in the same order on every processor.
 const LANES: usize = 16;
 
-/// The model is read in squares of this side, which are the blocks of most files, and those in patches that fit a cache.
+/// The model is read in squares of this side, which are the blocks of most files, and those in patches that fit a
+/// cache.
 const SQUARE: usize = 256;
 const PATCH: (usize, usize) = (16, 128);
 

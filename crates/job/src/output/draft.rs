@@ -134,7 +134,8 @@ impl Draft {
         move || output.piece_writer(rect)
     }
 
-    /// Completes every file, once the sink and all pieces are written. `report` is the event that the result belongs to.
+    /// Completes every file, once the sink and all pieces are written. `report` is the event that the result belongs
+    /// to.
     pub fn prepare(mut self, report: &Value) -> Result<Prepared, OutputError> {
         // The rest of a report is the same wherever the job ran.
         for (key, value) in report.as_object().into_iter().flatten() {

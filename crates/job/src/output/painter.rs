@@ -14,8 +14,8 @@ use crate::{About, Blobs, Spec, Task};
 /// For the confidence of labels, those of a square of this side are gathered, and of a pixel more all round.
 const SQUARE: usize = 1024;
 
-/// What painting takes besides a tile's values and the reading of the model: outputs on their way in, unfinished blocks,
-/// and finished ones on their way out.
+/// What painting takes besides a tile's values and the reading of the model: outputs on their way in, unfinished
+/// blocks, and finished ones on their way out.
 const OVERHEAD_BYTES: u64 = 28 << 20;
 
 /// A square of one of a draft's rasters. It names all that another machine needs in order to paint it.
@@ -115,7 +115,8 @@ impl Painter {
         Ok(output)
     }
 
-    /// Stores a piece's blocks from this machine. That fails unless it sees the publisher's storage, and may write there.
+    /// Stores a piece's blocks from this machine. That fails unless it sees the publisher's storage, and may write
+    /// there.
     pub fn piece_writer(&self, piece: &Piece) -> Result<PieceWriter, OutputError> {
         self.output(piece)?.piece_writer(piece.rect)
     }

@@ -35,6 +35,7 @@ impl GraphWeights {
     pub fn header(&self, name: &str, given: &Header) -> Result<Header, InputError> {
         self.check(name, given)?;
         let mut largest = given.largest;
+        largest.magnitude = seamline_model::graph::SCORE_MAX as u64;
         if self.terms.iter().any(|term| term.kind == Kind::Dense && term.ramp.is_some()) {
             largest.entries = largest.regions.saturating_mul(largest.table_max);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{FORBIDDEN, Graph, Header, Piece, Score, Table};
+use super::{FORBIDDEN, Graph, Header, Piece, SCORE_MAX, Score, Table};
 use crate::{InputError, TileId};
 
 /// Graphs that share no region. The variables and tiles of each follow those of the one before.
@@ -41,6 +41,7 @@ impl Joined {
             if part.fraction_bits != header.fraction_bits {
                 // A model of integers has room for 12 bits more.
                 header.fraction_bits = header.fraction_bits.min(part.fraction_bits).max(12);
+                header.largest.magnitude = SCORE_MAX as u64;
             }
         }
         Ok(Joined { name: name.to_owned(), header, parts })

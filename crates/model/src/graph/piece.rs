@@ -71,7 +71,8 @@ pub struct Piece {
     pub features: Features,
 }
 
-/// How large a piece is, in the terms that the memory of a solver depends on. A *link* ties a region to a variable.
+/// How large a piece is, in the terms that a solver's memory and precision depend on. A *link* ties a region to a
+/// variable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// Own variables.
@@ -96,6 +97,8 @@ pub struct Extent {
     pub entries: u64,
     /// The entries of the largest dense table.
     pub table_max: u64,
+    /// The furthest from 0 that an allowed score, entry, cost or cap is.
+    pub magnitude: u64,
 }
 
 impl Extent {
@@ -113,6 +116,7 @@ impl Extent {
             cut_rows: self.cut_rows.max(other.cut_rows),
             entries: self.entries.max(other.entries),
             table_max: self.table_max.max(other.table_max),
+            magnitude: self.magnitude.max(other.magnitude),
         }
     }
 
@@ -211,6 +215,16 @@ impl Piece {
         entries.map(|entry| (entry != FORBIDDEN).then_some(i128::from(entry))).sum()
     }
 
+    fn magnitude(&self) -> u64 {
+        let costs = self.regions.iter().flat_map(|region| match region.table {
+            Table::Dense(_) => [0; 2],
+            Table::Potts { cost } => [cost; 2],
+            Table::Robust { cost, cap } => [cost, cap],
+        });
+        let entries = self.scores.iter().chain(self.tables.iter().flatten()).copied();
+        entries.filter(|&entry| entry != FORBIDDEN).chain(costs).map(Score::unsigned_abs).max().unwrap_or(0)
+    }
+
     /// Its size.
     pub fn extent(&self) -> Extent {
         let mut extent = Extent {
@@ -220,6 +234,7 @@ impl Piece {
             regions: self.regions.len() as u64,
             entries: self.tables.iter().map(|table| table.len() as u64).sum(),
             table_max: self.tables.iter().map(|table| table.len() as u64).max().unwrap_or(0),
+            magnitude: self.magnitude(),
             ..Extent::default()
         };
         let states = |&child: &u32| self.sizes(&self.regions[child as usize]).map(u64::from).product::<u64>();

@@ -16,7 +16,7 @@ use crate::vectors::LANE_BYTES;
 const STATE_BYTES_PER_LINK: u64 = 160;
 const STATE_BYTES_MIN: u64 = 1 << 20;
 /// What one tile's borders may hold. If that could be too little, or few labels are in play anyway, a tile's
-/// offers share so many lanes for each link of a cut region. Many such links have their variable in common.
+/// messages share so many lanes for each link of a cut region. Many such links have their variable in common.
 const BORDER_BYTES_MAX: u64 = 16 << 20;
 const LANES_PER_CUT_LINK: u64 = 16;
 const LANES_MIN: u64 = 1 << 16;
@@ -26,8 +26,8 @@ const LABEL_BYTES: u64 = 5;
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     pub needs: Needs,
-    /// The most lanes in all the offers of a tile, if they may have to be cut short.
-    pub offered_lanes: Option<u64>,
+    /// The most lanes in all the messages of a tile, if they may have to be cut short.
+    pub sent_lanes: Option<u64>,
 }
 
 impl Limits {
@@ -59,25 +59,25 @@ impl Limits {
 
         let is_rationed = is_pruned || LANE_BYTES * piece.cut_link_labels > BORDER_BYTES_MAX;
         let ration = LANES_MIN.max(LANES_PER_CUT_LINK * piece.cut_links);
-        let offered_lanes = (is_rationed && ration < piece.cut_link_labels).then_some(ration);
-        let offer_bytes = LANE_BYTES * offered_lanes.unwrap_or(piece.cut_link_labels) + 32 * piece.cut_links;
+        let sent_lanes = (is_rationed && ration < piece.cut_link_labels).then_some(ration);
+        let seam_bytes = LANE_BYTES * sent_lanes.unwrap_or(piece.cut_link_labels) + 32 * piece.cut_links;
         // Within a district joints span tiles, and labels go to the searcher and back.
         let label_bytes = LABEL_BYTES * (district_variables + piece.own + piece.ghosts);
         let district_bytes = LANE_BYTES * tied_lanes + label_bytes + 16 * district_tiles;
-        let border_bytes = offer_bytes + if district_tiles > 1 { district_bytes } else { 0 } + 1024;
+        let border_bytes = seam_bytes + if district_tiles > 1 { district_bytes } else { 0 } + 1024;
 
         let entries = piece.entries + 3 * piece.table_max + tied_entries;
-        let net_bytes = 8 * entries + 20 * lanes + 200 * piece.links + 4 * (state_bytes + border_bytes);
+        let graph_bytes = 8 * entries + 20 * lanes + 200 * piece.links + 4 * (state_bytes + border_bytes);
         let search_bytes = districts.workspace_bytes(header);
         let needs = Needs {
-            workspace_bytes: piece.bytes() + net_bytes + search_bytes + (8 << 20),
+            workspace_bytes: piece.bytes() + graph_bytes + search_bytes + (8 << 20),
             state_bytes,
             border_bytes,
             output_bytes: OUTPUT_BYTES_PER_VARIABLE * piece.own + 16 * piece.cut_links + 9 * piece.cut_rows + 1024,
             tile_micros: 5 * piece.links + piece.entries,
             ..Needs::default()
         };
-        Limits { needs, offered_lanes }
+        Limits { needs, sent_lanes }
     }
 }
 

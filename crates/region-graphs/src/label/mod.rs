@@ -6,7 +6,7 @@ mod policy;
 mod record;
 mod rounding;
 mod searcher;
-mod settle;
+mod solve;
 mod tile;
 
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::limits::Limits;
 use self::policy::{LabelPolicy, PartialSums};
 use self::record::{Border, Note};
-use self::settle::Kept;
+use self::solve::Kept;
 use crate::cycles;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::scores::extra_bits;

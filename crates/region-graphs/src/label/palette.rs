@@ -6,8 +6,8 @@
 
 use seamline_model::graph::FORBIDDEN;
 
-use crate::frame::{Frame, Source};
 use crate::lanes::{REST, has_rest, rest_of};
+use crate::subproblem::{Source, Subproblem};
 
 use crate::ragged::Ragged;
 use crate::scores::best;
@@ -29,20 +29,20 @@ pub(super) struct Palettes {
 }
 
 impl Palettes {
-    pub fn new(frame: &Frame<'_>) -> Palettes {
-        let net = &frame.net;
+    pub fn new(subproblem: &Subproblem<'_>) -> Palettes {
+        let graph = &subproblem.graph;
 
         let is_pruned = |node: usize| {
-            let has_many = net.nodes[node].size > FEW_LABELS && node < frame.first_joint;
-            frame.is_idle(node) || (has_many && !net.ports_at(node).any(|port| net.is_dense(port)))
+            let has_many = graph.nodes[node].size > FEW_LABELS && node < subproblem.first_joint;
+            subproblem.is_idle(node) || (has_many && !graph.ports_at(node).any(|port| graph.is_dense(port)))
         };
-        Palettes { is_pruned: (0..net.nodes.len()).map(is_pruned).collect() }
+        Palettes { is_pruned: (0..graph.nodes.len()).map(is_pruned).collect() }
     }
 
-    /// The lanes with which a round begins. They include those that the net has.
-    pub fn opening(&self, frame: &Frame<'_>, seams: &[Seam<'_>]) -> Ragged<u32> {
+    /// The lanes with which a round begins. They include those that the factor graph has.
+    pub fn opening(&self, subproblem: &Subproblem<'_>, seams: &[Seam<'_>]) -> Ragged<u32> {
         let (mut wanted, mut lent) = (Vec::new(), Vec::new());
-        for (seam, links) in seams.iter().zip(&frame.links).filter(|(seam, _)| seam.is_open()) {
+        for (seam, links) in seams.iter().zip(&subproblem.links).filter(|(seam, _)| seam.is_open()) {
             for (i, link) in links.iter().enumerate().filter(|(_, link)| self.is_pruned[link.node as usize]) {
                 for (lanes, values) in [seam.own.get(i), seam.other.get(i)] {
                     let rest = rest_of(lanes, values).unwrap_or(FORBIDDEN);
@@ -55,8 +55,8 @@ impl Palettes {
                 );
             }
         }
-        let is_fresh = frame.net.messages.is_empty();
-        for (node, source) in (0..).zip(&frame.sources).filter(|_| is_fresh) {
+        let is_fresh = subproblem.graph.messages.is_empty();
+        for (node, source) in (0..).zip(&subproblem.sources).filter(|_| is_fresh) {
             if let Source::Variable(scores) = source {
                 let own = best(scores, OWN);
                 wanted.extend(own.iter().map(|&label| (node, label)));
@@ -64,52 +64,53 @@ impl Palettes {
             }
         }
         for &(node, label) in lent.iter().filter(|&&(_, label)| label != REST) {
-            let pruned = neighbours(frame, node as usize).filter(|&other| self.is_pruned[other]);
-            wanted.extend(pruned.map(|other| (other as u32, label + shift(frame, other))));
+            let pruned = neighbours(subproblem, node as usize).filter(|&other| self.is_pruned[other]);
+            wanted.extend(pruned.map(|other| (other as u32, label + shift(subproblem, other))));
         }
-        self.lanes(frame, &wanted)
-            .or_else(|| self.lanes(frame, &[]))
-            .expect("the lanes that a net has are within its means")
+        self.lanes(subproblem, &wanted)
+            .or_else(|| self.lanes(subproblem, &[]))
+            .expect("the lanes that a graph has are within its means")
     }
 
     /// More lanes for the nodes whose rest leads, if there are any; and those nodes and their neighbours.
-    pub fn grown(&self, frame: &Frame<'_>) -> Option<(Ragged<u32>, Vec<usize>)> {
-        let net = &frame.net;
-        let favourite = |node: usize| net.lanes[node][net.nodes[node].favourite as usize];
+    pub fn grown(&self, subproblem: &Subproblem<'_>) -> Option<(Ragged<u32>, Vec<usize>)> {
+        let graph = &subproblem.graph;
+        let favourite = |node: usize| graph.lanes[node][graph.nodes[node].favourite as usize];
         let (mut wanted, mut nearby) = (Vec::new(), Vec::new());
-        let rest_leads = |&node: &usize| net.nodes[node].last_leads && has_rest(&net.lanes[node]);
-        for node in (0..net.nodes.len()).filter(rest_leads) {
-            nearby.extend(neighbours(frame, node).chain([node]));
-            if let Source::Variable(scores) = frame.sources[node] {
-                let count = net.lanes[node].len() * 3 / 2 + OWN;
+        let rest_leads = |&node: &usize| graph.nodes[node].last_leads && has_rest(&graph.lanes[node]);
+        for node in (0..graph.nodes.len()).filter(rest_leads) {
+            nearby.extend(neighbours(subproblem, node).chain([node]));
+            if let Source::Variable(scores) = subproblem.sources[node] {
+                let count = graph.lanes[node].len() * 3 / 2 + OWN;
                 wanted.extend(best(scores, count).into_iter().map(|label| (node as u32, label)));
             }
             // A node without scores has no labels of its own to try, so it takes all of its neighbours'.
-            let has_scores = matches!(frame.sources[node], Source::Variable(_));
-            for other in neighbours(frame, node) {
-                let labels = net.lanes[other].iter().filter(|&&label| !has_scores || label == favourite(other));
-                let labels =
-                    labels.filter(|&&label| label != REST).filter_map(|label| label.checked_sub(shift(frame, other)));
-                wanted.extend(labels.map(|label| (node as u32, label + shift(frame, node))));
+            let has_scores = matches!(subproblem.sources[node], Source::Variable(_));
+            for other in neighbours(subproblem, node) {
+                let labels = graph.lanes[other].iter().filter(|&&label| !has_scores || label == favourite(other));
+                let labels = labels
+                    .filter(|&&label| label != REST)
+                    .filter_map(|label| label.checked_sub(shift(subproblem, other)));
+                wanted.extend(labels.map(|label| (node as u32, label + shift(subproblem, node))));
             }
         }
         nearby.sort_unstable();
         nearby.dedup();
-        let lanes = (!wanted.is_empty()).then(|| self.lanes(frame, &wanted))??;
-        (lanes != net.lanes).then_some((lanes, nearby))
+        let lanes = (!wanted.is_empty()).then(|| self.lanes(subproblem, &wanted))??;
+        (lanes != graph.lanes).then_some((lanes, nearby))
     }
 
-    /// The lanes that the net has, and those that are wanted. `None` if they are too many.
-    fn lanes(&self, frame: &Frame<'_>, wanted: &[(u32, u32)]) -> Option<Ragged<u32>> {
-        let net = &frame.net;
-        let wanted = Ragged::grouped(net.nodes.len(), wanted.iter().copied());
+    /// The lanes that the factor graph has, and those that are wanted. `None` if they are too many.
+    fn lanes(&self, subproblem: &Subproblem<'_>, wanted: &[(u32, u32)]) -> Option<Ragged<u32>> {
+        let graph = &subproblem.graph;
+        let wanted = Ragged::grouped(graph.nodes.len(), wanted.iter().copied());
         let (mut lanes, mut labels) = (Ragged::default(), Vec::new());
-        for (i, node) in net.nodes.iter().enumerate() {
+        for (i, node) in graph.nodes.iter().enumerate() {
             labels.clear();
-            if self.is_pruned[i] && !frame.is_idle(i) {
-                let had = if i < net.lanes.len() { &net.lanes[i] } else { &[][..] };
+            if self.is_pruned[i] && !subproblem.is_idle(i) {
+                let had = if i < graph.lanes.len() { &graph.lanes[i] } else { &[][..] };
                 labels.extend(had.iter().chain(&wanted[i]).filter(|&&label| label < node.size));
-                labels.extend(0..shift(frame, i));
+                labels.extend(0..shift(subproblem, i));
                 labels.sort_unstable();
                 labels.dedup();
             }
@@ -119,7 +120,7 @@ impl Palettes {
                 lanes.push(0..node.size);
             }
         }
-        let ends = |node: usize| if self.is_pruned[node] { net.ports_of[node].len() + 1 } else { 0 };
+        let ends = |node: usize| if self.is_pruned[node] { graph.ports_of[node].len() + 1 } else { 0 };
         let used: usize = (0..lanes.len()).map(|node| ends(node) * lanes[node].len()).sum();
         let all_ends: usize = (0..lanes.len()).map(ends).sum();
         (used as u64 <= lanes_max(all_ends as u64)).then_some(lanes)
@@ -127,12 +128,12 @@ impl Palettes {
 }
 
 /// A centre's labels are its members' plus one.
-fn shift(frame: &Frame<'_>, node: usize) -> u32 {
-    matches!(frame.sources[node], Source::Centre { .. }).into()
+fn shift(subproblem: &Subproblem<'_>, node: usize) -> u32 {
+    matches!(subproblem.sources[node], Source::Centre { .. }).into()
 }
 
 /// The nodes across a node's Potts tables and spokes.
-fn neighbours(frame: &Frame<'_>, node: usize) -> impl Iterator<Item = usize> {
-    let net = &frame.net;
-    net.ports_at(node).filter(|&port| !net.is_dense(port)).map(|port| net.node_of(net.opposite(port)))
+fn neighbours(subproblem: &Subproblem<'_>, node: usize) -> impl Iterator<Item = usize> {
+    let graph = &subproblem.graph;
+    graph.ports_at(node).filter(|&port| !graph.is_dense(port)).map(|port| graph.node_of(graph.opposite(port)))
 }

@@ -28,7 +28,7 @@ const SETTLED: f64 = 0.002;
 const FINE: f64 = 0.001;
 
 /// After this many rounds without progress, tiles that sleep within the tolerance are asked for more.
-const ROUNDS_BEFORE_SQUEEZE: Round = 3;
+const ROUNDS_BEFORE_HALVING: Round = 3;
 
 /// What a user can do about a job that has stalled.
 const LOOSE_HINT: &str = "the labeling may be optimal all the same; --tighten may bring the bound closer to it";
@@ -52,7 +52,7 @@ pub struct PartialSums {
     pub cut_regions: u64,
     /// By these a tile decides whether to sleep: its part of the gap, with half of each of its links, and what its
     /// labeling loses against the ceiling. The controller does not read them.
-    pub slack: f64,
+    pub local_gap: f64,
     pub energy: f64,
     /// Whether one of the tile's seams says that its district is being searched, which keeps it awake too.
     pub is_searching: bool,
@@ -87,7 +87,7 @@ impl Sum for PartialSums {
             cycles: self.cycles + other.cycles,
             links: self.links + other.links,
             cut_regions: self.cut_regions + other.cut_regions,
-            slack: self.slack.max(other.slack),
+            local_gap: self.local_gap.max(other.local_gap),
             energy: self.energy.max(other.energy),
             is_searching: self.is_searching || other.is_searching,
             border_bytes: self.border_bytes + other.border_bytes,
@@ -105,7 +105,7 @@ pub struct Directive {
     /// Whether to add frustrated cycles.
     pub tightens: bool,
     /// How often to halve the tolerance. Some tiles cannot reach it, and the others must make up for them.
-    pub squeeze: u8,
+    pub halvings: u8,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -264,8 +264,8 @@ impl LabelPolicy {
     /// Asks more of the tiles when progress stops: first a finer tolerance, then warmth.
     fn steer(&self, round: Round, state: &mut State, sums: &PartialSums) {
         let waited = round - state.progress_round;
-        if waited >= ROUNDS_BEFORE_SQUEEZE {
-            state.directive.squeeze = (state.directive.squeeze + 1).min(8);
+        if waited >= ROUNDS_BEFORE_HALVING {
+            state.directive.halvings = (state.directive.halvings + 1).min(8);
         }
         let excess = self.excess(state, sums) as f64;
         if !state.was_warmed && waited >= COLD_PATIENCE {

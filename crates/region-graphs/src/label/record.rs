@@ -6,18 +6,18 @@ use seamline_model::report::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::policy::PartialSums;
-use crate::frame::place;
 use crate::lanes::lane_of;
 use crate::projection::each_labeling;
 use crate::scores::is_forbidden;
 use crate::seam::Seam;
 use crate::search::entry;
+use crate::subproblem::place;
 use crate::vectors::Vectors;
 
 /// One tile's side of a seam.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Border {
-    pub offers: Vectors,
+    pub messages: Vectors,
     /// For each link, the label that this side gave its node.
     pub choices: Vec<Choice>,
     /// The labels of the variables that are ghosts on the other side, rising in number.
@@ -129,23 +129,23 @@ impl Note {
             labels.extend(ghosts.iter().map(|ghost| others[ghost.seam as usize].labels[ghost.place as usize]));
             sums.count(table.entry(&rows, ghosts.iter().map(|ghost| ghost.labels), &labels));
         }
-        let mut slack = sums.bound - (sums.score << extra_bits);
+        let mut local_gap = sums.bound - (sums.score << extra_bits);
         for (own, other) in own.iter().zip(others) {
-            let seam = Seam { own: &own.offers, other: &other.offers };
+            let seam = Seam { own: &own.messages, other: &other.messages };
             for (link, (here, there)) in own.choices.iter().zip(&other.choices).enumerate() {
                 let label = if here.is_home() { here } else { there }.label();
-                let offered = |offers: &Vectors| {
-                    let (lanes, values) = offers.get(link);
+                let sent = |messages: &Vectors| {
+                    let (lanes, values) = messages.get(link);
                     i128::from(values[lane_of(lanes, label)])
                 };
                 let term = seam.term(link);
                 sums.is_infeasible |= is_forbidden(term);
                 sums.bound += if here.is_home() { term.into() } else { 0 };
-                slack += offered(seam.own) + (i128::from(term) - offered(seam.own) - offered(seam.other)) / 2;
+                local_gap += sent(seam.own) + (i128::from(term) - sent(seam.own) - sent(seam.other)) / 2;
             }
         }
         sums.is_searching = own.iter().chain(others).any(|border| border.is_searching);
-        sums.slack = if sums.violations > 0 { f64::MAX } else { slack.max(0) as f64 };
+        sums.local_gap = if sums.violations > 0 { f64::MAX } else { local_gap.max(0) as f64 };
         sums.energy = ((sums.ceiling - sums.score).max(0) << extra_bits) as f64;
         sums
     }

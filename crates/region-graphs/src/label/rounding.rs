@@ -2,8 +2,8 @@
 //!
 //! Between districts, rounds are of two kinds. In *descent* a tile takes all its neighbours' last labels as given and
 //! keeps whatever is better than its own last, which is all that a graph with clear evidence needs. But two tiles can
-//! hold each other to a wrong label, or to different ends of a tie. So in the other rounds each link has a *leader*, the
-//! tile with the lower number: it chooses freely, and the other follows it a round later.
+//! hold each other to a wrong label, or to different ends of a tie. So in the other rounds each link has a *leader*,
+//! the tile with the lower number: it chooses freely, and the other follows it a round later.
 
 use std::ops::Range;
 
@@ -13,11 +13,11 @@ use seamline_model::graph::{Header, Piece, Score, decode_labels};
 use seamline_model::{Round, TileId};
 
 use super::Labeling;
-use crate::frame::{Frame, Source, place};
 use crate::lanes::{REST, lane_of};
 use crate::scores::{add, argmax, max};
 use crate::seam::Seam;
 use crate::search::Search;
+use crate::subproblem::{Source, Subproblem, place};
 
 /// Of so many rounds, the first are of descent, and in a few the messages' labels stand even where they seem worse.
 const PERIOD: Round = 16;
@@ -47,28 +47,28 @@ impl Rounding<'_> {
     }
 
     /// A label for each node. A linked node also hears the half of its links' beliefs that the other sides took.
-    pub fn round(&self, frame: &mut Frame<'_>, seams: &[Seam<'_>]) -> Vec<u32> {
-        let net = &mut frame.net;
-        let (mut heard, mut follows) = (vec![0; net.scores.len()], vec![false; net.nodes.len()]);
+    pub fn round(&self, subproblem: &mut Subproblem<'_>, seams: &[Seam<'_>]) -> Vec<u32> {
+        let graph = &mut subproblem.graph;
+        let (mut heard, mut follows) = (vec![0; graph.scores.len()], vec![false; graph.nodes.len()]);
         // The rest promises more than any of its labels keeps.
-        let rests = heard.iter_mut().zip(&net.lanes.items).filter(|(_, label)| **label == REST);
+        let rests = heard.iter_mut().zip(&graph.lanes.items).filter(|(_, label)| **label == REST);
         rests.for_each(|(heard, _)| *heard = -2 * OBEDIENCE);
-        for (side, (seam, links)) in seams.iter().zip(&frame.links).enumerate() {
+        for (side, (seam, links)) in seams.iter().zip(&subproblem.links).enumerate() {
             for (i, node) in links.iter().map(|link| link.node as usize).enumerate() {
-                let (belief, heard) = (seam.belief(i, &net.lanes[node]), &mut heard[net.lanes.range(node)]);
+                let (belief, heard) = (seam.belief(i, &graph.lanes[node]), &mut heard[graph.lanes.range(node)]);
                 let top = max(&belief);
                 heard.iter_mut().zip(belief).for_each(|(sum, belief)| *sum = add(*sum, (belief - top) / 2));
                 if self.has_leader_with(self.neighbours[side])
                     && self.neighbours[side] < self.turn.tile
                     && !std::mem::replace(&mut follows[node], true)
                 {
-                    heard[lane_of(&net.lanes[node], self.turn.inbox[side].choices[i].label())] += OBEDIENCE;
+                    heard[lane_of(&graph.lanes[node], self.turn.inbox[side].choices[i].label())] += OBEDIENCE;
                 }
             }
         }
         let (followers, free): (Vec<usize>, Vec<usize>) = (0..follows.len()).partition(|&node| follows[node]);
-        let lanes = net.round(followers.into_iter().chain(free), &heard);
-        let label = |(node, lane): (usize, u32)| match (net.lanes[node][lane as usize], frame.sources[node]) {
+        let lanes = graph.round(followers.into_iter().chain(free), &heard);
+        let label = |(node, lane): (usize, u32)| match (graph.lanes[node][lane as usize], subproblem.sources[node]) {
             (REST, Source::Variable(scores)) => argmax(scores) as u32,
             (label, _) => label,
         };

@@ -2,8 +2,9 @@
 //!
 //! Tiles round their own beliefs, which settles a labeling wherever the relaxation has made up its mind. Ties, loose
 //! cycles and forbidden entries are another matter. So while any of a district's tiles has too much of the gap, they
-//! propose their labels to the *searcher*. It keeps the district's best labeling, repairs it, improves it by exact moves
-//! over large neighbourhoods, and advises each tile of its part. Only labels go to and fro, so the bound owes it nothing.
+//! propose their labels to the *searcher*. It keeps the district's best labeling, repairs it, improves it by exact
+//! moves over large neighbourhoods, and advises each tile of its part. Only labels go to and fro, so the bound owes it
+//! nothing.
 
 use fastrand::Rng;
 use seamline_model::Round;

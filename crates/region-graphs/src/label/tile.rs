@@ -10,11 +10,11 @@ use super::policy::PartialSums;
 use super::record::{Border, Choice, Note};
 use super::rounding::Rounding;
 use super::searcher::{self, Infeasible, Searcher};
-use super::settle::{Effort, Kept};
+use super::solve::{Effort, Kept};
 use super::{Labeling, Survey};
 use crate::district::District;
-use crate::frame::{Frame, place};
 use crate::seam::Seam;
+use crate::subproblem::{Subproblem, place};
 use crate::ties::{self, Ties};
 
 /// Most tiles never wake after round 1. Only one that does keeps its messages, and has its district searched.
@@ -24,9 +24,9 @@ impl Labeling {
     /// Whether the tile is still above its share of the gap, or the job is being annealed.
     pub(super) fn is_hard(&self, turn: &Turn<'_, Self>) -> bool {
         let (directive, last) = (turn.directive, turn.partial_sums);
-        let limit = 0.9 * self.policy.config.tolerance / f64::from(1 << directive.squeeze);
+        let limit = 0.9 * self.policy.config.tolerance / f64::from(1 << directive.halvings);
         let is_warm = directive.temperature > 0.0 || last.temperature > 0.0;
-        turn.round >= FIRST_HARD_ROUND && (is_warm || last.slack > limit * last.energy)
+        turn.round >= FIRST_HARD_ROUND && (is_warm || last.local_gap > limit * last.energy)
     }
 
     pub(super) fn run(&self, mut turn: Turn<'_, Self>, is_hard: bool) -> Result<Step<Self>, InputError> {
@@ -37,46 +37,47 @@ impl Labeling {
         turn.inbox.resize_with(neighbours.len(), Border::default);
         let (own, others) = (&turn.record.borders, &turn.inbox);
         let seams: Vec<_> =
-            own.iter().zip(others).map(|(own, other)| Seam { own: &own.offers, other: &other.offers }).collect();
+            own.iter().zip(others).map(|(own, other)| Seam { own: &own.messages, other: &other.messages }).collect();
         let mut kept = turn.state();
         let ties = self.ties(&piece)?;
         let (temperature, state_bytes) = (turn.directive.temperature, self.limits.needs.state_bytes);
         let effort = Effort { temperature, round: turn.round, is_alone: neighbours.is_empty(), state_bytes };
 
-        let mut frame = Frame::bare(&piece, &neighbours, self.policy.extra_bits);
-        frame.add_regions(&ties.joints, &neighbours, |_| false);
-        let sweeps = kept.settle(&mut frame, &ties, &seams, effort);
+        let mut subproblem = Subproblem::bare(&piece, &neighbours, self.policy.extra_bits);
+        subproblem.add_regions(&ties.joints, &neighbours, |_| false);
+        let sweeps = kept.solve(&mut subproblem, &ties, &seams, effort);
         if turn.directive.tightens {
-            kept.add_frustrated(&frame, &ties, temperature);
+            kept.add_frustrated(&subproblem, &ties, temperature);
         }
 
         let rounding = Rounding { turn: &turn, neighbours: &neighbours, district: self.districts.around(turn.tile) };
-        let mut chosen = rounding.round(&mut frame, &seams);
+        let mut chosen = rounding.round(&mut subproblem, &seams);
         let mut borders: Vec<Border> = neighbours.iter().map(|_| Border::default()).collect();
         let answer = self.choose_labels(&piece, &rounding, &chosen, is_hard, &mut kept.best, &mut borders)?;
         if let Ok(answer) = &answer {
             chosen[..piece.own].copy_from_slice(answer);
         }
-        announce(&frame, &neighbours, &chosen, &mut borders);
+        announce(&subproblem, &neighbours, &chosen, &mut borders);
         let output = encode_labels(&piece, &chosen[..piece.own]);
         let mut note = Note::new(&piece, &neighbours, &chosen[..piece.own], &output);
-        let bound = self.offer(&frame, temperature, &note.sums, &mut borders);
+        let bound = self.send(&subproblem, temperature, &note.sums, &mut borders);
 
         note.sums = PartialSums {
             bound: bound.unwrap_or(0),
             is_infeasible: answer.is_err() || bound.is_none(),
             temperature,
-            warm_dual: if temperature > 0.0 { frame.net.dual(temperature, |_| true).unwrap_or(0) } else { 0 },
-            factors: frame.net.factors.len() as u64,
+            warm_dual: if temperature > 0.0 { subproblem.graph.dual(temperature, |_| true).unwrap_or(0) } else { 0 },
+            factors: subproblem.graph.factors.len() as u64,
             cycles: kept.cycles.len() as u64,
-            links: frame.links.iter().flatten().filter(|link| link.is_home).count() as u64,
+            links: subproblem.links.iter().flatten().filter(|link| link.is_home).count() as u64,
             cut_regions: note.pending.len() as u64,
             border_bytes: turn.partial_sums.border_bytes + borders.iter().map(codec::size).sum::<u64>(),
             variable_sweeps: turn.partial_sums.variable_sweeps + u64::from(sweeps) * piece.own as u64,
             ..note.sums
         };
         let record = Record { borders, note, output };
-        let state = if turn.round < FIRST_HARD_ROUND { Kept::default() } else { kept.into_state(frame, state_bytes) };
+        let state =
+            if turn.round < FIRST_HARD_ROUND { Kept::default() } else { kept.into_state(subproblem, state_bytes) };
         Ok(Step::<Self> { record, state, transient_sums: Default::default() })
     }
 
@@ -149,25 +150,32 @@ impl Labeling {
         Ok(ties)
     }
 
-    /// Makes the offers, and gives the tile's part of the bound but for its links. `None` if nothing is allowed.
-    fn offer(&self, frame: &Frame<'_>, temperature: f64, sums: &PartialSums, borders: &mut [Border]) -> Option<i128> {
-        // Offers are rounded by so little that all of them together cannot cost a tenth of the tolerance.
-        let energy = ((sums.ceiling - sums.score) << frame.extra_bits) as f64;
-        let links = frame.links.iter().map(Vec::len).sum::<usize>();
-        let mut grain = self.policy.config.tolerance.min(1e-3) * energy / (16 * (links + frame.piece.own)) as f64;
+    /// Writes the seam messages into the borders, and gives the tile's part of the bound but for its links. `None` if
+    /// nothing is allowed.
+    fn send(
+        &self,
+        subproblem: &Subproblem<'_>,
+        temperature: f64,
+        sums: &PartialSums,
+        borders: &mut [Border],
+    ) -> Option<i128> {
+        // Messages are rounded by so little that all of them together cannot cost a tenth of the tolerance.
+        let energy = ((sums.ceiling - sums.score) << subproblem.extra_bits) as f64;
+        let links = subproblem.links.iter().map(Vec::len).sum::<usize>();
+        let mut grain = self.policy.config.tolerance.min(1e-3) * energy / (16 * (links + subproblem.piece.own)) as f64;
         if temperature > 0.0 {
             grain = grain.min(temperature / 4096.0);
         }
-        let lanes_max = self.limits.offered_lanes.map_or(usize::MAX, |lanes| (lanes as usize / links.max(1)).max(2));
-        let (offers, linked) = frame.offers(grain, lanes_max);
-        borders.iter_mut().zip(offers).for_each(|(border, offers)| border.offers = offers);
-        Some(linked? + frame.net.dual(0.0, |node| frame.net.nodes[node].links == 0)?)
+        let lanes_max = self.limits.sent_lanes.map_or(usize::MAX, |lanes| (lanes as usize / links.max(1)).max(2));
+        let (messages, linked) = subproblem.seam_messages(grain, lanes_max);
+        borders.iter_mut().zip(messages).for_each(|(border, messages)| border.messages = messages);
+        Some(linked? + subproblem.graph.dual(0.0, |node| subproblem.graph.nodes[node].links == 0)?)
     }
 }
 
 /// Tells each neighbour the labels of its ghosts, and of the links' nodes.
-fn announce(frame: &Frame<'_>, neighbours: &[TileId], labels: &[u32], borders: &mut [Border]) {
-    let piece = frame.piece;
+fn announce(subproblem: &Subproblem<'_>, neighbours: &[TileId], labels: &[u32], borders: &mut [Border]) {
+    let piece = subproblem.piece;
     let mut told = Vec::new();
     for region in piece.regions.iter().filter(|region| piece.is_cut(region)) {
         let mut tiles: Vec<TileId> =
@@ -183,7 +191,7 @@ fn announce(frame: &Frame<'_>, neighbours: &[TileId], labels: &[u32], borders: &
     for (tile, variable) in told {
         borders[place(neighbours, tile)].labels.push(labels[variable as usize]);
     }
-    for (border, links) in borders.iter_mut().zip(&frame.links) {
+    for (border, links) in borders.iter_mut().zip(&subproblem.links) {
         border.choices = links.iter().map(|link| Choice::new(labels[link.node as usize], link.is_home)).collect();
     }
 }

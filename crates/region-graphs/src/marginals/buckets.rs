@@ -11,9 +11,9 @@ use std::collections::BTreeMap;
 
 use seamline_model::graph::{Piece, Table};
 
-use crate::frame::{Frame, Source};
-use crate::net::Kernel;
+use crate::factor_graph::Kernel;
 use crate::projection::{Projection, entries, places};
+use crate::subproblem::{Source, Subproblem};
 
 /// So many of a bucket's clusters are tried for each region. A hub's bucket has thousands.
 const TRIED_MAX: usize = 32;
@@ -46,7 +46,7 @@ pub(super) struct Buckets {
     pub entries: u64,
 }
 
-/// A factor of the net, as a term `weight * entropy(variable | head)`.
+/// A factor of the factor graph, as a term `weight * entropy(variable | head)`.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
     pub variable: u32,
@@ -54,7 +54,8 @@ pub(super) struct Term {
 }
 
 impl Buckets {
-    /// `turn` orders the piece's variables. A structured region is written out if it has at most `tabulated_max` entries.
+    /// `turn` orders the piece's variables. A structured region is written out if it has at most `tabulated_max`
+    /// entries.
     pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64, tabulated_max: u64) -> Buckets {
         let size = |scope: &[u32]| entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
         let sorted = |mut scope: Vec<u32>| {
@@ -135,15 +136,15 @@ impl Buckets {
     }
 
     /// Adds a factor for each cluster and spoke. Gives their terms, and the nodes in order of elimination.
-    pub fn build(&self, frame: &mut Frame<'_>) -> (Vec<Term>, Vec<usize>) {
-        let (piece, mut terms, mut head_nodes) = (frame.piece, Vec::new(), Vec::new());
+    pub fn build(&self, subproblem: &mut Subproblem<'_>) -> (Vec<Term>, Vec<usize>) {
+        let (piece, mut terms, mut head_nodes) = (subproblem.piece, Vec::new(), Vec::new());
         let mut before = vec![Vec::new(); piece.variables.len()];
         let mut separators = before.clone();
         // Besides its own head and variable, a cluster holds these nodes, each over some of its variables.
         let mut held: Vec<Vec<(u32, &[u32])>> = vec![Vec::new(); self.clusters.len()];
         for Separator { clusters, scope } in &self.separators {
             let size = entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
-            let node = frame.add_node(size as u32, Source::Separator);
+            let node = subproblem.add_node(size as u32, Source::Separator);
             separators[scope[scope.len() - 1] as usize].push(node as usize);
             clusters.iter().for_each(|&cluster| held[cluster].push((node, scope)));
         }
@@ -151,26 +152,34 @@ impl Buckets {
             let (&variable, head) = cluster.scope.split_last().expect("a cluster has two variables or more");
             let sizes: Vec<u32> =
                 cluster.scope.iter().map(|&variable| piece.variables[variable as usize].labels).collect();
-            terms.push(Term { variable, head_port: frame.net.ports.len() });
+            terms.push(Term { variable, head_port: subproblem.graph.ports.len() });
             let head_size = entries(sizes[..head.len()].iter().copied()) as u32;
-            head_nodes.push(if let &[single] = head { single } else { frame.add_node(head_size, Source::Nothing) });
+            head_nodes.push(if let &[single] = head {
+                single
+            } else {
+                subproblem.add_node(head_size, Source::Nothing)
+            });
             if let (&[region], [], []) = (&cluster.regions[..], &cluster.heads[..], &held[..])
                 && let Table::Potts { cost } = piece.regions[region].table
             {
-                frame.add_potts(&cluster.scope, cost);
+                subproblem.add_potts(&cluster.scope, cost);
                 continue;
             }
-            let table = cluster.table(frame, &sizes);
-            frame.net.add_factor(Kernel::Dense(table));
-            frame.net.add_dense_port(head_nodes[head_nodes.len() - 1], &sizes, &(0..head.len()).collect::<Vec<_>>());
-            frame.net.add_dense_port(variable, &sizes, &[head.len()]);
+            let table = cluster.table(subproblem, &sizes);
+            subproblem.graph.add_factor(Kernel::Dense(table));
+            subproblem.graph.add_dense_port(
+                head_nodes[head_nodes.len() - 1],
+                &sizes,
+                &(0..head.len()).collect::<Vec<_>>(),
+            );
+            subproblem.graph.add_dense_port(variable, &sizes, &[head.len()]);
             for &earlier in &cluster.heads {
                 let scope = &self.clusters[earlier].scope;
                 held.push((head_nodes[earlier], &scope[..scope.len() - 1]));
                 before[variable as usize].push(head_nodes[earlier] as usize);
             }
             for (node, scope) in held {
-                frame.net.add_dense_port(node, &sizes, &places(&cluster.scope, scope));
+                subproblem.graph.add_dense_port(node, &sizes, &places(&cluster.scope, scope));
             }
         }
         // A separator comes after the bucket's heads. If it matched beliefs that are out of date, they would swing.
@@ -181,8 +190,8 @@ impl Buckets {
             .collect();
         for region in self.stars.iter().map(|&region| &piece.regions[region]) {
             let Table::Robust { cost, cap } = region.table else { unreachable!("only robust regions are stars") };
-            let first_port = frame.net.ports.len();
-            order.push(frame.add_star(region, cost, cap) as usize);
+            let first_port = subproblem.graph.ports.len();
+            order.push(subproblem.add_star(region, cost, cap) as usize);
             // Each spoke has a port at its member, and then one at the centre.
             let spokes = region.scope.iter().zip((first_port + 1..).step_by(2));
             terms.extend(spokes.map(|(&variable, head_port)| Term { variable, head_port }));
@@ -193,12 +202,13 @@ impl Buckets {
 
 impl Cluster {
     /// The sum of its regions' tables.
-    fn table(&self, frame: &mut Frame<'_>, sizes: &[u32]) -> u32 {
+    fn table(&self, subproblem: &mut Subproblem<'_>, sizes: &[u32]) -> u32 {
         let mut sum = vec![0; entries(sizes.iter().copied()) as usize];
-        for region in self.regions.iter().map(|&region| &frame.piece.regions[region]) {
-            let table = frame.table(region);
-            Projection::between(&self.scope, sizes, &region.scope).spread(&frame.net.tables[table as usize], &mut sum);
+        for region in self.regions.iter().map(|&region| &subproblem.piece.regions[region]) {
+            let table = subproblem.table(region);
+            Projection::between(&self.scope, sizes, &region.scope)
+                .spread(&subproblem.graph.tables[table as usize], &mut sum);
         }
-        frame.add_table(sum)
+        subproblem.add_table(sum)
     }
 }

@@ -7,9 +7,12 @@
 //! entropy(x) = sum over v of entropy(v | all later ones) <= sum over clusters f of weight_f * entropy(v | head_f)
 //! ```
 //!
-//! With this in place of the entropy, the relaxation's dual bounds log Z, for any messages. It is exact when no bucket
-//! is split: on a tree within one district, and in a tile without neighbours whose junction tree is small enough. With no room for
-//! clusters it is the tree-reweighted bound. A graph with counting numbers of its own gets [`relax`] instead.
+//! With this in place of the entropy, the relaxation's dual bounds log Z, for any messages. That is the weighted
+//! mini-bucket bound (Liu and Ihler, "Bounding the partition function using Hölder's inequality", 2011). It is exact
+//! when no bucket is split: on a tree within one district, and in a tile without neighbours whose junction tree is
+//! small enough. With no room for clusters it is the tree-reweighted bound.
+//!
+//! A graph with counting numbers of its own gets the [convex relaxation](crate::relaxation) instead.
 
 mod buckets;
 mod order;
@@ -22,7 +25,7 @@ use std::sync::Arc;
 
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
-use seamline_model::graph::{Graph, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, Table, encode_marginals};
+use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, encode_marginals};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Record, TileId, codec};
 use serde::{Deserialize, Serialize};
@@ -32,7 +35,7 @@ use self::policy::{MarginalsPolicy, PartialSums};
 use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::relaxation::{Visit, relax_finely, relax_needs};
-use crate::scores::{extra_bits, is_forbidden};
+use crate::scores::extra_bits;
 use crate::vectors::LANE_BYTES;
 
 /// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
@@ -67,8 +70,9 @@ struct Scale {
 }
 
 impl Scale {
-    /// Checks a temperature in the model's own units. More bits are used if the graph is known to leave room for them.
-    fn new(given: f64, fraction_bits: u32, whole: Option<&Piece>) -> Result<Scale, InputError> {
+    /// Checks a temperature in the model's own units. More bits are used if the scores leave room for them.
+    fn new(given: f64, header: &Header) -> Result<Scale, InputError> {
+        let fraction_bits = header.fraction_bits;
         let (least, temperature) = (extra_bits(fraction_bits), given * (1u128 << fraction_bits) as f64);
         if !(temperature > 0.0 && temperature * f64::from(1 << least) <= TEMPERATURE_MAX) {
             let most = TEMPERATURE_MAX / (1u128 << (fraction_bits + least)) as f64;
@@ -76,7 +80,8 @@ impl Scale {
             return Err(InputError::Invalid(format!("the temperature is {given}; give a number {range}")));
         }
         let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
-        let extra_bits = whole.map_or(0, |whole| spare_bits(whole).min(wanted)).max(least);
+        let spare = (SCORE_MAX as u64 / header.largest.magnitude.max(1)).max(1).ilog2();
+        let extra_bits = spare.min(wanted).max(least);
         Ok(Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 })
     }
 }
@@ -98,7 +103,7 @@ impl Marginals {
         check_limits(config.tolerance, config.max_rounds)?;
         let header = graph.header();
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
-        let scale = Scale::new(config.temperature, header.fraction_bits, whole.as_ref().map(|whole| &*whole.joined))?;
+        let scale = Scale::new(config.temperature, header)?;
         let cost = whole.filter(|_| !header.has_counts).map(|whole| Plan::best(header, &whole).cost);
         Ok(Marginals {
             districts: Districts::new(header),
@@ -159,19 +164,6 @@ impl Marginals {
             transient_sums: Default::default(),
         }
     }
-}
-
-/// The bits by which a graph's scores can be scaled up.
-fn spare_bits(piece: &Piece) -> u32 {
-    let costs = piece.regions.iter().flat_map(|region| match region.table {
-        Table::Dense(_) => [0; 2],
-        Table::Potts { cost } => [cost; 2],
-        Table::Robust { cost, cap } => [cost, cap],
-    });
-    let entries =
-        piece.scores.iter().chain(piece.tables.iter().flatten()).copied().filter(|&entry| !is_forbidden(entry));
-    let largest = entries.chain(costs).fold(1, |largest, entry| entry.abs().max(largest));
-    (SCORE_MAX / largest).max(1).ilog2()
 }
 
 impl Algorithm for Marginals {

@@ -1,9 +1,9 @@
 //! How far a round moves the messages. The bound is true for any messages, so this decides only when they agree.
 //!
 //! Where a variable's weight is split there are loops. With strong couplings, full steps swing around them for ever,
-//! and steps that are short enough to be safe crawl. So a job that has not ended soon takes short steps, and a lone tile
-//! starts each round further along the way that the last one took (Nesterov). Across seams, which are a round late,
-//! that would swing again.
+//! and steps that are short enough to be safe crawl. So a job that has not ended soon takes short steps, and a lone
+//! tile starts each round further along the way that the last one took (Nesterov). Across seams, which are a round
+//! late, that would swing again.
 
 use seamline_model::Round;
 use seamline_model::graph::Score;

@@ -12,8 +12,8 @@ use crate::district::{self, District, Districts};
 use crate::projection::entries;
 use crate::ties::TABULATED_MAX;
 
-/// A district's clusters may have so many times the entries of its regions. That is a share and not a number, so a model
-/// gets the same clusters alone as it does within a larger one.
+/// A district's clusters may have so many times the entries of its regions. That is a share and not a number, so a
+/// model gets the same clusters alone as it does within a larger one.
 const GROWTH_MAX: u64 = 48;
 /// The most entries in all of a district's clusters, if they give the exact answer in one sweep, and if they do not.
 const EXACT_ENTRIES_MAX: u64 = 1 << 22;

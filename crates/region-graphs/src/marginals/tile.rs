@@ -15,10 +15,10 @@ use super::pace::{Pace, damp};
 use super::packing::Packing;
 use super::policy::PartialSums;
 use super::{Marginals, Scale};
-use crate::frame::{Frame, Link, Source};
-use crate::net::Scratch;
+use crate::factor_graph::Scratch;
 use crate::relaxation::{self, GRAIN};
 use crate::scores::{Heat, add, distance, is_forbidden, max};
+use crate::subproblem::{Link, Source, Subproblem};
 use crate::vectors::Vectors;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ enum Role {
 
 /// A tile, for the length of one round.
 pub(super) struct Tile<'a> {
-    frame: Frame<'a>,
+    subproblem: Subproblem<'a>,
     terms: Vec<Term>,
     order: Vec<usize>,
     /// Both sides' borders of the last round.
@@ -101,72 +101,72 @@ impl<'a> Tile<'a> {
     ) -> Tile<'a> {
         let Kept { packing, earlier, messages } = kept;
         let pace = Pace::of(turn.round, neighbours.is_empty(), packing.has_loops);
-        let mut frame = Frame::bare(piece, neighbours, scale.extra_bits);
-        let (terms, mut order) = packing.buckets(piece).build(&mut frame);
-        frame.net.connect();
-        order.retain(|&node| !frame.is_idle(node));
+        let mut subproblem = Subproblem::bare(piece, neighbours, scale.extra_bits);
+        let (terms, mut order) = packing.buckets(piece).build(&mut subproblem);
+        subproblem.graph.connect();
+        order.retain(|&node| !subproblem.is_idle(node));
         let (own, others) = (turn.record.borders, turn.inbox);
         let (messages, last) = pace.start(&earlier, messages);
-        let clusters = vec![Clusters::default(); frame.net.nodes.len()];
-        let mut tile = Tile { frame, terms, order, own, others, scale, pace, packing, last, clusters };
+        let clusters = vec![Clusters::default(); subproblem.graph.nodes.len()];
+        let mut tile = Tile { subproblem, terms, order, own, others, scale, pace, packing, last, clusters };
         tile.weigh();
-        tile.lay(messages);
+        tile.set_lanes(messages);
         tile
     }
 
     /// Gives each node its own scores and what its links were told, and takes up the messages.
-    fn lay(&mut self, messages: Vec<Score>) {
-        let lanes = self.frame.all_lanes();
-        let mut scores = self.frame.scores(&lanes);
-        for (links, other) in self.frame.links.iter().zip(&self.others) {
+    fn set_lanes(&mut self, messages: Vec<Score>) {
+        let lanes = self.subproblem.all_lanes();
+        let mut scores = self.subproblem.scores(&lanes);
+        for (links, other) in self.subproblem.links.iter().zip(&self.others) {
             for (i, link) in links.iter().enumerate() {
                 accumulate(&mut scores[lanes.range(link.node as usize)], other.beliefs.get(i).1);
             }
         }
-        self.frame.net.lay(lanes, scores);
-        self.frame.net.resume(messages);
+        self.subproblem.graph.set_lanes(lanes, scores);
+        self.subproblem.graph.resume(messages);
     }
 
-    /// The clusters that eliminate a variable share a weight of 1. Until a copy has heard how many there are in all, its
-    /// own take more than their share, which only loosens the bound.
+    /// The clusters that eliminate a variable share a weight of 1. Until a copy has heard how many there are in all,
+    /// its own take more than their share, which only loosens the bound.
     fn weigh(&mut self) {
         for term in &self.terms {
             let clusters = &mut self.clusters[term.variable as usize];
             (clusters.here, clusters.all) = (clusters.here + 1, clusters.all + 1);
         }
-        for (links, other) in self.frame.links.iter().zip(&self.others) {
+        for (links, other) in self.subproblem.links.iter().zip(&self.others) {
             for (link, &heard) in links.iter().zip(&other.clusters) {
                 let all = &mut self.clusters[link.node as usize].all;
                 *all = if link.is_home { *all + heard } else { heard.max(*all) };
             }
         }
-        for (factor, term) in self.frame.net.factors.iter_mut().zip(&self.terms) {
+        for (factor, term) in self.subproblem.graph.factors.iter_mut().zip(&self.terms) {
             factor.count = 1.0 / f64::from(self.clusters[term.variable as usize].all);
         }
         for node in 0..self.clusters.len() {
-            let net = &self.frame.net;
-            let counts = || net.ports_at(node).map(|port| net.factor_of(port).count);
+            let graph = &self.subproblem.graph;
+            let counts = || graph.ports_at(node).map(|port| graph.factor_of(port).count);
             let count = match self.role(node) {
                 Role::Variable => 1.0 - counts().sum::<f64>(),
                 // The first factor at a head is the cluster that it came from.
                 Role::Head => -counts().take(1).sum::<f64>(),
                 Role::Separator => 0.0,
             };
-            self.frame.net.nodes[node].count = count;
+            self.subproblem.graph.nodes[node].count = count;
         }
     }
 
     fn role(&self, node: usize) -> Role {
-        match self.frame.sources[node] {
+        match self.subproblem.sources[node] {
             Source::Separator => Role::Separator,
-            Source::Nothing if node >= self.frame.piece.variables.len() => Role::Head,
+            Source::Nothing if node >= self.subproblem.piece.variables.len() => Role::Head,
             _ => Role::Variable,
         }
     }
 
     pub fn run(mut self) -> Step<Marginals> {
         let temperature = self.scale.temperature;
-        let is_alone = self.frame.links.is_empty();
+        let is_alone = self.subproblem.links.is_empty();
         // Without loops or neighbours this is the junction tree algorithm, and one sweep is exact.
         let is_exact = is_alone && !self.packing.has_loops;
         let sweeps = match (is_exact, is_alone) {
@@ -175,24 +175,24 @@ impl<'a> Tile<'a> {
             (false, false) => 2,
         };
         (0..sweeps).for_each(|_| self.sweep());
-        let (frame, net, heat) = (&self.frame, &self.frame.net, Heat::new(temperature));
+        let (subproblem, graph, heat) = (&self.subproblem, &self.subproblem.graph, Heat::new(temperature));
         let (mut note, mut probabilities) = (Note::default(), Vec::new());
-        let (mut residuals, mut beliefs) = (self.residuals(), vec![Vec::new(); net.nodes.len()]);
-        for node in (0..beliefs.len()).filter(|&node| !frame.is_idle(node)) {
-            beliefs[node] = net.total_belief(node, temperature);
+        let (mut residuals, mut beliefs) = (self.residuals(), vec![Vec::new(); graph.nodes.len()]);
+        for node in (0..beliefs.len()).filter(|&node| !subproblem.is_idle(node)) {
+            beliefs[node] = graph.total_belief(node, temperature);
             let belief: Vec<f64> =
-                Heat::new(temperature * net.total_count(node)).distribution(&beliefs[node]).collect();
-            note.sums.disagreement = note.sums.disagreement.max(net.dispute(node, temperature, &belief));
-            if node < frame.piece.own {
+                Heat::new(temperature * graph.total_count(node)).distribution(&beliefs[node]).collect();
+            note.sums.disagreement = note.sums.disagreement.max(graph.disagreement(node, temperature, &belief));
+            if node < subproblem.piece.own {
                 probabilities.extend(belief.iter().map(|&probability| probability as f32));
             }
         }
 
-        let mut places = vec![0; net.nodes.len()];
+        let mut places = vec![0; graph.nodes.len()];
         (note.beliefs, note.residuals) = (self.vectors(), self.vectors());
         for &node in &self.order {
-            let (lanes, residual) = (&net.lanes[node], &mut residuals[net.lanes.range(node)]);
-            if net.nodes[node].links == 0 {
+            let (lanes, residual) = (&graph.lanes[node], &mut residuals[graph.lanes.range(node)]);
+            if graph.nodes[node].links == 0 {
                 let is_root = self.clusters[node].all == 0 && self.role(node) == Role::Variable;
                 note.sums.count(if is_root { heat } else { Heat::COLD }.soft_max(residual));
                 continue;
@@ -204,14 +204,14 @@ impl<'a> Tile<'a> {
             note.beliefs.push(lanes, &mut beliefs[node].clone(), usize::MAX);
         }
         let place = |link: &Link| (places[link.node as usize], link.is_home);
-        note.links = frame.links.iter().map(|links| links.iter().map(place).collect()).collect();
-        let borders = (0..frame.links.len()).map(|seam| self.border(seam, &beliefs, &mut residuals)).collect();
-        let entries: usize = net.tables.iter().map(|table| table.len()).sum();
-        note.sums.terms = (entries + 2 * net.messages.len() + net.scores.len()) as u64;
+        note.links = subproblem.links.iter().map(|links| links.iter().map(place).collect()).collect();
+        let borders = (0..subproblem.links.len()).map(|seam| self.border(seam, &beliefs, &mut residuals)).collect();
+        let entries: usize = graph.tables.iter().map(|table| table.len()).sum();
+        note.sums.terms = (entries + 2 * graph.messages.len() + graph.scores.len()) as u64;
         note.sums.exact_tiles = is_exact.into();
         note.sums.looseness = self.looseness(&beliefs);
-        let record = Record { borders, note, output: encode_marginals(frame.piece, &probabilities) };
-        let kept = Kept { packing: self.packing, earlier: self.last, messages: self.frame.net.messages };
+        let record = Record { borders, note, output: encode_marginals(subproblem.piece, &probabilities) };
+        let kept = Kept { packing: self.packing, earlier: self.last, messages: self.subproblem.graph.messages };
         Step::<Marginals> {
             record,
             state: if is_exact { Kept::default() } else { kept },
@@ -222,33 +222,35 @@ impl<'a> Tile<'a> {
     /// An estimate of how far the bound lies above log Z, in nats for each variable that is in a region.
     ///
     /// A cluster with weight `w` counts only that share of the mutual information between its variable and its head,
-    /// where Bethe's estimate would count it all. The difference is the sum of `(1 - w) * information` over the clusters.
+    /// where Bethe's estimate would count it all. The difference is the sum of `(1 - w) * information` over the
+    /// clusters.
     fn looseness(&self, beliefs: &[Vec<Score>]) -> f64 {
-        let (net, temperature) = (&self.frame.net, self.scale.temperature);
-        let distribution = |node: usize| Heat::new(temperature * net.total_count(node)).distribution(&beliefs[node]);
+        let (graph, temperature) = (&self.subproblem.graph, self.scale.temperature);
+        let distribution = |node: usize| Heat::new(temperature * graph.total_count(node)).distribution(&beliefs[node]);
         let mut scratch = Scratch::default();
         let (mut colder, mut warmer) = (Vec::new(), Vec::new());
         let mut neglected = 0.0;
-        for (factor, term) in net.factors.iter().zip(&self.terms).filter(|(factor, _)| factor.count < 1.0) {
+        for (factor, term) in graph.factors.iter().zip(&self.terms).filter(|(factor, _)| factor.count < 1.0) {
             // A soft maximum's derivative by its temperature is the entropy of what it sums over.
             let heat = temperature * factor.count;
-            net.belief(term.head_port, Heat::new(0.95 * heat), &mut scratch, &mut colder);
-            net.belief(term.head_port, Heat::new(1.05 * heat), &mut scratch, &mut warmer);
+            graph.belief(term.head_port, Heat::new(0.95 * heat), &mut scratch, &mut colder);
+            graph.belief(term.head_port, Heat::new(1.05 * heat), &mut scratch, &mut warmer);
             let rises = colder.iter().zip(&warmer).map(|(&low, &high)| if is_forbidden(low) { 0 } else { high - low });
             let mean_rise: f64 =
-                distribution(net.node_of(term.head_port)).zip(rises).map(|(p, rise)| p * rise as f64).sum();
+                distribution(graph.node_of(term.head_port)).zip(rises).map(|(p, rise)| p * rise as f64).sum();
             let entropy: f64 = distribution(term.variable as usize).filter(|&p| p > 0.0).map(|p| -p * ln(p)).sum();
             neglected += (1.0 - factor.count) * (entropy - mean_rise / (0.1 * heat)).max(0.0);
         }
-        let joined = (0..self.frame.piece.variables.len()).filter(|&node| net.ports_at(node).next().is_some()).count();
+        let joined =
+            (0..self.subproblem.piece.variables.len()).filter(|&node| graph.ports_at(node).next().is_some()).count();
         neglected / joined.max(1) as f64
     }
 
     fn sweep(&mut self) {
-        let net = &mut self.frame.net;
-        let before = if self.pace.sweep_parts > 1 { net.messages.clone() } else { Vec::new() };
-        net.sweep_warm(&self.order, 1, self.scale.temperature);
-        damp(&mut net.messages, &before, self.pace.sweep_parts);
+        let graph = &mut self.subproblem.graph;
+        let before = if self.pace.sweep_parts > 1 { graph.messages.clone() } else { Vec::new() };
+        graph.sweep_warm(&self.order, 1, self.scale.temperature);
+        damp(&mut graph.messages, &before, self.pace.sweep_parts);
     }
 
     fn vectors(&self) -> Vectors {
@@ -257,30 +259,30 @@ impl<'a> Tile<'a> {
 
     /// The nodes' residuals, without what other tiles told them, once every factor has handed all it has to its head.
     fn residuals(&self) -> Vec<Score> {
-        let (net, mut scratch, mut belief) = (&self.frame.net, Scratch::default(), Vec::new());
-        let mut residuals = self.frame.scores(&net.lanes);
-        for (factor, term) in net.factors.iter().zip(&self.terms) {
+        let (graph, mut scratch, mut belief) = (&self.subproblem.graph, Scratch::default(), Vec::new());
+        let mut residuals = self.subproblem.scores(&graph.lanes);
+        for (factor, term) in graph.factors.iter().zip(&self.terms) {
             for port in factor.ports.clone() {
                 if port == term.head_port {
-                    net.belief(port, Heat::new(self.scale.temperature * factor.count), &mut scratch, &mut belief);
+                    graph.belief(port, Heat::new(self.scale.temperature * factor.count), &mut scratch, &mut belief);
                 } else {
                     belief.clear();
                     let taken = |&moved: &Score| if is_forbidden(moved) { FORBIDDEN } else { -moved };
-                    belief.extend(net.message(port).iter().map(taken));
+                    belief.extend(graph.message(port).iter().map(taken));
                 }
-                accumulate(&mut residuals[net.lanes.range(net.node_of(port))], &belief);
+                accumulate(&mut residuals[graph.lanes.range(graph.node_of(port))], &belief);
             }
         }
-        for (left, &score) in residuals.iter_mut().zip(&net.scores) {
+        for (left, &score) in residuals.iter_mut().zip(&graph.scores) {
             *left = if is_forbidden(score) { FORBIDDEN } else { *left };
         }
         residuals
     }
 
     fn border(&self, seam: usize, beliefs: &[Vec<Score>], residuals: &mut [Score]) -> Border {
-        let net = &self.frame.net;
+        let graph = &self.subproblem.graph;
         let mut border = Border { beliefs: self.vectors(), residuals: self.vectors(), ..Border::default() };
-        for (i, link) in self.frame.links[seam].iter().enumerate() {
+        for (i, link) in self.subproblem.links[seam].iter().enumerate() {
             let (node, mut belief) = (link.node as usize, beliefs[link.node as usize].clone());
             if let Some(other) = self.others.get(seam) {
                 let told = belief.iter_mut().zip(other.beliefs.get(i).1);
@@ -290,11 +292,11 @@ impl<'a> Tile<'a> {
             if let Some(own) = self.own.get(seam).filter(|_| self.clusters[node].all > 1) {
                 damp(&mut belief, own.beliefs.get(i).1, self.pace.seam_parts);
             }
-            border.beliefs.push(&net.lanes[node], &mut belief, usize::MAX);
+            border.beliefs.push(&graph.lanes[node], &mut belief, usize::MAX);
             let Clusters { here, all } = self.clusters[node];
             border.clusters.push(if link.is_home { all } else { here });
             if !link.is_home {
-                border.residuals.push(&net.lanes[node], &mut residuals[net.lanes.range(node)], usize::MAX);
+                border.residuals.push(&graph.lanes[node], &mut residuals[graph.lanes.range(node)], usize::MAX);
             }
         }
         border

@@ -65,14 +65,14 @@ impl Search<'_> {
         area
     }
 
-    /// The labels that a variable may take: its own, those offered, and some that look good.
-    fn choices(&self, variable: usize, offered: [u32; 2], count: usize, rng: &mut Rng) -> Vec<u32> {
+    /// The labels that a variable may take: its own, those proposed, and some that look good.
+    fn choices(&self, variable: usize, proposed: [u32; 2], count: usize, rng: &mut Rng) -> Vec<u32> {
         let (own, mut scores) = (self.scores[variable], Vec::new());
         let mut labels: Vec<u32> = if own.len() <= count {
             (0..own.len() as u32).collect()
         } else {
             self.conditional(variable, &mut scores);
-            [best(&scores, count.div_ceil(2)), best(own, count / 4), offered.to_vec()].concat()
+            [best(&scores, count.div_ceil(2)), best(own, count / 4), proposed.to_vec()].concat()
         };
         labels.retain(|&label| own.get(label as usize).is_some_and(|&score| !is_forbidden(score)));
         labels.push(self.labels[variable]);

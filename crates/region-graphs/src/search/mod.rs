@@ -106,7 +106,8 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Iterated conditional modes (Besag 1986): gives one own variable after another its best label, until none can gain.
+    /// Iterated conditional modes (Besag 1986): gives one own variable after another its best label, until none can
+    /// gain.
     pub fn icm(&mut self) {
         let mut queue: VecDeque<usize> = (0..self.piece.own).collect();
         let (mut is_queued, mut scores) = (vec![true; self.piece.own], Vec::new());

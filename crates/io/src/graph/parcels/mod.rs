@@ -94,6 +94,7 @@ fn largest(tiling: Tiling) -> Extent {
         link_labels: links * labels,
         cut_links,
         cut_link_labels: cut_links * labels,
+        magnitude: i16::MAX as u64,
         ..Extent::default()
     }
 }

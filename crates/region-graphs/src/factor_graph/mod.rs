@@ -41,7 +41,7 @@ pub(crate) fn clamp(message: Score) -> Score {
 /// How a factor scores the lanes at its ports.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Kernel {
-    /// One of the net's tables. Its nodes have all their labels in play.
+    /// One of the factor graph's tables. Its nodes have all their labels in play.
     Dense(u32),
     /// Two nodes lose this much if their labels differ.
     Potts(Score),
@@ -82,7 +82,7 @@ pub(crate) struct Node {
 }
 
 #[derive(Default)]
-pub(crate) struct Net<'a> {
+pub(crate) struct FactorGraph<'a> {
     pub nodes: Vec<Node>,
     pub factors: Vec<Factor>,
     pub ports: Vec<Port>,
@@ -96,8 +96,8 @@ pub(crate) struct Net<'a> {
     known_projections: BTreeMap<(Vec<u32>, Vec<usize>), u32>,
 }
 
-/// Building: add nodes and factors, then [`Net::lay`] the lanes.
-impl Net<'_> {
+/// Building: add nodes and factors, then [`FactorGraph::set_lanes`] the lanes.
+impl FactorGraph<'_> {
     pub fn add_node(&mut self, size: u32) -> u32 {
         self.nodes.push(Node { size, ..Node::default() });
         self.nodes.len() as u32 - 1
@@ -134,7 +134,7 @@ impl Net<'_> {
     }
 
     /// Gives the nodes new lanes and scores. A lane that is split off the rest takes the rest's messages with it.
-    pub fn lay(&mut self, lanes: Ragged<u32>, scores: Vec<Score>) {
+    pub fn set_lanes(&mut self, lanes: Ragged<u32>, scores: Vec<Score>) {
         let total = self.ports.iter().map(|port| lanes[port.node as usize].len()).sum();
         let (mut messages, mut at) = (vec![0; total], 0);
         for port in &mut self.ports {
@@ -165,7 +165,7 @@ impl Net<'_> {
     }
 }
 
-impl Net<'_> {
+impl FactorGraph<'_> {
     /// The ports at a node.
     #[inline]
     pub fn ports_at(&self, node: usize) -> impl Iterator<Item = usize> {

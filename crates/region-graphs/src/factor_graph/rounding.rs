@@ -2,10 +2,10 @@
 
 use seamline_model::graph::{FORBIDDEN, Score};
 
-use super::{Net, Scratch};
+use super::{FactorGraph, Scratch};
 use crate::scores::{Heat, add, argmax, is_forbidden, max};
 
-impl Net<'_> {
+impl FactorGraph<'_> {
     /// All that a node and its factors believe of it, with the best lane at 0.
     pub fn total_belief(&self, node: usize, temperature: f64) -> Vec<Score> {
         let (mut scratch, mut belief) = (Scratch::default(), Vec::new());

@@ -7,7 +7,7 @@
 
 use seamline_model::graph::{FORBIDDEN, Score};
 
-use super::{Net, Scratch, clamp};
+use super::{FactorGraph, Scratch, clamp};
 use crate::scores::{Heat, argmax, is_forbidden, max};
 
 /// What a linked node keeps for its links, against each share that it pushes. One share for each link, as if that were
@@ -20,8 +20,9 @@ struct Buffers {
     belief: Vec<Score>,
 }
 
-impl Net<'_> {
-    /// Sweeps of TRW-S, each a pass over these rising nodes and one back. In the last, linked nodes keep most of their beliefs.
+impl FactorGraph<'_> {
+    /// Sweeps of TRW-S, each a pass over these rising nodes and one back. In the last, linked nodes keep most of their
+    /// beliefs.
     pub fn sweep_cold(&mut self, nodes: &[usize], sweeps: u32) {
         let mut buffers = Buffers::default();
         for sweep in 1..=sweeps {
@@ -32,8 +33,8 @@ impl Net<'_> {
 
     fn visit_cold(&mut self, node: usize, is_forward: bool, keeps: bool, buffers: &mut Buffers) {
         // Whether a port's factor has a node behind this one, and whether it has one ahead.
-        let sides = |net: &Net<'_>, port: usize| {
-            let [first, last] = net.factor_of(port).ends.map(|end| end as usize != node);
+        let sides = |graph: &FactorGraph<'_>, port: usize| {
+            let [first, last] = graph.factor_of(port).ends.map(|end| end as usize != node);
             if is_forward { (first, last) } else { (last, first) }
         };
         let (ports, mut ahead) = (self.ports_of.range(node), 0);

@@ -11,7 +11,7 @@ use seamline_model::Isa;
 use seamline_model::graph::{FORBIDDEN, Score};
 use seamline_model::math::{exp, ln};
 
-use super::{Factor, Kernel, Net};
+use super::{Factor, FactorGraph, Kernel};
 use crate::lanes::{REST, align, has_rest};
 use crate::scores::{Heat, add, distance, is_forbidden, max};
 
@@ -24,7 +24,7 @@ pub(crate) struct Scratch {
     isa: Option<Isa>,
 }
 
-impl Net<'_> {
+impl FactorGraph<'_> {
     /// What a port's factor believes of its node, leaving out the port's own message.
     pub fn belief(&self, port: usize, heat: Heat, scratch: &mut Scratch, out: &mut Vec<Score>) {
         let factor = self.factor_of(port);
@@ -149,7 +149,7 @@ impl Net<'_> {
     }
 
     /// The most that a factor's belief in a lane of a node differs from these probabilities.
-    pub fn dispute(&self, node: usize, temperature: f64, probabilities: &[f64]) -> f64 {
+    pub fn disagreement(&self, node: usize, temperature: f64, probabilities: &[f64]) -> f64 {
         let (mut scratch, mut belief) = (Scratch::default(), Vec::new());
         let dispute = |port: usize| {
             let heat = self.heat_of(port, temperature);
@@ -202,17 +202,17 @@ mod tests {
             temperature in prop_oneof![Just(0.0), 10.0..2000.0],
         ) {
             // Label 5 is in no palette of either end, so that two rests always have a label in common.
-            let (shift, mut net, mut lanes) = (u32::from(is_spoke), Net::default(), Ragged::default());
-            net.add_factor(if is_spoke { Kernel::Spoke(cost) } else { Kernel::Potts(cost) });
+            let (shift, mut graph, mut lanes) = (u32::from(is_spoke), FactorGraph::default(), Ragged::default());
+            graph.add_factor(if is_spoke { Kernel::Spoke(cost) } else { Kernel::Potts(cost) });
             for (mask, shift) in masks.into_iter().zip([0, shift]) {
-                let node = net.add_node(LABELS + shift);
-                net.add_port(node);
+                let node = graph.add_node(LABELS + shift);
+                graph.add_port(node);
                 let some = (0..LABELS - 1).filter(|label| mask >> label & 1 == 1).map(|label| label + shift);
                 if mask >= 128 { lanes.push(0..LABELS + shift) } else { lanes.push((0..shift).chain(some).chain([REST])) }
             }
-            net.connect();
-            net.lay(lanes.clone(), vec![0; lanes.items.len()]);
-            net.resume(messages);
+            graph.connect();
+            graph.set_lanes(lanes.clone(), vec![0; lanes.items.len()]);
+            graph.resume(messages);
 
             let entry = |a: u32, b: u32| {
                 let (first, second) = (members(&lanes[0], a, LABELS), members(&lanes[1], b, LABELS + shift));
@@ -221,10 +221,10 @@ mod tests {
             };
             let (heat, mut fast) = (Heat::new(temperature), Vec::new());
             for port in [0, 1] {
-                net.belief(port, heat, &mut Scratch::default(), &mut fast);
+                graph.belief(port, heat, &mut Scratch::default(), &mut fast);
                 for (&lane, &fast) in lanes[port].iter().zip(&fast) {
                     let term = |(&other, &message)| add(message, if port == 0 { entry(lane, other) } else { entry(other, lane) });
-                    let plain = heat.soft_max(&lanes[1 - port].iter().zip(net.message(1 - port)).map(term).collect::<Vec<_>>());
+                    let plain = heat.soft_max(&lanes[1 - port].iter().zip(graph.message(1 - port)).map(term).collect::<Vec<_>>());
                     let error = if heat.is_cold() { 0 } else { 8 };
                     prop_assert!(fast.max(plain) < FORBIDDEN / 2 || (fast - plain).abs() <= error, "{fast} is not {plain}");
                 }

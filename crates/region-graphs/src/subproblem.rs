@@ -1,7 +1,7 @@
-//! A tile's piece as a [`Net`].
+//! A tile's piece as a [`FactorGraph`].
 //!
-//! The net holds the regions that the tile owns. Its nodes are the piece's variables, then centres, then joints. A ghost
-//! is a copy without scores, which a *link* ties to the variable in its home tile.
+//! The factor graph holds the regions that the tile owns. Its nodes are the piece's variables, then centres, then
+//! joints. A ghost is a copy without scores, which a *link* ties to the variable in its home tile.
 //!
 //! A robust P^n region becomes a *centre* with a spoke to each member. The centre either names a label, and each member
 //! that lacks it pays the cost, or gives up and pays the cap. Its best choice scores as the region does.
@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use seamline_model::TileId;
 use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Table};
 
+use crate::factor_graph::{FactorGraph, Kernel};
 use crate::lanes::REST;
-use crate::net::{Kernel, Net};
 use crate::projection::{each_labeling, entries};
 use crate::ragged::Ragged;
 use crate::scores::{max, widen};
@@ -38,13 +38,13 @@ pub(crate) enum Source<'a> {
     Nothing,
 }
 
-pub(crate) struct Frame<'a> {
+pub(crate) struct Subproblem<'a> {
     pub piece: &'a Piece,
-    pub net: Net<'a>,
+    pub graph: FactorGraph<'a>,
     pub sources: Vec<Source<'a>>,
     /// For each neighbour, the links to it, in the order in which it lists them too.
     pub links: Vec<Vec<Link>>,
-    /// The nodes' own scores in the net's lanes, if it was laid with multipliers.
+    /// The nodes' own scores in the factor graph's lanes, if it has multipliers.
     pub own_scores: Vec<Score>,
     /// What each link has added to its node's scores, end to end.
     pub multipliers: Vec<Score>,
@@ -53,14 +53,14 @@ pub(crate) struct Frame<'a> {
     pub extra_bits: u32,
 }
 
-impl<'a> Frame<'a> {
+impl<'a> Subproblem<'a> {
     /// The piece's variables and the links between them and their copies, without any factor.
-    pub fn bare(piece: &'a Piece, neighbours: &[TileId], extra_bits: u32) -> Frame<'a> {
-        let mut net = Net::default();
+    pub fn bare(piece: &'a Piece, neighbours: &[TileId], extra_bits: u32) -> Subproblem<'a> {
+        let mut graph = FactorGraph::default();
         for variable in &piece.variables {
-            net.add_node(variable.labels);
+            graph.add_node(variable.labels);
         }
-        net.tables = piece.tables.iter().map(|table| widened(table, extra_bits)).collect();
+        graph.tables = piece.tables.iter().map(|table| widened(table, extra_bits)).collect();
         let mut sources: Vec<_> = piece.own_scores().map(Source::Variable).collect();
         sources.resize(piece.variables.len(), Source::Nothing);
 
@@ -77,12 +77,12 @@ impl<'a> Frame<'a> {
         for links in &mut links {
             links.sort_unstable_by_key(|link| piece.variables[link.node as usize].number);
             links.dedup();
-            links.iter().for_each(|link| net.nodes[link.node as usize].links += 1);
+            links.iter().for_each(|link| graph.nodes[link.node as usize].links += 1);
         }
-        Frame {
+        Subproblem {
             piece,
-            first_joint: net.nodes.len(),
-            net,
+            first_joint: graph.nodes.len(),
+            graph,
             sources,
             links,
             own_scores: Vec::new(),
@@ -107,11 +107,11 @@ impl<'a> Frame<'a> {
 
         let centres =
             piece.own_regions().filter(|region| matches!(region.table, Table::Robust { .. }) && !is_dense(region));
-        self.first_joint = self.net.nodes.len() + centres.count();
+        self.first_joint = self.graph.nodes.len() + centres.count();
 
         let mut firsts = Vec::new();
         for region in piece.own_regions() {
-            firsts.push(self.net.factors.len() as u32);
+            firsts.push(self.graph.factors.len() as u32);
             match region.table {
                 Table::Potts { cost } if !is_dense(region) => self.add_potts(&region.scope, cost),
                 Table::Robust { cost, cap } if !is_dense(region) => _ = self.add_star(region, cost, cap),
@@ -124,7 +124,7 @@ impl<'a> Frame<'a> {
             let others = if is_home { &joint.copies[..] } else { std::slice::from_ref(&joint.home) };
             for &other in others {
                 self.links[place(neighbours, other)].push(Link { node, is_home });
-                self.net.nodes[node as usize].links += 1;
+                self.graph.nodes[node as usize].links += 1;
             }
         }
         firsts
@@ -132,21 +132,21 @@ impl<'a> Frame<'a> {
 
     pub fn add_node(&mut self, size: u32, source: Source<'a>) -> u32 {
         self.sources.push(source);
-        self.net.add_node(size)
+        self.graph.add_node(size)
     }
 
     pub fn add_potts(&mut self, ends: &[u32], cost: Score) {
-        self.net.add_factor(Kernel::Potts(cost << self.extra_bits));
-        ends.iter().for_each(|&end| self.net.add_port(end));
+        self.graph.add_factor(Kernel::Potts(cost << self.extra_bits));
+        ends.iter().for_each(|&end| self.graph.add_port(end));
     }
 
     /// Adds a centre, which it gives, and a spoke for each variable of the region.
     pub fn add_star(&mut self, region: &Region, cost: Score, cap: Score) -> u32 {
         let centre = self.add_node(self.piece.sizes(region).max().unwrap_or(1) + 1, Source::Centre { cap });
         for &member in &region.scope {
-            self.net.add_factor(Kernel::Spoke(cost << self.extra_bits));
-            self.net.add_port(member);
-            self.net.add_port(centre);
+            self.graph.add_factor(Kernel::Spoke(cost << self.extra_bits));
+            self.graph.add_port(member);
+            self.graph.add_port(centre);
         }
         centre
     }
@@ -154,20 +154,20 @@ impl<'a> Frame<'a> {
     fn add_dense(&mut self, region: &Region, tied: &[usize], joints: &[Joint]) {
         let sizes: Vec<u32> = self.piece.sizes(region).collect();
         let table = self.table(region);
-        self.net.add_factor(Kernel::Dense(table));
+        self.graph.add_factor(Kernel::Dense(table));
         for (place, &variable) in region.scope.iter().enumerate() {
-            self.net.add_dense_port(variable, &sizes, &[place]);
+            self.graph.add_dense_port(variable, &sizes, &[place]);
         }
         let place =
             |number: &u64| region.scope.iter().position(|&v| self.piece.variables[v as usize].number == *number);
         for &joint in tied {
             let places: Option<Vec<usize>> = joints[joint].scope.iter().map(place).collect();
             let places = places.expect("a joint is over some of its regions' variables");
-            self.net.add_dense_port((self.first_joint + joint) as u32, &sizes, &places);
+            self.graph.add_dense_port((self.first_joint + joint) as u32, &sizes, &places);
         }
     }
 
-    /// A region's place among the net's tables. A structured one is written out.
+    /// A region's place among the factor graph's tables. A structured one is written out.
     pub fn table(&mut self, region: &Region) -> u32 {
         if let Table::Dense(table) = region.table {
             return table;
@@ -179,22 +179,22 @@ impl<'a> Frame<'a> {
     }
 
     pub fn add_table(&mut self, table: Vec<Score>) -> u32 {
-        self.net.tables.push(table.into());
-        self.net.tables.len() as u32 - 1
+        self.graph.tables.push(table.into());
+        self.graph.tables.len() as u32 - 1
     }
 
     pub fn add_cycle(&mut self, cycle: &Cycle) {
         let table = self.add_table(vec![0; entries(cycle.sizes.clone()) as usize]);
-        self.net.add_factor(Kernel::Dense(table));
+        self.graph.add_factor(Kernel::Dense(table));
         for (joint, places) in &cycle.sides {
-            self.net.add_dense_port((self.first_joint + joint) as u32, &cycle.sizes, places);
+            self.graph.add_dense_port((self.first_joint + joint) as u32, &cycle.sizes, places);
         }
     }
 
     /// A lane for every label of every node that is in use.
     pub fn all_lanes(&self) -> Ragged<u32> {
         let mut lanes = Ragged::default();
-        for (i, node) in self.net.nodes.iter().enumerate() {
+        for (i, node) in self.graph.nodes.iter().enumerate() {
             if self.is_idle(i) { lanes.push([REST]) } else { lanes.push(0..node.size) }
         }
         lanes
@@ -202,20 +202,20 @@ impl<'a> Frame<'a> {
 
     /// The nodes that are in use.
     pub fn in_order(&self) -> Vec<usize> {
-        (0..self.net.nodes.len()).filter(|&node| !self.is_idle(node)).collect()
+        (0..self.graph.nodes.len()).filter(|&node| !self.is_idle(node)).collect()
     }
 
     /// Whether a node is a ghost that only other tiles' regions hold.
     pub fn is_idle(&self, node: usize) -> bool {
-        (self.piece.own..self.piece.variables.len()).contains(&node) && self.net.nodes[node].links == 0
+        (self.piece.own..self.piece.variables.len()).contains(&node) && self.graph.nodes[node].links == 0
     }
 
     /// The nodes' own scores in these lanes.
     pub fn scores(&self, lanes: &Ragged<u32>) -> Vec<Score> {
         let mut scores = Vec::with_capacity(lanes.items.len());
         for (node, (lanes, &source)) in lanes.iter().zip(&self.sources).enumerate() {
-            if !self.own_scores.is_empty() && self.net.lanes[node] == *lanes {
-                scores.extend(&self.own_scores[self.net.lanes.range(node)]);
+            if !self.own_scores.is_empty() && self.graph.lanes[node] == *lanes {
+                scores.extend(&self.own_scores[self.graph.lanes.range(node)]);
                 continue;
             }
             let score = |&label: &u32| match source {

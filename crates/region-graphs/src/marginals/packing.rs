@@ -80,9 +80,10 @@ impl Plan {
 
         let given: u64 = district.own_regions().map(|region| plain_entries(&district.joined, region)).sum();
         let budget = entries_max(district.joined.own as u64).min(GROWTH_MAX * given);
-        let tile_budget = UNEVENNESS_MAX * budget / district.pieces.len() as u64;
+
         let is_lone_tile = district.pieces.len() == 1 && district.is_isolated();
         let unsplit_budget = if is_lone_tile { EXACT_ENTRIES_MAX.max(budget) } else { budget };
+        let tile_budget = UNEVENNESS_MAX * unsplit_budget / district.pieces.len() as u64;
         let mut best = Plan::new(district, &by_fill, ClusterSizes::least(header));
         for turns in [by_fill, by_number] {
             for merged_max in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {

@@ -47,6 +47,8 @@ const WORST_SHARD_BYTES_MAX: u64 = 256 << 20;
 const SHARDS_IN_TRANSIT: u64 = 6;
 /// A tile's log is taken to hold so many usual records, its result included.
 const USUAL_RECORDS_LOGGED: u64 = 3;
+/// A tile that keeps a state is taken to work for so many rounds in all.
+const USUAL_AWAKE_ROUNDS: u32 = 64;
 /// What is usual is a mean over many tiles. So many of any job's tiles are counted for the worst data.
 const WORST_TILES: u32 = 64;
 /// Beyond this many shards the leader's work for a round would begin to show.
@@ -57,6 +59,10 @@ const TILE_OVERHEAD_BYTES: u64 = 256;
 const SHARD_OVERHEAD_BYTES: u64 = 4096;
 /// Shards take turns to save their states. Even when all logs are long, only one in so many does in a round.
 pub const STAGGER: u32 = 4;
+/// The other nodes share the replay of a dead node's shards, so more nodes can afford a longer one. It has its usual
+/// length for every so many nodes, until they outnumber the shards that one node has.
+const NODES_PER_REPLAY: u32 = 8;
+const REPLAY_FACTOR_MAX: u32 = 4;
 /// A job is long if it would keep the whole cluster busy for more than this.
 const BRIEF_MAX: Duration = Duration::from_secs(2);
 /// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
@@ -69,6 +75,7 @@ pub struct Plan {
     pub shards: u32,
     pub window: Round,
     pub replicas: u32,
+    /// For how many rounds a shard works before it logs its tiles' states.
     pub replay_rounds: u32,
     /// Whether tiles' states are ever logged. Without them the log serves results, but cannot restore a shard.
     pub resumable: bool,
@@ -90,6 +97,9 @@ impl Plan {
             alone: config.is_alone(),
             is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
         };
+        if !plan.sheds() {
+            plan.replay_rounds *= (nodes.len() as u32 / NODES_PER_REPLAY).clamp(1, REPLAY_FACTOR_MAX);
+        }
         let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
         let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
         let tiles_max = nodes.iter().map(|node| plan.tiles_in_a_shard(node)).max().unwrap_or(1);
@@ -261,7 +271,8 @@ impl Plan {
         }
         let guessed = self.usual_record_bytes().saturating_mul(USUAL_RECORDS_LOGGED);
         let log = self.outline.sample.map_or(guessed, |sample| sample.log_bytes);
-        let state = if self.resumable { self.expected_state_bytes() } else { 0 };
+        let logs_states = self.resumable && self.replay_rounds <= USUAL_AWAKE_ROUNDS;
+        let state = if logs_states { self.expected_state_bytes() } else { 0 };
         let bytes = log.saturating_add(state).saturating_mul(self.tiles_max());
         self.with_worst_tiles(bytes.saturating_add(bytes / 4), self.worst_copy_disk())
     }

@@ -43,6 +43,9 @@ struct Speed {
     seconds: f64,
     asked: f64,
     awake: f64,
+    /// The bytes of the states that came of all advancing so far, and its seconds.
+    all_state_bytes: f64,
+    all_seconds: f64,
 }
 
 /// How many tiles make a task: of all that are asked, and of those that turn out to be awake.
@@ -56,7 +59,7 @@ pub struct Run {
     pub id: RunId,
     pub header: Arc<Header>,
     runners: BTreeMap<Shard, (Runner, Account)>,
-    /// Oldest round first, so that work done ahead never holds up the frontier.
+    /// The shards that have a step to take. The oldest round comes first, so that work done ahead never holds up the frontier.
     pub ready: BTreeSet<(Round, NextStep, Shard)>,
     /// Every shard, by the round that it is on.
     rounds: BTreeSet<(Round, Shard)>,
@@ -79,22 +82,21 @@ pub struct Run {
 
 impl Run {
     pub fn new(id: RunId, header: Arc<Header>) -> Run {
-        let (runners, ready, rounds, resident, served, speeds) = Default::default();
         Run {
             id,
             header,
-            runners,
-            ready,
-            rounds,
-            resident,
+            runners: BTreeMap::new(),
+            ready: BTreeSet::new(),
+            rounds: BTreeSet::new(),
+            resident: BTreeSet::new(),
             waiting: BTreeSet::new(),
             loading: 0,
             owed_borders: Vec::new(),
             tile_bytes: 0,
             kept_bytes: 0,
             offered: 0,
-            served,
-            speeds,
+            served: Duration::ZERO,
+            speeds: Default::default(),
         }
     }
 
@@ -144,10 +146,14 @@ impl Run {
         };
         let is_waiting = runner.is_waiting();
         let old = std::mem::take(old);
-        self.strike(shard, &old);
-        self.ready.extend(new.place_in_line(shard));
+        self.unindex(shard, &old);
+        if let Some(place) = new.place_in_line(shard) {
+            self.ready.insert(place);
+        }
         self.rounds.insert((new.next, shard));
-        self.resident.extend((new.tile_bytes > 0).then_some((new.next, shard)));
+        if new.tile_bytes > 0 {
+            self.resident.insert((new.next, shard));
+        }
         if is_waiting {
             self.waiting.insert(shard);
         }
@@ -158,7 +164,7 @@ impl Run {
         Some(result)
     }
 
-    fn strike(&mut self, shard: Shard, account: &Account) {
+    fn unindex(&mut self, shard: Shard, account: &Account) {
         if let Some(place) = account.place_in_line(shard) {
             self.ready.remove(&place);
         }
@@ -191,12 +197,16 @@ impl Run {
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
             runner.discard(cx);
-            self.strike(shard, &account);
+            self.unindex(shard, &account);
         }
     }
 
     pub fn note_speed(&mut self, took: Duration, paid: &Repayment) {
         let speed = &mut self.speeds[paid.round.min(2) as usize];
+        let state_bytes: usize =
+            paid.steps.iter().filter_map(|(_, step)| step.as_ref()).map(|step| step.state.len()).sum();
+        speed.all_state_bytes += state_bytes as f64;
+        speed.all_seconds += took.as_secs_f64();
         let keep = 7.0 / 8.0;
         speed.seconds = speed.seconds * keep + took.as_secs_f64();
         speed.asked = speed.asked * keep + paid.steps.len() as f64;
@@ -229,6 +239,9 @@ impl Run {
         let usual_pace = paces.iter().sum::<Duration>() / paces.len().max(1) as u32;
         let busy = self.speed(frontier).filter(|speed| speed.awake >= 1.0);
         let tile_time = busy.map(|speed| Duration::from_secs_f64(speed.seconds / speed.awake) / threads);
+        // In round 1 a tile is lent without a state, and may come back with a dense one.
+        let rate_max = cx.config.loan_bytes_per_second as f64;
+        let returns_much = frontier == 1 && self.speeds[1].all_state_bytes > self.speeds[1].all_seconds * rate_max;
         let mut load = Load { frontier, tile_time, ..Load::default() };
         for (&shard, (runner, account)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
@@ -236,8 +249,8 @@ impl Run {
             let can_lend =
                 matches!(runner.next_step(), Some(NextStep::Begin | NextStep::Continue)) && runner.next == frontier;
             // Dense states take longer to send there and back than to advance.
-            let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * cx.config.loan_bytes_per_second as f64;
-            if can_lend && runner.may_lend() && account.tile_bytes as f64 <= bytes_max {
+            let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * rate_max;
+            if can_lend && runner.may_lend() && account.tile_bytes as f64 <= bytes_max && !returns_much {
                 load.backlog += self.ask_time(frontier) * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;

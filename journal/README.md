@@ -39,6 +39,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Districts](districts.md) | How a graph of 200,000 variables gets the search that one of 200 does |
 | [Labels in play](labels-in-play-on-a-graph.md) | How 9 kB a variable fit into 1.3 |
 | [Marginals](marginals-of-a-region-graph.md) | Which entropy is accurate, and still a bound |
+| [Separators](separators.md) | How marginals stay as good in a graph of 200,000 variables as in one of 200 |
 | [Learning](learning-on-region-graphs.md) | What to learn when a factor is any table, and how much entropy it has |
 
 | Data in and out | |
@@ -102,3 +103,4 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |
 | [The simplifying pass](simplifying.md) | What a second reading removed, and the bugs that it found |
+| [One typed layer](one-typed-layer.md) | What six programs can share, and why four seam protocols stay apart |

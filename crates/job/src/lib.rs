@@ -10,7 +10,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `model` | What a MODEL argument means, and what is known of it without opening it |
-//! | `task` | What is to be done with it, and the program that does that |
+//! | `goal`, `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
 //! | `engine` | The fingerprint of this build, to which every job is pinned |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
@@ -19,7 +19,7 @@
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
 //! | `evaluate` | How well a finished map matches its annotations |
-//! | `sketch` | From some of them to a small picture |
+//! | `sketch` | From some tiles' outputs to a small picture |
 
 #![forbid(unsafe_code)]
 

@@ -38,37 +38,41 @@ impl<'a> Lockstep<'a> {
 
     /// Runs the next round.
     pub fn step(&mut self) -> Result<&Decision, InputError> {
-        let (program, round) = (self.program, self.decisions.len() as Round);
-        let tiles = || (0..program.tiles()).map(|tile| (tile as usize, TileId(tile)));
-        let directive = round.checked_sub(program.lag()).map_or(&[][..], |r| &self.decisions[r as usize].directive);
-
-        let (mut records, mut sums) = (self.records.clone(), Bytes::new());
-        for (i, tile) in tiles() {
-            let inbox = if round == 0 { Vec::new() } else { self.inbox(tile) };
-            let (record, state, partial_sums) = (&self.records[i], &self.states[i], &self.partial_sums[i]);
-            if let Some(step) =
-                program.advance(Turn { tile, round, directive, record, state, inbox: &inbox, partial_sums })?
-            {
-                (records[i], self.states[i]) = (step.record, step.state);
-                sums = if step.transient_sums.is_empty() { sums } else { program.merge(&sums, &step.transient_sums) };
-            }
+        let round = self.decisions.len() as Round;
+        let mut total = self.advance(round)?;
+        for (i, record) in self.records.iter().enumerate() {
+            let tile = TileId(i as u32);
+            self.partial_sums[i] = self.program.partial_sums(tile, record, &self.inbox(tile));
+            total = self.program.merge(&total, &self.partial_sums[i]);
         }
-        self.records = records;
-
-        self.partial_sums =
-            tiles().map(|(i, tile)| program.partial_sums(tile, &self.records[i], &self.inbox(tile))).collect();
-        let partial_sums =
-            self.partial_sums.iter().fold(Bytes::new(), |sum, partial_sums| program.merge(&sum, partial_sums));
-        let total = program.merge(&partial_sums, &sums);
-        let recalled = &self.decisions[program.needs().controller_states(round).start as usize..];
-        let controller_states: Vec<u8> =
-            recalled.iter().flat_map(|decision| &decision.controller_state).copied().collect();
-        let decision = program.decide(round, &controller_states, &total);
+        let recalled = &self.decisions[self.program.needs().controller_states(round).start as usize..];
+        let states: Vec<u8> = recalled.iter().flat_map(|decision| &decision.controller_state).copied().collect();
+        let decision = self.program.decide(round, &states, &total);
         if decision.best_round == round {
             self.best = self.records.iter().map(|record| record.output.clone()).collect();
         }
         self.decisions.push(decision);
         Ok(&self.decisions[round as usize])
+    }
+
+    /// Advances every tile from the records of the round before, and gives the total of their transient sums.
+    fn advance(&mut self, round: Round) -> Result<Bytes, InputError> {
+        let directed = round.checked_sub(self.program.lag());
+        let directive = directed.map_or(&[][..], |directed| &self.decisions[directed as usize].directive);
+        let mut records = self.records.clone();
+        let mut total = Bytes::new();
+        for (i, record) in self.records.iter().enumerate() {
+            let tile = TileId(i as u32);
+            let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
+            let (state, partial_sums) = (&self.states[i], &self.partial_sums[i]);
+            let turn = Turn { tile, round, directive, record, state, inbox, partial_sums };
+            let Some(step) = self.program.advance(turn)? else { continue };
+            records[i] = step.record;
+            self.states[i] = step.state;
+            total = self.program.merge(&total, &step.transient_sums);
+        }
+        self.records = records;
+        Ok(total)
     }
 
     /// The decision of every round so far, from round 0.

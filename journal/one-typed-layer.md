@@ -34,7 +34,7 @@ quantised messages stay in their own packing, because a tile reads them in place
 
 The fourth row looked like a loss, so we profiled it: no encoding or decoding is among the 25 dearest functions.
 
-**Our wrong guess** was that this would delete code. It added about 200 lines. The layer and the controller take 330, and a struct for a report is longer than
+**Our wrong guess** was that this would delete code. It added about 200 lines. The layer and the controller take 280, and a struct for a report is longer than
 the JSON that it replaces. We kept it for the checks, and for having the endings in one table.
 
 ## The four seam protocols

@@ -37,7 +37,7 @@ SIZES
 ## What went wrong
 - **Our first separators made `regions:2400,labels=2` swing for 50 rounds,** and we began to try damping and momentum. The cause was the order of a pass. A separator was visited before the heads that
   come into its bucket, and so matched beliefs that were out of date. With the heads first nothing swings, and Grids_15 converges in 4 rounds instead of 51. Damping was not needed.
-- **Momentum in tiles that have neighbours** changed no bound, and mostly took more rounds.
+- **Momentum in tiles that have neighbours** changed no bound, and cost rounds as often as it saved them.
 - **A large graph with few labels pays.** A round of `regions:30000` with 2 or 6 labels takes four times as long. With 6 labels, 2,400 variables then converge in 16 rounds, where 80 had
   not been enough; with 2 labels the bound gains under 2 nats in 4,335. With 180 labels nothing changes. Spending entries only where the looseness is high would mend that, and is not built.
 - **Tiles of 32 gain next to nothing,** since their buckets are split by seams, and a separator does not cross one.

@@ -8,13 +8,33 @@ use seamline_model::LABELS_MAX;
 
 use super::EDGE;
 use super::block::Block;
-use super::palette::{Palette, Place, Translation, batch};
+use super::palette::{Palette, Run, TOGETHER, Translation};
 use crate::penalty::{Contenders, Penalty, Rows, VECTORS_MAX, Way, level};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones};
 use crate::units::Units;
 
 /// An outgoing message, the strength of its edge, and the edge's place among the receiver's messages.
-type Edge<'a, W> = Place<'a, W>;
+type Edge<'a, W> = (&'a [Lanes<W>], W, usize);
+
+/// The messages that are sent over one side of a block, and the strengths of their edges.
+#[derive(Clone, Copy)]
+pub(super) struct Outgoing<'a, W> {
+    pub messages: (&'a [Lanes<W>], Run),
+    pub strengths: (&'a [W], Run),
+}
+
+impl<'a, W: Word> Outgoing<'a, W> {
+    /// That of the `i`th edge, in so many vectors.
+    #[inline(always)]
+    fn message(self, i: usize, vectors: usize) -> &'a [Lanes<W>] {
+        &self.messages.0[self.messages.1.at(i) * vectors..][..vectors]
+    }
+
+    #[inline(always)]
+    fn strength(self, i: usize) -> W {
+        self.strengths.0[self.strengths.1.at(i)]
+    }
+}
 
 /// The edges from one block to the one beside it.
 pub(super) struct Crossing<'a, W> {
@@ -33,15 +53,45 @@ impl<'a, W: Word> Crossing<'a, W> {
         Crossing { units, penalty, sender: &sender.palette, receiver, way }
     }
 
-    /// As [`Penalty::send`], for up to a block's side of `edges`. Returns the sum of the constants taken off.
+    /// As [`Penalty::send`], to the `places` among the receiver's `messages`. Returns the sum of the constants taken off.
     #[inline(always)]
-    pub fn send<'b, S: Simd>(&self, edges: impl Iterator<Item = Edge<'b, W>>, messages: &mut [Lanes<W>]) -> i64 {
-        let (edges, count) = batch(edges);
-        let Some(rows) = self.penalty.rows(self.way) else {
-            Translation::new(self.sender, self.receiver).apply_batch::<S>(&edges[..count], messages);
-            return 0;
-        };
-        self.send_by_table::<S>(rows, &edges[..count], messages)
+    pub fn send<S: Simd>(&self, outgoing: Outgoing<'_, W>, messages: &mut [Lanes<W>], places: Run) -> i64 {
+        let (m, n) = (self.sender.vectors(), self.receiver.vectors());
+        if let Some(rows) = self.penalty.rows(self.way) {
+            let mut all = [(&[][..], W::ZERO, 0); EDGE];
+            for (i, edge) in all[..places.count].iter_mut().enumerate() {
+                *edge = (outgoing.message(i, m), outgoing.strength(i), places.at(i));
+            }
+            return self.send_by_table::<S>(rows, &all[..places.count], messages);
+        }
+        // Most palettes are small, and get a copy of the loops in which their sizes are known.
+        S::apart(
+            #[inline(always)]
+            || match [m, n] {
+                [1, 1] => self.translate::<S, 1>(outgoing, messages, places, [1, 1]),
+                [1, 2] => self.translate::<S, 2>(outgoing, messages, places, [1, 2]),
+                [2, 1..=2] => self.translate::<S, 2>(outgoing, messages, places, [2, n]),
+                [..=4, ..=4] => self.translate::<S, 4>(outgoing, messages, places, [m, n]),
+                _ => self.translate::<S, VECTORS_MAX>(outgoing, messages, places, [m, n]),
+            },
+        );
+        0
+    }
+
+    /// Under Potts, from `m` vectors to `n`.
+    #[inline(always)]
+    fn translate<S: Simd, const VECTORS: usize>(
+        &self,
+        outgoing: Outgoing<'_, W>,
+        messages: &mut [Lanes<W>],
+        places: Run,
+        [m, n]: [usize; 2],
+    ) {
+        // Only a palette of all labels has padding.
+        let padding = |i| if self.receiver.is_whole() { outgoing.strength(i) } else { W::ZERO };
+        let message = |i| (outgoing.message(i, m), padding(i));
+        let translation = Translation::<W, VECTORS>::between(self.sender, self.receiver);
+        translation.apply_sized::<S>(places.count, message, |i| places.at(i), messages, [m, n]);
     }
 
     #[inline(always)]
@@ -95,8 +145,14 @@ impl<'a, W: Word> Crossing<'a, W> {
                 diagonals.push(load(diagonal).mul(splat(strength)).add(load(outgoing)).lanes());
             }
         }
-        let places = diagonals.chunks_exact(m).zip(edges).map(|(diagonal, &(_, _, place))| (diagonal, W::MAX, place));
-        Translation::new(self.sender, self.receiver).apply_all::<S>(places, messages);
+        let diagonal = |i| (&diagonals[i * m..][..m], W::MAX);
+        Translation::new(self.sender, self.receiver).apply_sized::<S>(
+            edges.len(),
+            diagonal,
+            |i| edges[i].2,
+            messages,
+            [m, n],
+        );
 
         let merged = self.merge_rows::<S>(rows, &contenders[..edges.len()]);
         let message = &mut [splat(W::ZERO); VECTORS_MAX][..n];
@@ -128,10 +184,19 @@ impl<'a, W: Word> Crossing<'a, W> {
                 None if self.sender.is_whole() => model.row(lane),
                 None => &rows.rest,
             };
-            places.push((row, self.penalty.largest, lane));
+            places.push((row, lane));
         }
         let mut merged = vec![[W::ZERO; LANES]; lanes * self.receiver.vectors()];
-        Translation::from_labels(self.units.labels, self.receiver).apply_all::<S>(places.iter().copied(), &mut merged);
+        // The last row is repeated to fill a group, since a group takes less time than one row alone.
+        let place = |i: usize| places[i.min(places.len() - 1)];
+        let count = if self.receiver.is_whole() { places.len() } else { places.len().next_multiple_of(TOGETHER) };
+        let row = |i| (place(i).0, self.penalty.largest);
+        Translation::from_labels(self.units.labels, self.receiver).apply_all::<S>(
+            count,
+            row,
+            |i| place(i).1,
+            &mut merged,
+        );
         merged
     }
 }
@@ -200,15 +265,20 @@ mod tests {
 
             let mut first = None;
             for isa in Isa::available() {
-                let (mut across, mut inside) = (vec![[0; LANES]; receiver.vectors()], outgoing.clone());
+                // The one message is sent often enough to take both the fast way and the way of what is left over.
+                let same = Run { first: 0, step: 0, count: TOGETHER + 1 };
+                let mut across = vec![[0; LANES]; same.count * receiver.vectors()];
+                let mut inside = outgoing.clone();
                 let constants = vectorised!(isa, S => {
                     let table = sender.merge::<S, u16>(&units.penalty, labels);
                     let block = Block { table, ..Block::empty(shape.rect(), sender.clone()) };
                     let crossing = Crossing::new(&block, &receiver, way, &units);
-                    let edge = [(&outgoing[..], STRENGTH, 0)].into_iter();
-                    [crossing.send::<S>(edge, &mut across), crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
+                    let edges = Outgoing { messages: (&outgoing, same), strengths: (&[STRENGTH], same) };
+                    let all = crossing.send::<S>(edges, &mut across, Run::packed(same.count));
+                    [all / same.count as i64, crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
                 });
-                prop_assert!(is_right(&receiver, &across, constants[0]) && is_right(&sender, &inside, constants[1]));
+                prop_assert!(across.chunks(receiver.vectors()).all(|message| is_right(&receiver, message, constants[0])));
+                prop_assert!(is_right(&sender, &inside, constants[1]));
                 prop_assert_eq!(&*first.get_or_insert(across.clone()), &across, "the padding differs under {}", isa);
             }
         }

@@ -14,7 +14,7 @@ impl Client {
     /// Adds a user, whose token is not to be had again.
     pub fn add_user(&self, name: &str, role: Role, priority: Priority) -> Result<Token, Error> {
         let request = UserRequest { key: random_key(), name: name.into(), role, priority };
-        let reply: Value = self.runtime.block_on(self.cluster()?.post("users", &request))?;
+        let reply: Value = self.wait(self.cluster()?.post("users", &request))?;
         reply["token"].as_str().unwrap_or_default().parse().map_err(Error::Unavailable)
     }
 
@@ -25,19 +25,19 @@ impl Client {
 
     /// All users there have been, by name.
     pub fn users(&self) -> Result<Vec<User>, Error> {
-        self.runtime.block_on(self.cluster()?.call(Method::GET, "users"))
+        self.wait(self.cluster()?.call(Method::GET, "users"))
     }
 
     /// Takes back a user's token. The user's jobs go on.
     pub fn revoke_user(&self, name: &str) -> Result<(), Error> {
         let escaped: String = name.bytes().map(|byte| format!("%{byte:02x}")).collect();
-        self.runtime.block_on(self.cluster()?.call::<Value>(Method::DELETE, &format!("users/{escaped}"))).map(drop)
+        self.wait(self.cluster()?.call::<Value>(Method::DELETE, &format!("users/{escaped}"))).map(drop)
     }
 
     pub(super) fn cluster(&self) -> Result<&Remote, Error> {
         match &self.place {
             Place::Cluster(remote) => Ok(remote),
-            Place::Alone(..) => Err(Error::Invalid("only a cluster has users".into())),
+            Place::Alone(..) => Err(Error::Invalid("only a cluster can be asked that".into())),
         }
     }
 }

@@ -7,47 +7,49 @@ use seamline_model::{Label, Record, Rect, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
+use crate::directive::Directive;
 
 #[derive(Serialize, Deserialize)]
 struct Receipt {
+    /// The round of the visit that made the labels, and what it was told.
     round: Round,
+    directive: Directive,
     /// Of the note and the borders.
     hash: [u8; 16],
     /// The gap inside the tile, for people to see.
     gap: f32,
 }
 
+/// With the longest history that a directive can have.
+const RECEIPT_BYTES: usize = 64;
+
 /// The most bytes in the output of a tile.
 pub(crate) fn bytes_max(pixels: usize) -> usize {
-    codec::compressed_max(pixels) + size_of::<Receipt>() + 1
+    codec::compressed_max(pixels) + RECEIPT_BYTES
 }
 
 /// The record that a tile leaves in `round`.
 pub(crate) fn record<B: Serialize, N: Serialize>(
     round: Round,
+    directive: &Directive,
     borders: Vec<B>,
     note: N,
     gap: f32,
     labels: &[Label],
 ) -> Record<B, N> {
-    seal(round, borders, note, gap, &codec::compress(labels))
-}
-
-/// The same, with the labels of an earlier output.
-pub(crate) fn renew<B: Serialize, N: Serialize>(round: Round, borders: Vec<B>, note: N, output: &[u8]) -> Record<B, N> {
-    let (receipt, labels) = postcard::take_from_bytes::<Receipt>(output).expect("an output of this version");
-    seal(round, borders, note, receipt.gap, labels)
-}
-
-fn seal<B: Serialize, N: Serialize>(round: Round, borders: Vec<B>, note: N, gap: f32, labels: &[u8]) -> Record<B, N> {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
-    let receipt = Receipt { round, hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"), gap };
-    Record { borders, note, output: [&codec::encode(&receipt), labels].concat().into() }
+    let receipt = Receipt {
+        round,
+        directive: directive.clone(),
+        hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"),
+        gap,
+    };
+    Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }
 }
 
-/// The round that made an output.
-pub(crate) fn round(output: &[u8]) -> Option<Round> {
-    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| receipt.round)
+/// The round that made an output, and its directive.
+pub(crate) fn origin(output: &[u8]) -> Option<(Round, Directive)> {
+    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| (receipt.round, receipt.directive))
 }
 
 /// The gap inside a tile, without its seams, from the output of its record.

@@ -9,10 +9,8 @@ use seamline_model::{Rect, TileId, Tiling};
 use seamline_raster::NO_CLASS;
 use serde::Deserialize;
 
+use crate::backdrop::SIDE;
 use crate::{About, Task};
-
-/// A sketch has this many dots along each side.
-pub(crate) const SIDE: usize = 256;
 
 /// The most tiles along a side that one sketch reads, and the most values that it decodes unless one tile has more.
 const TILES_ALONG_MAX: usize = 32;

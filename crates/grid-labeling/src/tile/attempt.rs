@@ -5,29 +5,32 @@
 //! level starts from the multipliers and the labels of the one before.
 //!
 //! No tile knows how large the area is. Each has a *countdown* of the rounds that are left, which says what level it is
-//! on. A tile whose gap on the coarsest level is still closing starts its countdown over, and its neighbours adopt the
-//! highest that they hear. So an area stays there for as long as news is crossing it, and then descends as one.
+//! on. A tile has *news* when its gap on the coarsest level falls or jumps. It then holds its countdown back, and its
+//! neighbours adopt the highest that they hear. So an area stays there while news is crossing it, and descends as one.
+//!
+//! On the coarsest level labels follow the messages, in TRW-S's order from the top left. That is where an area's labels
+//! are chosen. On the finer ones they hold together, or tiles would flip one by one while the multipliers settle.
 
 use seamline_model::codec::Packed;
 use seamline_model::{Grid, InputError, Label, Rect};
 use serde::{Deserialize, Serialize};
 
-use super::{Neighbour, Step, Task, labels_along};
-use crate::pyramid::{CELLS, Level, Pyramid, Resolution, places};
+use super::{Neighbour, Record, Step, Task, labels_along};
+use crate::codec::{self, Compressed};
+use crate::pyramid::{Level, Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
 use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust, Unpacked, extrapolate};
 use crate::seam_messages::{Detail, EXACT_BITS};
 use crate::simd::Word;
 use crate::subproblem::{Beyond, Flows, Loader, LocalGaps, Seams, Subproblem};
 use crate::units::Units;
-use crate::{codec, output};
 
 /// The front of a tile's state. The messages of its pixels, if it keeps any, follow it.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Coarse {
     pub pyramid: Option<Pyramid>,
     /// Kept until the pixels have messages of their own to keep.
-    pub solution: Option<Solution>,
+    pub solution: Option<Compressed<Solution>>,
 }
 
 /// What the last round on cells found.
@@ -56,11 +59,12 @@ impl<W: Word> Task<'_, W> {
         let (Coarse { pyramid, solution }, _) = codec::decode_front(self.turn.packed_state);
         let pyramid = pyramid.expect("only a tile with a pyramid joins an attempt");
         let index = schedule.level(countdown);
-        let level = pyramid.level(CELLS[index], scale);
+        let level = pyramid.level(index, scale);
         let resolution = level.resolution;
 
         // A solution on smaller cells is of no use on larger ones.
-        let mut last = solution.filter(|last| last.flows.resolution.cell >= resolution.cell);
+        let mut last =
+            solution.map(|last| last.decompress()).filter(|last| last.flows.resolution.cell >= resolution.cell);
         let mut multipliers = match &mut last {
             Some(last) if last.flows.resolution.cell == resolution.cell => std::mem::take(&mut last.multipliers),
             _ => Default::default(),
@@ -84,14 +88,14 @@ impl<W: Word> Task<'_, W> {
             band_rows: None,
         };
         let solved = match labels {
-            // Neighbours that changed their labels in the same round could swap them for ever.
-            Some(labels) if !self.is_its_turn => sweep_only(&mut subproblem, labels, sweeps),
+            // Neighbours that trust each other's labels, and changed them in the same round, could swap them for ever.
+            Some(labels) if !self.is_its_turn && index > 0 => sweep_only(&mut subproblem, labels, sweeps),
             labels => solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), 0.0, effort)?,
         };
         let flows = subproblem.sweep_to_flows(resolution);
 
-        if index == 0 && self.is_worth_more(resolution, seam_gap + solved.local_gap.total()) {
-            countdown = schedule.attempt_rounds();
+        if index == 0 && self.has_news(resolution, seam_gap + solved.local_gap.total()) {
+            countdown = countdown.max(schedule.countdown_after_news());
         }
         self.note.standing.countdown = Some(countdown);
         self.note.standing.coarse_rounds += 1;
@@ -102,6 +106,7 @@ impl<W: Word> Task<'_, W> {
             let mut coarse = CoarseBorder { countdown: if own.is_flat { countdown } else { 0 }, cells: None };
             if other.coarse.is_some() {
                 let strengths = level.seam_strengths(side, &scale.units);
+                // Momentum adds up any rounding, which then chokes the flow through a long bay.
                 let detail = Detail { bits: EXACT_BITS, lows: &[] };
                 let messages = self.solver.pack(&scale.units, subproblem.seam_messages(side), &strengths, detail);
                 let labels = labels_along(&subproblem, &solved.labels, side);
@@ -111,8 +116,8 @@ impl<W: Word> Task<'_, W> {
             }
             borders.push(Border { coarse: Some(coarse), ..own });
         }
-        let record = output::renew(self.turn.round, borders, self.note, &self.turn.record.output);
-        let solution = Solution { flows, labels: solved.labels, multipliers };
+        let record = Record { borders, note: self.note, output: self.turn.record.output.clone() };
+        let solution = Compressed::new(&Solution { flows, labels: solved.labels, multipliers });
         let state = codec::encode_front(&Coarse { pyramid: Some(pyramid), solution: Some(solution) }, &[]);
         Ok(Step { record, state: Packed(state), ..Step::default() })
     }
@@ -120,13 +125,12 @@ impl<W: Word> Task<'_, W> {
     /// The seams' multipliers for a round on a level, and the gap on those that it shares with other tiles on cells.
     fn update_seams(
         &self,
-        level: &Level<'_>,
+        level: &Level,
         countdown: u32,
         last_multipliers: &mut [Vec<u32>; 4],
     ) -> ([Option<Beyond<u32>>; 4], i64) {
         let (schedule, units) = (&self.solver.schedule, &self.solver.scale.units);
-        let parameters = schedule.levels[schedule.level(countdown)];
-        let is_free = countdown + schedule.free_rounds >= schedule.attempt_rounds();
+        let index = schedule.level(countdown);
         let mut beyond: [Option<Beyond<u32>>; 4] = Default::default();
         let mut gap = 0;
         for neighbour @ &Neighbour { side, .. } in &self.neighbours {
@@ -140,15 +144,15 @@ impl<W: Word> Task<'_, W> {
             if is_mutual {
                 gap += seam.sums().local_gap;
             }
-            let trust = match (is_free, side.is_first()) {
+            let trust = match (index == 0, side.is_first()) {
                 (true, true) => Trust::NONE,
                 (true, false) => Trust::FULL,
-                (false, _) => parameters.trust,
+                (false, _) => schedule.held_trust,
             };
             let mut outside = seam.update(Share::Half, trust, 1);
             if is_mutual {
                 let last = &mut last_multipliers[side as usize];
-                extrapolate(units, &strengths, &mut outside.multipliers, last, parameters.momentum);
+                extrapolate(units, &strengths, &mut outside.multipliers, last, schedule.levels[index].momentum);
             }
             beyond[side as usize] = Some(outside);
         }
@@ -156,7 +160,7 @@ impl<W: Word> Task<'_, W> {
     }
 
     /// Notes the `gap` of a round on the coarsest level, and tells whether that both matters and is closing.
-    fn is_worth_more(&mut self, resolution: Resolution, gap: i64) -> bool {
+    fn has_news(&mut self, resolution: Resolution, gap: i64) -> bool {
         let (schedule, units) = (&self.solver.schedule, &self.solver.units);
         let gap = share(Resolution::of_pixels(units).unit / resolution.unit, gap);
         let progress = &mut self.note.standing.coarse_progress;
@@ -164,7 +168,7 @@ impl<W: Word> Task<'_, W> {
         // A tile that is all flat may have no energy at all, so it is allowed half an edge as well.
         let tolerance = schedule.coarse_leeway * self.situation.tolerance;
         let allowed = share(tolerance, self.note.inside.energy) + i64::from(units.cap_max / 2);
-        gap > allowed && progress.idle <= schedule.coarse_patience
+        gap > allowed && progress.idle == 0
     }
 
     /// One end of a seam at some resolution, from the one at which its tile last worked.

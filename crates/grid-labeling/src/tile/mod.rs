@@ -26,7 +26,7 @@ use crate::seam_messages::{Detail, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
 use crate::subproblem::Subproblem;
 use crate::units::Units;
-use crate::wake::{Action, Balance, Situation, Standing, Surroundings};
+use crate::wake::{Action, Allowance, Balance, Situation, Standing, Surroundings};
 use crate::{LabelConfig, Labeling, opening};
 
 pub(crate) type Turn<'a> = algorithm::Turn<'a, Labeling>;
@@ -99,7 +99,7 @@ impl<W: Word> Solver for TileSolver<W> {
     }
 
     fn needs(&self) -> Needs {
-        Limits { units: &self.units, tiling: self.tiling }.needs()
+        Limits::new(&self.units, self.tiling).needs()
     }
 
     fn advance(&self, mut turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
@@ -110,7 +110,7 @@ impl<W: Word> Solver for TileSolver<W> {
         if turn.round == 1 {
             self.open(&mut turn)?;
         }
-        let (note, directive) = (turn.record.note, turn.directive);
+        let note = turn.record.note;
         let situation = self.situation(note.standing, turn.partial_sums.surroundings);
         let (row, column) = self.tiling.position(turn.tile);
         let is_its_turn = (row + column + u64::from(turn.round)).is_multiple_of(2) || self.tiling.tiles() == 1;
@@ -123,11 +123,11 @@ impl<W: Word> Solver for TileSolver<W> {
             neighbours: self.neighbours(turn.tile, &turn.record, &turn.inbox),
             is_its_turn,
         };
-        let step = match situation.action(directive, is_its_turn) {
+        let step = match situation.action(turn.directive.allowance(self.config.tolerance), is_its_turn) {
             Action::Sleep => return Ok(None),
             Action::Wait => Step { record: turn.record.clone(), state: turn.state(), ..Step::default() },
             Action::SolveCells { countdown } => task().solve_cells(countdown)?,
-            Action::Visit => task().visit(directive.tighten(self.config.tolerance), certificate)?,
+            Action::Visit => task().visit(certificate)?,
         };
         Ok(Some(step))
     }
@@ -143,24 +143,22 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut neighbours = Balance::default();
         let mut progress_round = 0;
         let mut countdown = None;
-        let mut is_lifted = note.standing.lifted_at.is_some();
         for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
             let sums = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels)).sums();
             if side.is_first() {
                 energy += sums.energy;
                 bound += sums.bound;
             }
-            seams = seams + Balance { gap: sums.local_gap, energy: sums.energy };
+            seams = seams + Balance { gap: sums.local_gap, energy: sums.energy, flat_pixels: 0 };
             neighbours = neighbours + other.balance;
             progress_round = progress_round.max(other.progress_round);
             countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
-            is_lifted |= other.is_lifted;
         }
         let own = note.inside + seams.part(2);
         // A tile closes its own gap first, which would leave the last errors lined up along the seams.
         let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
-        let surroundings = Surroundings { own, shared, progress_round, countdown, is_lifted };
+        let surroundings = Surroundings { own, shared, progress_round, countdown };
         let situation = self.situation(note.standing, surroundings);
         PartialSums {
             ceiling: note.ceiling.into(),
@@ -168,7 +166,12 @@ impl<W: Word> Solver for TileSolver<W> {
             bound: bound.into(),
             retired_gap: if situation.has_retired() { own.gap.into() } else { 0 },
             is_attempt_owed: situation.is_owed_attempt(),
-            is_any_lifted: is_lifted,
+            flat_pixels: note.inside.flat_pixels as u64,
+            surplus: if shared.flat_pixels > 0 {
+                0
+            } else {
+                (-shared.debt(Allowance::plain(self.config.tolerance))).into()
+            },
             worst: TileGap { tile, local_gap: own.gap, bound: own.energy - own.gap },
             steps: u64::from(note.standing.visits + note.standing.coarse_rounds),
             border_bytes: note.border_bytes,

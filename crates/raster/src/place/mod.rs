@@ -30,6 +30,9 @@ pub(crate) struct Text {
     pub reservation: Reservation,
 }
 
+/// The scheme in the name of an array that this process lends to its own jobs.
+pub(crate) const LENT_SCHEME: &str = "array";
+
 /// How GDAL spells our URLs.
 const GDAL_PREFIXES: [(&str, &str); 4] =
     [("/vsis3/", "s3://"), ("/vsigs/", "gs://"), ("/vsiaz/", "az://"), ("/vsicurl/", "")];
@@ -44,9 +47,6 @@ pub(crate) struct Listing {
     pub longest: u64,
     pub total: u64,
 }
-
-/// The scheme of the arrays that an interpreter lends.
-pub(crate) const LENT_SCHEME: &str = "array";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -32,7 +32,17 @@ It is better all the same, but for the pedigree (4.89 against 4.72, while the er
 ## What it gives
 `benches/graph_sizes.py FOLDER --goals marginals`, at 200,000 variables, on five threads of a busy machine.
 
-SIZES
+| goal | model | case | error | by itself | bar | met | ending |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| marginals | Grids_11 | padded | 5.186 | 5.186 | 10.371 | yes | converged, with a warning, round 60, 7.6 s |
+| marginals | Grids_11 | joined | 5.616 | 5.186 | 10.371 | yes | converged, with a warning, round 23, 174.7 s |
+| marginals | Grids_12 | padded | 0.000 | 0.000 | 6.979 | yes | converged, round 1, 4.7 s |
+| marginals | Grids_12 | joined | 0.020 | 0.000 | 6.979 | yes | converged, round 8, 82.2 s |
+| marginals | Grids_15 | padded | 4.782 | 4.780 | 9.560 | yes | converged, with a warning, round 2, 9.1 s |
+| marginals | Grids_15 | joined | 4.398 | 4.780 | 9.560 | yes | converged, with a warning, round 29, 164.8 s |
+| marginals | Segmentation_11 | padded | 0.756 | 0.755 | 1.510 | yes | converged, with a warning, round 28, 4.7 s |
+| marginals | Segmentation_11 | joined | 0.755 | 0.755 | 1.510 | yes | converged, with a warning, round 31, 736.9 s |
+| marginals | Segmentation_12 | padded | 0.000 | 0.000 | 0.237 | yes | converged, round 1, 10.6 s |
 
 ## What went wrong
 - **Our first separators made `regions:2400,labels=2` swing for 50 rounds,** and we began to try damping and momentum. The cause was the order of a pass. A separator was visited before the heads that

@@ -171,7 +171,7 @@ def imports_between_modules(files):
     return imports
 
 
-@pytest.mark.parametrize("crate", sorted(set(MAY_USE) - {"grid-labeling"}))
+@pytest.mark.parametrize("crate", MAY_USE)
 def test_no_crate_has_an_import_cycle(crate):
     files = {path.as_posix().partition("src/")[2]: code for path, code in code_of(crate)}
     graphlib.TopologicalSorter(imports_between_modules(files)).prepare()

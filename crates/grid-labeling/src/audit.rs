@@ -47,7 +47,7 @@ pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Re
         cone.include(*tile, round);
     }
     let (tiling, shift) = (labeling.tiling(), labeling.solver.shift());
-    let mut certificate = Certificate::new(labeling, tiling.rect(tile).grown(1, tiling.shape().rect()));
+    let mut certificate = labeling.empty_certificate(tiling.rect(tile).grown(1, tiling.shape().rect()));
     cone.replay(&mut certificate)?;
     if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
         return Err(AuditError::Differs(*tile));
@@ -87,7 +87,7 @@ impl Cone<'_> {
                 let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
                 let sums = &if round == 0 { Bytes::new() } else { self.labeling.partial_sums(tile, record, inbox) };
                 let turn = Turn { tile, round, directive, record, state, inbox, partial_sums: sums };
-                steps.extend(certificate.record(self.labeling, turn)?.map(|step| (tile, step)));
+                steps.extend(self.labeling.replay(turn, certificate)?.map(|step| (tile, step)));
             }
             self.steps.extend(steps);
         }

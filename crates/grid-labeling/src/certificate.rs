@@ -4,12 +4,11 @@
 //! gives its first pixel the last backward message, and its second the complement of that. A cut edge gives each end
 //! that end's seam message, so that each tile's terms of the bound are those that it committed.
 
-use seamline_model::{InputError, Lockstep, Program, Rect, Round, Side, Step, Turn, Wrapped};
+use seamline_model::{Rect, Side};
 
 use crate::penalty::Way;
 use crate::simd::{Word, vectorised};
 use crate::subproblem::Subproblem;
-use crate::{Labeling, tile};
 
 /// Score that is moved from each edge to its first and its second pixel, in units of `2^-shift`.
 pub struct Certificate {
@@ -24,43 +23,12 @@ pub struct Certificate {
     labels: usize,
 }
 
-/// Runs the job again in this thread, up to the `bound_round` of its `done` event.
-pub fn certify(labeling: &Labeling, bound_round: Round) -> Result<Certificate, InputError> {
-    let certificate = Certificate::new(labeling, labeling.tiling().shape().rect());
-    let recorder = Wrapped(Recorder { labeling, certificate: certificate.into() });
-    let mut job = Lockstep::new(&recorder);
-    for _ in 0..=bound_round {
-        job.step()?;
-    }
-    Ok(recorder.0.certificate.into_inner().expect("no round panicked"))
-}
-
-struct Recorder<'a> {
-    labeling: &'a Labeling,
-    certificate: std::sync::Mutex<Certificate>,
-}
-
-impl seamline_model::Wrapper for Recorder<'_> {
-    fn inner(&self) -> &dyn Program {
-        self.labeling
-    }
-
-    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        self.certificate.lock().expect("no round panicked").record(self.labeling, turn)
-    }
-}
-
 impl Certificate {
     /// One that moves nothing.
-    pub(crate) fn new(labeling: &Labeling, window: Rect) -> Certificate {
-        let (Rect { height, width, .. }, labels) = (window, labeling.tiling().shape().labels);
+    pub(crate) fn new(shift: u32, labels: usize, window: Rect) -> Certificate {
+        let Rect { height, width, .. } = window;
         let [right, down] = [height * (width - 1), (height - 1) * width].map(|edges| vec![0; edges * 2 * labels]);
-        Certificate { shift: labeling.solver.shift(), right, down, window, labels }
-    }
-
-    /// Runs a round of a tile, and takes in the multipliers that it finds.
-    pub(crate) fn record(&mut self, labeling: &Labeling, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        Ok(labeling.solver.advance(tile::Turn::decode(turn), Some(self))?.map(tile::Step::encode))
+        Certificate { shift, right, down, window, labels }
     }
 
     /// Writes the multipliers of those of a subproblem's pixels that lie in the window.

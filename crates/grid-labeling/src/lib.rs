@@ -43,13 +43,13 @@
 //!
 //! | Module | What it decides |
 //! |---|---|
-//! | `labeling`, `policy`, `directive` | The job: its reports, when it ends, and what it tells the tiles |
+//! | `labeling`, `config`, `policy`, `directive` | The job: its reports, when it ends, and what it tells the tiles |
 //! | `schedule`, `wake` | Every parameter, the loop that works on a subproblem, and whether a tile sleeps |
-//! | `tile`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
+//! | `labeling::tile`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
 //! | `opening`, `guesses` | The first guess at a seam, which its two tiles share |
-//! | `flats`, `pyramid` | Where a tile is flat, and its model on coarse cells |
-//! | `seam`, `seam_messages`, `sparse` | What crosses a seam, and the multipliers that follow from it |
-//! | `output`, `certificate`, `audit` | What a client gets, and how it can check that |
+//! | `flats`, `pyramid`, `resolution` | Where a tile is flat, and its model on coarse cells |
+//! | `seam`, `seam_messages`, `sparse`, `trust` | What crosses a seam, and the multipliers that follow from it |
+//! | `output`, `certificate`, `replay`, `audit` | What a client gets, and how it can check that |
 //! | `subproblem`, `labels` | Message passing inside a tile, and the labeling that comes of it |
 //! | `penalty`, `units`, `simd` | One message, the integers that it is in, and the instructions that make it |
 //!
@@ -75,6 +75,7 @@
 mod audit;
 mod certificate;
 mod codec;
+mod config;
 mod directive;
 mod flats;
 mod guesses;
@@ -86,20 +87,24 @@ mod output;
 mod penalty;
 mod policy;
 mod pyramid;
+mod replay;
+mod resolution;
 mod schedule;
 mod seam;
 mod seam_messages;
 mod simd;
 mod sparse;
 mod subproblem;
-mod tile;
+mod trust;
 mod units;
 mod wake;
 
 pub use audit::{Audit, AuditError, audit};
-pub use certificate::{Certificate, certify};
-pub use labeling::{LabelConfig, Labeling};
+pub use certificate::Certificate;
+pub use config::LabelConfig;
+pub use labeling::Labeling;
 pub use output::{decode_gap, decode_labels};
+pub use replay::certify;
 
 #[cfg(test)]
 mod tests;

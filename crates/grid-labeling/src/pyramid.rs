@@ -4,8 +4,6 @@
 //! strengths over the face between two (Felzenszwalb and Huttenlocher 2006, section 5). So each level is a [`Grid`], and
 //! the same sweeps and seams serve it. No level enters the bound, so its numbers need only be close.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use seamline_model::{Grid, InputError, Isa, Patch, Rect, Shape, Side};
 use serde::{Deserialize, Serialize};
@@ -13,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{Compressed, Words};
 use crate::flats::Flats;
 use crate::penalty;
+pub(crate) use crate::resolution::{Resolution, places};
 use crate::simd::{LANES, Lanes, Word, vectorised};
 use crate::subproblem::{Block, EDGE, Palette, Subproblem};
 use crate::units::Units;
@@ -33,35 +32,6 @@ const REST_FACTOR: u64 = 8;
 
 /// Two labels of a pixel are tied if they differ by no more than this part of what the strongest edge can charge.
 const TIE_PART: u32 = 4;
-
-/// What the numbers of a level mean.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Resolution {
-    /// The side of a cell, in pixels.
-    pub cell: usize,
-    /// The word that stands for one unit of the model's energy.
-    pub unit: f64,
-}
-
-impl Resolution {
-    pub const WEIGHT_BITS: u32 = 20;
-
-    pub fn of_pixels<W>(units: &Units<W>) -> Resolution {
-        Resolution { cell: 1, unit: f64::from(1 << units.shift) }
-    }
-
-    /// The pixels of a cell along an axis that has so many `pixels`.
-    #[inline(always)]
-    pub fn span(self, cell: usize, pixels: usize) -> Range<usize> {
-        cell * self.cell..pixels.min((cell + 1) * self.cell)
-    }
-
-    /// The factor that turns a word into `part / whole` of it at another resolution, with [`Self::WEIGHT_BITS`] fractional bits.
-    #[inline(always)]
-    pub fn weight([from, to]: [Resolution; 2], part: usize, whole: usize) -> u64 {
-        (to.unit / from.unit * (part << Self::WEIGHT_BITS) as f64 / whole as f64) as u64
-    }
-}
 
 /// What the pyramids of all tiles share.
 pub(crate) struct Scale {
@@ -253,11 +223,6 @@ impl Lines {
         }
         sums.iter().flat_map(|sums| &sums[..=reach]).copied().min().unwrap_or(0)
     }
-}
-
-/// Rows and columns, row by row.
-pub(crate) fn places(rows: usize, columns: usize) -> impl Iterator<Item = (usize, usize)> {
-    (0..rows).flat_map(move |row| (0..columns).map(move |column| (row, column)))
 }
 
 /// One level of a pyramid. Its penalty and its largest strength are in [`Scale::units`].

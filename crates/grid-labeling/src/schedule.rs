@@ -5,9 +5,9 @@ use seamline_model::{InputError, Label, Round, Side};
 use crate::LabelConfig;
 use crate::penalty::Way;
 use crate::pyramid::CELLS;
-use crate::seam::Trust;
 use crate::simd::Word;
 use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
+use crate::trust::Trust;
 
 /// Every parameter of the schedule. None of them can make a bound untrue, and none depends on the model's size.
 ///

@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec;
 use crate::penalty::level;
-use crate::pyramid::Resolution;
+use crate::resolution::Resolution;
 use crate::seam_messages::SeamMessages;
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
 use crate::subproblem::{Beyond, way_out};
+pub(crate) use crate::trust::Trust;
 use crate::units::Units;
 use crate::wake::Balance;
 
@@ -143,26 +144,6 @@ pub(crate) struct SeamSums {
     pub energy: i64,
     /// The seam's part of the gap.
     pub local_gap: i64,
-}
-
-/// What steers a labeling at a seam: this part of it is what the edges charge against the neighbour's labels, and the
-/// rest is the neighbour's message.
-///
-/// Under full trust no move can raise the energy, but no area that spans a seam can change either, since each tile
-/// alone would pay for the whole boundary. Messages tell what the neighbour could do in return, but leave ties open.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Trust(u32);
-
-impl Trust {
-    const BITS: u32 = 3;
-    pub const NONE: Trust = Trust(0);
-    /// Close to where the labels of cells change, they count for nothing, and the message loses only this much.
-    const BLURRED: Trust = Trust(2);
-    pub const FULL: Trust = Trust(1 << Self::BITS);
-
-    pub fn eighths(eighths: u32) -> Trust {
-        Trust(eighths)
-    }
 }
 
 /// How much a tile takes of what an edge believes.

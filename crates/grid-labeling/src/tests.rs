@@ -11,13 +11,13 @@ use seamline_model::{
 };
 
 use crate::flats::Flats;
+use crate::labeling::tile::attempt::Coarse;
 use crate::penalty::Way;
 use crate::policy::PartialSums;
 use crate::seam::{Border, End, Seam, Share, Trust};
 use crate::seam_messages::{Detail, EXACT_BITS, SeamMessages};
 use crate::simd::{LANES, Word};
 use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
-use crate::tile::attempt::Coarse;
 use crate::units::{Units, fits_narrow};
 use crate::{LabelConfig, Labeling, codec};
 

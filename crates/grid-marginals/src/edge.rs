@@ -71,10 +71,10 @@ impl<D: Domain> Penalty<D> {
     }
 
     /// The counts of pairs so far; none for Potts. Ask often, or small counts are lost beside large ones.
-    pub fn settle_counts(&mut self) -> &[f64] {
+    pub fn pair_counts(&mut self) -> &[f64] {
         match self {
             Penalty::Potts => &[],
-            Penalty::Table(table) => table.settle_counts(),
+            Penalty::Table(table) => table.pair_counts(),
         }
     }
 
@@ -189,7 +189,7 @@ impl<D: Domain> Table<D> {
         sum.sum().first().wide() as f32
     }
 
-    fn settle_counts(&mut self) -> &[f64] {
+    fn pair_counts(&mut self) -> &[f64] {
         let rows = self.recent.chunks_exact(self.scaled.len());
         for (sums, counts) in self.pairs.chunks_exact_mut(self.labels).zip(rows) {
             sums.iter_mut().zip(flat(counts)).for_each(|(sum, count)| *sum += count.wide());

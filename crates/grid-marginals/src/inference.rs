@@ -163,7 +163,7 @@ impl Call<'_> {
         outcome.state = apart!(D::Target, kept.next(&mut subproblem, &seams, kept_reach));
         outcome.slack += rounding(&subproblem, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
         if visit.statistics {
-            outcome.pairs = subproblem.penalty.settle_counts().to_vec();
+            outcome.pairs = subproblem.penalty.pair_counts().to_vec();
         }
         outcome.total_disagreement = subproblem.reading.differences.sum().first().wide() / 2.0;
         [outcome.across, outcome.along] = std::mem::take(&mut subproblem.reading.penalties);

@@ -86,7 +86,7 @@ impl Marginals {
     /// How many passes should improve a tile's multipliers, given its last round.
     ///
     /// None, once its beliefs agree well, and for as long as they still agree. The multipliers of labels that are out
-    /// of play would go on drifting, and keep the seams slack and the neighbours awake.
+    /// of play would go on drifting, and keep the seams loose and the neighbours awake.
     fn passes(&self, round: Round, last: &PartialSums) -> u32 {
         let enough = self.policy.config.tolerance * if last.is_balancing { 1.0 / 16.0 } else { 0.75 };
         match () {

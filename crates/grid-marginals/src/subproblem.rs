@@ -134,7 +134,7 @@ impl<'a, D: Domain> Subproblem<'a, D> {
             }
             if MODE == READ {
                 self.reading.hand_over(self.plan, self.tile, top, take);
-                self.penalty.settle_counts();
+                self.penalty.pair_counts();
             }
         }
     }

@@ -93,7 +93,6 @@ impl Service {
     }
 }
 
-
 impl PieceTask {
     fn run(&self, open: &OpenPainter) {
         let outcome = catch_unwind(AssertUnwindSafe(|| self.store_or_send(open))).unwrap_or_else(|_| Err(panicked()));

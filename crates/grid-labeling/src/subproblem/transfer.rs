@@ -13,7 +13,7 @@ use super::block::Block;
 use super::palette::{Palette, Translation};
 use super::{EDGE, Seams, Subproblem};
 use crate::penalty::level;
-use crate::pyramid::{Resolution, places};
+use crate::resolution::{Resolution, places};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
 
 /// The bits of a flow along the strongest edge.

@@ -1,5 +1,7 @@
 //! The labeling job as an [`Algorithm`].
 
+pub(crate) mod tile;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,37 +9,15 @@ use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
 use seamline_model::controller::check_limits;
 use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Round, TileId, Tiling};
-use serde::{Deserialize, Serialize};
 
+use self::tile::{Note, Solver, TileSolver};
+use crate::config::LabelConfig;
 use crate::policy::{LabelPolicy, PartialSums};
 use crate::seam::Border;
-use crate::tile::{Note, Solver, TileSolver};
 use crate::{decode_labels, opening, units};
 
 /// The most pixels in one tile.
 const TILE_PIXELS_MAX: u64 = 1 << 31;
-
-/// Everything, besides the model, that decides a labeling job's answer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LabelConfig {
-    /// The gap at which the job may end.
-    pub tolerance: f64,
-    /// The round after which it must.
-    pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as the schedule has.
-    pub patience: Option<u32>,
-    /// The height and width of a tile, in pixels.
-    pub tile: u64,
-    /// `false` leaves the tiles unconnected. It is there to show what the multipliers are worth.
-    pub multipliers: bool,
-}
-
-impl Default for LabelConfig {
-    fn default() -> Self {
-        LabelConfig { tolerance: 0.001, max_rounds: 1000, patience: None, tile: 256, multipliers: true }
-    }
-}
 
 /// A grid and the config to label it with.
 pub struct Labeling {

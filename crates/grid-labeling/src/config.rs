@@ -1,0 +1,25 @@
+//! What a user may say about a labeling job.
+
+use serde::{Deserialize, Serialize};
+
+/// Everything, besides the model, that decides a labeling job's answer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LabelConfig {
+    /// The gap at which the job may end.
+    pub tolerance: f64,
+    /// The round after which it must.
+    pub max_rounds: u32,
+    /// The rounds without progress after which it has stalled, if not as many as the schedule has.
+    pub patience: Option<u32>,
+    /// The height and width of a tile, in pixels.
+    pub tile: u64,
+    /// `false` leaves the tiles unconnected. It is there to show what the multipliers are worth.
+    pub multipliers: bool,
+}
+
+impl Default for LabelConfig {
+    fn default() -> Self {
+        LabelConfig { tolerance: 0.001, max_rounds: 1000, patience: None, tile: 256, multipliers: true }
+    }
+}

@@ -43,6 +43,11 @@ It is better all the same, but for the pedigree (4.89 against 4.72, while the er
 | marginals | Segmentation_11 | padded | 0.756 | 0.755 | 1.510 | yes | converged, with a warning, round 28, 4.7 s |
 | marginals | Segmentation_11 | joined | 0.755 | 0.755 | 1.510 | yes | converged, with a warning, round 31, 736.9 s |
 | marginals | Segmentation_12 | padded | 0.000 | 0.000 | 0.237 | yes | converged, round 1, 10.6 s |
+| marginals | Segmentation_12 | joined | 0.000 | 0.000 | 0.237 | yes | converged, round 2, 90.7 s |
+| marginals | Segmentation_13 | padded | 0.252 | 0.235 | 0.768 | yes | converged, round 2, 7.4 s |
+| marginals | Segmentation_13 | joined | 0.235 | 0.235 | 0.768 | yes | converged, round 9, 314.9 s |
+| marginals | Pedigree_11 | padded | 4.889 | 4.887 | 9.774 | yes | converged, round 3, 8.8 s |
+| marginals | Pedigree_11 | joined | 7.146 | 4.887 | 9.774 | yes | converged, with a warning, round 21, 90.6 s |
 
 ## What went wrong
 - **Our first separators made `regions:2400,labels=2` swing for 50 rounds,** and we began to try damping and momentum. The cause was the order of a pass. A separator was visited before the heads that

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::disk::Disk;
 use crate::machine;
-use crate::pool::Pool;
+use crate::pool::{Pool, before_waiting};
 use crate::quarantine::Quarantine;
 
 /// The most inputs that are handled before their outputs are started, so that a flood cannot hold back a heartbeat.
@@ -182,6 +182,7 @@ impl<S: Surroundings> Loop<S> {
                 self.start(output);
             }
             self.leaving.take_if(|_| self.node.has_left());
+            before_waiting();
             let first = inbox.recv_timeout(self.node.wake_after()).unwrap_or(Event::Input(Input::Tick));
             for event in std::iter::once(first).chain(inbox.try_iter().take(BATCH_MAX)) {
                 let input = match event {

@@ -27,7 +27,7 @@ All are in e1502b7.
   the weights were frozen. They are the thing to try next, with a safeguarded step.
 
 **The budget is now a share:** 48 times the entries of the district's own regions, up to 3 million. A lone model therefore gets what it would get in a large graph, and usually fewer entries than before.
-It is better all the same, but for the pedigree (4.89 against 4.72, while the error of its marginals fell from 0.044 to 0.038).
+The UAI models are no worse all the same, but for the pedigree (4.89 against 4.72, while the error of its marginals fell from 0.044 to 0.038).
 
 ## What it gives
 `benches/graph_sizes.py FOLDER --goals marginals`, at 200,000 variables, on five threads of a busy machine.
@@ -55,6 +55,8 @@ It is better all the same, but for the pedigree (4.89 against 4.72, while the er
 - **Momentum in tiles that have neighbours** changed no bound, and cost rounds as often as it saved them.
 - **A large graph with few labels pays.** A round of `regions:30000` with 2 or 6 labels takes four times as long. With 6 labels, 2,400 variables then converge in 16 rounds, where 80 had
   not been enough; with 2 labels the bound gains under 2 nats in 4,335. With 180 labels nothing changes. Spending entries only where the looseness is high would mend that, and is not built.
+- **A small, dense graph loses,** unless it is one tile whose junction tree fits. On 19 spins, all joined, in two tiles, the bound is 3.3 nats too high where it was 2.1, and with strong
+  couplings 32 where it was 15. It used to have the entries of a whole district.
 - **Tiles of 32 gain next to nothing,** since their buckets are split by seams, and a separator does not cross one.
 
 ## The last switch on size

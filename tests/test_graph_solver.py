@@ -1,4 +1,5 @@
 """How good the answers on region graphs are: against proven optima, an LP solver, exact marginals and the grid solver."""
+import itertools
 import json
 import re
 
@@ -138,6 +139,30 @@ def test_joined_copies_have_marginals_as_good_as_one_copy(tmp_path):
     alone = jobs.marginals(one.write(tmp_path / "one.uai"), "--max-rounds", 6).done
     joined = jobs.marginals(chain.write(tmp_path / "chain.uai"), "--max-rounds", 6).done
     assert joined["log_z_bound"] / copies < alone["log_z_bound"] + 3
+
+
+@pytest.mark.parametrize("strength", [0.02, 0.5, 6])
+@pytest.mark.parametrize("forbidden", [0, 12])
+def test_the_bound_is_true_where_buckets_are_split_and_tied_by_separators(tmp_path, strength, forbidden):
+    """A complete graph in two tiles has far too many entries for its clusters, and few enough to enumerate."""
+    size, draw = 19, np.random.default_rng(7)
+    model, scores = uai.Model([2] * size, []), np.zeros([2] * size)
+    pairs = list(itertools.combinations(range(size), 2))
+    for place, pair in enumerate(draw.permutation(pairs).tolist()):
+        table = strength * draw.normal(size=(2, 2))
+        if place < forbidden:
+            table[1, 1] = -np.inf
+        model.add(pair, np.exp(table))
+        scores += table.reshape([2 if variable in pair else 1 for variable in range(size)])
+    log_z = scores.max() + np.log(np.exp(scores - scores.max()).sum())
+    job = jobs.marginals(model.write(tmp_path / "model.uai"), "--tile", 16, "--max-rounds", 40)
+    assert all(event["log_z_bound"] >= log_z for event in job.rounds)
+
+
+def test_separators_do_not_make_beliefs_swing():
+    """They did here, for 50 rounds, while a pass visited them before the heads that come into their bucket."""
+    done = jobs.marginals("regions:2400,labels=2", "--temperature", 30, "--tile", 1500, "--max-rounds", 6).done
+    assert done["disagreement"] < 0.05
 
 
 def test_a_large_graph_of_integers_is_solved_as_precisely_as_a_small_one(tmp_path):

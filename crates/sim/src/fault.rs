@@ -16,7 +16,7 @@ pub enum Fault {
     Ambush,
     /// All but too few machines are down, for long enough that the job must say so.
     Shortage,
-    /// A process is stopped, and continued.
+    /// A process is stopped, and continued. Sometimes it goes on to stutter.
     Freeze,
     /// A driver's thread stalls while its tasks and its disk go on, so that much arrives at once.
     Stall,

@@ -75,6 +75,13 @@ impl Data {
     }
 }
 
+/// Etcd's members, as some member that had a leader once listed them.
+#[derive(Clone, Debug, Default)]
+pub struct Directory {
+    pub index: u64,
+    pub members: BTreeSet<MemberId>,
+}
+
 /// A member that runs.
 #[derive(Clone, Debug, Default)]
 pub struct Running {

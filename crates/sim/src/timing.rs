@@ -75,6 +75,9 @@ pub struct Trial {
     /// in 64 goes on until the last round at the full cost.
     #[arg(long, requires = "rounds")]
     pub weather: bool,
+    /// Has all that weather lie in the western fifth instead, as a sea does, with states that a move must replay.
+    #[arg(long, requires = "weather")]
+    pub coast: bool,
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
     pub uneven: bool,
@@ -91,6 +94,15 @@ pub struct Trial {
     /// Freezes each machine for 2 s, about once in 100 s; in learning, once in 200 rounds.
     #[arg(long)]
     pub freezes: bool,
+    /// From the submission on, lets one worker run for a tenth of each cycle of so many milliseconds.
+    #[arg(long)]
+    pub stutter: Option<u64>,
+    /// Makes that the leader.
+    #[arg(long, requires = "stutter")]
+    pub of_leader: bool,
+    /// Has the machines of killed nodes refuse connections, as after a crash. Otherwise they fall silent.
+    #[arg(long)]
+    pub refusals: bool,
     /// Kills this many machines for 10 s during the job, the leader first, and the last for good.
     #[arg(long, default_value_t = 0)]
     pub kills: usize,
@@ -140,6 +152,7 @@ enum Alarm {
     Submit,
     Ask(Request),
     Freeze,
+    Stutter(usize, Micros),
     Kill(usize),
     Massacre,
     Start(usize),
@@ -222,6 +235,7 @@ impl Trial {
         let toy = Toy::standing_in(tiling, needs, bedtime, last_round);
         let program = match self.learning {
             Some(lag) => toy.with_weights(lag),
+            None if self.coast => toy.with_late_bedtimes(coast(tiling)).with_states(),
             None if self.weather => toy.with_late_bedtimes(weather(tiling)),
             None if self.hard => toy.with_states(),
             None => toy,
@@ -312,6 +326,12 @@ fn weather(tiling: Tiling) -> BTreeMap<TileId, Round> {
     bedtimes
 }
 
+/// The same for a sea that covers the western fifth.
+fn coast(tiling: Tiling) -> BTreeMap<TileId, Round> {
+    let tiles = (0..tiling.tiles()).map(TileId);
+    tiles.filter(|&tile| tiling.position(tile).1 < tiling.columns() / 5).map(|tile| (tile, COARSE_ROUNDS)).collect()
+}
+
 impl Course<'_> {
     /// Runs until the client is told that the job is done, and gives the `done` event.
     fn follow(&mut self) -> Result<String, Violation> {
@@ -363,6 +383,10 @@ impl Course<'_> {
                     host.hardware.slowness_percent *= 1_000;
                 }
                 let workers: Vec<usize> = (0..nodes).filter(|&host| !cluster.hosts[host].leads()).collect();
+                if let Some(cycle) = self.trial.stutter {
+                    let leader = cluster.hosts.iter().position(Host::leads).filter(|_| self.trial.of_leader);
+                    cluster.alarm(0, Alarm::Stutter(leader.unwrap_or(workers[0]), cycle * MILLI));
+                }
                 let links = workers.iter().flat_map(|&from| workers.iter().map(move |&to| (from, to)));
                 let is_dead = |_: &_| self.trial.dead_links > 0 && self.dice.percent(self.trial.dead_links);
                 links.filter(is_dead).for_each(|(from, to)| cluster.network.cut(from, to));
@@ -378,11 +402,16 @@ impl Course<'_> {
                 cluster.freeze(self.dice.below(nodes), 2 * SECOND);
                 cluster.alarm(self.dice.among(0..=2 * self.trial.between_freezes() / nodes as u64), Alarm::Freeze);
             }
+            Alarm::Stutter(host, cycle) => {
+                cluster.freeze(host, cycle * 9 / 10);
+                cluster.alarm(cycle, Alarm::Stutter(host, cycle));
+            }
             Alarm::Kill(number) => {
                 let leader = (number == 0).then(|| cluster.hosts.iter().position(Host::leads)).flatten();
                 let host = leader.unwrap_or_else(|| self.dice.below(nodes));
                 cluster.tell(format_args!("n{host} is killed"));
                 cluster.kill(host);
+                cluster.hosts[host].refuses = self.trial.refusals;
                 cluster.hosts[host].retired |= number + 1 == self.trial.kills;
                 cluster.alarm(10 * SECOND, Alarm::Start(host));
             }
@@ -391,6 +420,7 @@ impl Course<'_> {
                 for host in leader.into_iter().chain((1..self.trial.massacre).map(|_| self.dice.below(nodes))) {
                     cluster.tell(format_args!("n{host} is killed"));
                     cluster.kill(host);
+                    cluster.hosts[host].refuses = self.trial.refusals;
                 }
             }
             Alarm::Start(host) => cluster.start(host),

@@ -4,6 +4,7 @@
 //! member. None of that is agreed on here: an identity comes from the operator, and a directory from etcd.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -41,9 +42,8 @@ pub struct Greeting {
     pub running_log: Option<Log>,
     /// It could start a member now.
     pub is_able: bool,
+    /// It wants no member, and asks to be relieved of any that it has.
     pub is_leaving: bool,
-    /// It is trying to create a cluster just now.
-    pub is_creating: bool,
     /// How many nodes have greeted it. The more there are, the less often each should.
     pub callers: usize,
     /// Why the data of its old member could not be read for the last recovery.
@@ -81,8 +81,9 @@ struct Known {
     nodes: Vec<String>,
     /// The nodes of this identity that have been heard, by address.
     heard: BTreeMap<String, Heard>,
+    refusing: BTreeSet<String>,
     is_leaving: bool,
-    is_creating: bool,
+    stutters: bool,
 }
 
 struct Heard {
@@ -133,8 +134,9 @@ impl Peers {
         self.known.lock().unwrap().is_leaving = true;
     }
 
-    pub fn set_creating(&self, is_creating: bool) {
-        self.known.lock().unwrap().is_creating = is_creating;
+    /// While the node stutters it asks for the same, since every commit might wait for it.
+    pub fn set_stutters(&self, stutters: bool) {
+        self.known.lock().unwrap().stutters = stutters;
     }
 
     /// Every address that this node knows, its own included.
@@ -196,13 +198,12 @@ impl Peers {
         Greeting {
             address: self.address.clone(),
             machine: self.machine.clone(),
-            is_creating: known.is_creating,
             identity,
             directory: known.directory.clone(),
             member: self.supervisor.state(),
             running_log: None,
             is_able: self.supervisor.is_able(),
-            is_leaving: known.is_leaving,
+            is_leaving: known.is_leaving || known.stutters,
             callers: known.heard.len(),
             salvage_error: self.salvage_error.lock().unwrap().clone(),
         }
@@ -239,10 +240,26 @@ impl Peers {
         let answer = if address == self.address {
             greeting
         } else {
-            self.call(&address, "greet", &greeting, GREETING_LIMIT).await.ok()?
+            let outcome = self.call(&address, "greet", &greeting, GREETING_LIMIT).await;
+            self.note_refusal(address, outcome.as_ref().is_err_and(is_refusal));
+            outcome.ok()?
         };
         self.hear(&answer).await;
         Some(answer)
+    }
+
+    fn note_refusal(&self, address: String, has_refused: bool) {
+        let refusing = &mut self.known.lock().unwrap().refusing;
+        if has_refused {
+            refusing.insert(address);
+        } else {
+            refusing.remove(&address);
+        }
+    }
+
+    /// Whether the machine at an address refused the connection for the last greeting.
+    pub fn has_refused(&self, address: &str) -> bool {
+        self.known.lock().unwrap().refusing.contains(address)
     }
 
     /// Calls one of the [routes](super::Etcd::routes) of another node.
@@ -340,7 +357,9 @@ impl Peers {
             );
         }
         let directory = self.directory();
-        let (mut running, mut silent, mut lost) = (0, Vec::new(), Vec::new());
+        let mut running = 0;
+        let mut silent = Vec::new();
+        let mut lost = Vec::new();
         for voter in directory.voters() {
             match answers.iter().find(|answer| answer.address == voter.address) {
                 None => silent.push(voter.machine.as_str()),
@@ -377,6 +396,12 @@ impl Greeting {
             MemberState::Starting | MemberState::Running { .. } => false,
         }
     }
+}
+
+fn is_refusal(error: &reqwest::Error) -> bool {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source());
+    let mut io_errors = causes.filter_map(|cause| cause.downcast_ref::<io::Error>());
+    io_errors.any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// A node with a full disk must still find its cluster, so it carries on with what it has in memory.

@@ -46,7 +46,7 @@ pub(super) struct Buckets {
     pub entries: u64,
 }
 
-/// A factor of the factor graph, as a term `weight * entropy(variable | head)`.
+/// A cluster or a spoke, as a term `weight * entropy(variable | head)`.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
     pub variable: u32,

@@ -9,15 +9,15 @@ use seamline_model::{Grid, InputError, Isa, Needs, Patch, Record, Rect, Round, T
 use twox_hash::XxHash3_64;
 
 use crate::config::{MarginalsConfig, is_chain};
-use crate::inference::{Inference, Outcome, Settings, Tile, Visit};
 use crate::output::{self, Planes};
 use crate::policy::{LAG, MarginalsPolicy, PartialSums};
+use crate::{Inference, Outcome, Settings, Tile, Visit};
 
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;
 
-/// An `f64` cannot tell two beliefs apart beside more nats than this. A job that is colder still runs at the temperature
-/// that gives so many, where one unit of score is already tens of thousands of nats.
+/// An `f64` cannot tell two beliefs apart beside more nats than this. A job that is colder still runs at the
+/// temperature that gives so many, where one unit of score is already tens of thousands of nats.
 const NATS_MAX: f64 = (1u64 << 36) as f64;
 
 /// A grid and the config to find its marginals with.
@@ -86,7 +86,7 @@ impl Marginals {
     /// How many passes should improve a tile's multipliers, given its last round.
     ///
     /// None, once its beliefs agree well, and for as long as they still agree. The multipliers of labels that are out
-    /// of play would go on drifting, and keep the seams slack and the neighbours awake.
+    /// of play would go on drifting, and keep the seams loose and the neighbours awake.
     fn passes(&self, round: Round, last: &PartialSums) -> u32 {
         let enough = self.policy.config.tolerance * if last.is_balancing { 1.0 / 16.0 } else { 0.75 };
         match () {

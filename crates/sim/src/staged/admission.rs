@@ -5,7 +5,7 @@ use seamline_protocol::{Config, JobState, Mode, Profile, Request};
 use super::{config, job, keeps_to_its_memory};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
-use crate::faults::Fault;
+use crate::fault::Fault;
 use crate::referee::Violation;
 use crate::toy::Toy;
 use crate::world::World;

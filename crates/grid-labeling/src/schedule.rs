@@ -4,7 +4,7 @@ use seamline_model::{Round, Side};
 
 use crate::LabelConfig;
 use crate::pyramid::CELLS;
-use crate::seam::Trust;
+use crate::trust::Trust;
 
 /// Every parameter of the schedule. None of them can make a bound untrue, and none depends on the model's size.
 ///

@@ -29,6 +29,12 @@ def test_hard_scene(tmp_path, name):
         assert not scenes.promises_gap(name) or job.done["gap"] <= yardstick.allowed_gap(theirs)
 
 
+@pytest.mark.parametrize("seed", [6101, 6102, 6103])
+def test_a_label_finds_its_way_through_a_maze(tmp_path, seed):
+    folder = scenes.make("maze-t64", seed).write(tmp_path)
+    assert not scenes.wrong_pixels(folder, jobs.label(folder, "--tile", 64).labels)
+
+
 @pytest.mark.parametrize("name", ["lake-just-wins-t64", "bay-just-loses-t64", "strait-t64", "canal-wins-t64"])
 def test_the_bound_of_a_narrow_scene_is_certified(tmp_path, name):
     jobs.label(scenes.make(name, 1).write(tmp_path), *scenes.options(name), certify=True)

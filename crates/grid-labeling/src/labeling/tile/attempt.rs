@@ -183,7 +183,8 @@ impl<W: Word> Task<'_, W> {
         // A tile that is all flat may have no energy at all, so it is allowed half an edge as well.
         let tolerance = schedule.coarse_leeway * self.situation.tolerance;
         let allowed = share(tolerance, self.note.inside.energy) + i64::from(units.cap_max / 2);
-        gap > allowed && progress.idle == 0
+        // News counts for two rounds, or an area would descend while a label is still on its way along a corridor.
+        gap > allowed && progress.idle <= 1
     }
 
     /// One end of a seam at some resolution, from the one at which its tile last worked.

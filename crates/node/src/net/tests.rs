@@ -24,9 +24,25 @@ struct Peer {
     server: tokio::task::JoinHandle<()>,
 }
 
+/// Any free port. Connections never come from this address, so none takes the port while its peer is away.
+const ANYWHERE: &str = "127.0.0.2:0";
+
+/// A child that another test has forked keeps a closed listener's port until it has started its program.
+async fn listen(address: &str) -> TcpListener {
+    for _ in 0..100 {
+        match TcpListener::bind(address).await {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                tokio::time::sleep(Duration::from_millis(50)).await
+            }
+            bound => return bound.unwrap(),
+        }
+    }
+    panic!("{address} stays in use");
+}
+
 impl Peer {
     async fn start(address: &str) -> Peer {
-        let listener = TcpListener::bind(address).await.unwrap();
+        let listener = listen(address).await;
         let address = listener.local_addr().unwrap().to_string().into();
         let (deliver, arrivals) = mpsc::unbounded_channel();
         let routes = routes("ours", move |packet, backlog| match packet.first() {
@@ -78,7 +94,7 @@ fn copy(packet: &[u8]) -> Bytes {
 
 #[tokio::test]
 async fn packets_of_any_size_arrive_whole_and_are_counted() {
-    let (mut peer, traffic) = (Peer::start("127.0.0.1:0").await, Arc::new(Traffic::default()));
+    let (mut peer, traffic) = (Peer::start(ANYWHERE).await, Arc::new(Traffic::default()));
     let links = Links::new("ours", OURS.client.clone(), traffic.clone());
     let sizes = [0, 1, 70_000, Packet::BYTES_MAX];
     for size in sizes {
@@ -92,7 +108,7 @@ async fn packets_of_any_size_arrive_whole_and_are_counted() {
 
 #[tokio::test]
 async fn control_passes_while_bulk_is_stuck_and_the_queue_stays_bounded() {
-    let (mut peer, traffic) = (Peer::start("127.0.0.1:0").await, Arc::new(Traffic::default()));
+    let (mut peer, traffic) = (Peer::start(ANYWHERE).await, Arc::new(Traffic::default()));
     let links = Links::new("ours", OURS.client.clone(), traffic.clone());
     for i in 0..200 {
         links.send(peer.address.clone(), Lane::Bulk, copy(&vec![i; 1 << 19]));
@@ -111,7 +127,7 @@ async fn control_passes_while_bulk_is_stuck_and_the_queue_stays_bounded() {
 
 #[tokio::test]
 async fn a_peer_that_comes_back_is_reached_again() {
-    let (mut peer, links) = (Peer::start("127.0.0.1:0").await, Links::new("ours", OURS.client.clone(), Arc::default()));
+    let (mut peer, links) = (Peer::start(ANYWHERE).await, Links::new("ours", OURS.client.clone(), Arc::default()));
     links.send(peer.address.clone(), Lane::Control, copy(b"before"));
     assert_eq!(peer.next().await, b"before"[..]);
     peer.server.abort();
@@ -124,7 +140,7 @@ async fn a_peer_that_comes_back_is_reached_again() {
 #[tokio::test]
 async fn a_connection_that_nobody_reads_is_given_up() {
     let (listener, links) =
-        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Links::new("ours", OURS.client.clone(), Arc::default()));
+        (TcpListener::bind(ANYWHERE).await.unwrap(), Links::new("ours", OURS.client.clone(), Arc::default()));
     let address = listener.local_addr().unwrap().to_string();
     links.send(address.as_str().into(), Lane::Control, copy(b"lost"));
     let acceptor = tokio_rustls::TlsAcceptor::from(OURS.server.clone());
@@ -135,7 +151,7 @@ async fn a_connection_that_nobody_reads_is_given_up() {
 
 #[tokio::test]
 async fn a_bad_stream_gets_an_error_and_delivers_nothing() {
-    let mut peer = Peer::start("127.0.0.1:0").await;
+    let mut peer = Peer::start(ANYWHERE).await;
     let frames = |packet: &[u8]| vec![Frame { packet: copy(packet) }];
     assert_eq!(peer.answer("theirs", frames(b"good")).await, Code::PermissionDenied);
     assert_eq!(peer.answer("ours", frames(&[255, 1])).await, Code::InvalidArgument);
@@ -147,7 +163,7 @@ async fn a_bad_stream_gets_an_error_and_delivers_nothing() {
 
 #[tokio::test]
 async fn a_node_of_another_cluster_is_no_peer_in_either_direction() {
-    let (peer, theirs) = (Peer::start("127.0.0.1:0").await, Credentials::generate().identity(&[]).unwrap());
+    let (peer, theirs) = (Peer::start(ANYWHERE).await, Credentials::generate().identity(&[]).unwrap());
     assert!(Socket::connect(&peer.address, theirs.client.clone(), Arc::default()).await.is_err());
 
     // It trusts us, and shows its own certificate.

@@ -81,7 +81,7 @@ impl<W: Word> Task<'_, W> {
             is_thorough: true,
             line_passes: 0,
             expands: true,
-            band_rows: None,
+            is_banded: false,
         };
         let solved = match labels {
             // Neighbours that changed their labels in the same round could swap them for ever.

@@ -92,7 +92,7 @@ impl Schedule {
         let is_tight = config.tolerance * (config.tile as f64) < 0.05;
         Schedule {
             first_visit: Effort {
-                aim: 0.75,
+                aim: 0.73,
                 opening_sweeps: 4,
                 sweeps: 24,
                 is_thorough: false,

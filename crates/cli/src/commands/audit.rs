@@ -8,7 +8,7 @@ use seamline_job::{Goal, Reading, Settings, Task};
 use seamline_model::{Program, Shape};
 use serde_json::json;
 
-use super::jobs::Cluster;
+use super::login::Cluster;
 use super::{describe, open_grid};
 use crate::failure::Failure;
 use crate::terminal;
@@ -68,7 +68,6 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
 
     let Audit { ceiling, score, bound, certificate } = audit(&labeling, tile, &saved).map_err(|why| match why {
         AuditError::Input(error) => error.into(),
-        AuditError::TooLate(..) => Failure::BadInput(format!("{why}; choose another tile, or label --certificate")),
         AuditError::Differs(_) => Failure::Failed(format!("{why}; is {name} the job's model, and this its version?")),
     })?;
     let Certificate { shift, right, down, window, .. } = certificate;

@@ -167,12 +167,15 @@ impl<W: Word> Subproblem<'_, W> {
     /// `[edge][vector]` over all labels: what the last sweep sent to the seam on one side.
     pub fn seam_messages(&self, side: Side) -> Vec<[W; LANES]> {
         let mut seam_messages = self.messages(self.along(side), side);
-        for (outgoing, pixel) in seam_messages.chunks_exact_mut(self.units.vectors()).zip(self.along(side)) {
+        let edges = seam_messages.chunks_exact_mut(self.units.vectors()).zip(self.along(side));
+        vectorised!(self.units.isa, S => for (outgoing, pixel) in edges {
             let (block, pixel) = self.locate(pixel);
             let cap = self.units.penalty.cap(block.strength(pixel, side));
-            outgoing.as_flattened_mut().iter_mut().for_each(|word| *word = cap - *word);
+            for lanes in &mut *outgoing {
+                *lanes = W::In::<S>::splat(cap).sub(Vector::load(lanes)).lanes();
+            }
             outgoing.as_flattened_mut()[self.units.labels..].fill(cap);
-        }
+        });
         seam_messages
     }
 

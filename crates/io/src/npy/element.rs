@@ -115,6 +115,10 @@ impl Element {
                 || into.iter_mut().zip(values::<T>(bytes)).for_each(|(into, value)| *into = to_float(value)),
             );
         }
+        #[cfg(target_arch = "x86_64")]
+        if let (Element::F16, Some(avx2)) = (self, fearless_simd::Level::new().as_avx2()) {
+            return halves_to_floats(avx2, bytes, into);
+        }
         match self {
             Element::F16 => convert(bytes, into, half_to_float),
             other => with_type!(other, to_floats(bytes, into)),
@@ -174,6 +178,20 @@ impl Extent {
         self.most.max(-self.least).max(0.0)
     }
 }
+
+#[cfg(target_arch = "x86_64")]
+fearless_simd::kernel!(
+    /// One instruction does for eight values what [`half_to_float`] takes a dozen for.
+    fn halves_to_floats(_avx2: Avx2, bytes: &[u8], into: &mut [f32]) {
+        let (eights, rest) = into.as_chunks_mut::<8>();
+        for (into, halves) in eights.iter_mut().zip(values(bytes)) {
+            *into = bytemuck::cast(std::arch::x86_64::_mm256_cvtph_ps(halves));
+        }
+        for (into, half) in rest.iter_mut().zip(values(&bytes[16 * eights.len()..])) {
+            *into = half_to_float(half);
+        }
+    }
+);
 
 /// The value of a float16's bits. It has no branches, so unlike the library's a loop over it is vectorised.
 #[inline(always)]

@@ -43,6 +43,14 @@ impl Quantiser {
         )
     }
 
+    /// The same if every value is allowed and fits, as no NaN does. Says whether they did.
+    pub fn try_row(&self, values: &[f32], scores: &mut [i16]) -> bool {
+        self.isa.run(
+            #[inline(always)]
+            || self.clamp_all(values, scores),
+        )
+    }
+
     /// The score of each of these values, if all of them are allowed and fit, so that no pixel needs the rule.
     pub fn table(&self, values: &[f32; 256]) -> Option<[i16; 256]> {
         let mut scores = [0; 256];
@@ -83,11 +91,14 @@ impl Quantiser {
     /// The fast way, which clamps each value by itself. It says whether all of them were allowed and fitted.
     #[inline(always)]
     fn clamp_all(&self, values: &[f32], scores: &mut [i16]) -> bool {
-        let (floor, mut fits) = (self.floor(), true);
+        let floor = self.floor();
+        // The bits in which clamping has changed some value. Unlike a flag, these stay in vectors as wide as the floats.
+        let mut changed = 0;
         let mut store = |score: &mut i16, steps: f32| {
-            fits &= (steps >= floor) & (steps <= i16::MAX.into());
-            let steps = if steps > floor { steps } else { floor };
-            *score = round(if steps < i16::MAX.into() { steps } else { i16::MAX.into() });
+            let raised = if steps > floor { steps } else { floor };
+            let clamped = if raised < i16::MAX.into() { raised } else { i16::MAX.into() };
+            changed |= clamped.to_bits() ^ steps.to_bits();
+            *score = round(clamped);
         };
         let pairs = scores.iter_mut().zip(values);
         match self.kind {
@@ -95,7 +106,7 @@ impl Quantiser {
             ScoreKind::Probabilities => pairs
                 .for_each(|(score, &value)| store(score, if self.allows(value) { self.log(value) } else { f32::NAN })),
         }
-        fits
+        changed == 0
     }
 
     /// The rule, for one pixel.

@@ -194,35 +194,19 @@ impl Scores {
         thread_local!(static STRIPE: RefCell<(Bytes, Pixels)> = RefCell::default());
         let (mut bytes, mut floats) = STRIPE.take();
         let mut cells: Vec<_> = places.into_iter().map(|place| self.empty_cell(place)).collect();
-        let (mut valid, mut room) = (Vec::with_capacity(block.area()), Room::make(0));
+        let mut valid = Vec::with_capacity(block.area());
+        let mut room = Room::make(0);
         let value_bytes = if self.table.is_some() { 1 } else { size_of::<f32>() };
         let rows = (STRIPE_BYTES / (block.width * self.labels * value_bytes)).max(1);
         for top in (block.top..block.bottom()).step_by(rows) {
             let stripe = Rect { top, height: rows.min((block.bottom() - top) as usize), ..block };
             room.grow_to(cells.iter().map(Cell::bytes).sum::<usize>() as u64);
             if self.table.is_some() {
-                self.raster.read_bytes(stripe, &mut bytes)?;
+                self.append_bytes(stripe, &mut bytes, &mut cells)?;
                 valid.extend_from_slice(&bytes.valid);
             } else {
-                self.read_floats(stripe, &mut floats)?;
+                self.append_floats(stripe, &mut floats, &mut cells)?;
                 valid.extend_from_slice(&floats.valid);
-            }
-            for cell in &mut cells {
-                let Some(part) = cell.rect.intersection(stripe) else { continue };
-                for y in part.top..part.bottom() {
-                    let first = rects::index(stripe, y, part.left);
-                    let values = first * self.labels..(first + part.width) * self.labels;
-                    match (&mut cell.rows, &self.table) {
-                        (Rows::Sparse(sparse), Some(table)) => sparse.push_row(&bytes.values[values], table.isa),
-                        (Rows::Dense(scores), _) => {
-                            let (start, valid) = (scores.len(), &floats.valid[first..][..part.width]);
-                            scores.resize(start + values.len(), 0);
-                            let outcome = self.quantiser.row(&floats.values[values], valid, &mut scores[start..]);
-                            outcome.map_err(|(x, value)| self.no_probability(value, y, part.left + x as u64))?;
-                        }
-                        (Rows::Sparse(_), None) => unreachable!("only a table makes a cell sparse"),
-                    }
-                }
             }
         }
         STRIPE.set((bytes, floats));
@@ -232,6 +216,46 @@ impl Scores {
             }
         }
         Ok((cells, Valid(if valid.contains(&false) { valid } else { Vec::new() })))
+    }
+
+    fn append_bytes(&self, stripe: Rect, bytes: &mut Bytes, cells: &mut [Cell]) -> Result<(), InputError> {
+        self.raster.read_bytes(stripe, bytes)?;
+        for Cell { rect, rows, .. } in cells {
+            let (Some(part), Rows::Sparse(sparse)) = (rect.intersection(stripe), rows) else { continue };
+            for y in part.top..part.bottom() {
+                let row = &bytes.values[rects::index(stripe, y, part.left) * self.labels..][..part.width * self.labels];
+                sparse.push_row(row, self.quantiser.isa);
+            }
+        }
+        Ok(())
+    }
+
+    fn append_floats(&self, stripe: Rect, floats: &mut Pixels, cells: &mut [Cell]) -> Result<(), InputError> {
+        // Most stripes have no hole and no value that needs more than rounding, and one pass over them is enough.
+        let mut is_unmarked = self.raster.header().bands > 1 && self.raster.read_unmarked(stripe, floats)?;
+        if !is_unmarked {
+            self.read_floats(stripe, floats)?;
+        }
+        for Cell { rect, rows, .. } in cells {
+            let (Some(part), Rows::Dense(all)) = (rect.intersection(stripe), rows) else { continue };
+            for y in part.top..part.bottom() {
+                let first = rects::index(stripe, y, part.left);
+                let values = first * self.labels..(first + part.width) * self.labels;
+                let start = all.len();
+                all.resize(start + values.len(), 0);
+                if is_unmarked {
+                    if self.quantiser.try_row(&floats.values[values.clone()], &mut all[start..]) {
+                        continue;
+                    }
+                    self.raster.mark(floats);
+                    is_unmarked = false;
+                }
+                let valid = &floats.valid[first..][..part.width];
+                let outcome = self.quantiser.row(&floats.values[values], valid, &mut all[start..]);
+                outcome.map_err(|(x, value)| self.no_probability(value, y, part.left + x as u64))?;
+            }
+        }
+        Ok(())
     }
 
     fn empty_cell(&self, rect: Rect) -> Cell {

@@ -84,6 +84,13 @@ impl<D: Decoder> Values for Masked<D> {
         Ok(true)
     }
 
+    fn read_unmarked(&self, rect: Rect, pixels: &mut Pixels) -> Result<bool, InputError> {
+        if self.has_alpha || self.mask.is_some() || self.nodata != Nodata::Unset {
+            return Ok(false);
+        }
+        self.image.read(rect, pixels).map(|()| true)
+    }
+
     fn expect(&self, rect: Rect) {
         self.image.expect(rect);
     }

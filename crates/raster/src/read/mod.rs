@@ -106,6 +106,11 @@ trait Values: Send + Sync {
     fn read_bytes(&self, _rect: Rect, _pixels: &mut Bytes) -> Result<bool, InputError> {
         Ok(false)
     }
+
+    /// Reads without looking for pixels that have no data, if nothing but a NaN can say so.
+    fn read_unmarked(&self, _rect: Rect, _pixels: &mut Pixels) -> Result<bool, InputError> {
+        Ok(false)
+    }
 }
 
 /// As [`Pixels`], for a raster of bytes.
@@ -331,6 +336,37 @@ impl Opened {
         self.source.values.block_around(y, x)
     }
 
+    /// Reads values that may be infinite, or NaN for no data, unless there is more to them than that. A caller that looks
+    /// at every value anyway need only [mark](Opened::mark) them if it meets one of those.
+    pub fn read_unmarked(&self, rect: Rect, pixels: &mut Pixels) -> Result<bool, InputError> {
+        Ok(!self.is_scaled && self.source.values.read_unmarked(rect, pixels)?)
+    }
+
+    /// Makes of such values what [`Image::read`] gives.
+    pub fn mark(&self, pixels: &mut Pixels) {
+        Nodata::Unset.mark(pixels, self.bands());
+        self.scale(pixels);
+    }
+
+    /// Applies each band's scale and offset, and makes the values finite, as those of an image are.
+    fn scale(&self, pixels: &mut Pixels) {
+        self.isa.run(
+            #[inline(always)]
+            || {
+                if self.is_scaled {
+                    for pixel in pixels.values.chunks_exact_mut(self.bands()) {
+                        for (value, [scale, offset]) in pixel.iter_mut().zip(&self.source.scales) {
+                            *value = finite(*value) * scale + offset;
+                        }
+                    }
+                }
+                if !self.header().is_whole {
+                    pixels.values.iter_mut().for_each(|value| *value = finite(*value));
+                }
+            },
+        );
+    }
+
     /// What each byte stands for, if the raster is of bytes that mean the same in every band.
     pub fn byte_values(&self) -> Option<[f32; 256]> {
         let [scale, offset] = self.source.scales[0];
@@ -398,22 +434,7 @@ impl Image for Opened {
 
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.source.values.read(rect, pixels)?;
-        self.isa.run(
-            #[inline(always)]
-            || {
-                if self.is_scaled {
-                    for pixel in pixels.values.chunks_exact_mut(self.bands()) {
-                        for (value, [scale, offset]) in pixel.iter_mut().zip(&self.source.scales) {
-                            *value = finite(*value) * scale + offset;
-                        }
-                    }
-                }
-                // An image's values are finite.
-                if !self.header().is_whole {
-                    pixels.values.iter_mut().for_each(|value| *value = finite(*value));
-                }
-            },
-        );
+        self.scale(pixels);
         Ok(())
     }
 }

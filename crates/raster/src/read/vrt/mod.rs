@@ -280,6 +280,16 @@ impl Values for Mosaic {
         Ok(())
     }
 
+    fn read_unmarked(&self, rect: Rect, pixels: &mut Pixels) -> Result<bool, InputError> {
+        let touching = self.touching(rect);
+        match self.covering(&touching, rect)? {
+            Some((piece, file)) if touching.len() == 1 && [piece.nodata, self.plan.nodata] == [Nodata::Unset; 2] => {
+                file.values.read_unmarked(piece.in_file(rect), pixels)
+            }
+            _ => Ok(false),
+        }
+    }
+
     fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<bool, InputError> {
         let touching = self.touching(rect);
         let Some((piece, file)) = self.covering(&touching, rect)? else { return Ok(false) };

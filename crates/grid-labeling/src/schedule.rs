@@ -69,9 +69,9 @@ pub(crate) struct Effort {
     pub line_passes: u32,
     /// Whether it ends with expansion moves even over a large area.
     pub expands: bool,
-    /// Whether it sweeps in a [sliding band](Subproblem::sweep_in_bands), which makes as many sweeps before each
-    /// evaluation as before the first. That suits noise, but not a gap that has to travel.
-    pub is_banded: bool,
+    /// The rows of blocks in a [sliding band](Subproblem::sweep_in_bands), if it sweeps in those. That suits noise, but
+    /// not a gap that has to travel.
+    pub band_rows: Option<usize>,
 }
 
 /// The part of an attempt that is spent on one size of cell.
@@ -90,13 +90,13 @@ impl Schedule {
         let is_tight = config.tolerance * (config.tile as f64) < 0.05;
         Schedule {
             first_visit: Effort {
-                aim: 0.73,
-                opening_sweeps: 4,
+                aim: 0.7,
+                opening_sweeps: 2,
                 sweeps: 24,
                 is_thorough: false,
                 line_passes: 0,
                 expands: false,
-                is_banded: true,
+                band_rows: Some(3),
             },
             guess_sweeps: if is_tight { 18 } else { 6 },
             guess_bits: if is_tight { 9 } else { 6 },
@@ -109,7 +109,7 @@ impl Schedule {
                 is_thorough: true,
                 line_passes: 0,
                 expands: true,
-                is_banded: false,
+                band_rows: None,
             },
             later_visit: Effort {
                 aim: 0.6,
@@ -118,7 +118,7 @@ impl Schedule {
                 is_thorough: false,
                 line_passes: 1,
                 expands: false,
-                is_banded: false,
+                band_rows: None,
             },
             // A tolerance of 0 asks for all that can be had.
             progress: [0.05, if config.tolerance > 0.0 { 0.3 } else { 0.05 }],
@@ -255,10 +255,8 @@ pub(crate) fn solve<'a, W: Word>(
                 loader.widen(subproblem, index, &labels)?;
             }
         }
-        if !effort.is_banded {
-            let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
-            sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(SWEEPS_MAX);
-        }
+        let halvings = (gap / target.max(1)).checked_ilog2().unwrap_or(0);
+        sweeps = (2 * halvings).max(2 + history.len() as u32 / 4).min(SWEEPS_MAX);
     }
     let has_met_aim = local_gap.total() <= target(&local_gap);
     Ok(Solved { labels, local_gap, pixel_sweeps, has_met_aim })
@@ -273,8 +271,8 @@ fn sweep_and_round<W: Word>(
     labels: &mut Vec<Label>,
 ) -> (Vec<Label>, Vec<i64>) {
     let mut proposal = if labels.is_empty() { vec![0; subproblem.rect.area()] } else { labels.clone() };
-    let regrets = if effort.is_banded {
-        subproblem.sweep_in_bands(sweeps as usize, way, &mut proposal)
+    let regrets = if let Some(rows) = effort.band_rows {
+        subproblem.sweep_in_bands(sweeps as usize, rows, way, &mut proposal)
     } else {
         for _ in 1..sweeps {
             subproblem.sweep(Seams::Closed);

@@ -34,23 +34,29 @@ impl<W: Word> Subproblem<'_, W> {
         self.pass_backward();
     }
 
-    /// Sweeps each block that is awake `rows` times, and [rounds](Self::round) it into `labels`. Returns the regrets.
+    /// Sweeps each block that is awake so many times, and [rounds](Self::round) it into `labels`. Returns the regrets.
     ///
     /// A subproblem is larger than a core's share of the cache, so with all cores at work every pass over it waits for
-    /// memory. Here a *band* of `rows` of blocks slides over it instead, a row at a time, and is swept once at each
+    /// memory. Here a *band* of a few `rows` of blocks slides over it instead, a row at a time, and is swept at each
     /// step while the rest sleeps. A block then comes from memory once for all its sweeps and its rounding. The price is
     /// that messages travel no further against the slide than the band is high.
-    pub fn sweep_in_bands(&mut self, rows: usize, way: Way, labels: &mut [Label]) -> Vec<i64> {
+    pub fn sweep_in_bands(&mut self, sweeps: usize, rows: usize, way: Way, labels: &mut [Label]) -> Vec<i64> {
         let (columns, all_rows) = (self.columns(), self.blocks.len() / self.columns());
         let blocks = |rows: Range<usize>| match way {
             Way::Forward => rows.start * columns..rows.end * columns,
             Way::Backward => (all_rows - rows.end) * columns..(all_rows - rows.start) * columns,
         };
+        let rows = rows.min(sweeps);
         let mut regrets = vec![0; self.blocks.len()];
         for front in 1..all_rows + rows {
             let band = blocks(front.saturating_sub(rows)..front.min(all_rows));
             // The row at the back of a full band is about to leave it.
             let leaving = blocks(front.saturating_sub(rows)..(front + 1).saturating_sub(rows));
+            // Any `rows` steps in a row have `sweeps` between them.
+            for _ in 1..(front + 1) * sweeps / rows - front * sweeps / rows {
+                self.forward_over(&band, 0..0);
+                self.backward_over(&band);
+            }
             self.forward_over(&band, leaving.clone());
             if way == Way::Backward {
                 self.round_over(&leaving, way, labels, &mut regrets);

@@ -85,7 +85,7 @@ impl<W: Word> Task<'_, W> {
             is_thorough: true,
             line_passes: 0,
             expands: true,
-            is_banded: false,
+            band_rows: None,
         };
         let solved = match labels {
             // Neighbours that trust each other's labels, and changed them in the same round, could swap them for ever.

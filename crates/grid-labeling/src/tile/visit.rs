@@ -144,7 +144,7 @@ impl<W: Word> Task<'_, W> {
         let schedule = &self.solver.schedule;
         match visit {
             // More sweeps would be wasted on an area that is about to be solved on cells.
-            Visit::First if is_wide => Effort { opening_sweeps: 2, sweeps: 2, ..schedule.first_visit },
+            Visit::First if is_wide => Effort { sweeps: schedule.first_visit.opening_sweeps, ..schedule.first_visit },
             Visit::First => schedule.first_visit,
             Visit::Lift => schedule.lift,
             // A gap that has stood still has to travel, and through blocks that have none of their own.

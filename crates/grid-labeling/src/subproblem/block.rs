@@ -111,10 +111,20 @@ pub(crate) fn way_out(side: Side) -> Way {
 impl<W: Word> Block<W> {
     /// One without costs or seams, whose strengths and messages are 0. Its `place` is within the subproblem.
     pub fn empty(place: Rect, palette: Palette) -> Self {
+        let mut block = Self::without_messages(place, palette);
+        block.start_messages();
+        block
+    }
+
+    /// The same, but with only the room for its messages.
+    ///
+    /// To clear them when a tile is loaded would take them out to memory and back. A first pass
+    /// [starts](Self::start_messages) them instead, just after it has brought that room into the cache.
+    pub fn without_messages(place: Rect, palette: Palette) -> Self {
         let Rect { height, width, .. } = place;
         let edges = [height * (width + 1), (height + 1) * width].map(|edges| Edges {
             strengths: vec![W::ZERO; edges],
-            messages: vec![[W::ZERO; LANES]; edges * palette.vectors()],
+            messages: Vec::with_capacity(edges * palette.vectors()),
         });
         Block {
             top: place.top as usize,
@@ -132,6 +142,14 @@ impl<W: Word> Block<W> {
             input: Input::default(),
             unread: None,
             rounded: None,
+        }
+    }
+
+    /// Gives it messages of 0, unless it has some.
+    #[inline(always)]
+    pub fn start_messages(&mut self) {
+        for Edges { strengths, messages } in self.edges.iter_mut().filter(|edges| edges.messages.is_empty()) {
+            messages.resize(strengths.len() * self.palette.vectors(), [W::ZERO; LANES]);
         }
     }
 
@@ -162,6 +180,15 @@ impl<W: Word> Block<W> {
             rows.prefetch();
         }
         Prefetch::new(&self.costs, [&across.messages, &down.messages])
+    }
+
+    /// Asks for what crosses its upper or lower side.
+    #[inline(always)]
+    pub fn prefetch_side(&self, side: Side) {
+        let (run, n) = (self.run(side), self.vectors());
+        prefetch(self.edges[axis(side)].messages.get(run.first * n..(run.first + run.count) * n).unwrap_or(&[]));
+        prefetch(std::slice::from_ref(&self.palette));
+        prefetch(self.palette.singles());
     }
 
     /// Whether every pixel has two edges ahead whose strength is above 0.

@@ -17,8 +17,8 @@ use crate::penalty::Way;
 use crate::simd::{LANES, Lanes, Word, sized, vectorised};
 use crate::units::Units;
 
-/// The blocks in one read of the model.
-pub(crate) const BLOCKS_IN_PATCH: usize = 8;
+/// The blocks in one read of the model. With 180 labels their scores take 360 KiB, which a core's own cache holds.
+pub(crate) const BLOCKS_IN_PATCH: usize = 4;
 
 /// What a block's palette is to be.
 #[derive(Clone, Copy)]
@@ -65,6 +65,10 @@ impl<'a, W: Word> Loader<'a, W> {
                     None => self.block(part, place, wish, labels)?,
                 };
                 self.join(&mut block);
+                // With nothing to start from, the next thing that happens to the blocks is a pass over all of them.
+                if labels.is_some() || !state.is_empty() {
+                    block.start_messages();
+                }
                 kept.inspect(|kept| kept.restore(&mut block, self.units));
                 subproblem.blocks.push(block);
             }
@@ -113,6 +117,7 @@ impl<'a, W: Word> Loader<'a, W> {
         let old = &subproblem.blocks[index];
         let mut block = self.reread(old.place(), old, Wish::Wider(&old.palette), Some(labels))?;
         self.join(&mut block);
+        block.start_messages();
         vectorised!(self.units.isa, S => {
             let translation = Translation::new(&old.palette, &block.palette);
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
@@ -147,7 +152,7 @@ impl<'a, W: Word> Loader<'a, W> {
         }
     }
 
-    /// A block with empty messages and no seams. It lies in `part`, which is read unless it is in the patch.
+    /// A block with no messages and no seams. It lies in `part`, which is read unless it is in the patch.
     fn block(
         &mut self,
         part: Rect,
@@ -202,8 +207,12 @@ impl<'a, W: Word> Loader<'a, W> {
         // The edges to the left and above are those of other blocks.
         let others = across.iter().step_by(width + 1).chain(&down[..width]).map(|&other| u64::from(other)).sum::<u64>();
         let ceiling = ceiling - (strength - others) as i64 * i64::from(units.penalty.floor);
-        let mut block =
-            Block { costs, input: Input { ceiling, hash, is_blank }, is_awake: true, ..Block::empty(place, palette) };
+        let mut block = Block {
+            costs,
+            input: Input { ceiling, hash, is_blank },
+            is_awake: true,
+            ..Block::without_messages(place, palette)
+        };
         vectorised!(units.isa, S => {
             block.table = block.palette.merge::<S, W>(&units.penalty, units.labels);
             for (edges, strengths) in block.edges.iter_mut().zip([across, down]) {

@@ -14,7 +14,7 @@ use super::crossing::{Crossing, Outgoing};
 use super::palette::Run;
 use super::pass::{ahead, pass};
 use crate::penalty::{Penalty, Way, level};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, sized, vectorised};
+use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, sized, vectorised};
 use crate::units::Units;
 
 /// What the seams to the right and below do with the belief that a forward pass drains towards them.
@@ -85,7 +85,8 @@ impl<W: Word> Subproblem<'_, W> {
         let units = self.units;
         let mut held = [Vec::new(), Vec::new()];
         vectorised!(units.isa, S => for (index, next) in self.tour(band, Way::Forward) {
-            let next = self.blocks[next].prefetch(Way::Forward);
+            let next = self.prefetch(next, Way::Forward);
+            self.blocks[index].start_messages();
             self.blocks[index].restore_multipliers();
             for side in ahead(Way::Backward) {
                 match self.pair(band, index, side) {
@@ -117,7 +118,7 @@ impl<W: Word> Subproblem<'_, W> {
         let units = self.units;
         let mut buffer = Vec::new();
         vectorised!(units.isa, S => for (index, next) in self.tour(band, Way::Backward) {
-            let next = self.blocks[next].prefetch(Way::Backward);
+            let next = self.prefetch(next, Way::Backward);
             for side in ahead(Way::Forward) {
                 if let Some((block, Neighbour::Awake(other))) = self.pair(band, index, side) {
                     other.bound += block.receive::<S>(side, other, units);
@@ -142,6 +143,19 @@ impl<W: Word> Subproblem<'_, W> {
             awake.reverse();
         }
         (0..awake.len()).map(|i| (awake[i], awake[(i + 1).min(awake.len() - 1)])).collect()
+    }
+
+    /// As [`Block::prefetch`], with the sides of the blocks above and below, which a pass last met a whole row ago.
+    #[inline(always)]
+    fn prefetch(&self, index: usize, way: Way) -> Prefetch {
+        if let Some(above) = self.beside(index, Side::Top) {
+            self.blocks[above].prefetch_side(Side::Bottom);
+        }
+        if let (Way::Backward, Some(below)) = (way, self.beside(index, Side::Bottom)) {
+            self.blocks[below].prefetch_side(Side::Top);
+        }
+        self.blocks[index].prefetch_side(Side::Bottom);
+        self.blocks[index].prefetch(way)
     }
 
     /// A block and the one beside it.

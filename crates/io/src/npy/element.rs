@@ -273,8 +273,14 @@ fn round(value: f64) -> f64 {
 #[cfg(test)]
 #[test]
 fn every_float16_is_converted_as_the_library_does() {
-    for bits in 0..=u16::MAX {
-        let (ours, theirs) = (half_to_float(bits), f16::from_bits(bits).to_f32());
-        assert!(ours.to_bits() == theirs.to_bits() || (ours.is_nan() && theirs.is_nan()), "{bits:#x}");
+    // Three come twice, so that they do not fill whole vectors.
+    let all: Vec<u16> = (0..=u16::MAX).chain(1..4).collect();
+    let mut together = vec![0.0; all.len()];
+    Element::F16.to_floats(bytemuck::cast_slice(&all), &mut together);
+    for (bits, together) in all.into_iter().zip(together) {
+        let theirs = f16::from_bits(bits).to_f32();
+        for ours in [half_to_float(bits), together] {
+            assert!(ours.to_bits() == theirs.to_bits() || (ours.is_nan() && theirs.is_nan()), "{bits:#x}");
+        }
     }
 }

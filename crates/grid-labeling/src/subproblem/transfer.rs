@@ -125,6 +125,7 @@ impl<W: Word> Subproblem<'_, W> {
             let coarse = &flows.blocks[block.top / ratio / EDGE * flows.columns + block.left / ratio / EDGE];
             let palette = Palette::new(coarse.singles.clone(), units.labels);
             let lift = Lift { coarse, palette, resolutions: [flows.resolution, resolution], tile, largest: units.penalty.largest };
+            block.start_messages();
             lift.fill::<S>(block);
         });
     }

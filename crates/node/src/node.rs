@@ -67,6 +67,8 @@ impl Node {
         let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, config.niceness)
             .map_err(no_thread)?;
 
+        let informed = driver.clone();
+        links.on_refusal(move |peer| informed.input(Input::Refused(peer)));
         let inbound = driver.clone();
         let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
         let observer = Observer::new(&config, driver.clone(), to_peers);
@@ -191,7 +193,10 @@ struct EtcdThread {
 
 impl EtcdThread {
     fn start() -> std::io::Result<EtcdThread> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .on_thread_park(crate::pool::before_waiting)
+            .enable_all()
+            .build()?;
         let (handle, (_running, dropped)) = (runtime.handle().clone(), oneshot::channel());
         std::thread::Builder::new().name("etcd".into()).spawn(move || runtime.block_on(dropped))?;
         Ok(EtcdThread { runtime: handle, _running })

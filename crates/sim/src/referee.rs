@@ -87,6 +87,8 @@ pub struct Known {
     pub cancelling: bool,
     /// Whether anyone has asked to forget it.
     pub forgetting: bool,
+    /// Whether its owner has done so for another job's sake, since the last recovery, which may have brought it back.
+    pub is_making_room: bool,
     /// The latest version of the users that its clients were shown.
     pub users_version: u64,
     /// Whether the cluster has been recovered.
@@ -175,6 +177,10 @@ impl Referee<'_> {
             }
             (Request::Outputs(..), Refusal::Superseded(round)) => {
                 require!(best(job.truth.last_round()) > *round, Durability, "the best round, {round}, is gone");
+            }
+            (Request::Watch(..) | Request::Outputs(..), Refusal::Lost(reason)) => {
+                let is_excused = job.source.has_changed() || job.source.is_poisoned();
+                require!(is_excused, Progress, "it could have been recomputed: {reason}");
             }
             (Request::GetBlob(_) | Request::Submit(_), Refusal::Invalid(_)) if self.blobs_lost => {}
             _ => return Err(Violation { promise: Promise::Contract, how: format!("{request:?} got {refusal:?}") }),

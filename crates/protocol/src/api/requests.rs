@@ -231,6 +231,9 @@ pub enum Refusal {
     /// Not now, or not from this node. The request may have taken effect; ask again.
     #[error("{0}")]
     Unavailable(String),
+    /// No node that is up has those outputs or reports of an ended job, and the attempt to recompute them has failed.
+    #[error("{0}")]
+    Lost(String),
 }
 
 /// Where a job stands.
@@ -409,6 +412,8 @@ pub struct Member {
     pub incarnation: u64,
     /// Whether the leader hears from it.
     pub up: bool,
+    /// Whether it is stopped so often that the others do its work.
+    pub stutters: bool,
 }
 
 /// How far one node has come with its shards of a job. It is for people to look at, and nothing is decided by it.

@@ -57,7 +57,7 @@ use crate::job::view::View;
 use crate::runtime::context::Context;
 use crate::runtime::driver::EtcdReply;
 use crate::runtime::programs::Programs;
-use crate::transport::message::{Join, Message, Report, Sums};
+use crate::transport::message::{Join, Location, Message, Report, Sums};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
@@ -156,6 +156,7 @@ impl Leader {
             self.resignation = Some("etcd does not answer".into());
         }
         sessions::end_silent(cx, &mut self.nodes, &mut self.jobs);
+        sessions::find_stutterers(cx, &mut self.nodes);
         self.resign_if_blind(cx);
         if self.phase < Phase::Leading {
             return;
@@ -168,6 +169,14 @@ impl Leader {
         self.reviewer.run(cx, &mut self.nodes, &mut self.jobs);
         self.archivist.run(cx, &mut self.nodes, &mut self.jobs);
         self.scheduler.resync(cx);
+    }
+
+    /// See [`Ledger::repacked`](crate::job::ledger::Ledger::repacked).
+    pub fn repack(&mut self) {
+        self.jobs.repack();
+        for peer in self.nodes.up.values_mut() {
+            peer.results = peer.results.iter().map(|(&run, shards)| (run, shards.clone())).collect();
+        }
     }
 
     /// When it next has something to do, besides its ticks.
@@ -297,6 +306,16 @@ impl Leader {
         self.broadcaster.answer(place);
     }
 
+    /// A node's machine has refused a connection.
+    pub fn refused(&mut self, cx: &mut Context, address: &Address) {
+        let Some(&place) = self.nodes.places.get(address) else { return };
+        if self.nodes.view().members[place as usize].up {
+            self.takeover.do_not_wait_for(address);
+            self.nodes.note_crash(cx);
+            sessions::mark_down(cx, &mut self.nodes, &mut self.jobs, place);
+        }
+    }
+
     /// Takes the users that a survivor has kept.
     pub fn take_users(&mut self, users: Users) {
         if self.committer.leadership.recovering && users.version > self.jobs.drafted_users.version {
@@ -316,7 +335,14 @@ impl Leader {
 
     /// Tells a node that is gathering outputs for a client who has the results of some shards.
     pub fn locate(&self, cx: &mut Context, asker: &Address, id: u64, run: RunId, shards: Range<Shard>) {
-        cx.send(asker, Message::Located(id, archive::locate(&self.nodes, run, shards)));
+        let Some(ledger) = self.jobs.get(run.job).map(|job| &job.committed) else { return };
+        let awaits_nodes = self.phase < Phase::Leading || !self.nodes.absence().has_lasted(cx, Duration::ZERO);
+        let location = Location {
+            replicas: archive::locate(&self.nodes, run, shards),
+            is_final: ledger.fate.failure.is_some() && run == ledger.run_with_results() && !awaits_nodes,
+            lacks_reports: self.restorer.lacks_reports(cx, &self.nodes, ledger),
+        };
+        cx.send(asker, Message::Located(id, location));
     }
 
     /// Takes what a replica has read from a result, which may be reports that this leader has asked for.
@@ -354,14 +380,21 @@ impl Leader {
 
 /// How it leaves office.
 impl Leader {
-    /// Takes a leader that is leaving a step further: it names an heir, and once that is committed, resigns.
+    /// Whether its own node stutters, or it has already begun to hand over.
+    pub fn should_hand_over(&self, cx: &Context) -> bool {
+        let stutters = self.nodes.places.get(cx.address()).is_some_and(|&me| self.nodes.stutters(me));
+        let has_better_heir = || self.heir(cx).is_some_and(|heir| !self.nodes.stutters(self.nodes.places[heir]));
+        self.committer.leadership.heir.is_some() || (stutters && has_better_heir())
+    }
+
+    /// Takes a handover a step further: the leader names an heir, and once that is committed, resigns.
     pub fn abdicate(&mut self, cx: &mut Context) {
         if self.phase < Phase::Leading || !self.committer.is_idle() {
             return;
         }
         if let Some(heir) = &self.committer.leadership.heir {
             cx.send(heir, Message::Hello);
-            self.resignation = Some("it is leaving".into());
+            self.resignation = Some(format!("it hands over to {heir}"));
         } else if let Some(heir) = self.heir(cx) {
             self.committer.leadership.heir = Some(heir.clone());
             self.committer.commit(cx, None, Vec::new(), std::iter::empty());
@@ -370,8 +403,9 @@ impl Leader {
 
     /// A node that could take over.
     pub fn heir(&self, cx: &Context) -> Option<&Address> {
-        let staying = self.nodes.up.iter().filter(|(_, peer)| !peer.leaving);
-        staying.map(|(&place, _)| self.nodes.address(place)).rfind(|&address| address != cx.address())
+        let staying = self.nodes.up.iter().filter(|(_, peer)| !peer.leaving).map(|(&place, _)| place);
+        let others = staying.filter(|&place| self.nodes.address(place) != cx.address());
+        others.max_by_key(|&place| !self.nodes.stutters(place)).map(|place| self.nodes.address(place))
     }
 
     pub fn etcd_error(&self) -> Option<&String> {

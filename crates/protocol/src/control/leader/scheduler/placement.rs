@@ -17,10 +17,11 @@ use crate::runtime::context::Context;
 /// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
 pub const GROUP: Shard = 8;
 
-/// The leader of a crowd, or a slow one, may have no time to compute, and every round would wait for its shards.
-pub fn spared(cx: &Context, nodes: &Nodes, job: &Job) -> Option<Place> {
-    let has_no_time = nodes.up.len() > CROWD || job.spares_leader;
-    nodes.places.get(cx.address()).copied().filter(|_| has_no_time)
+/// Whether a node may have no time to compute, so that every round would wait for its shards. That goes for one that
+/// stutters, for the leader of a crowd, and for a slow leader.
+pub fn is_spared(cx: &Context, nodes: &Nodes, job: &Job, place: Place) -> bool {
+    let is_leading_hard = nodes.up.len() > CROWD || job.spares_leader;
+    nodes.stutters(place) || (is_leading_hard && nodes.address(place) == cx.address())
 }
 
 /// Says whether the job is left waiting for room. One that is [held](super) by another is not even tried.
@@ -38,6 +39,8 @@ pub fn place_job(
     let Some(plan) = job.plan() else { return false };
     let old = nodes.view().slots(job.committed.run()).to_vec();
     let started = !old.is_empty() || job.committed.len() > 0;
+    // The recomputation of an archived job begins with nothing on disk, as a new job does.
+    let has_disk = !old.is_empty() || (started && !job.committed.is_archived());
     let mut slots = old.clone();
     // If no view has outlived the last leader, any tile may be the reason.
     let suspect_until = if job.is_inherited && !plan.alone { job.horizon() } else { 0 };
@@ -48,14 +51,12 @@ pub fn place_job(
     }
     let wait = |reason| waiting_state(job, started, reason);
     let is_tried = too_few.is_none() && held_by.is_none();
-    let state = match (too_few, held_by, no_disk.filter(|_| !started)) {
+    let state = match (too_few, held_by, no_disk.filter(|_| !has_disk)) {
         (Some(reason), ..) => JobState::Paused(reason),
         (None, Some(ahead), _) => wait(format!("job {ahead} is before it in line, and waits for memory or disk")),
         (None, None, Some(reason)) => JobState::Queued(reason),
-        (None, None, None) => {
-            assign_runners(nodes, spared(cx, nodes, job), pool, job, &plan.as_placed(started), &mut slots)
-                .map_or_else(wait, |()| JobState::Running)
-        }
+        (None, None, None) => assign_runners(cx, nodes, pool, job, &plan.as_placed(started), &mut slots)
+            .map_or_else(wait, |()| JobState::Running),
     };
     let lacks_room = is_tried && state != JobState::Running && !job.committed.has_ended();
     if state == JobState::Running && old.iter().all(|slot| slot.runner.is_none()) {
@@ -63,7 +64,7 @@ pub fn place_job(
     }
     if job.committed.has_ended() && job.committed.len() == 0 {
         slots.fill(Slot::default());
-    } else if started || state == JobState::Running {
+    } else if has_disk || state == JobState::Running {
         assign_replicas(pool, job, &plan, copies, &mut slots);
     } else {
         slots.clear();
@@ -80,7 +81,7 @@ pub fn place_job(
     lacks_room
 }
 
-/// Why a job that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
+/// Why a run that has not started cannot have its disk yet, even with some others gone. Jobs that run are allowed
 /// their estimates, and so are those that have only just ended, whose files the nodes have yet to report.
 pub fn lack_of_disk(
     cx: &Context,
@@ -90,10 +91,12 @@ pub fn lack_of_disk(
     is_gone: impl Fn(&Job) -> bool,
 ) -> Option<String> {
     let has_started = |id: &JobId| nodes.board.view.jobs.get(id).is_some_and(|view| !view.slots.is_empty());
-    let plan = jobs.get(id).filter(|job| !job.committed.has_ended() && !has_started(&id))?.plan()?;
+    let has_rounds_to_run = |job: &Job| !job.committed.has_ended() || job.committed.is_rewound();
+    let job = jobs.get(id).filter(|job| has_rounds_to_run(job) && !has_started(&id))?;
+    let plan = job.plan()?;
     let profiles = nodes.profiles();
     let memory = sum(profiles.iter().map(|profile| job_memory(profile.memory)));
-    let is_writing = |job: &Job| !job.committed.has_ended() || cx.since(job.last_active) < cx.config.heartbeat;
+    let is_writing = |job: &Job| has_rounds_to_run(job) || cx.since(job.last_active) < cx.config.heartbeat;
     let running = jobs.iter().filter(|(id, job)| is_writing(job) && has_started(id) && !is_gone(job));
     let reserved =
         sum(running.filter_map(|(_, job)| job.plan()).map(|plan| disk_needed(&plan, profiles.len(), memory)));
@@ -101,8 +104,13 @@ pub fn lack_of_disk(
     let free = sum(profiles.iter().map(|profile| profile.disk)).saturating_sub(reserved).saturating_sub(used);
     // These are sums over all nodes, and jobs that share them never lie evenly.
     let needed = disk_needed(&plan, profiles.len(), memory).saturating_mul(if reserved > 0 { 2 } else { 1 });
-    let others = jobs.iter().any(|(other, job)| other != id && job.plan().is_some());
-    (needed > free && others)
+    // Jobs that are waiting too will free nothing. And one that is recomputed has had room beside the ended ones before.
+    let is_worth_waiting_for = |(other, it): (JobId, &Job)| {
+        let keeps_disk = has_started(&other) || it.committed.len() > 0;
+        other != id && it.plan().is_some() && keeps_disk
+    };
+    let may_get_room = if job.committed.is_archived() { reserved > 0 } else { jobs.iter().any(is_worth_waiting_for) };
+    (needed > free && may_get_room)
         .then(|| shortage("disk", needed, free) + " until other jobs end or are forgotten" + &worth_forgetting(jobs))
 }
 
@@ -150,11 +158,11 @@ fn lack_of_machines(cx: &Context, nodes: &Nodes) -> Option<String> {
     })
 }
 
-/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory. The
-/// `spared` node gets some only if they fit nowhere else.
+/// Gives every shard that needs one a runner, or none of them, so that a job that cannot run holds no memory. Nodes
+/// that are [spared](is_spared) get some only if they fit nowhere else.
 fn assign_runners(
+    cx: &Context,
     nodes: &Nodes,
-    spared: Option<Place>,
     pool: &mut Pool,
     job: &Job,
     plan: &Plan,
@@ -165,17 +173,22 @@ fn assign_runners(
     // By name, so that after a power cut a shard is likely to run where it did, beside a copy of its log.
     let mut candidates: Vec<Place> = nodes.up.keys().copied().filter(|&place| can_run(place)).collect();
     candidates.sort_by_key(|&place| &nodes.profile(place).name);
-    for spared in [spared, None] {
-        let will_do = |place: Place| can_run(place) && Some(place) != spared;
+    for may_spare in [true, false] {
+        let will_do = |place: Place| can_run(place) && !(may_spare && is_spared(cx, nodes, job, place));
         let needs_runner = |slot: &&mut Slot| job.needs_runner(slot) && !slot.runner.is_some_and(will_do);
         let orphans: Vec<&mut Slot> = slots.iter_mut().filter(needs_runner).collect();
         let willing: Vec<Place> = candidates.iter().copied().filter(|&place| will_do(place)).collect();
         if let Some(runners) = pool.choose_runners(plan, &willing, orphans.len()) {
-            orphans.into_iter().zip(runners).for_each(|(slot, runner)| slot.runner = Some(runner));
+            for (slot, runner) in orphans.into_iter().zip(runners) {
+                slot.runner = Some(runner);
+            }
             return Ok(());
         }
     }
-    let own = slots.iter_mut().filter_map(|slot| slot.runner.take()).filter(|&place| can_run(place)).count() as u64;
+    let own = slots.iter().filter(|slot| slot.runner.is_some_and(can_run)).count() as u64;
+    for slot in slots {
+        slot.runner = None;
+    }
     let available = pool.free_memory_of(plan, &candidates).saturating_add(own * plan.shard_memory());
     Err(match nodes.up.values().find_map(|peer| peer.input_error(id)) {
         Some(error) => format!("too few nodes can open the job: {error}"),
@@ -185,7 +198,9 @@ fn assign_runners(
 
 fn assign_replicas(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slots: &mut [Slot]) {
     // The replicas last chosen, and the first shard and the runner of the group that shares them.
-    let (mut chosen, mut first, mut runner): (Vec<Place>, Shard, _) = (Vec::new(), 0, None);
+    let mut chosen: Vec<Place> = Vec::new();
+    let mut first: Shard = 0;
+    let mut runner = None;
     for (shard, slot) in (0..).zip(slots) {
         slot.replicas = pool.keep_replicas(plan, slot, copies, shard, job.frontier);
         let kept = slot.replicas.len();
@@ -193,7 +208,8 @@ fn assign_replicas(pool: &mut Pool, job: &Job, plan: &Plan, copies: &Copies, slo
             continue;
         }
         if shard >= first + GROUP || slot.runner != runner {
-            (first, runner) = (shard, slot.runner);
+            first = shard;
+            runner = slot.runner;
             // A runner that holds its own shard saves a third of the traffic.
             chosen = runner.filter(|_| kept == 0).into_iter().collect();
         }

@@ -120,13 +120,6 @@ pub(crate) trait Vector<W: Copy>: Copy {
     fn below(self, other: Self) -> u16 {
         !self.min(other).equal(other)
     }
-    /// The same with another word in the last lane.
-    #[inline(always)]
-    fn with_last(self, word: W) -> Self {
-        let mut lanes = self.lanes();
-        lanes[LANES - 1] = word;
-        Self::load(&lanes)
-    }
 
     /// For each of `K` lists of equally many vectors: the words at the `sources`.
     #[inline(always)]
@@ -140,7 +133,7 @@ pub(crate) trait Vector<W: Copy>: Copy {
 }
 
 /// For each lane of a vector, a place among the words of some others.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Sources {
     places: Lanes<u16>,
     /// A bit for each run of eight words that may have one of the places.
@@ -237,7 +230,7 @@ mod tests {
     fn everything<S: Simd, W: Word>(a: Lanes<W>, b: Lanes<W>, c: Lanes<u16>) -> (Vec<Lanes<W>>, W, [u16; 2]) {
         let (x, y) = (W::In::<S>::load(&a), W::In::<S>::load(&b));
         let mut vectors = vec![x.add(y), x.sub(y), x.mul(y), x.min(y), x.or(y), x.xor(y), x.mean(y), x.halved(5)];
-        vectors.extend([Vector::widen(&c), x.with_last(b[0])]);
+        vectors.push(Vector::widen(&c));
         let sources = [a, b, x.half().lanes(), y.half().lanes(), x.add(y).lanes()];
         for count in 1..=sources.len() {
             let places = c.map(|word| word as u8 % (count * LANES) as u8);

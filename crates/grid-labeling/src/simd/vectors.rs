@@ -3,9 +3,9 @@
 //! Three of them are an x86 instruction that the library does not offer. Each of those has a portable form beside it.
 
 use fearless_simd::prelude::{SimdBase, SimdCombine, SimdMask, SimdWiden};
-use fearless_simd::{Select, i16x32, mask16x16, u16x16, u32x16};
+use fearless_simd::{i16x32, u16x16, u32x16};
 
-use super::{Chunk, LANES, Lanes, ScoreVector, Simd, Vector};
+use super::{Chunk, Lanes, ScoreVector, Simd, Vector};
 
 macro_rules! inlined {
     ($($method:item)*) => { $(#[inline(always)] $method)* };
@@ -36,11 +36,6 @@ impl<S: Simd> Vector<u16> for u16x16<S> {
     #[inline(always)]
     fn widen(lanes: &Lanes<u16>) -> Self {
         Vector::load(lanes)
-    }
-
-    #[inline(always)]
-    fn with_last(self, word: u16) -> Self {
-        mask16x16::from_bitmask(self.simd, 1 << (LANES - 1)).select(Vector::splat(word), self)
     }
 
     #[inline(always)]

@@ -246,22 +246,30 @@ impl<W: Word, const VECTORS: usize> Translation<W, VECTORS> {
         [m, n]: [usize; 2],
     ) {
         let together = if self.is_whole || S::PLAIN { 0 } else { count / TOGETHER };
-        for (vector, &sources) in self.sources[..n].iter().enumerate() {
-            let sources = Sources::new(sources, m);
-            for first in (0..together).map(|group| group * TOGETHER) {
-                let mut lists = [&[][..]; TOGETHER];
-                for (i, list) in (first..).zip(&mut lists) {
-                    *list = &old(i).0[..m];
+        let mut sources = [Sources::default(); VECTORS];
+        for (sources, &places) in sources[..n].iter_mut().zip(&self.sources) {
+            *sources = Sources::new(places, m);
+        }
+        for first in (0..together).map(|group| group * TOGETHER) {
+            let mut lists = [&[][..]; TOGETHER];
+            let mut starts = [0; TOGETHER];
+            for k in 0..TOGETHER {
+                lists[k] = &old(first + k).0[..m];
+                starts[k] = place(first + k) * n;
+            }
+            for (vector, sources) in sources[..n].iter().enumerate() {
+                for (start, singles) in starts.into_iter().zip(W::In::<S>::gather(sources, lists)) {
+                    new[start + vector] = singles.lanes();
                 }
-                let mut singles = W::In::<S>::gather(&sources, lists);
-                if vector + 1 == n {
-                    for k in 0..TOGETHER {
-                        singles[k] = singles[k].with_last(self.rest::<S>(lists[k]));
-                    }
-                }
+            }
+            let mut rests = [W::In::<S>::splat(W::MAX); TOGETHER];
+            for (vector, mask) in self.outside_rest[..m].iter().enumerate() {
                 for k in 0..TOGETHER {
-                    new[place(first + k) * n + vector] = singles[k].lanes();
+                    rests[k] = rests[k].min(W::In::<S>::load(&lists[k][vector]).or(Vector::load(mask)));
                 }
+            }
+            for (start, rest) in starts.into_iter().zip(rests) {
+                new[start + n - 1][LANES - 1] = rest.least();
             }
         }
         for i in together * TOGETHER..count {

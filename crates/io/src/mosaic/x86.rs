@@ -18,7 +18,7 @@ pub fn kernel(scene: &Scene, isa: Isa) -> Option<Kernel> {
         return Some(Box::new(move |scene, rect, patch| fill_avx512(token, &weights, scene, rect, patch)));
     }
     let token = processor.as_avx2().filter(|_| isa.level() == Level::Avx2)?;
-    let weights = ByFamilies::new(scene);
+    let weights = ByFamilies::new(scene)?;
     Some(Box::new(move |scene, rect, patch| fill_avx2(token, &weights, scene, rect, patch)))
 }
 
@@ -61,6 +61,8 @@ fn strengths(first: &[Features], second: &[Features], into: &mut [u32]) {
 struct ByFamilies {
     /// For eight families at a time, the weights of each pair of bands.
     shared: [[__m256i; BANDS / 2]; 2],
+    /// And what their sums start from.
+    biases: [__m256i; 2],
     own: [Siblings; FAMILIES as usize],
     /// `SHIFT - 1`. If LLVM knows it, it undoes the mean before the shift, and adds in 32 bits.
     shift: __m128i,
@@ -71,10 +73,8 @@ struct ByFamilies {
 struct Siblings {
     /// For each pair of bands, as bytes.
     weights: [__m256i; BANDS / 2],
-    /// What each half's sum starts from, so that it is never below 0.
+    /// What each half's sum starts from, so that it stays within 16 bits. Together they are the class's own bias.
     starts: [__m256i; 2],
-    /// The rest of the bias, already shifted.
-    bias: __m256i,
 }
 
 const LAST_FAMILY: usize = FAMILIES as usize - 1;
@@ -99,36 +99,50 @@ struct Pixel {
 }
 
 impl Siblings {
-    fn new(scene: &Scene, family: usize) -> Siblings {
+    /// `None` if some class's weights and bias do not fit, for which nearly all of them would have to be extreme.
+    fn new(scene: &Scene, family: usize) -> Option<Siblings> {
         let spare = if family == LAST_FAMILY { SIBLINGS as usize - 1 } else { 0 };
         let labels: [usize; 16] = from_fn(|lane| first_label(family) + (lane + spare) % SIBLINGS as usize);
         let mean = scene.family_mean(family);
         let own = |label: usize, band: usize| i32::from(scene.prototypes[label][band]) - mean[band];
-        // A half of eight bands spans at most 8 * 24 * 255 = 48,960.
-        let depth = |label, half: usize| (0..8).map(|band| -255 * own(label, 8 * half + band).min(0)).sum::<i32>();
-        // The mean of the halves rounds up, which adds 1 to their sum.
-        let rest = |label: usize| scene.bias[label] - depth(label, 0) - depth(label, 1) - 1;
-        let low_bits = |label| rest(label) & ((1 << SHIFT) - 1);
-        Siblings {
-            weights: from_fn(|pair| cast(labels.map(|label| [0, 1].map(|i| own(label, 2 * pair + i) as i8)))),
-            starts: [
-                cast(labels.map(|label| (depth(label, 0) + low_bits(label)) as u16)),
-                cast(labels.map(|label| depth(label, 1) as u16)),
-            ],
-            bias: cast(labels.map(|label| (rest(label) >> SHIFT) as i16)),
+        let allowed_starts = |label: usize, half: usize| {
+            let extremes = (8 * half..8 * half + 8).map(|band| 255 * own(label, band));
+            let least = -extremes.clone().filter(|&product| product < 0).sum::<i32>();
+            // The bits that the family's sum loses in its shift are added too.
+            least..=i32::from(u16::MAX) - (1 << SHIFT) - extremes.filter(|&product| product > 0).sum::<i32>()
+        };
+        let mut starts = [[0; 16]; 2];
+        for (lane, label) in labels.into_iter().enumerate() {
+            // The mean of the halves rounds up, which adds 1 to their sum.
+            let bias = scene.bias[label] - family_bias(scene, family) - 1;
+            let [first, second] = [0, 1].map(|half| allowed_starts(label, half));
+            let start = (bias - second.end()).max(*first.start());
+            if !first.contains(&start) || !second.contains(&(bias - start)) {
+                return None;
+            }
+            (starts[0][lane], starts[1][lane]) = (start as u16, (bias - start) as u16);
         }
+        let weights = from_fn(|pair| cast(labels.map(|label| [0, 1].map(|i| own(label, 2 * pair + i) as i8))));
+        Some(Siblings { weights, starts: cast(starts) })
     }
 }
 
+/// The bias of a class that had no weights of its own, less what puts both its halves in the middle of their 16 bits.
+fn family_bias(scene: &Scene, family: usize) -> i32 {
+    scene.family_mean(family).iter().map(|mean| -128 * mean - mean * mean / 2).sum::<i32>() - (1 << 16)
+}
+
 impl ByFamilies {
-    fn new(scene: &Scene) -> ByFamilies {
+    fn new(scene: &Scene) -> Option<ByFamilies> {
         let means: [_; 16] = from_fn(|family| scene.family_mean(family % FAMILIES as usize).map(|mean| mean as i16));
         let pair = |eight: usize, pair: usize| from_fn::<_, 8, _>(|i| means[8 * eight + i].as_chunks::<2>().0[pair]);
-        ByFamilies {
+        let own: Option<Vec<_>> = (0..FAMILIES as usize).map(|family| Siblings::new(scene, family)).collect();
+        Some(ByFamilies {
             shared: from_fn(|eight| from_fn(|i| cast(pair(eight, i)))),
-            own: from_fn(|family| Siblings::new(scene, family)),
+            biases: cast(from_fn::<_, 16, _>(|family| family_bias(scene, family % FAMILIES as usize))),
+            own: own?.try_into().ok()?,
             shift: cast([u64::from(SHIFT - 1), 0]),
-        }
+        })
     }
 
     #[target_feature(enable = "avx2")]
@@ -170,7 +184,7 @@ impl ByFamilies {
             halves[pair / 4] = _mm256_add_epi16(halves[pair / 4], products);
         }
         let sum = _mm256_srl_epi16(_mm256_avg_epu16(halves[0], halves[1]), self.shift);
-        cast(_mm256_add_epi16(sum, _mm256_add_epi16(own.bias, _mm256_set1_epi32(pixel.high[family]))))
+        cast(_mm256_add_epi16(sum, _mm256_set1_epi32(pixel.high[family])))
     }
 
     #[target_feature(enable = "avx2")]
@@ -178,7 +192,7 @@ impl ByFamilies {
     fn sum_families(&self, pixel: &mut Pixel) {
         let [mut high, mut low] = [[_mm256_setzero_si256(); 2]; 2];
         for (eight, weights) in self.shared.iter().enumerate() {
-            let mut sum = _mm256_setzero_si256();
+            let mut sum = self.biases[eight];
             for (&pair, &weights) in pixel.words.iter().zip(weights) {
                 sum = _mm256_add_epi32(sum, _mm256_madd_epi16(_mm256_set1_epi32(pair), weights));
             }
@@ -247,4 +261,9 @@ impl ByBlocks {
             }
         }
     }
+}
+
+#[test]
+fn ordinary_scenes_fit_the_avx2_kernel() {
+    assert!((0..2000).all(|seed| ByFamilies::new(&Scene::new(seed, None)).is_some()));
 }

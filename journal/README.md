@@ -19,6 +19,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
 | [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |
 | [One SIMD layer](one-simd-layer.md) | Which library the kernels are written in, and what stays apart |
+| [Round 1, a percent at a time](round-1-by-instructions.md) | What made the mosaic, bytes and floats quicker, and why their bars are still missed |
 
 | Marginals and learning on grids | |
 |---|---|

@@ -1,4 +1,5 @@
 """How good the answers on region graphs are: against proven optima, an LP solver, exact marginals and the grid solver."""
+import itertools
 import json
 import re
 
@@ -123,6 +124,56 @@ def test_isolated_variables_change_nothing_for_the_rest(tmp_path):
     padded = model.write(tmp_path / "padded.uai")
     assert jobs.label(padded).done["score"] == pytest.approx(jobs.label(alone).done["score"], abs=1e-3)
     assert jobs.marginals(padded).done["log_z_bound"] == pytest.approx(jobs.marginals(alone).done["log_z_bound"], abs=1e-2)
+
+
+def test_joined_copies_have_marginals_as_good_as_one_copy(tmp_path):
+    """Copies in a chain, joined by factors without scores, fill two districts."""
+    one, copies = spin_glass(16, 6, seed=5), 36
+    size = len(one.sizes)
+    chain = uai.Model(one.sizes * copies, [])
+    for first in range(0, size * copies, size):
+        for scope, table in one.factors:
+            chain.add([first + variable for variable in scope], table)
+        if first:
+            chain.add([first - 1, first], np.ones((2, 2)))
+    alone = jobs.marginals(one.write(tmp_path / "one.uai"), "--max-rounds", 6).done
+    joined = jobs.marginals(chain.write(tmp_path / "chain.uai"), "--max-rounds", 6).done
+    assert joined["log_z_bound"] / copies < alone["log_z_bound"] + 3
+
+
+@pytest.mark.parametrize("strength", [0.02, 0.5, 6])
+@pytest.mark.parametrize("forbidden", [0, 12])
+def test_the_bound_is_true_where_buckets_are_split_and_tied_by_separators(tmp_path, strength, forbidden):
+    """A complete graph in two tiles has far too many entries for its clusters, and few enough to enumerate."""
+    size, draw = 19, np.random.default_rng(7)
+    model, scores = uai.Model([2] * size, []), np.zeros([2] * size)
+    pairs = list(itertools.combinations(range(size), 2))
+    for place, pair in enumerate(draw.permutation(pairs).tolist()):
+        table = strength * draw.normal(size=(2, 2))
+        if place < forbidden:
+            table[1, 1] = -np.inf
+        model.add(pair, np.exp(table))
+        scores += table.reshape([2 if variable in pair else 1 for variable in range(size)])
+    log_z = scores.max() + np.log(np.exp(scores - scores.max()).sum())
+    job = jobs.marginals(model.write(tmp_path / "model.uai"), "--tile", 16, "--max-rounds", 40)
+    assert all(event["log_z_bound"] >= log_z for event in job.rounds)
+
+
+def test_separators_do_not_make_beliefs_swing():
+    """They did here, for 50 rounds, while a pass visited them before the heads that come into their bucket."""
+    done = jobs.marginals("regions:2400,labels=2", "--temperature", 30, "--tile", 1500, "--max-rounds", 6).done
+    assert done["disagreement"] < 0.05
+
+
+def test_a_large_graph_of_integers_is_solved_as_precisely_as_a_small_one(tmp_path):
+    """Pairs of variables, whose log Z is known. At a temperature of 1 they need more bits than the scores have."""
+    pairs, folder = 4500, tmp_path / "graph"
+    folder.mkdir()
+    (folder / "graph.json").write_text(json.dumps({"version": 1, "chunks": 1}))
+    numbers, scores = np.arange(2 * pairs), np.tile(np.int16([[1, 0], [0, 2]]), (pairs, 1))
+    np.savez(folder / "chunk-0.npz", variables=numbers, scores=scores, edge_scopes=numbers.reshape(-1, 2), edge_cost=np.full(pairs, 1))
+    log_z = pairs * np.log(np.exp([[1, 3 - 1], [0 - 1, 2]]).sum())
+    assert 0 <= jobs.marginals(folder).done["log_z_bound"] - log_z < 1e-3
 
 
 @pytest.mark.parametrize("strength, is_poor", [(0.2, False), (8, True)])

@@ -10,7 +10,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `model` | What a MODEL argument means, and what is known of it without opening it |
-//! | `task` | What is to be done with it, and the program that does that |
+//! | `goal`, `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
 //! | `engine` | The fingerprint of this build, to which every job is pinned |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
@@ -19,7 +19,7 @@
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
 //! | `evaluate` | How well a finished map matches its annotations |
-//! | `sketch` | From some of them to a small picture |
+//! | `sketch` | From some tiles' outputs to a small picture |
 //! | `backdrop` | The same of the guide image |
 
 #![forbid(unsafe_code)]
@@ -28,6 +28,7 @@ mod backdrop;
 mod contained;
 mod engine;
 mod evaluate;
+mod goal;
 mod masked;
 mod model;
 mod output;
@@ -40,6 +41,7 @@ mod upload;
 pub use backdrop::{BACKDROP_STEP_MAX, Backdrop};
 pub use engine::engine;
 pub use evaluate::evaluate;
+pub use goal::{Goal, Settings};
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
     Window, read_graph_weights, read_weights,
@@ -48,5 +50,5 @@ pub use output::{Block, Canvas, Destination, Draft, Owner, Painter, Piece, Piece
 pub use seamline_raster::rects;
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
-pub use task::{Goal, Settings, Task};
+pub use task::Task;
 pub use upload::{BLOB_BYTES_MAX, Blobs, Upload};

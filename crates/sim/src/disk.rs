@@ -22,9 +22,9 @@ pub struct Disk {
     /// The identity, which the driver keeps beside the folder.
     pub identity: Option<seamline_protocol::ClusterIdentity>,
     /// The data of the node's member of etcd, likewise.
-    pub member: Option<crate::etcd::Data>,
+    pub member: Option<crate::member::Data>,
     /// The newest list of etcd's members that its node has heard of.
-    pub directory: crate::etcd::Directory,
+    pub directory: crate::member::Directory,
 }
 
 /// Trouble that passes and, by itself, loses nothing that was synced.

@@ -23,7 +23,7 @@ None of this changes a bit of any answer.
 
 That took the desk from 0.96 to 0.85 of the old time. The server then showed 4% in clearing messages and 7% at the sides of blocks. Messages are now cleared when a first pass has
 just fetched their memory, a pass prefetches the sides of the blocks above and below, and a patch has four blocks, so that it fits a cache of 512 KiB. Together with a last round of
-instructions at the sides, those gave another 2 to 3%.
+instructions at the sides, those gave another 2 to 3%. The server then measured 0.85 of the old time on one set of seeds, and 0.80 on another when it was noisier.
 
 **Instructions went down by a sixth and time by an eighth.** What we removed was mostly scalar, and had been running beside the vector units, which are the limit.
 
@@ -58,6 +58,8 @@ anyway. So now the two in the middle run only on a stripe in which it has met on
 needs about 10 s to copy the files out of its cache, and these logits cost the solver as much as the old mosaic did. That is 63 s before a single value is transposed or rounded.
 Beyond it, 9% goes to clearing pages, because the job stays near its memory limit, where the allocator keeps nothing. Keeping memory longer did not help there.
 What should help is to decompress as a stream, straight into the cells, so that neither a block nor its packed bytes are ever held whole. That needs another interface to both formats' decoders, and was not built.
+
+With only 1 GiB of memory, which is what the benchmark allows at 4096 x 4096, the zstd rows take 1.9 to 2.0 times the sum, and the deflate rows 1.4 and 1.5.
 
 ## A network's logits
 We had meant to sweep a few labels with no rest lane, and then prove the bound with dense passes. But [blocks no longer keep all 180 labels](memory-and-tables.md#where-it-ended), and in the scene that we profiled passes were a tenth of the job, so we did not build it.

@@ -93,6 +93,83 @@ took 500 at 1cd69e9, and a frustrated model in very small tiles may reach the ro
 
 With `seamline marginals mosaic:256x256,seed=1 --temperature 50` no belief was further than 0.0008 from where `--tolerance 1e-5` put it (at ad0dff5).
 
+## Region graphs
+### Labeling the competitions' models
+`benches/uai_models.py --data FOLDER` at 929aa7a: `--tile 32 --tolerance 1e-5`, one thread of a busy Xeon, single runs. toulbar2 1.4
+solves exactly and with its defaults; its times leave out starting Python. It is mostly the faster of the two on models this small.
+
+| model | optimum | LP | bound | above the LP | score | status | rounds | CPU s | toulbar2, CPU s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Segmentation_11 | -56.0368 | -56.0368 | -56.0368 | 0.0000% | -56.0368 | converged | 12 | 0.20 | 0.01 |
+| Segmentation_12 | -24.2336 | -24.2336 | -24.2336 | 0.0000% | -24.2336 | converged | 2 | 0.10 | 0.01 |
+| Segmentation_13 | -82.6695 | -82.6695 | -82.6695 | 0.0000% | -82.6695 | converged | 9 | 0.11 | 0.02 |
+| Segmentation21_11 | -312.7597 | -312.7597 | -312.7585 | 0.0004% | -312.7597 | converged | 53 | 1.33 | 0.23 |
+| Segmentation21_15 | -380.3932 | -380.3932 | -380.3900 | 0.0008% | -380.3932 | converged | 41 | 0.69 | 0.24 |
+| ObjectDetection_11 | -241.3590 | -241.3590 | -241.3590 | 0.0000% | -241.3590 | converged | 3 | 0.07 | 0.01 |
+| ObjectDetection_12 | -237.8937 | -237.8937 | -237.8937 | 0.0000% | -237.8937 | converged | 1 | 0.06 | 0.03 |
+| ImageAlignment_12 | -1005.4685 | -1005.4685 | -1005.4685 | 0.0000% | -1005.4685 | converged | 1 | 0.13 | 0.14 |
+| pdb2erl | -48.6646 | -48.6646 | -48.6646 | 0.0000% | -48.6646 | converged | 1 | 0.02 | 0.01 |
+| pdb2mcm | -38.8400 | -38.8400 | -38.8400 | 0.0000% | -38.8400 | converged | 1 | 0.02 | 0.01 |
+| pdb1aho | -104.7507 | -103.7347 | -103.7347 | 0.0000% | -104.7507 | stalled | 186 | 1.13 | 0.02 |
+| Grids_11 | 387.8948 | 480.8985 | 480.8985 | 0.0000% | 387.8948 | stalled | 148 | 0.75 | 0.66 |
+| Grids_12 | 695.8249 | 905.3233 | 905.3233 | 0.0000% | 695.8249 | stalled | 143 | 0.63 | 0.27 |
+| Grids_15 | 635.4510 | 747.9074 | 747.9074 | 0.0000% | 635.4510 | stalled | 157 | 1.77 | over 60 |
+| Pedigree_11 | -65.7443 | -62.1679 | -62.1679 | 0.0001% | -65.7443 | stalled | 248 | 2.71 | 0.12 |
+
+With `--tighten`, where the LP is loose:
+
+| model | LP less optimum | bound less optimum | closed | cycles | status | rounds | CPU s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| pdb1aho | 1.0160 | 0.0000 | 100.0% | 2 | converged | 84 | 1.02 |
+| Grids_11 | 93.0037 | 4.7974 | 94.8% | 81 | stalled | 328 | 1.96 |
+| Grids_12 | 209.4984 | 0.0024 | 100.0% | 56 | converged | 140 | 0.76 |
+| Grids_15 | 112.4564 | 0.0020 | 100.0% | 201 | converged | 228 | 3.26 |
+| Pedigree_11 | 3.5764 | 3.5764 | 0.0% | 0 | stalled | 253 | 2.62 |
+
+The pedigree gains nothing, since none of its short cycles is frustrated. Without `--data` the benchmark makes up models of eight kinds.
+On 24 of them (`--seed 870895 --runs 3 --limit 5`, recorded in 02cec44) no bound was more than 0.0021% above the LP's, and no score was below toulbar2's.
+
+### Marginals of the competitions' models
+Against the competitions' `.MAR` files, from `benches/uai_models.py`. A variable's error is the largest over its labels.
+
+| model | tiles | bound less log Z | mean error | worst error | status | rounds |
+| --- | --- | --- | --- | --- | --- | --- |
+| Segmentation_11 | one | 0.7551 | 0.0492 | 0.2269 | converged | 31 |
+| Segmentation_11 | of 32 | 3.2780 | 0.1115 | 0.4050 | converged | 329 |
+| Segmentation_12 | one | 0.0000 | 0.0000 | 0.0000 | converged | 1 |
+| Segmentation_12 | of 32 | 0.0066 | 0.0001 | 0.0009 | converged | 25 |
+| Segmentation_13 | one | 0.2350 | 0.0117 | 0.0776 | converged | 8 |
+| Segmentation_13 | of 32 | 2.2821 | 0.0464 | 0.2177 | converged | 44 |
+| ObjectDetection_11 | one |  | 0.0115 | 0.0454 | converged | 4 |
+| ObjectDetection_11 | of 32 |  | 0.0165 | 0.0706 | converged | 13 |
+| ObjectDetection_12 | one | 2.1378 | 0.0182 | 0.0702 | converged | 5 |
+| ObjectDetection_12 | of 32 | 1.6569 | 0.0142 | 0.0507 | converged | 12 |
+| Grids_11 | one | 5.1856 | 0.2659 | 0.4243 | converged | 60 |
+| Grids_11 | of 32 | 33.7982 | 0.3927 | 0.5004 | round_limit | 1000 |
+| Grids_12 | one | 0.0000 | 0.0000 | 0.0000 | converged | 1 |
+| Grids_12 | of 32 | 35.8779 | 0.3560 | 0.8036 | round_limit | 1000 |
+| Grids_15 | one | 4.7798 | 0.0354 | 0.1255 | converged | 4 |
+| Grids_15 | of 32 | 35.7525 | 0.1250 | 0.3606 | converged | 130 |
+| Pedigree_11 | one | 4.8868 | 0.0378 | 0.5021 | converged | 6 |
+| Pedigree_11 | of 32 | 16.6553 | 0.0292 | 0.4346 | converged | 53 |
+
+### A hundred million variables
+    benches/large_graphs.py https://alpha:7400 --credentials CREDS --seed 815714
+
+On 32 virtual machines of 2 cores and 8 GiB, at 1fb7897, one run each. Their processors differ by up to a factor of 2. The time runs from
+the submission until all labels are in the client's file. Every job converged in round 2, with a proven gap of 0.032%.
+
+| Variables | Seconds | Peak memory of a node: median, most | Regions cut | Border bytes a round |
+|---|---|---|---|---|
+| 12.5 million | 7.0 | 174, 214 MiB | 0.84 million | 27 MB |
+| 25 million | 13.5 | 203, 217 MiB | 1.67 million | 53 MB |
+| 50 million | 25.9 | 226, 247 MiB | 3.35 million | 106 MB |
+| **100 million** | **50.6** | **243, 268 MiB** | **6.70 million** | **213 MB** |
+
+Time, cut and borders are linear in size. Memory grows more slowly, since a node makes a piece when it needs it and keeps only records.
+The largest graph's scores alone would take 17 GiB at one byte each. About 2.6% of its regions are cut. One machine alone gave the
+first job the same digest.
+
 ## Fair shares
 `benches/fair_shares.py`: 4 nodes of 2 threads and 4 GiB run the largest mosaic that they admit, 41,688 pixels square,
 with seven more queued. Thirty users submit mosaics of 128 to 1,024 pixels square, and three of them always have four in

@@ -10,7 +10,7 @@ import time
 
 import jobs
 import rig
-from history import access, promises
+from history import access, maps, promises
 from history.clients import Recorder
 from history.record import Record, earliest
 from history.work import Reference
@@ -43,9 +43,10 @@ def do_harm(cluster, go_on, spare):
 
 
 def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
-    cluster, reference = up(4), Reference(jobs.binary())
+    (outputs := tmp_path / "outputs").mkdir()
+    cluster, reference = up(4, f"--allow-write={outputs}"), Reference(jobs.binary())
     nodes = [node["address"] for node in cluster.nodes().values()]
-    load = {"side": 40, "clients": 21, "works": 3, "shared": tmp_path / "models"}
+    load = {"side": 40, "clients": 25, "works": 3, "outputs": outputs, "shared": tmp_path / "models"}
     recorder = Recorder(tmp_path / "record", nodes, cluster.credentials, jobs.binary(), random.randrange(10**9), **load).start()
 
     def go_on():
@@ -55,7 +56,7 @@ def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
     try:
         go_on()
         do_harm(cluster, go_on, tmp_path / "old disk")
-        rig.until(lambda: not recorder.unfinished, "a job of every kind to finish")
+        rig.until(lambda: not recorder.unfinished and not recorder.unpublished, "a job of every kind to finish")
         recorder.finish(rig.HANG_SECONDS)
     finally:
         recorder.stop()
@@ -236,6 +237,41 @@ def a_minute_passes_with_nothing_to_show(record):
 @caught_by(promises.too_much_is_refused)
 def a_giant_is_admitted(record):
     record.of("overreach")[0]["status"] = 200
+
+
+@caught_by(promises.a_foreign_engine_is_refused)
+def a_job_runs_on_another_engine(record):
+    record.of("foreign")[0]["status"] = 200
+
+
+def last_look(record, ending):
+    return next(entry for entry in reversed(record.of("look")) if entry["out"].endswith(ending))
+
+
+def forge_every_format(ending):
+    @caught_by(maps.a_map_is_whole_and_the_latest)
+    def a_published_map_is_missing(record):
+        last_look(record, ending)["map"] = None
+
+    @caught_by(maps.a_map_is_whole_and_the_latest)
+    def an_earlier_map_is_back(record):
+        last = last_look(record, ending)
+        others = (look for look in record.of("look") if look["out"].endswith(ending) and look["layer"] == last["layer"])
+        last["map"] = next((look["map"] for look in others if look["map"] not in (None, last["map"])), "0" * 24)
+
+
+for ending in maps.ENDINGS:
+    forge_every_format(ending)
+
+
+@caught_by(maps.done_means_published)
+def a_job_is_done_before_its_map(record):
+    last_status(record)["reply"]["output"] = {"published": False}
+
+
+@caught_by(maps.publishing_leaves_no_pieces)
+def a_piece_is_left(record):
+    record.of("leftovers")[0]["files"] = ["unfinished"]
 
 
 @caught_by(promises.good_requests_are_served)

@@ -27,6 +27,7 @@ from history.work import Reference, catalogue
 
 def record(options):
     nodes, load = options.nodes.split(","), {"side": options.side, "clients": options.clients, "shared": options.shared}
+    load |= {"outputs": options.outputs, "outputs_url": options.outputs_url}
     recorder = Recorder(options.record, nodes, options.credentials, options.program, options.seed, **load)
     recorder.start()
     time.sleep(options.seconds)
@@ -40,7 +41,7 @@ def models(options):
 
 def machine(options):
     nodes = options.nodes.split(",")
-    timetable = faults.long_timetable(options.seed, len(nodes), options.seconds)
+    timetable = (faults.dense_timetable if options.dense else faults.long_timetable)(options.seed, len(nodes), options.seconds)
     Machine(options.number, nodes, options.command, options.data, options.folder, options.credentials).follow(timetable, options.origin)
 
 
@@ -92,6 +93,8 @@ recording.add_argument("--credentials", required=True, help="the cluster's folde
 recording.add_argument("--seconds", type=float, required=True)
 recording.add_argument("--clients", type=int, default=30)
 recording.add_argument("--shared", type=Path, help="a folder that every node may read under this same path")
+recording.add_argument("--outputs", type=Path, help="a folder in which jobs publish their own maps")
+recording.add_argument("--outputs-url", help="what the nodes call that folder, if it is the bucket of an object store on this machine")
 recording.add_argument("--patience", type=float, default=120, help="seconds that jobs get to end after the faults")
 checking.add_argument("--no-recomputation", action="store_true", help="no disk was lost, and machines failed singly or all at once")
 checking.add_argument("--logs", type=Path, nargs="*", default=[], help="the nodes' logs, to be searched for tokens and panics")
@@ -108,5 +111,6 @@ breaking.add_argument("--credentials", required=True)
 breaking.add_argument("--seed", type=int, required=True)
 breaking.add_argument("--origin", type=float, required=True, help="the Unix time at which the timetable begins")
 breaking.add_argument("--seconds", type=float, required=True)
+breaking.add_argument("--dense", action="store_true", help="a fault every 8 s on average, and not every 15")
 options = cli.parse_args()
 sys.exit(options.run(options))

@@ -13,10 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+from . import maps
 from .program import Program
 from .record import ENDS
 from .wire import TAIL, Wire
-from .work import Work, catalogue
+from .work import Work, catalogue, strips
 
 TOO_LARGE = (
     {"model": "mosaic:9000000x9000000,seed=1"},
@@ -26,8 +27,10 @@ TOO_LARGE = (
 PRIORITIES = ("low", "normal", "high")
 # Each user's role, and the most priority that they may ask for.
 USERS = {"ada": ("user", "high"), "ben": ("user", "normal"), "cleo": ("user", "normal"), "dov": ("user", "low"), "vera": ("viewer", "normal")}
-# A cluster drops ended jobs of its own accord when it has 1,000.
-KEPT_MAX, VETERANS_MAX = 700, 220
+# A cluster refuses new jobs while it keeps 10,000 that have ended.
+KEPT_MAX, VETERANS_MAX = 9000, 600
+# Lists grow with the jobs, so beyond this many they are asked for less often.
+LISTED_JOBS = 100
 
 
 class Order(NamedTuple):
@@ -45,9 +48,10 @@ class Recorder:
     """Runs clients from `start` until `finish`, which must come after the last fault has been undone.
 
     Every node has a reader and a prober, seven clients have an errand each, and the others own jobs. `shared` is a
-    folder that every node may read under that same path."""
+    folder that every node may read under that same path. With `outputs`, a folder that shows what the nodes write under
+    `outputs_url`, four more clients publish maps there and read them."""
 
-    def __init__(self, path, nodes, credentials, program, seed, side=192, clients=30, pace=0.1, works=6, shared=None):
+    def __init__(self, path, nodes, credentials, program, seed, side=192, clients=30, pace=0.1, works=6, shared=None, outputs=None, outputs_url=None):
         self.wire, self.nodes, self.pace, self.draw = Wire(path, credentials), nodes, pace, random.Random(seed)
         self.program, self.scratch = Program(program, self.wire, nodes), tempfile.TemporaryDirectory()
         self.models = {work: work.model(shared or self.scratch.name, program) for work in catalogue(seed, side, works)}
@@ -60,10 +64,14 @@ class Recorder:
         self.stopping, self.deadline = threading.Event(), float("inf")
         self.loops = [functools.partial(loop, node) for node in nodes for loop in (self.read, self.probe)]
         self.loops += [self.overreach, self.look_on, self.look_on, self.download, self.trespass, self.host, self.visit]
+        self.outputs, self.outputs_url, self.strips, self.latest_out = outputs, outputs_url or outputs, strips(seed), {}
+        endings = maps.ENDINGS if outputs else ()
+        self.unpublished = set(endings)
+        self.loops += [functools.partial(self.publish, ending) for ending in endings] + [self.read_maps] * bool(outputs)
         self.loops += itertools.islice(itertools.cycle([self.own, self.command, self.own]), max(clients - len(self.loops), 2))
         self.pool = ThreadPoolExecutor(len(self.loops))
         about = {"clients": len(self.loops), "kinds": sorted(self.unfinished), "tail": self.wire.tokens["operator"][-TAIL:]}
-        self.wire.write("start", nodes=nodes, seed=seed, unix_time=time.time() - self.wire.now(), **about)
+        self.wire.write("start", nodes=nodes, seed=seed, endings=endings, unix_time=time.time() - self.wire.now(), **about)
 
     def start(self):
         for name, (role, priority) in self.users.items():
@@ -95,6 +103,9 @@ class Recorder:
         self.wire.write("calm")
         self.stop(patience)
         self.deadline = time.monotonic() + patience
+        for ending in list(self.latest_out):
+            self.publish(ending, may_cancel=False)
+            self.wire.write("leftovers", files=maps.leftovers(self.outputs / self.latest_out[ending]))
         self.wire.write("audit")
         list(self.pool.map(self.audit, set(self.jobs) - self.forgotten))
         for node in self.nodes:
@@ -181,6 +192,39 @@ class Recorder:
             # Only after 3 s of silence does the program leave a submission behind, unanswered.
             self.perhaps_forget(outcome["job"], may_go_now=self.wire.now() - began < 3)
 
+    def publish(self, ending, may_cancel=True):
+        """One job that writes its own map, over that of the job before. A .tif gets a name of its own, as the guarantees advise."""
+        user, number = next(iter(self.users)), next(self.keys[ending])
+        work = self.strips[number % len(self.strips)]
+        order = Order(work, "named", user, f"{number}{ending}", "normal")
+        out = f"{self.suffix}-{number if ending == '.tif' else 'nightly'}{ending}"
+        labels, confidence = (f"{self.outputs_url}/{out}/{layer}{ending}" for layer in maps.LAYERS)
+        body = {"key": order.key, "model": work.model(None, None), "config": work.config(), "output": {"path": labels, "confidence": confidence}}
+        (self.outputs / out).mkdir(exist_ok=True)
+        self.wire.write("publish", out=out, user=user, key=order.key)
+        self.latest_out[ending] = out
+        entry = self.insist("submit", user, "POST", "jobs", body, **order.fields())
+        if entry["status"] != 200:
+            return
+        job = entry["reply"]["job"]
+        self.jobs[job] = order
+        self.follow(job, cancel_at=work.rounds if may_cancel and self.draw.random() < 0.1 else None)
+        if self.look(out):
+            self.unpublished.discard(ending)
+
+    def look(self, out):
+        """Says whether both layers are there."""
+        readings = []
+        for layer in maps.LAYERS:
+            began = self.wire.now()
+            readings.append(maps.read(self.outputs / out / (layer + Path(out).suffix)))
+            self.wire.write("look", began, out=out, layer=layer, map=readings[-1])
+        return all(readings)
+
+    def read_maps(self):
+        for out in list(self.latest_out.values()):
+            self.look(out)
+
     def perhaps_forget(self, job, may_go_now):
         """This one, or else the oldest if there are too many, so that each result has faults to outlast. Some stay to the end."""
         if self.draw.random() < 0.08 and len(self.veterans) < VETERANS_MAX:
@@ -234,7 +278,7 @@ class Recorder:
     def read(self, node):
         """Each node has a reader to itself, so that a request is always waiting for one that thaws or is cut off."""
         job, choice = self.a_job(), self.draw.random()
-        if job is None or choice < 0.02:
+        if job is None or choice < 0.02 * min(1, LISTED_JOBS / len(self.jobs)):
             self.wire.call("list", self.anybody(), node, "GET", "jobs")
         elif choice < 0.3 and self.jobs[job].work.has_windows():
             self.fetch(node, job, whole=choice < 0.1)
@@ -250,6 +294,7 @@ class Recorder:
 
     def overreach(self):
         self.wire.call("overreach", "operator", self.any_node(), "POST", "jobs", {"key": os.urandom(8).hex()} | self.draw.choice(TOO_LARGE))
+        self.wire.call("foreign", "operator", self.any_node(), "POST", "jobs", {"key": os.urandom(8).hex(), "model": "mosaic:8x8", "engine": "0" * 16})
         self.stopping.wait(1)
 
     def trespass(self):

@@ -314,3 +314,41 @@ def long_timetable(seed, machines, seconds):
         faults.append(Fault(kind.__name__, at, steps, first, draw.sample(everyone, machines)))
         forgets = any(step.deed in ("wipe", "restore") or step.what == "etcd" for step in steps)
         at += steps[-1].at + (REPAIR_SECONDS if forgets else draw.choice([3, 5, 7, 9]))
+
+
+def blink(draw, everyone):
+    """A freeze near the shortest silence after which a machine may be given up."""
+    return frozen(everyone[:1], draw.uniform(0.8, 2.8))
+
+
+def dense_timetable(seed, machines, seconds):
+    """For machine.py: 200 faults in half an hour. Other faults go on while a damaged disk is being repaired.
+
+    Between two faults that make disks forget, the gaps without any fault still add up to REPAIR_SECONDS."""
+    brief = (kill, kill_etcd, blink) * 16 + (freeze_just_under, freeze_just_over) * 5 + (aftershock, retire) * 2 + (partition, mute, deafen)
+    disks = (damaged_again,) * 8 + (blackout_with_an_old_disk, flipped_bits, truncated_files) * 2 + (empty_disk, old_disk, flipped_bits_in_etcd)
+    draw, everyone, deck = random.Random(seed), list(range(machines)), []
+    long = [freeze_long, creeping_cut, flapping, dead_links, amnesia, slow_return, lost_quorum, shortage]
+    draw.shuffle(long)
+    regular = [(at, backup) for at in range(10, int(seconds), 300)]
+    regular += [(at, quorum_gone_for_good) for at in (seconds * 0.35, seconds * 0.7)]
+    regular += [(seconds * (turn + 0.4) / len(long), kind) for turn, kind in enumerate(long) if seconds > 600]
+    regular.sort(key=lambda pair: pair[0])
+    faults, at, quiet = [], 10, REPAIR_SECONDS
+    while True:
+        if not deck:
+            deck = draw.sample(brief + disks, len(brief + disks))
+        kind = regular.pop(0)[1] if regular and regular[0][0] <= at else deck.pop()
+        steps = sorted(kind(draw, everyone), key=lambda step: step.at)
+        if any(step.deed in ("wipe", "restore") or step.what == "etcd" for step in steps):
+            at += max(0, REPAIR_SECONDS - quiet)
+            quiet = 0
+        if at + steps[-1].at > seconds:
+            return faults
+        first = draw.choice([("leader", "voters")] * 4 + [("voters",)] * 2 + [()])
+        if kind in (kill_etcd, lost_quorum, flipped_bits_in_etcd, quorum_gone_for_good):
+            first = draw.choice([("voters", "leader"), ("voters",)])
+        faults.append(Fault(kind.__name__, at, steps, first, draw.sample(everyone, machines)))
+        gap = draw.choice([2, 2, 3, 5])
+        at += steps[-1].at + gap
+        quiet += gap

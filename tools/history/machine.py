@@ -8,12 +8,14 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from . import faults
 from .wire import Wire
@@ -73,7 +75,7 @@ class Machine:
             self.wait_until(due - SURVEY_SECONDS)
             leader, voters = offices(survey(self.wire, self.nodes))
             line = fault.line_up(leader, voters)
-            self.note("fault", index=index, fault=fault.kind, line=line, leader=leader, voters=voters)
+            self.note("fault", index=index, fault=fault.kind, line=line, leader=leader, voters=voters, peak_bytes=self.peak_bytes())
             for step in fault.steps:
                 if line.index(self.number) in step.who:
                     self.wait_until(due + step.at)
@@ -93,6 +95,11 @@ class Machine:
                 if superseded.exists():
                     self.wipe()
                 self.start()
+
+    def peak_bytes(self):
+        """The most memory that the node has held since it started, by the kernel's word."""
+        with contextlib.suppress(OSError, AttributeError, TypeError):
+            return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.node.pid}/status").read_text())[1]) * 1024
 
     def signal(self, number):
         if self.node:
@@ -133,9 +140,12 @@ class Machine:
 
     def keep_copy(self):
         self.freeze()
-        shutil.rmtree(self.copy, ignore_errors=True)
-        subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.copy])
+        partial = self.copy.with_suffix(".partial")
+        shutil.rmtree(partial, ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", self.disk, partial])
         self.thaw()
+        shutil.rmtree(self.copy, ignore_errors=True)
+        partial.rename(self.copy)
 
     def wipe(self):
         shutil.rmtree(self.disk, ignore_errors=True)

@@ -6,7 +6,8 @@ import random
 import subprocess
 import tempfile
 
-from .work import fingerprint, read_answer, read_file
+from .digests import fingerprint
+from .work import read_answer, read_file
 
 # The least time after which docs/http-api.md lets a command give up.
 PATIENCE_SECONDS = 10

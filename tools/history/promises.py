@@ -3,7 +3,7 @@ import collections
 import itertools
 import math
 
-from . import access
+from . import access, maps
 from .record import ENDS, Frontier, earliest, is_prompt
 from .wire import SILENCE_SECONDS
 from .work import SOURCES
@@ -223,6 +223,11 @@ def too_much_is_refused(record, _):
             yield "a refusal does not say what falls short", entry
 
 
+def a_foreign_engine_is_refused(record, _):
+    """No node may run a job that is pinned to an engine which it lacks."""
+    yield from (("a job for another engine was not refused", entry) for entry in record.of("foreign") if entry["status"] not in (None, 503, 507))
+
+
 def good_requests_are_served(record, _):
     """A request that is right gets an answer or "not now". The program, once it has a job, sees it through."""
     allowed = {"submit": (), "list": (), "probe": (), "cancel": (404,), "status": (404,), "watch": (404,)}
@@ -243,9 +248,12 @@ def something_happened(record, _):
     """A cluster that does nothing breaks no promise above."""
     calm = min((entry["ended"] for entry in record.of("calm")), default=0)
     finished, fetched = record.finished(), {record.works[entry["job"]].goal for entry in record.answered("fetch")}
+    published = {entry["out"][entry["out"].rindex(".") :] for entry in record.of("look") if entry["map"] and entry["ended"] < calm}
     needed = {
         **{f"no job of the kind '{kind}' finished before the faults ended": finished[kind] for kind in record.entries[0]["kinds"]},
         **{f"no answer to {goal} was fetched": goal in fetched for goal in SOURCES},
+        **{f"no {ending} was published": ending in published for ending in record.entries[0]["endings"]},
+        "no job for another engine was refused": [entry for entry in record.of("foreign") if entry["status"] == 507],
         "no trespass was refused": [entry for entry in record.of("trespass") if entry["status"] == 403],
         "no revoked token was refused": [entry for entry in record.of("visit") if entry["status"] == 401],
         "no status was confirmed": [sight for sight in record.sights if sight.current and sight.entry["op"] == "status"],
@@ -274,7 +282,11 @@ ALWAYS = (
     no_silent_standstill,
     streams_keep_talking,
     too_much_is_refused,
+    a_foreign_engine_is_refused,
     good_requests_are_served,
+    maps.a_map_is_whole_and_the_latest,
+    maps.done_means_published,
+    maps.publishing_leaves_no_pieces,
     access.nobody_trespasses,
     access.a_job_is_its_submitters,
     access.tokens_hold_until_revoked,

@@ -66,6 +66,9 @@ class Record:
     def first_asked(self, op):
         return earliest((entry["job"], entry["began"]) for entry in self.of(op))
 
+    def first_seen_done(self):
+        return earliest((sight.job, sight.entry["ended"]) for sight in self.sights if sight.state == "done")
+
     def streams(self):
         """Each stream's request, and its events."""
         events = collections.defaultdict(list)

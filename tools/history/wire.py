@@ -13,7 +13,7 @@ import threading
 import time
 from pathlib import Path
 
-from .work import fingerprint
+from .digests import fingerprint
 
 SILENCE_SECONDS = 6
 BROKEN_OFF = (OSError, http.client.HTTPException)

@@ -1,6 +1,5 @@
 """The jobs that clients submit, and what one undisturbed process answers for each."""
 import functools
-import hashlib
 import json
 import os
 import random
@@ -10,7 +9,8 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-from . import models
+from . import maps, models
+from .digests import fingerprint
 
 # For each goal its sources, and by how much each is narrower than a mosaic that is labeled, so that all cost about the same.
 SOURCES = {
@@ -91,6 +91,11 @@ def catalogue(seed, side, count=6):
     return works + [Work("marginals", "uai", seed, 14, 14, 14, 24)] * (count >= 6)
 
 
+def strips(seed):
+    """Jobs whose maps have several chunks or pieces, and take about as long to publish as to solve."""
+    return [Work("label", "mosaic", seed + variant, 12, 2100, 256, 2) for variant in range(7)]
+
+
 def read_answer(path):
     """The labels, beliefs or weights in a file, without what says where they came from."""
     data = Path(path).read_bytes()
@@ -102,10 +107,6 @@ def read_answer(path):
 def read_file(path, model):
     """The whole file, but for the path of the model, which weights name."""
     return Path(path).read_bytes().replace(model.encode(), b"")
-
-
-def fingerprint(data):
-    return hashlib.sha256(data).hexdigest()[:24]
 
 
 class Run(NamedTuple):
@@ -121,6 +122,7 @@ class Reference:
     def __init__(self, program):
         self.program = program
         self.run = functools.cache(self.run)
+        self.maps = functools.cache(self.maps)
 
     def run(self, work, through):
         with tempfile.TemporaryDirectory() as scratch:
@@ -129,6 +131,17 @@ class Reference:
             events = [json.loads(line) for line in subprocess.run(command, capture_output=True, check=True).stdout.splitlines()]
             rounds = {event["round"]: event for event in events if event["event"] == "round"}
             return Run(rounds, events[-1], read_answer(output), fingerprint(read_file(output, model)))
+
+    def maps(self, work, ending):
+        """For each layer, what a reader sees of the file that one process writes."""
+        with tempfile.TemporaryDirectory() as scratch:
+            model = work.model(scratch, self.program)
+            labels, confidence = (Path(scratch, layer + ending) for layer in maps.LAYERS)
+            command = [self.program, work.goal, model, *work.options(model), "--threads=1", "-o", labels, "--confidence", confidence]
+            subprocess.run(command, capture_output=True, check=True)
+            readings = dict(zip(maps.LAYERS, map(maps.read_once, (labels, confidence))))
+        assert all(reading and "broken" not in reading for reading in readings.values()), readings
+        return readings
 
     def whole(self, work):
         return self.run(work, work.rounds)

@@ -1,0 +1,89 @@
+"""Maps that jobs publish by themselves: how a reader sees one, and what is promised of it."""
+import collections
+import gzip
+import json
+import math
+import re
+import time
+import zlib
+from pathlib import Path
+
+from .digests import fingerprint
+
+ENDINGS = (".zarr", ".vrt", ".tif")
+# A job writes both, the labels and their confidence.
+LAYERS = ("map", "sure")
+
+
+def read_zarr(path):
+    """Goes by the consolidated metadata, as xarray does."""
+    metadata = json.loads((path / ".zmetadata").read_text())["metadata"]
+    parts = [metadata[".zattrs"]["seamline"]["digest"].encode()]
+    for key in sorted(key for key in metadata if key.endswith("/.zarray")):
+        array = metadata[key]
+        rows, columns = (math.ceil(length / chunk) for length, chunk in zip(array["shape"], array["chunks"]))
+        names = [f"{row}{array['dimension_separator']}{column}" for row in range(rows) for column in range(columns)]
+        parts += [gzip.decompress(((path / key).parent / name).read_bytes()) for name in names]
+    return b"".join(parts)
+
+
+def read_vrt(path):
+    text = path.read_text()
+    pieces = re.findall(r">([^<>]+)</SourceFilename>", text)
+    digest = re.search(r'"SEAMLINE_DIGEST">(\w+)', text)[1]
+    return digest.encode() + b"".join((path.parent / piece).read_bytes() for piece in pieces)
+
+
+def read_once(path):
+    if not (path / ".zmetadata" if path.suffix == ".zarr" else path).exists():
+        return None
+    try:
+        return fingerprint({".zarr": read_zarr, ".vrt": read_vrt, ".tif": Path.read_bytes}[path.suffix](path))
+    except (OSError, EOFError, ValueError, TypeError, zlib.error) as error:
+        return f"broken: {error!r}"
+
+
+def read(path):
+    """A fingerprint of the pixels and of the digest in the provenance, None if there is no map, or why it cannot be read.
+
+    A map may be replaced while it is being read, so a reading counts only if the next one agrees."""
+    reading = read_once(path)
+    while True:
+        time.sleep(0.02)
+        previous, reading = reading, read_once(path)
+        if reading == previous:
+            return reading
+
+
+def leftovers(folder):
+    return [str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file() and "unfinished" in str(path.relative_to(folder))]
+
+
+def a_map_is_whole_and_the_latest(record, reference):
+    """Whenever OUT is read, it holds one process's map of the last job that was seen to be done, or of one submitted since."""
+    orders = collections.defaultdict(list)
+    for order in record.of("publish"):
+        orders[order["out"]].append(order)
+    jobs = {(entry["user"], entry["key"]): job for job, entry in record.admissions}
+    done = record.first_seen_done()
+    for look in record.of("look"):
+        allowed = {None}
+        for order in orders[look["out"]]:
+            job = jobs.get((order["user"], order["key"]))
+            if job and order["ended"] < look["ended"]:
+                if done[job] < look["began"]:
+                    allowed.clear()
+                allowed.add(reference.maps(record.works[job], Path(look["out"]).suffix)[look["layer"]])
+        if look["map"] not in allowed:
+            yield f"{look['out']} does not hold the latest job's {look['layer']}, whole", look
+
+
+def publishing_leaves_no_pieces(record, _):
+    """After the faults, once one more job has published to each OUT."""
+    yield from (("unpublished pieces are left", entry) for entry in record.of("leftovers") if entry["files"])
+
+
+def done_means_published(record, _):
+    for sight in record.sights:
+        if sight.status and sight.state == "done" and not (sight.status.get("output") or {"published": True})["published"]:
+            yield f"job {sight.job} is done, and its output is not published", sight.entry

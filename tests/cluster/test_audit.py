@@ -68,7 +68,7 @@ def test_doctored_figures_are_caught(job):
     for pixel in ((1, 1), (30, 64), (65, 30)):
         other = labels.copy()
         other[pixel] = labels[pixel[0] - 1, pixel[1]] + (labels[pixel] == labels[pixel[0] - 1, pixel[1]])
-        with pytest.raises(check.Broken):
+        with pytest.raises(check.Broken, match="committed the score"):
             audit.check_tile(claim, grid, other, multipliers)
     for name in ("right", "down"):
         with pytest.raises(check.Broken, match="prove only"):

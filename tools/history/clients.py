@@ -199,7 +199,8 @@ class Recorder:
         order = Order(work, "named", user, f"{number}{ending}", "normal")
         out = f"{self.suffix}-{number if ending == '.tif' else 'nightly'}{ending}"
         labels, confidence = (f"{self.outputs_url}/{out}/{layer}{ending}" for layer in maps.LAYERS)
-        body = {"key": order.key, "model": work.model(None, None), "config": work.config(), "output": {"path": labels, "confidence": confidence}}
+        body = {"key": order.key, "priority": order.priority, "model": work.model(None, None), "config": work.config()}
+        body["output"] = {"path": labels, "confidence": confidence}
         (self.outputs / out).mkdir(exist_ok=True)
         self.wire.write("publish", out=out, user=user, key=order.key)
         self.latest_out[ending] = out

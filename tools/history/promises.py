@@ -75,7 +75,8 @@ def an_end_is_final(record, _):
         if (end := last_round.get(sight.job)) and sight.round > end.round:
             yield f"job {sight.job} ended at round {end.round} and has a round {sight.round}", end.entry, sight.entry
     for entry in record.answered("cancel"):
-        if entry["reply"]["state"] not in ENDS:
+        # A job that is writing its output ends only once its pieces have been removed.
+        if entry["reply"]["state"] not in (*ENDS, "publishing"):
             yield "a cancelled job has not ended", entry
 
 

@@ -95,6 +95,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [The independent check of one authority](the-independent-check-of-one-authority.md) | What an hour of faults on separate machines showed, and whether the replaced fault tests are as strict |
+| [The independent check, again](the-independent-check-again.md) | The same on the final build, with published maps, and a verdict on each changed test |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |
 | [The cold start](the-cold-start.md) | How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule |
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |

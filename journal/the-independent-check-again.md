@@ -1,0 +1,50 @@
+# The independent check, again
+
+**The problem.** A day after [the last check](the-independent-check-of-one-authority.md), much of what it had tested was replaced. The log holds patches and quiet
+entries, and seldom states. A refused connection is taken for a crash. A recovery restores reports, a lost result gets a final refusal, publishers are fenced, and
+ended jobs are kept. So somebody who wrote none of that listed the promises again, recorded clients on the final build, and read each fault test that had changed.
+
+## What is promised
+
+The promises of the last check all stand, and are checked as they were. These are new, or were not in its record.
+
+| Promise | Checked by, in `tools/history` |
+|---|---|
+| A job's own output appears whole, with one process's pixels, and the earlier map stays until then | `a_map_is_whole_and_the_latest` |
+| A publisher that wakes late leaves a later job's map alone | The same. Each `.zarr` and `.vrt` job overwrites the one before, while another client keeps reading |
+| `done` means that the output is in place | The same, and `done_means_published` |
+| What a killed or cancelled publisher leaves is removed | `publishing_leaves_no_pieces`, once the faults are over |
+| An ended job is never forgotten unasked, also beyond 1,000 of them | `nothing_is_lost`. The clients now keep all but one in twenty to the end |
+| A recovery restores the reports of ended jobs | `rounds_come_in_order` and `same_bits`, since at the end every job is watched again from round 1 |
+| Only what cannot be recomputed gets a final refusal | `no_going_back` and `good_requests_are_served`. No input changes, so any such refusal is a breach |
+| Replay from the new log gives the same bits, and a hasty verdict of death costs only time | `same_bits` and `no_going_back`, with more restarts at once and more short freezes |
+| A job for an engine that no node has is refused, and a result names its engine | `a_foreign_engine_is_refused`, `same_bits` |
+| A node keeps to `--memory` | Each machine notes its node's peak before each fault, by the kernel's word. With jobs this small, that can only show a leak |
+
+These are **not** in the record, and rest on their authors' tests: poisoned tiles, nodes of two engines in one cluster, a real limit on memory, a full disk, an input that
+changes or goes missing, the refusal at 10,000 ended jobs, lifetimes, and the user's own etcd. The jobs have at most 32 rounds, so what only long jobs do to the log is not
+in it either. Each `.tif` has a name of its own, because a late writer may put an older one back, as the guarantees say. The figures of speed and accuracy are not checked here.
+
+One check was changed. It demanded that a job has ended when its cancel is answered, which no job with an output of its own had ever met. Such a job
+answers `publishing` until its pieces are removed, as `docs/rasters.md` says, and that one state is now allowed. It must still end, and only once.
+
+## The changed tests
+
+They were read, and not run against the old code.
+
+| Test or check | Verdict |
+|---|---|
+| The main job is refused on 100 machines, then 50, then 10 | **Weaker.** The old check was wrong, since the job now fits. But the number was lowered until the test passed, and the estimate could then be far off unnoticed |
+| A doctored label is caught by the audit | **Was weaker, and is mended.** It had come to accept any complaint, and was on nobody's list. It passes with the old demand |
+| The referee accepts a final refusal | Accepted, with a gap. It needs a changed input or a poisoned tile, and the disks are searched for the result. But during a storm they are not, so the refusal means "on no node that the leader can reach" |
+| A survivor whose disk is swapped during a recovery owes nothing | Accepted. The old check demanded what the recovery could never have heard |
+| The operator waits for one node before `recover`; the run waits for its last visitor; an owner forgets again after a recovery | As strict. Each old check blamed the cluster for what the simulated people did |
+| Uploads are not read after 58 minutes | As strict. It spares only jobs that are forgotten or were never admitted, whose uploads are promised for an hour |
+| The check of replay | Stricter. It takes the borders from outside the log, and counts only restores that replay something |
+| The planted stale multiplier | The same bug, in the new log |
+| More than a thousand ended jobs | The promise was reversed on purpose, and the new test holds the new one |
+| The tests of publishing, and the copy of a bucket that skips a deleted object | As strict. A map that lacks a piece still cannot be read |
+| Refused connections, stutters, and power cuts while etcd is flaky | More faults, under the same checks |
+
+**Seed 8002005949 is a third limit.** There etcd lost a commit with one voter on an old disk and one emptied long before. That is within the numbers that the guarantees allow, and only a
+further sentence excludes it. The sentence is honest, and the case needs a cut from every node that knows better. But it is narrowed, and not closed.

@@ -34,7 +34,7 @@ They were read, and not run against the old code.
 
 | Test or check | Verdict |
 |---|---|
-| The main job is refused on 100 machines, then 50, then 10 | **Weaker.** The old check was wrong, since the job now fits. But the number was lowered until the test passed, and the estimate could then be far off unnoticed |
+| The main job is refused on 100 machines, then 50, then 10 | **Was weaker, and is mended.** The old check was wrong, since the job now fits. But the number was lowered until the test passed. It is now admitted on 24 and refused on 20, which is stricter than ever |
 | A doctored label is caught by the audit | **Was weaker, and is mended.** It had come to accept any complaint, and was on nobody's list. It passes with the old demand |
 | The referee accepts a final refusal | Accepted, with a gap. It needs a changed input or a poisoned tile, and the disks are searched for the result. But during a storm they are not, so the refusal means "on no node that the leader can reach" |
 | A survivor whose disk is swapped during a recovery owes nothing | Accepted. The old check demanded what the recovery could never have heard |
@@ -46,5 +46,7 @@ They were read, and not run against the old code.
 | The tests of publishing, and the copy of a bucket that skips a deleted object | As strict. A map that lacks a piece still cannot be read |
 | Refused connections, stutters, and power cuts while etcd is flaky | More faults, under the same checks |
 
-**Seed 8002005949 is a third limit.** There etcd lost a commit with one voter on an old disk and one emptied long before. That is within the numbers that the guarantees allow, and only a
-further sentence excludes it. The sentence is honest, and the case needs a cut from every node that knows better. But it is narrowed, and not closed.
+**Seed 8002005949 narrowed a promise.** There etcd lost a commit with one voter on an old disk, and another emptied long before, whose vote had been given away. That was within the limit
+as it was written. The guarantees now count a disk as empty until its node has rejoined, which excludes the case honestly, but does not close it.
+
+Reading the pause for lost input found one defect, which is mended: a retry that succeeded could erase the news that the input had changed.

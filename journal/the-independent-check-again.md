@@ -28,6 +28,8 @@ in it either. Each `.tif` has a name of its own, because a late writer may put a
 One check was changed. It demanded that a job has ended when its cancel is answered, which no job with an output of its own had ever met. Such a job
 answers `publishing` until its pieces are removed, as `docs/rasters.md` says, and that one state is now allowed. It must still end, and only once.
 
+`test_history` also failed once in ten runs before any fault. It had drawn two scenes of 10 x 6 pixels with no annotation, which 9374bb4 refuses too. Such small scenes are now fully annotated.
+
 ## The changed tests
 
 They were read, and not run against the old code.

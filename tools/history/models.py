@@ -19,7 +19,9 @@ def mosaic(work):
 
 
 def scenes(work):
-    return f"scenes:2x{work.height}x{work.width},seed={work.seed},labels={LABELS},bands=3"
+    """A small scene may lie within one parcel. If that were unlabeled there would be nothing to learn, and the job would rightly be refused."""
+    is_small = min(work.height, work.width) < 48
+    return f"scenes:2x{work.height}x{work.width},seed={work.seed},labels={LABELS},bands=3" + ",unlabeled=0" * is_small
 
 
 def parcels(work):

@@ -135,7 +135,7 @@ pub struct Needs {
     /// The most bytes in any tiles' [transient sums](Step::transient_sums) once merged. With 0, no step may have any.
     pub sums_bytes: u64,
     /// The most bytes in a decision's controller state and directive together, or 0 for a few hundred. Every node is
-    /// sent both in every round. At most [`Needs::DECISION_BYTES_MAX`].
+    /// sent both in every round.
     pub decision_bytes: u64,
     /// How many of its states the controller is given besides the last. A long history then costs each round only its
     /// own part.
@@ -149,9 +149,6 @@ pub struct Needs {
 }
 
 impl Needs {
-    /// A decision is one value in etcd.
-    pub const DECISION_BYTES_MAX: u64 = 960 << 10;
-
     /// The rounds whose states the controller in a round is given.
     pub fn controller_states(&self, round: Round) -> Range<Round> {
         round.saturating_sub(self.older_states).saturating_sub(1)..round

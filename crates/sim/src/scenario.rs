@@ -127,6 +127,8 @@ impl Scenario {
             shards_per_thread: dice.one_of(&[1, 2, 4]),
             replay_rounds: dice.one_of(&[1, 3, 8, 32]),
             segment_bytes: dice.scale(500..=100_000),
+            // So few hosts need a narrow tree to have a deep one.
+            fan_out: 1 + (seed % 3) as usize,
             absence_kept: Duration::from_secs(if seed.is_multiple_of(2) { 3600 } else { 15 }),
             ..Config::new(profile, mode, 0)
         };

@@ -60,6 +60,8 @@ pub struct Config {
     pub replay_rounds: u32,
     /// Tiles are only lent if a second of work on them takes no more bytes than this to send.
     pub loan_bytes_per_second: u64,
+    /// How many children a node has in the trees that carry sums and decisions.
+    pub fan_out: usize,
     /// The size at which a log file is closed and the next begun.
     pub segment_bytes: u64,
     /// How many ended jobs are remembered, with their results. Beyond that the oldest is forgotten.
@@ -82,6 +84,7 @@ impl Config {
             shards_per_thread: 32,
             replay_rounds: 32,
             loan_bytes_per_second: 12 << 20,
+            fan_out: 8,
             segment_bytes: 8 << 20,
             ended_jobs_kept: 1000,
             absence_kept: Duration::from_secs(3600),

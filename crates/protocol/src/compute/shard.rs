@@ -195,7 +195,7 @@ impl LogState {
     fn is_snapshot(&self, layout: &Layout, round: Round) -> bool {
         let plan = &layout.plan;
         let has_turn = |period: Round| round % period.max(1) == layout.shard % period.max(1);
-        let is_replay_long = if plan.sheds() {
+        let is_replay_long = if plan.has_large_decisions() {
             // A replay needs its rounds' directives, and these do not last however little the shard has done since.
             round - self.replay.first_round.unwrap_or(round) + 1 >= plan.replay_rounds / 4
         } else {

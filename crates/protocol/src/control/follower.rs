@@ -236,13 +236,12 @@ fn touches(view: &View, change: &Change) -> Vec<JobId> {
         Change::Standing(new) => {
             let old = view.jobs.get(&new.run.job).map(|view| &view.standing);
             let same = old.is_some_and(|old| {
-                let gist =
-                    |of: &Standing| (of.run, of.frontier, of.verified, of.saved, of.foldable, of.sheddable, of.retired);
+                let gist = |of: &Standing| (of.run, of.frontier, of.verified, of.saved, of.foldable, of.retired);
                 gist(old) == gist(new)
             });
             if same { Vec::new() } else { vec![new.run.job] }
         }
         Change::Slots { job, .. } | Change::Remove(job) => vec![*job],
-        Change::Directive { .. } | Change::Report(..) => Vec::new(),
+        Change::Report(..) => Vec::new(),
     }
 }

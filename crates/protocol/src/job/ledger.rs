@@ -3,8 +3,7 @@
 //! A ledger only grows, and since rounds are deterministic two copies never disagree about one. So copies merge, and
 //! the same [`Part`]s serve as etcd's values, as news, and as each node's [mirror](crate::runtime::mirror).
 //!
-//! There is one exception. Where decisions are large, old rounds *shed* their controller states and directives, each
-//! copy in its own time. A run that needs them after all is [decided again](crate::control::leader).
+//! Where decisions are large, the ledger has only their reports. The rest is a [`DecisionBody`], which the nodes keep.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,8 +27,6 @@ pub struct Header {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SavedRound {
     pub decision: Decision,
-    /// The decision has lost its controller state and its directive.
-    pub is_shed: bool,
     /// The sum of the shards' digests.
     pub digest: u64,
     pub elapsed: Duration,
@@ -37,10 +34,21 @@ pub struct SavedRound {
 }
 
 impl SavedRound {
-    pub fn shed(&self) -> Arc<SavedRound> {
+    fn without_body(&self) -> Arc<SavedRound> {
         let decision = Decision { controller_state: Bytes::new(), directive: Bytes::new(), ..self.decision.clone() };
-        Arc::new(SavedRound { decision, is_shed: true, ..*self })
+        Arc::new(SavedRound { decision, ..*self })
     }
+}
+
+/// The part of a round's decision that a ledger may [drop](Ledger::drops_decisions).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DecisionBody {
+    pub run: RunId,
+    pub round: Round,
+    /// That of the round, which ties it to the records that it follows from.
+    pub digest: u64,
+    pub controller_state: Bytes,
+    pub directive: Bytes,
 }
 
 /// What stands in for the rounds of an [archived](crate::control::leader) job. Their reports are [kept apart](crate::job::result).
@@ -161,8 +169,7 @@ pub enum Part {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum PartName {
     Header,
-    /// And whether it is shed.
-    Round(Round, bool),
+    Round(Round),
     Fate(FateVersion),
 }
 
@@ -170,7 +177,7 @@ impl Part {
     pub fn name(&self) -> PartName {
         match self {
             Part::Header(_) => PartName::Header,
-            Part::Round(round, saved) => PartName::Round(*round, saved.is_shed),
+            Part::Round(round, _) => PartName::Round(*round),
             Part::Fate(_, fate) => PartName::Fate(fate.version()),
         }
     }
@@ -288,16 +295,16 @@ impl Ledger {
         self.is_archived() && !self.is_rewound()
     }
 
-    /// Whether old controller states and directives may be gone, so that a rewound run has to be decided again.
+    /// Whether it lacks the controller's states and directives, so that a rewound run has to be decided again.
     pub fn drops_decisions(&self) -> bool {
-        self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.sheds())
+        self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.has_large_decisions())
     }
 
     /// Replaces an ended job's rounds by a summary.
     pub fn archive(&mut self) {
         let last = self.last_round();
         let best_report = last.and_then(|last| self.report_of_best(last.decision.best_round));
-        let summary = Summary { rounds: self.len(), last: last.map(SavedRound::shed), best_report };
+        let summary = Summary { rounds: self.len(), last: last.map(SavedRound::without_body), best_report };
         self.fate.summary = Some(Arc::new(summary));
         self.rounds = Vec::new();
     }
@@ -357,13 +364,6 @@ impl Ledger {
         Delta { job: self.job, nonce: self.nonce, parts }
     }
 
-    /// The parts that shed the rounds before `end`, where that is still to be done.
-    pub fn shedding(&self, end: Round) -> Delta {
-        let whole = (0..end).zip(&self.rounds).filter(|(_, saved)| !saved.is_shed);
-        let parts = whole.map(|(round, saved)| Part::Round(round, saved.shed())).collect();
-        Delta { job: self.job, nonce: self.nonce, parts }
-    }
-
     /// Takes what follows on from what it has. A rival submission's header replaces everything.
     pub fn apply(&mut self, delta: &Delta) {
         let forgets = delta.parts.iter().any(|part| matches!(part, Part::Fate(_, fate) if fate.forgotten));
@@ -379,9 +379,6 @@ impl Ledger {
                 Part::Round(..) if self.is_archived() => {}
                 Part::Round(round, saved) if *round == self.len() && self.header.is_some() => {
                     self.rounds.push(saved.clone());
-                }
-                Part::Round(round, saved) if *round < self.len() && saved.is_shed => {
-                    self.rounds[*round as usize] = saved.clone();
                 }
                 Part::Fate(rounds, fate) if *rounds <= self.len() => self.fate.merge(fate),
                 Part::Round(..) | Part::Fate(..) => {}
@@ -404,12 +401,6 @@ impl Ledger {
         if !self.has_ended() {
             self.fate.cancelled = true;
         }
-    }
-
-    /// Whether it has shed decisions that its next rounds need, as a copy that was far behind may have.
-    pub fn lacks_decisions(&self) -> bool {
-        let kept = self.header.as_ref().map_or(0, |header| header.plan.decisions_kept());
-        !self.has_ended() && self.rounds.iter().rev().take(kept as usize).any(|saved| saved.is_shed)
     }
 
     fn ending(&self, shown: &Version) -> Option<JobState> {

@@ -7,10 +7,12 @@
 //! | [`result`] | What is left of a shard once the job has ended |
 //! | [`ledger`] | All that etcd has committed about it |
 //! | [`view`] | Which nodes are up, and which run and keep each shard |
+//! | [`tree`] | The way by which its sums reach the leader, and its decisions the nodes |
 
 pub mod entry;
 pub mod ledger;
 pub mod patch;
 pub mod plan;
 pub mod result;
+pub mod tree;
 pub mod view;

@@ -95,7 +95,7 @@ impl Plan {
             alone: config.is_alone(),
             is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
         };
-        if !plan.sheds() {
+        if !plan.has_large_decisions() {
             plan.replay_rounds *= (nodes.len() as u32 / NODES_PER_REPLAY).clamp(1, REPLAY_FACTOR_MAX);
         }
         let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
@@ -150,22 +150,29 @@ impl Plan {
         self.outline.needs.sums_bytes > 0
     }
 
-    /// Whether decisions are so large that ledgers shed those which are no longer needed.
-    pub fn sheds(&self) -> bool {
+    /// Whether decisions are so large that their [bodies](crate::job::ledger::DecisionBody) stay out of the ledger.
+    pub fn has_large_decisions(&self) -> bool {
         self.has_sums() || self.outline.needs.decision_bytes > 0
     }
 
     /// For how many rounds a controller state or a directive may be needed: by the controller, or by the longest
     /// replay.
-    pub fn decisions_kept(&self) -> Round {
+    fn decisions_kept(&self) -> Round {
         let replayed = self.replay_rounds.saturating_add(self.replay_rounds / 4).saturating_add(self.outline.lag);
         replayed.max(self.outline.needs.older_states).saturating_add(1)
     }
 
-    /// The memory, and the disk, that large decisions take on every node. The leader's totals take no more.
+    /// The rounds whose controller states or directives may be needed at a frontier.
+    pub fn decisions_needed(&self, frontier: Round) -> Range<Round> {
+        let first = if self.has_large_decisions() { frontier.saturating_sub(self.decisions_kept()) } else { 0 };
+        first..frontier
+    }
+
+    /// The memory, and the disk, that large decisions take on every node. So do the totals of its children in the tree.
     pub fn ledger_bytes(&self) -> u64 {
         let needs = self.outline.needs;
-        let decisions = needs.decision_bytes.saturating_mul(u64::from(self.decisions_kept()) + u64::from(self.window));
+        let decisions =
+            needs.decision_bytes.saturating_mul(u64::from(self.decisions_kept()) + 2 * u64::from(self.window));
         decisions.saturating_add(needs.sums_bytes.saturating_mul(self.window.into()))
     }
 

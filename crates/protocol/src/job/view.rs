@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +39,6 @@ pub struct Standing {
     pub saved: Round,
     /// Logs may be folded up to the rounds before this one.
     pub foldable: Round,
-    /// Ledgers may shed the controller states and directives of the rounds before this one.
-    pub sheddable: Round,
     /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
     /// The thousandths of the frontier round that are done.
@@ -73,8 +70,6 @@ pub struct JobView {
     pub standing: Standing,
     /// By shard; none until the job starts.
     pub slots: Vec<Slot>,
-    /// In a rewound run, the directives of some rounds that the ledger has shed.
-    pub directives: BTreeMap<Round, Bytes>,
     /// In the rewound run of an archived job, the report of each round so far.
     pub reports: Vec<String>,
 }
@@ -89,13 +84,6 @@ pub enum Change {
         first: Shard,
         count: u32,
         slot: Slot,
-    },
-    /// The directive of a round that was decided again. Those before `first` are no longer needed.
-    Directive {
-        run: RunId,
-        round: Round,
-        directive: Bytes,
-        first: Round,
     },
     /// The report of an archived job's next round that was decided again.
     Report(RunId, String),
@@ -120,15 +108,9 @@ impl View {
             Change::Standing(standing) => match self.jobs.get_mut(&standing.run.job) {
                 Some(job) if job.standing.run == standing.run => {
                     job.standing.clone_from(standing);
-                    job.directives.retain(|&round, _| !standing.verified || round >= standing.sheddable);
                 }
                 _ => {
-                    let job = JobView {
-                        standing: standing.clone(),
-                        slots: Vec::new(),
-                        directives: BTreeMap::new(),
-                        reports: Vec::new(),
-                    };
+                    let job = JobView { standing: standing.clone(), slots: Vec::new(), reports: Vec::new() };
                     self.jobs.insert(standing.run.job, job);
                 }
             },
@@ -137,11 +119,6 @@ impl View {
                 let Some(job) = self.jobs.get_mut(job).filter(|_| end <= SHARDS_MAX as usize) else { return };
                 job.slots.resize(job.slots.len().max(end), Slot::default());
                 job.slots[*first as usize..end].fill(slot.clone());
-            }
-            Change::Directive { run, round, directive, first } => {
-                let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
-                job.directives = job.directives.split_off(first);
-                job.directives.insert(*round, directive.clone());
             }
             Change::Report(run, report) => {
                 let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
@@ -172,8 +149,7 @@ impl View {
         for (&job, view) in &self.jobs {
             changes.push(Change::Standing(view.standing.clone()));
             changes.extend(slot_changes(job, &[], &view.slots));
-            let (run, directives) = (view.standing.run, view.directives.clone().into_iter());
-            changes.extend(directives.map(|(round, directive)| Change::Directive { run, round, directive, first: 0 }));
+            let run = view.standing.run;
             changes.extend(view.reports.iter().map(|report| Change::Report(run, report.clone())));
         }
         changes

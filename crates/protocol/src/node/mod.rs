@@ -13,7 +13,7 @@ use crate::control::leader::{Leader, Snapshot};
 use crate::control::leadership::Leadership;
 use crate::gateway::fetch::Fetcher;
 use crate::gateway::front::{Front, Situation};
-use crate::job::ledger::Part;
+
 use crate::job::result::reports_in;
 use crate::log::blobs::Blobs;
 use crate::log::replica::Replica;
@@ -300,6 +300,7 @@ impl Node {
             self.report();
         }
         self.lead();
+        self.world.decisions.write(&mut self.storage);
         let stranded = self.stranded();
         let cx = &mut self.cx;
         let situation = Situation {
@@ -325,7 +326,7 @@ impl Node {
             if self.leaving {
                 leader.abdicate(&mut self.cx);
             }
-            leader.flush(&mut self.cx, &mut self.programs);
+            leader.flush(&mut self.cx, &mut self.programs, &mut self.world.decisions);
             if !self.cx.config.is_alone() || !self.commit_alone() {
                 break;
             }
@@ -358,9 +359,7 @@ impl Node {
         if let Some(users) = changes.users {
             self.world.mirror.merge_users(&mut self.storage, users);
         }
-        for mut delta in changes.deltas {
-            // The mirror sheds rounds by itself.
-            delta.parts.retain(|part| !matches!(part, Part::Round(_, saved) if saved.is_shed));
+        for delta in changes.deltas {
             self.world.mirror.apply(&mut self.storage, &delta);
             self.reconcile(delta.job);
         }
@@ -409,6 +408,7 @@ impl Node {
         }
         self.leader.iter_mut().for_each(|leader| leader.tick(cx));
         world.mirror.tick(storage);
+        world.decisions.tick(cx, &world.view, &world.mirror, storage, self.follower.leader());
         self.programs.tick(cx, world);
         self.worker.tick(cx, world);
         self.replica.tick(cx, world, storage);
@@ -423,6 +423,7 @@ impl Node {
         let has_news = !self.replica.changed.is_empty()
             || !self.replica.results.changed.is_empty()
             || !self.world.mirror.changed.is_empty()
+            || self.world.decisions.changed
             || self.programs.changed
             || (self.worker.changed && !self.cx.config.is_alone())
             || self.disk_error().is_some() != self.reported_disk_error;
@@ -430,11 +431,14 @@ impl Node {
     }
 
     fn report(&mut self) {
-        (self.programs.changed, self.worker.changed) = (false, false);
+        self.programs.changed = false;
+        self.worker.changed = false;
+        self.world.decisions.changed = false;
         self.reported_disk_error = self.disk_error().is_some();
         let report = Report {
             loads: self.worker.loads(&self.cx, &self.world),
             appetite: self.worker.appetite(&self.world),
+            decisions: self.world.decisions.durable(&self.storage),
             input_errors: self.programs.errors(),
             disk_error: self.disk_error().cloned(),
             disk_used: self.storage.bytes() + self.blobs.bytes() + self.cx.spilled_bytes,

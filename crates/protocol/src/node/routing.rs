@@ -9,7 +9,7 @@ use crate::control::election::{Candidate, Outcome, Succession};
 use crate::control::leader::Leader;
 use crate::gateway::fetch::Wanted;
 use crate::runtime::driver::{DiskOp, DiskReply, EtcdReply, Output};
-use crate::runtime::mirror::Mirror;
+
 use crate::runtime::storage::{Event, Key, PROBE_FILE};
 use crate::transport::message::{LogRequest, Message, News, Role};
 use crate::worker::SPILL_PREFIX;
@@ -82,6 +82,11 @@ impl Node {
                 replica.results.ask(cx, storage);
             }
 
+            (Message::Decision(body, leader), _) => {
+                world.decisions.receive(cx, &world.view, &world.mirror, body, leader)
+            }
+            (Message::WantDecisions(run, rounds), _) => world.decisions.serve(cx, &from, run, &rounds),
+            (Message::Subtotal(sums), _) => worker.take_subtotal(cx, world, programs, from, sums),
             (Message::WantSums(request), _) => worker.want_sums(cx, world, programs, &from, request),
             (Message::WantLoan(run), _) => worker.lend(cx, world, &from, run),
             (Message::Loan(loan), _) => worker.borrow(cx, from, loan),
@@ -141,11 +146,7 @@ impl Node {
     /// Follows a change in a job's ledger, standing or slots.
     pub(super) fn reconcile(&mut self, job: JobId) {
         let Node { cx, world, storage, worker, replica, .. } = self;
-        let standing = world.ledger(job).and_then(|ledger| world.view.standing(ledger.run()));
-        // A mirror that is behind keeps as many whole rounds as etcd does, so that a recovery can go on from it.
-        let rounds = world.mirror.version(job).rounds;
-        let sheddable = standing.map_or(0, |it| it.sheddable.saturating_sub(it.saved.saturating_sub(rounds)));
-        world.mirror.shed(storage, job, sheddable);
+        world.decisions.prune(&world.view, &world.mirror);
         replica.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);
     }
@@ -186,9 +187,6 @@ impl Node {
         let Node { cx, world, storage, replica, .. } = self;
         let mut ledgers = BTreeSet::new();
         while let Some(event) = storage.events.pop_front() {
-            if let Event::Durable(key, _) = event {
-                Mirror::durable(storage, key);
-            }
             match event {
                 Event::Durable(Key::Entry { of, .. } | Key::Result(of), value) if !self.started => {
                     replica.found(storage, of, value)
@@ -210,6 +208,10 @@ impl Node {
                     world.mirror.recoveries = world.mirror.recoveries.max(count)
                 }
                 Event::Lost(Key::Users(_) | Key::Recoveries(_)) => {}
+                Event::Durable(Key::Decision { .. }, value) if !self.started => world.decisions.found(&value),
+                Event::Durable(Key::Decision { .. }, _) | Event::Lost(Key::Decision { .. }) => {
+                    world.decisions.changed = true
+                }
                 Event::Read(id, values) => replica.was_read(cx, world, storage, id, values),
             }
         }

@@ -110,27 +110,6 @@ impl Mirror {
         self.save(storage, job);
     }
 
-    /// Sheds the rounds before `end`. On disk, each stays whole until its shed form is [durable](Mirror::durable).
-    pub fn shed(&mut self, storage: &mut Storage, job: JobId, end: Round) {
-        let Some(ledger) = self.ledgers.get_mut(&job) else { return };
-        let delta = ledger.shedding(end);
-        ledger.apply(&delta);
-        for part in delta.parts {
-            storage.put(Key::Ledger { job, nonce: ledger.nonce, part: part.name() }, encode(&part));
-        }
-    }
-
-    /// A part has been written, or found. A round that is there in both forms needs only the smaller.
-    pub fn durable(storage: &mut Storage, key: Key) {
-        if let Key::Ledger { job, nonce, part: PartName::Round(round, _) } = key {
-            let [whole, shed] =
-                [false, true].map(|is_shed| Key::Ledger { job, nonce, part: PartName::Round(round, is_shed) });
-            if storage.is_durable(&shed) {
-                storage.remove(&whole);
-            }
-        }
-    }
-
     pub fn lost(&mut self, job: JobId) {
         self.durable.remove(&job);
         self.unsaved.insert(job);
@@ -143,14 +122,7 @@ impl Mirror {
         let (before, mut unbroken) = (*durable, true);
         durable.rounds = durable.rounds.min(ledger.len());
         for part in ledger.since(&before).parts {
-            let key = |part| Key::Ledger { job, nonce: ledger.nonce, part };
-            let key = match part.name() {
-                // After damage a round may come again whole. The disk would only drop it for its shed form.
-                PartName::Round(round, _) if storage.is_durable(&key(PartName::Round(round, true))) => {
-                    key(PartName::Round(round, true))
-                }
-                name => key(name),
-            };
+            let key = Key::Ledger { job, nonce: ledger.nonce, part: part.name() };
             if !storage.is_known(&key) {
                 storage.put(key, encode(&part));
             }
@@ -158,12 +130,12 @@ impl Mirror {
             match part.name() {
                 _ if !unbroken => {}
                 PartName::Header => durable.header = true,
-                PartName::Round(round, _) => durable.rounds = round + 1,
+                PartName::Round(round) => durable.rounds = round + 1,
                 PartName::Fate(fate) => durable.fate = fate,
             }
         }
         if durable.fate.archived && !before.fate.archived {
-            let key = |round| Key::Ledger { job, nonce: ledger.nonce, part: PartName::Round(round, round > 0) };
+            let key = |round| Key::Ledger { job, nonce: ledger.nonce, part: PartName::Round(round) };
             storage.remove_all(key(0), key(Round::MAX));
             durable.rounds = ledger.len();
         }

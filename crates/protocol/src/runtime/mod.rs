@@ -5,9 +5,11 @@
 //! | [`driver`], [`context`] | The node's inputs and outputs, and its clock |
 //! | [`storage`] | Its disk, as a map of immutable values |
 //! | [`mirror`], [`world`] | Its copy of what etcd has committed, and with the view all that it believes |
+//! | [`decisions`] | The large values that stay out of etcd |
 //! | [`programs`] | The programs that it has opened |
 
 pub mod context;
+pub mod decisions;
 pub mod driver;
 pub mod mirror;
 pub mod programs;

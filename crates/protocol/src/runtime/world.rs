@@ -7,6 +7,7 @@ use crate::api::{BlobId, JobId};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
+use crate::runtime::decisions::Decisions;
 use crate::runtime::mirror::Mirror;
 
 #[derive(Default)]
@@ -15,6 +16,7 @@ pub struct World {
     /// This node's place in the view.
     pub me: Option<Place>,
     pub mirror: Mirror,
+    pub decisions: Decisions,
 }
 
 impl World {
@@ -29,8 +31,12 @@ impl World {
     /// What the tiles are told in a round, if this node knows.
     pub fn directive(&self, run: RunId, round: Round) -> Option<Bytes> {
         let Some(source) = round.checked_sub(self.plan(run.job)?.outline.lag) else { return Some(Bytes::new()) };
-        let saved = self.ledger(run.job)?.rounds.get(source as usize).filter(|saved| !saved.is_shed);
-        saved.map(|saved| &saved.decision.directive).or_else(|| self.view.run(run)?.directives.get(&source)).cloned()
+        let ledger = self.ledger(run.job).filter(|ledger| source < ledger.len())?;
+        if !ledger.drops_decisions() {
+            return Some(ledger.round(source)?.decision.directive.clone());
+        }
+        let body = self.decisions.get(run, source)?;
+        ledger.round(source).is_none_or(|saved| saved.digest == body.digest).then(|| body.directive.clone())
     }
 
     /// The report of every round of an ended job, if this node has them all. Round 0's is empty.

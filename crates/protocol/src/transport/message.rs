@@ -1,6 +1,7 @@
 //! What nodes say to each other. Any message may be lost or come twice.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
-use crate::job::ledger::{Delta, Version};
+use crate::job::ledger::{DecisionBody, Delta, Version};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::result::ShardSet;
 use crate::job::view::Place;
@@ -71,8 +72,14 @@ pub enum Message {
     WantResult(ShardId),
     Result(ShardId, Entry),
 
+    /// For the leader.
     Sums(Sums),
+    /// For the sender's parent in the tree.
+    Subtotal(Sums),
     WantSums(SumsRequest),
+    /// With the leader's place, if it is on its way down the tree.
+    Decision(Arc<DecisionBody>, Option<Place>),
+    WantDecisions(RunId, Vec<Round>),
 
     WantLoan(RunId),
     /// `None` if the lender has nothing left to lend.
@@ -154,7 +161,7 @@ pub struct ReportsRequest {
     pub after: Round,
 }
 
-/// The merged sums of some shards in a round, from their runner to the leader.
+/// The merged sums of some shards in a round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sums {
     pub run: RunId,
@@ -205,6 +212,8 @@ pub struct Report {
     pub copies: Vec<CopyReport>,
     /// All the results that it has of each of these runs.
     pub results: Vec<(RunId, ShardSet)>,
+    /// All the rounds whose decisions' bodies it has on disk.
+    pub decisions: Vec<(RunId, Range<Round>)>,
     pub loads: Vec<(RunId, Load)>,
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
@@ -323,6 +332,8 @@ pub enum Subject {
     Parcel(JobId),
     Users,
     Sums(RunId, Round, Option<Shard>),
+    Subtotal(RunId, Round),
+    Decision(RunId, Round),
     Request(u64, Shard),
     Reply(u64, Shard),
     Borders(SeamRound),
@@ -358,6 +369,7 @@ impl Message {
                 | WantReports(_)
                 | WantResult(_)
                 | WantSums(_)
+                | WantDecisions(..)
                 | WantBlob(_)
                 | KeepBlob(..)
         )
@@ -370,6 +382,8 @@ impl Message {
             Message::Parcel(_, delta) => Subject::Parcel(delta.job),
             Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
+            Message::Subtotal(sums) => Subject::Subtotal(sums.run, sums.round),
+            Message::Decision(body, _) => Subject::Decision(body.run, body.round),
             Message::Ask(id, _) => Subject::Request(*id, 0),
             Message::Answer(id, _) | Message::Located(id, _) => Subject::Reply(*id, 0),
             Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
@@ -397,6 +411,8 @@ impl Message {
             Message::WantLog(request) | Message::Log(LogAnswer { request, .. }) => request.of,
             Message::Loan(Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }) => *of,
             Message::Sums(Sums { run, .. }) | Message::WantSums(SumsRequest { run, .. }) => return Some(run.job),
+            Message::Subtotal(sums) => return Some(sums.run.job),
+            Message::Decision(body, _) => return Some(body.run.job),
             Message::Parcel(_, delta) => return Some(delta.job),
             _ => return None,
         };

@@ -40,6 +40,7 @@ use crate::compute::task::{Finished, Outcome};
 use crate::job::entry::Border;
 use crate::job::ledger::{Header, Ledger};
 use crate::job::plan::{RunId, Shard, ShardId};
+use crate::job::tree::Tree;
 use crate::runtime::context::Context;
 use crate::runtime::programs::Programs;
 use crate::runtime::world::World;
@@ -147,6 +148,9 @@ impl Worker {
             if run.runner(shard).is_none() {
                 run.start(cx, world, shard);
             }
+        }
+        if let Some(run) = self.runs.get_mut(&job).filter(|_| header.plan.has_sums()) {
+            run.tree = Some(Tree::new(slots.iter().filter_map(|slot| slot.runner), cx.config.fan_out));
         }
     }
 

@@ -12,9 +12,10 @@ use crate::api::Address;
 use crate::compute::loan::Repayment;
 use crate::job::ledger::Header;
 use crate::job::plan::{RunId, Shard};
+use crate::job::tree::Tree;
 use crate::runtime::context::Context;
 use crate::runtime::world::World;
-use crate::transport::message::{Load, Spare};
+use crate::transport::message::{Load, Spare, Sums};
 
 /// A task stops taking further tiles after about this long.
 const TASK_TIME: Duration = Duration::from_millis(25);
@@ -72,8 +73,12 @@ pub struct Run {
     pub owed_borders: Vec<(Shard, Address, Crossing)>,
     pub tile_bytes: u64,
     pub kept_bytes: u64,
-    /// The sums of the rounds before this one have been sent to the leader.
+    /// The sums of the rounds before this one have been sent up the tree.
     pub offered: Round,
+    /// The tree of the job's runners, if it has sums.
+    pub tree: Option<Tree>,
+    /// What this node's children in it have sent of each later round.
+    pub subtotals: BTreeMap<Round, (BTreeSet<Address>, Sums)>,
     /// The thread time that it has had here.
     pub served: Duration,
     /// For round 0, round 1 and all later ones, which differ too much to share a guess.
@@ -95,6 +100,8 @@ impl Run {
             tile_bytes: 0,
             kept_bytes: 0,
             offered: 0,
+            tree: None,
+            subtotals: BTreeMap::new(),
             served: Duration::ZERO,
             speeds: Default::default(),
         }

@@ -18,8 +18,6 @@ const JOBS_PREFIX: &str = "state/job";
 const USERS_KEY: &str = "state/users";
 const CHANGES_MAX: usize = 100;
 const BYTES_MAX: usize = 256 << 10;
-/// A part of any size may follow this much. So a large round and the shedding of an old one share a transaction.
-const SMALL_BYTES: usize = 16 << 10;
 
 /// The jobs and users that etcd holds.
 #[derive(Clone, Default)]
@@ -156,7 +154,7 @@ impl Committer {
                 let delta = Delta { job, nonce, parts: vec![part] };
                 let value = encode(&delta);
                 let full = transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
-                if full || (bytes > SMALL_BYTES && bytes + value.len() > BYTES_MAX) {
+                if full || (bytes > 0 && bytes + value.len() > BYTES_MAX) {
                     break 'fill;
                 }
                 bytes += value.len();

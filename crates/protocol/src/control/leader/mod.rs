@@ -1,6 +1,6 @@
 //! The leader: it hears every node, commits rounds, places shards and answers clients.
 //!
-//! It sees no model data, only a mark for each shard that changed in a round, and any sums by node. All that it knows
+//! It sees no model data, only a mark for each shard that changed in a round, and any sums by subtree. All that it knows
 //! it can learn again from etcd and from the nodes' first reports, and it decides nothing until it has both.
 //!
 //! It knows two things, [`Nodes`] and [`Jobs`]. A few parts act on those, each with no state but its own timers and
@@ -55,6 +55,7 @@ use crate::job::ledger::Delta;
 use crate::job::plan::{RunId, Shard};
 use crate::job::view::View;
 use crate::runtime::context::Context;
+use crate::runtime::decisions::Decisions;
 use crate::runtime::driver::EtcdReply;
 use crate::runtime::programs::Programs;
 use crate::transport::message::{Join, Message, Report, Sums};
@@ -126,16 +127,16 @@ impl Leader {
     }
 
     /// Does all that follows from what has been heard.
-    pub fn flush(&mut self, cx: &mut Context, programs: &mut Programs) {
+    pub fn flush(&mut self, cx: &mut Context, programs: &mut Programs, decisions: &mut Decisions) {
         if self.phase == Phase::Gathering && self.is_ready_to_lead(cx) {
             self.phase = Phase::Leading;
             takeover::resume(cx, &mut self.nodes, &mut self.jobs);
             self.broadcaster.broadcast_soon();
         }
         if self.phase == Phase::Leading {
-            self.advance(cx, programs);
+            self.advance(cx, programs, decisions);
             self.scheduler.run(cx, &mut self.nodes, &mut self.jobs);
-            self.advance(cx, programs);
+            self.advance(cx, programs, decisions);
             self.restorer.run(cx, &mut self.nodes, &self.jobs);
             self.requests.serve(cx, &self.committer, &self.nodes, &mut self.jobs);
         }
@@ -193,8 +194,8 @@ impl Leader {
     }
 
     /// Takes every job that has changed as far as its copies allow.
-    fn advance(&mut self, cx: &mut Context, programs: &mut Programs) {
-        while let Some(id) = self.jobs.advance_next(cx, programs, &mut self.nodes.board) {
+    fn advance(&mut self, cx: &mut Context, programs: &mut Programs, decisions: &mut Decisions) {
+        while let Some(id) = self.jobs.advance_next(cx, programs, &mut self.nodes, decisions) {
             self.scheduler.notice(&self.jobs, id);
             self.archivist.notice(cx, &self.jobs, id);
             let job = &self.jobs[id];

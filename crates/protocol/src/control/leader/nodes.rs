@@ -1,9 +1,10 @@
 //! What the leader knows of the nodes, and the view that it publishes to them.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use seamline_model::InputError;
+use seamline_model::{InputError, Round};
 
 use crate::api::{Address, JobId, Profile};
 use crate::codec::encode;
@@ -94,6 +95,8 @@ pub struct Peer {
     pub unequal: BTreeSet<JobId>,
     /// What it knew of a ledger when it was last sent a parcel of it, and when that was.
     pub parcels: BTreeMap<JobId, (Version, Duration)>,
+    /// The rounds whose decisions' bodies it has on disk.
+    pub decisions: Vec<(RunId, Range<Round>)>,
     pub loads: BTreeMap<RunId, Load>,
     /// The version that last changed its shards. Loads from before it are out of date.
     pub reassigned: u64,
@@ -128,6 +131,10 @@ impl Peer {
 
     pub fn holds_result(&self, of: ShardId) -> bool {
         self.results.get(&of.run).is_some_and(|shards| shards.contains(of.shard))
+    }
+
+    pub fn has_decision(&self, run: RunId, round: Round) -> bool {
+        self.decisions.iter().any(|(of, rounds)| *of == run && rounds.contains(&round))
     }
 
     pub fn known(&self, job: JobId) -> Version {
@@ -198,6 +205,13 @@ impl Nodes {
 
     pub fn address(&self, place: Place) -> &Address {
         &self.profile(place).address
+    }
+
+    /// The nodes that are up, from a different one on each time.
+    pub fn in_random_order(&self, cx: &mut Context) -> Vec<Place> {
+        let mut places: Vec<Place> = self.up.keys().copied().collect();
+        places.rotate_left(cx.new_nonce() as usize % self.up.len().max(1));
+        places
     }
 
     /// Those of the nodes that are up.

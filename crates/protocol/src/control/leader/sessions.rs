@@ -75,6 +75,10 @@ pub fn take_in(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs, place: Plac
             peer.results.insert(run, shards);
         }
     }
+    for (run, _) in report.decisions.iter().filter(|&rounds| !peer.decisions.contains(rounds)) {
+        jobs.enqueue(run.job);
+    }
+    peer.decisions = report.decisions;
     let is_first = report.profile.is_some();
     for copy in report.copies {
         let of = copy.of;

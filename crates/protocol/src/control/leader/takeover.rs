@@ -87,11 +87,11 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
     for id in jobs.ids(|_| true) {
         let folded = jobs.copies(jobs[id].draft.run()).map_or(0, |copies| copies.most_folded());
         let Some(job) = jobs.edit(id) else { continue };
-        // The controller states of the rounds that were decided again have gone with the last leader.
-        let lacks_states = job.draft.is_rewound() && job.draft.drops_decisions();
+        // How far the last leader had come in deciding the rounds again is not known for sure.
+        let is_half_decided = job.draft.is_rewound() && job.draft.drops_decisions();
         // A survivor's ledger may be shorter than its logs are folded, and then nothing joins the two.
         let is_short = !job.draft.has_ended() && folded > job.draft.len();
-        if lacks_states || is_short || job.draft.lacks_decisions() {
+        if is_half_decided || is_short {
             job.draft.fate.rewinds += 1;
         }
     }

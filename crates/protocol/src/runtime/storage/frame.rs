@@ -62,7 +62,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_or_a_torn_end_costs_only_its_own_frame() {
-        let key = |round| Key::Ledger { job: JobId(1), nonce: 2, part: PartName::Round(round, false) };
+        let key = |round| Key::Ledger { job: JobId(1), nonce: 2, part: PartName::Round(round) };
         // The values contain the marker, to mislead the search for the next frame.
         let value = b"..sEaM....sEaM..";
         let frames: Vec<Vec<u8>> = (0..3).map(|round| [&prefix(&key(round), value)[..], value].concat()).collect();

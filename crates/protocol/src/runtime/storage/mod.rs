@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Bug, JobId};
 use crate::job::ledger::PartName;
-use crate::job::plan::{ShardId, queue_bytes};
+use crate::job::plan::{RunId, ShardId, queue_bytes};
 use crate::runtime::context::Context;
 use crate::runtime::driver::{DiskOp, DiskReply};
 
@@ -40,6 +40,11 @@ pub enum Key {
     /// An empty value, which says that the mirror was part of the cluster after so many recoveries.
     Recoveries(u32),
     Result(ShardId),
+    Decision {
+        run: RunId,
+        round: Round,
+        digest: u64,
+    },
 }
 
 /// A later form of a round's entry takes the place of an earlier one, once it is durable.

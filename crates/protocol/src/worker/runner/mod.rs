@@ -240,7 +240,7 @@ impl Runner {
 
     /// The time that a new runner would take to get as far. It loads the log only up to its [horizon](Runner::horizon).
     pub fn replay(&self) -> Duration {
-        self.timesheet.replay(self.plan.sheds())
+        self.timesheet.replay(self.plan.has_large_decisions())
     }
 
     /// Begins the next round. If no tile has to be asked, that is all there is to it.

@@ -153,8 +153,8 @@ impl Copies {
         marks.fold((0, 0), |sum, (_, mark)| (sum.0.wrapping_add(mark.digest), sum.1.wrapping_add(mark.balance)))
     }
 
-    /// The sum of a round's partial sums. Marks that no later round needs are dropped.
-    pub fn partial_sums(&mut self, program: &dyn Program, round: Round) -> Bytes {
+    /// The sum of a round's partial sums. Marks that no round from `oldest` on needs are dropped.
+    pub fn partial_sums(&mut self, program: &dyn Program, round: Round, oldest: Round) -> Bytes {
         let follows = self.summed.replace(round).is_some_and(|summed| summed + 1 == round);
         self.blocks.resize(self.shards.len().div_ceil(BLOCK), Bytes::new());
         for (block, sum) in self.shards.chunks_mut(BLOCK).zip(&mut self.blocks) {
@@ -162,7 +162,7 @@ impl Copies {
                 let marks = block.iter().filter_map(|known| known.mark(round));
                 *sum = marks.fold(Bytes::new(), |sum, (_, mark)| program.merge(&sum, &mark.partial_sums));
                 for known in block {
-                    let since = known.mark(round).map_or(0, |(since, _)| since);
+                    let since = known.mark(oldest).map_or(0, |(since, _)| since);
                     known.marks.retain(|(at, _)| *at >= since);
                 }
             }

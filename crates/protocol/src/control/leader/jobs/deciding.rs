@@ -1,21 +1,26 @@
 //! From a round that is durable to its decision: for the first time, or again in a run that was rewound.
 //!
-//! A rewound run needs every directive from round 0 on. Where ledgers
-//! [drop](crate::job::ledger::Ledger::drops_decisions) them, the rounds are decided again. That needs no agreement,
-//! since it can only give the same decisions, so the directives travel in the view and the controller states stay with
-//! this leader. Its successor has to start over.
+//! Where ledgers [drop](crate::job::ledger::Ledger::drops_decisions) the controller's states and directives, those go
+//! to the [nodes' disks](crate::runtime::decisions) instead, and a new round enters the draft only once they are there.
+//!
+//! A rewound run of such a job needs every directive from round 0 on, so its rounds are decided again. That needs no
+//! agreement, since it can only give the same decisions. But a new leader starts the run over.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::{Decision, Program, Round};
 
 use super::copies::Copies;
-use super::job::Job;
-use crate::control::leader::nodes::Board;
-use crate::job::ledger::SavedRound;
+use super::job::{Decided, Job};
+use crate::api::JobState;
+use crate::control::leader::nodes::{Board, Nodes};
+use crate::job::ledger::{DecisionBody, SavedRound};
 use crate::job::view::{Change, View};
 use crate::runtime::context::Context;
+use crate::runtime::decisions::Decisions;
+use crate::transport::message::Message;
 
 impl Job {
     /// Moves the frontier of a rewound run through the rounds that are saved already.
@@ -25,80 +30,149 @@ impl Job {
         program: Option<&dyn Program>,
         copies: &mut Copies,
         board: &mut Board,
+        decisions: &mut Decisions,
     ) {
-        let Some(plan) = self.plan() else { return };
         while self.frontier < self.committed.len() {
             let (run, round) = (self.committed.run(), self.frontier);
             if self.committed.drops_decisions() {
-                let decided = program.and_then(|program| self.decision(cx, program, copies, &board.view, round));
-                let Some((Decision { controller_state, directive, report, .. }, digest)) = decided else { return };
-                // An archived job has only its last digest, which covers all rounds before.
-                if self.committed.round(round).is_some_and(|saved| saved.digest != digest) {
-                    return self.diverged(cx, round);
-                }
-                self.controller_states.insert(round, controller_state);
-                self.controller_states =
-                    self.controller_states.split_off(&plan.outline.needs.controller_states(round + 1).start);
-                let first = if plan.sheds() { round.saturating_sub(plan.decisions_kept()) } else { 0 };
-                board.post(Change::Directive { run, round, directive, first });
+                let Some(program) = program else { return };
+                let Some(decided) = self.decide_round(cx, program, copies, &board.view, decisions, round) else {
+                    return;
+                };
                 if self.committed.is_archived() {
-                    board.post(Change::Report(run, report.unwrap_or_default()));
+                    board.post(Change::Report(run, decided.decision.report.unwrap_or_default()));
                 }
             } else if !self.is_durable(cx.config.quorum(), copies, board.view.slots(run), |copy| copy.next > round) {
                 return;
             }
-            (self.frontier, self.progress) = (round + 1, 0);
+            self.frontier = round + 1;
+            self.progress = 0;
         }
     }
 
-    /// Decides every new round that has become durable.
-    pub fn decide(&mut self, cx: &mut Context, program: &dyn Program, copies: &mut Copies, view: &View) {
+    /// Decides every new round that has become durable, and drafts those whose decisions are durable too.
+    pub fn decide(
+        &mut self,
+        cx: &mut Context,
+        program: &dyn Program,
+        copies: &mut Copies,
+        nodes: &Nodes,
+        decisions: &mut Decisions,
+    ) {
         let Some(header) = self.draft.header.clone() else { return };
-        while !self.draft.has_ended()
-            && self.draft.fate.failure.is_none()
-            && let Some((decision, digest)) = self.decision(cx, program, copies, view, self.draft.len())
-        {
-            let elapsed = cx.wall.saturating_sub(header.submitted);
-            let wire_bytes = self.draft.rounds.last().map_or(0, |last| last.wire_bytes);
-            let wire_bytes = wire_bytes + std::mem::take(&mut self.wire_bytes);
-            self.draft.rounds.push(Arc::new(SavedRound { decision, is_shed: false, digest, elapsed, wire_bytes }));
+        while !self.draft.has_ended() && self.draft.fate.failure.is_none() {
+            let is_durable = |body: &Arc<DecisionBody>| is_on_disks(cx, nodes, body);
+            if let Some(decided) = self.decided.pop_front_if(|decided| decided.body.as_ref().is_none_or(is_durable)) {
+                let Decided { decision, digest, .. } = decided;
+                let elapsed = cx.wall.saturating_sub(header.submitted);
+                let wire_bytes = self.draft.rounds.last().map_or(0, |last| last.wire_bytes);
+                let wire_bytes = wire_bytes + std::mem::take(&mut self.wire_bytes);
+                self.draft.rounds.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes }));
+                continue;
+            }
+            if self.decided.back().is_some_and(|last| last.decision.ending.is_some()) {
+                return;
+            }
+            let round = self.draft.len() + self.decided.len() as Round;
+            let Some(decided) = self.decide_round(cx, program, copies, nodes.view(), decisions, round) else { return };
+            self.decided.push_back(decided);
         }
     }
 
-    /// A round's decision and digest, once it is durable and its sums have come.
-    fn decision(
+    /// Decides a round, once it is durable and its sums have come. What the ledger would drop is sent to the nodes.
+    fn decide_round(
         &mut self,
         cx: &mut Context,
         program: &dyn Program,
         copies: &mut Copies,
         view: &View,
+        decisions: &mut Decisions,
         round: Round,
-    ) -> Option<(Decision, u64)> {
+    ) -> Option<Decided> {
         let (plan, run) = (self.plan()?, self.committed.run());
         if !self.is_durable(cx.config.quorum(), copies, view.slots(run), |copy| copy.vouches_for(round)) {
             return None;
         }
-        let controller_states: Vec<Bytes> = plan
-            .outline
-            .needs
-            .controller_states(round)
-            .map(|round| self.controller_state(round))
-            .collect::<Option<_>>()?;
+        let recalled = plan.outline.needs.controller_states(round);
+        let states: Vec<Bytes> =
+            recalled.map(|round| self.controller_state(decisions, round)).collect::<Option<_>>()?;
         let sums = if plan.has_sums() { Some(self.totals.take(cx, view, run, round, plan.shards)?) } else { None };
         let (digest, balance) = copies.digest(round);
-        if balance != 0 || sums.as_ref().is_some_and(|sums| sums.digest != digest) {
+        // An archived job has only its last digest, which covers all rounds before.
+        let is_as_saved = self.committed.round(round).is_none_or(|saved| saved.digest == digest);
+        if balance != 0 || !is_as_saved || sums.as_ref().is_some_and(|sums| sums.digest != digest) {
             self.diverged(cx, round);
             return None;
         }
-        let total = sums
-            .iter()
-            .fold(copies.partial_sums(program, round), |partial_sums, sums| program.merge(&partial_sums, &sums.bytes));
-        let decision = program.decide(round, &controller_states.concat(), &total);
-        Some((decision, digest))
+        // The job may yet be cancelled at its last drafted round, and the copies are then checked against that.
+        let mut total = copies.partial_sums(program, round, round.min(self.draft.len().saturating_sub(1)));
+        if let Some(sums) = sums {
+            total = program.merge(&total, &sums.bytes);
+        }
+        let mut decision: Decision = program.decide(round, &states.concat(), &total);
+        let mut body = None;
+        if self.committed.drops_decisions() {
+            let controller_state = std::mem::take(&mut decision.controller_state);
+            let directive = std::mem::take(&mut decision.directive);
+            let taken = body.insert(Arc::new(DecisionBody { run, round, digest, controller_state, directive }));
+            decisions.publish(cx, view, taken);
+        }
+        Some(Decided { decision, digest, body, at: cx.now })
     }
 
-    fn controller_state(&self, round: Round) -> Option<Bytes> {
-        let saved = self.draft.rounds.get(round as usize).filter(|saved| !saved.is_shed);
-        saved.map(|saved| &saved.decision.controller_state).or(self.controller_states.get(&round)).cloned()
+    fn controller_state(&self, decisions: &Decisions, round: Round) -> Option<Bytes> {
+        if !self.committed.drops_decisions() {
+            return Some(self.draft.round(round)?.decision.controller_state.clone());
+        }
+        let body = decisions.get(self.committed.run(), round)?;
+        self.draft.round(round).is_none_or(|saved| saved.digest == body.digest).then(|| body.controller_state.clone())
+    }
+
+    /// Once a heartbeat, sees to it that new decisions reach enough disks, and that this node has the old ones.
+    pub fn repair_decisions(&mut self, cx: &mut Context, nodes: &Nodes, decisions: &mut Decisions) {
+        let is_at_work = !self.draft.has_ended() || self.draft.is_rewound();
+        if !is_at_work || !self.committed.drops_decisions() || cx.now < self.next_repair {
+            return;
+        }
+        self.next_repair = cx.now + cx.config.heartbeat;
+        let overdue = cx.now.saturating_sub(cx.config.heartbeat);
+        for body in self.decided.iter().filter(|it| it.at < overdue).filter_map(|it| it.body.as_ref()) {
+            decisions.insert(body.clone());
+            send_to_some(cx, nodes, body);
+        }
+        if self.fetch_decisions(cx, nodes, decisions) || self.state != JobState::Running {
+            self.decisions_lost_since = None;
+        } else if nodes.absence().has_lasted(cx, *self.decisions_lost_since.get_or_insert(cx.now)) {
+            cx.log(format!("job {}: every copy of a decision is gone; rewinding to round 0", self.draft.job));
+            self.draft.fate.rewinds += 1;
+        }
+    }
+
+    /// Asks for the decisions that this node lacks, and says whether each of them is to be had.
+    fn fetch_decisions(&self, cx: &mut Context, nodes: &Nodes, decisions: &Decisions) -> bool {
+        let run = self.committed.run();
+        let mut missing = self.plan().map_or(Vec::new(), |plan| decisions.missing(run, &plan, self.frontier));
+        for place in nodes.in_random_order(cx) {
+            let held: Vec<Round> = missing.extract_if(.., |round| nodes.up[&place].has_decision(run, *round)).collect();
+            if !held.is_empty() {
+                cx.send(nodes.address(place), Message::WantDecisions(run, held));
+            }
+        }
+        missing.is_empty()
+    }
+}
+
+/// Whether as many machines have a body on disk as it takes to save a shard's round.
+fn is_on_disks(cx: &Context, nodes: &Nodes, body: &DecisionBody) -> bool {
+    let holding = nodes.up.iter().filter(|(_, peer)| peer.has_decision(body.run, body.round));
+    let machines: BTreeSet<&String> = holding.map(|(&place, _)| &nodes.profile(place).machine).collect();
+    machines.len() >= cx.config.quorum()
+}
+
+/// Sends a body straight to a few nodes that lack it, since the tree has failed to.
+fn send_to_some(cx: &mut Context, nodes: &Nodes, body: &Arc<DecisionBody>) {
+    let lacks = |place: &_| nodes.up[place].disk_error.is_none() && !nodes.up[place].has_decision(body.run, body.round);
+    for place in nodes.in_random_order(cx).into_iter().filter(lacks).take(cx.config.replicas()) {
+        cx.send(nodes.address(place), Message::Decision(body.clone(), None));
     }
 }

@@ -3,17 +3,17 @@
 //! 1. It enters the *draft*: a round does once a majority of every shard's replicas have it on disk.
 //! 2. It is *committed* in etcd. Now runners act on it, and clients see it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use seamline_model::{InputError, Round};
+use seamline_model::{Decision, InputError, Round};
 
 use super::copies::{Copies, KnownCopy};
 use super::sums::Totals;
 use crate::api::{Claim, JobId, JobState, Recomputed};
 use crate::control::leader::nodes::Board;
-use crate::job::ledger::{Delta, Ledger};
+use crate::job::ledger::{DecisionBody, Delta, Ledger};
 use crate::job::plan::{Plan, RunId, Shard};
 use crate::job::view::{Change, Slot, Standing};
 use crate::runtime::context::Context;
@@ -24,6 +24,16 @@ pub enum Hold {
     None,
     Long,
     All,
+}
+
+/// A round that has been decided.
+pub struct Decided {
+    /// As the ledger is to have it.
+    pub decision: Decision,
+    pub digest: u64,
+    /// What the ledger will lack.
+    pub body: Option<Arc<DecisionBody>>,
+    pub at: Duration,
 }
 
 pub struct Job {
@@ -38,8 +48,11 @@ pub struct Job {
     /// The shards before this one were ready for the next step when last looked at.
     cursor: Shard,
     pub totals: Totals,
-    /// In a rewound run, the controller states of the last rounds that were decided again.
-    pub controller_states: BTreeMap<Round, Bytes>,
+    /// The rounds after the draft's that are decided, and wait for their bodies to be durable.
+    pub decided: VecDeque<Decided>,
+    /// When the bodies of its decisions are next looked after, and since when one has been nowhere to be found.
+    pub next_repair: Duration,
+    pub decisions_lost_since: Option<Duration>,
     /// Shards whose logs have been made again since the copies were last verified.
     pub remade: BTreeSet<Shard>,
     /// How far the lost shards had come in all, and since when.
@@ -72,7 +85,9 @@ impl Job {
             verified: false,
             cursor: 0,
             totals: Totals::default(),
-            controller_states: BTreeMap::new(),
+            decided: VecDeque::new(),
+            next_repair: Duration::ZERO,
+            decisions_lost_since: None,
             remade: BTreeSet::new(),
             stuck: None,
             pins: BTreeMap::new(),
@@ -114,8 +129,14 @@ impl Job {
     pub fn note_commit(&mut self, run: RunId) {
         let ledger = &self.committed;
         if ledger.run() != run {
-            (self.frontier, self.verified, self.stuck, self.retired) = (0, false, None, false);
-            (self.remade, self.totals, self.controller_states) = Default::default();
+            self.frontier = 0;
+            self.verified = false;
+            self.retired = false;
+            self.stuck = None;
+            self.decisions_lost_since = None;
+            self.totals = Totals::default();
+            self.decided.clear();
+            self.remade.clear();
         }
         if !ledger.is_rewound() && self.frontier != ledger.len() {
             (self.frontier, self.progress) = (ledger.len(), 0);
@@ -134,7 +155,7 @@ impl Job {
         self.stuck = None;
         self.hold = Hold::None;
         self.totals = Totals::default();
-        self.controller_states.clear();
+        self.decided.clear();
         self.remade.clear();
     }
 
@@ -212,32 +233,14 @@ impl Job {
         self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(saved, Round::min)
     }
 
-    /// The rounds before this one may be shed.
-    fn sheddable(&self) -> Round {
-        match self.plan().filter(|plan| plan.sheds() && !self.committed.is_rewound()) {
-            Some(_) if self.retired => self.committed.len(),
-            Some(plan) => self.committed.len().saturating_sub(plan.decisions_kept()),
-            None => 0,
-        }
-    }
-
     /// Whether etcd has all of the draft.
     pub fn is_committed(&self) -> bool {
         self.committed.version().covers(&self.draft.version())
     }
 
-    /// Whether there are rounds to be shed, and no new round's transaction for that to ride on.
-    pub fn has_to_shed(&self) -> bool {
-        self.retired && !self.committed.shedding(self.sheddable()).parts.is_empty()
-    }
-
-    /// What etcd need no longer keep, and what it lacks of the draft.
+    /// What etcd lacks of the draft.
     pub fn uncommitted(&self) -> Delta {
-        let mut delta = self.draft.since(&self.committed.version());
-        if self.draft.header.is_some() && !self.draft.is_archived() && self.draft.nonce == self.committed.nonce {
-            delta.parts.splice(..0, self.committed.shedding(self.sheddable()).parts);
-        }
-        delta
+        self.draft.since(&self.committed.version())
     }
 
     /// Brings what the view says of the job up to date.
@@ -268,7 +271,7 @@ impl Job {
             verified: self.verified,
             saved: self.committed.len(),
             foldable: self.foldable(),
-            sheddable: self.sheddable(),
+
             retired: self.retired,
             progress: self.progress,
         }

@@ -16,12 +16,13 @@ pub use copies::Copies;
 pub use job::{Hold, Job};
 use seamline_model::Round;
 
-use super::nodes::Board;
+use super::nodes::Nodes;
 use crate::api::{JobId, JobState, Users};
-use crate::job::ledger::{Delta, Ledger, Part, Version};
+use crate::job::ledger::{Delta, Ledger, Version};
 use crate::job::plan::{RunId, SHARDS_MAX};
 use crate::job::view::{Place, View};
 use crate::runtime::context::Context;
+use crate::runtime::decisions::Decisions;
 use crate::runtime::programs::Programs;
 use crate::transport::message::CopyReport;
 
@@ -112,7 +113,7 @@ impl Jobs {
 
     /// Whether etcd has every draft.
     pub fn is_committed(&mut self) -> bool {
-        self.to_commit.retain(|id| !self.jobs[id].is_committed() || self.jobs[id].has_to_shed());
+        self.to_commit.retain(|id| !self.jobs[id].is_committed());
         self.to_commit.is_empty() && self.users.version == self.drafted_users.version
     }
 
@@ -131,8 +132,6 @@ impl Jobs {
         let run = job.committed.run();
         job.committed.apply(delta);
         job.note_commit(run);
-        let shed = delta.parts.iter().filter(|part| matches!(part, Part::Round(_, saved) if saved.is_shed));
-        job.draft.apply(&Delta { parts: shed.cloned().collect(), ..*delta });
         if job.is_over() {
             job.put_to_rest();
             self.copies.extract_if(RunId::all_of(delta.job), |_, _| true).for_each(drop);
@@ -140,23 +139,30 @@ impl Jobs {
     }
 
     /// Takes the next job in the queue as far as its copies allow, posts where it stands, and names it.
-    pub fn advance_next(&mut self, cx: &mut Context, programs: &mut Programs, board: &mut Board) -> Option<JobId> {
+    pub fn advance_next(
+        &mut self,
+        cx: &mut Context,
+        programs: &mut Programs,
+        nodes: &mut Nodes,
+        decisions: &mut Decisions,
+    ) -> Option<JobId> {
         let id = self.to_advance.pop_first()?;
         let job = self.jobs.get_mut(&id).expect("no job is ever removed");
         let run = job.committed.run();
-        let is_active = job.draft.run() == run && !board.view.slots(run).is_empty() && !job.draft.is_at_rest();
+        let is_active = job.draft.run() == run && !nodes.view().slots(run).is_empty() && !job.draft.is_at_rest();
         if let Some(header) = job.draft.header.clone().filter(|_| is_active) {
             let decides = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
             let program = decides.then(|| programs.get(cx, id, &header)).flatten();
             let copies = self.copies.entry(run).or_default();
-            job.catch_up(cx, program.as_deref(), copies, board);
-            job.verify(cx, copies, board.view.slots(run));
+            job.catch_up(cx, program.as_deref(), copies, &mut nodes.board, decisions);
+            job.verify(cx, copies, nodes.view().slots(run));
             if let Some(program) = program.filter(|_| job.verified) {
-                job.decide(cx, &*program, copies, &board.view);
+                job.decide(cx, &*program, copies, nodes, decisions);
             }
+            job.repair_decisions(cx, nodes, decisions);
             self.to_commit.insert(id);
         }
-        job.publish(board);
+        job.publish(&mut nodes.board);
         Some(id)
     }
 

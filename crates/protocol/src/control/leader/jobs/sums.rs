@@ -40,7 +40,7 @@ impl Totals {
         }
     }
 
-    /// The total of a round that is durable, once it is complete. Until then runners are asked for the rest.
+    /// The total of a round that is durable, once it is complete. If the tree is slow to bring the rest, its runners are asked.
     pub fn take(&mut self, cx: &mut Context, view: &View, run: RunId, round: Round, shards: Shard) -> Option<Total> {
         self.rounds = self.rounds.split_off(&round);
         let total = self.rounds.entry(round).or_default();
@@ -48,7 +48,7 @@ impl Totals {
             self.due = None;
             return self.rounds.remove(&round);
         }
-        if cx.now >= *self.due.get_or_insert(cx.now + cx.config.heartbeat / 5) {
+        if cx.now >= *self.due.get_or_insert(cx.now + cx.config.heartbeat / 2) {
             self.due = Some(cx.now + cx.config.heartbeat);
             let mut missing: BTreeMap<_, Vec<Shard>> = BTreeMap::new();
             for shard in (0..shards).filter(|shard| !total.shards.contains(shard)) {

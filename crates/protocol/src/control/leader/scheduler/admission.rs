@@ -98,10 +98,6 @@ pub fn plan(cx: &Context, cluster: &Nodes, submission: &Submission) -> Result<(P
     if encoded_len(submission) > Submission::BYTES_MAX {
         return Err(Refusal::Invalid(format!("a submission may have at most {} bytes", Submission::BYTES_MAX)));
     }
-    if needs.decision_bytes > Needs::DECISION_BYTES_MAX {
-        let (needed, most) = (needs.decision_bytes, Needs::DECISION_BYTES_MAX);
-        return Err(Refusal::TooLarge(shortage("room in etcd for each round's weights", needed, most)));
-    }
     // While too few are up to run anything, a job is measured against the cluster that may come back.
     let mut nodes = cluster.profiles();
     if cluster.machines() < cx.config.replicas() {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{WantsClientCert, verify_server_cert_signed_by_trust_anchor};
+use rustls::crypto::ring::kx_group;
 use rustls::crypto::{self, CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -91,7 +92,9 @@ pub(super) fn http(config: ClientConfig) -> reqwest::ClientBuilder {
 
 #[allow(deprecated, reason = "it is deprecated for having no post-quantum key exchange, which docs/security.md says")]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(crypto::ring::default_provider())
+    // The library would try P-384 first, which takes milliseconds, and a large cluster opens thousands of connections at once.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..crypto::ring::default_provider() })
 }
 
 fn client() -> ConfigBuilder<ClientConfig, rustls::WantsVerifier> {

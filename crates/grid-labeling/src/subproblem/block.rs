@@ -5,9 +5,10 @@ use std::ops::Range;
 use seamline_model::{Label, Rect, Side};
 use serde::{Deserialize, Serialize};
 
-use super::palette::Palette;
+use super::EDGE;
+use super::palette::{Palette, Run};
 use crate::penalty::{Penalty, Way};
-use crate::simd::{LANES, Lanes, Prefetch, Word, prefetch};
+use crate::simd::{LANES, Lanes, Prefetch, Word, prefetch, sized};
 use crate::units::Units;
 
 /// The edges of a block that run one way, laid out as in a [`Patch`](seamline_model::Patch).
@@ -65,6 +66,16 @@ pub(crate) struct Block<W> {
     pub input: Input,
     /// Until it first wakes, a block that was kept whole has no costs, and no strengths but those on its sides.
     pub unread: Option<Unread>,
+    /// What its last rounding chose, if it has had one.
+    pub rounded: Option<Box<Rounded>>,
+}
+
+/// A block's labels as a rounding left them. It adds up their costs while those are in the cache, so that
+/// [measuring](super::Subproblem::measure) need only read those of the pixels that have changed since.
+pub(crate) struct Rounded {
+    pub labels: [[Label; EDGE]; EDGE],
+    /// In the model's units.
+    pub costs: i64,
 }
 
 /// What is known of a block's part of the model.
@@ -120,6 +131,7 @@ impl<W: Word> Block<W> {
             is_awake: false,
             input: Input::default(),
             unread: None,
+            rounded: None,
         }
     }
 
@@ -157,8 +169,9 @@ impl<W: Word> Block<W> {
     pub fn has_all_edges(&self, way: Way) -> bool {
         let ([across, down], skipped) = (&self.edges, usize::from(way == Way::Forward));
         let is_whole = |strengths: &[W]| strengths.iter().fold(true, |all, &strength| all & (strength != W::ZERO));
-        across.strengths.chunks_exact(self.width + 1).all(|row| is_whole(&row[skipped..][..self.width]))
-            && is_whole(&down.strengths[skipped * self.width..][..self.height * self.width])
+        let width = self.width;
+        sized!(width, [16] => across.strengths.chunks_exact(width + 1).all(|row| is_whole(&row[skipped..][..width])))
+            && is_whole(&down.strengths[skipped * width..][..self.height * width])
     }
 
     /// What the lanes of its last vector cost besides [`Block::costs`]. See [`Units::padding`].
@@ -224,10 +237,15 @@ impl<W: Word> Block<W> {
 
     /// The edges that cross a side.
     #[inline(always)]
+    pub fn run(&self, side: Side) -> Run {
+        let step = if side.is_upright() { self.width + 1 } else { 1 };
+        Run { first: self.edge(self.pixel_along(side, 0), side), step, count: self.length(side) }
+    }
+
+    /// The same, one by one.
+    #[inline(always)]
     pub fn edges_along(&self, side: Side) -> impl Iterator<Item = usize> + Clone + use<W> {
-        let (first, step) =
-            (self.edge(self.pixel_along(side, 0), side), if side.is_upright() { self.width + 1 } else { 1 });
-        (0..self.length(side)).map(move |i| first + i * step)
+        self.run(side).iter()
     }
 
     #[inline(always)]

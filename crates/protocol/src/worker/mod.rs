@@ -225,13 +225,13 @@ impl Worker {
         }
     }
 
-    pub fn loads(&self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
+    pub fn loads(&mut self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
         let threads = self.budget(cx).threads_max as u32;
         let ages = self.tasks.values().filter(|task| !task.is_replay).map(|task| cx.since(task.started));
         let task_age = ages.max().unwrap_or_default();
-        let load = |run: &Run| {
+        let load = |run: &mut Run| {
             Some((run.id, Load { task_age, ..run.load(cx, world.view.standing(run.id)?.frontier, threads) }))
         };
-        self.runs.values().filter_map(load).collect()
+        self.runs.values_mut().filter_map(load).collect()
     }
 }

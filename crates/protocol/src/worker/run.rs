@@ -20,11 +20,14 @@ use crate::transport::message::{Load, Spare, Sums};
 /// A task stops taking further tiles after about this long.
 const TASK_TIME: Duration = Duration::from_millis(25);
 const SPARE_SHARDS: usize = 8;
+/// A load is measured again only after this long for each shard, which is about a hundred times what measuring takes.
+const LOAD_KEPT_PER_SHARD: Duration = Duration::from_micros(30);
 
 /// A runner as it was last entered in the run's indices and sums.
-#[derive(Default)]
+#[derive(Clone, Copy, PartialEq)]
 struct Account {
     next: Round,
+    is_waiting: bool,
     next_step: Option<NextStep>,
     is_loading: bool,
     tile_bytes: u64,
@@ -32,6 +35,16 @@ struct Account {
 }
 
 impl Account {
+    fn of(runner: &Runner, tile_bytes: u64) -> Account {
+        Account {
+            next: runner.next,
+            is_waiting: runner.is_waiting(),
+            next_step: runner.next_step(),
+            is_loading: runner.is_loading(),
+            tile_bytes,
+            kept_bytes: runner.kept_bytes(),
+        }
+    }
     /// A restore goes first however far its log reaches: until it is done, no neighbour gets the frontier's borders.
     fn place_in_line(&self, shard: Shard) -> Option<(Round, NextStep, Shard)> {
         self.next_step.map(|next_step| (if next_step == NextStep::Restore { 0 } else { self.next }, next_step, shard))
@@ -83,6 +96,8 @@ pub struct Run {
     pub served: Duration,
     /// For round 0, round 1 and all later ones, which differ too much to share a guess.
     speeds: [Speed; 3],
+    /// And when it was measured.
+    last_load: Option<(Load, Duration)>,
 }
 
 impl Run {
@@ -104,6 +119,7 @@ impl Run {
             subtotals: BTreeMap::new(),
             served: Duration::ZERO,
             speeds: Default::default(),
+            last_load: None,
         }
     }
 
@@ -137,38 +153,35 @@ impl Run {
 
     /// Does something to a runner, and keeps the indices true.
     pub fn with<T>(&mut self, shard: Shard, action: impl FnOnce(&mut Runner) -> T) -> Option<T> {
-        let (runner, old) = self.runners.get_mut(&shard)?;
+        let (runner, account) = self.runners.get_mut(&shard)?;
         let before = (runner.tasks, runner.tiles.in_memory.len(), runner.tiles.changes);
         let result = action(runner);
         self.owed_borders.extend(runner.seams.owed.drain(..).map(|(asker, crossing)| (shard, asker, crossing)));
         // Weighing the tiles takes time, so it is done only when a task, a borrower or the disk has had them.
         let same_tiles = before == (runner.tasks, runner.tiles.in_memory.len(), runner.tiles.changes);
-        let tile_bytes = if same_tiles { old.tile_bytes } else { runner.tiles.bytes() };
-        let new = Account {
-            next: runner.next,
-            next_step: runner.next_step(),
-            is_loading: runner.is_loading(),
-            tile_bytes,
-            kept_bytes: runner.kept_bytes(),
-        };
-        let is_waiting = runner.is_waiting();
-        let old = std::mem::take(old);
-        self.unindex(shard, &old);
-        if let Some(place) = new.place_in_line(shard) {
+        let new = Account::of(runner, if same_tiles { account.tile_bytes } else { runner.tiles.bytes() });
+        let old = std::mem::replace(account, new);
+        if old != new {
+            self.unindex(shard, &old);
+            self.index(shard, &new);
+        }
+        Some(result)
+    }
+
+    fn index(&mut self, shard: Shard, account: &Account) {
+        if let Some(place) = account.place_in_line(shard) {
             self.ready.insert(place);
         }
-        self.rounds.insert((new.next, shard));
-        if new.tile_bytes > 0 {
-            self.resident.insert((new.next, shard));
+        self.rounds.insert((account.next, shard));
+        if account.tile_bytes > 0 {
+            self.resident.insert((account.next, shard));
         }
-        if is_waiting {
+        if account.is_waiting {
             self.waiting.insert(shard);
         }
-        self.loading += u64::from(new.is_loading);
-        self.tile_bytes += new.tile_bytes;
-        self.kept_bytes += new.kept_bytes;
-        self.runners.get_mut(&shard)?.1 = new;
-        Some(result)
+        self.loading += u64::from(account.is_loading);
+        self.tile_bytes += account.tile_bytes;
+        self.kept_bytes += account.kept_bytes;
     }
 
     fn unindex(&mut self, shard: Shard, account: &Account) {
@@ -187,8 +200,9 @@ impl Run {
     pub fn start(&mut self, cx: &mut Context, world: &World, shard: Shard) {
         self.stop(cx, shard);
         let runner = Runner::new(cx, world, self.id.shard(shard), self.header.plan);
-        self.runners.insert(shard, (runner, Account::default()));
-        self.with(shard, |_| ());
+        let account = Account::of(&runner, 0);
+        self.index(shard, &account);
+        self.runners.insert(shard, (runner, account));
     }
 
     /// Lets as many shards load their logs as would fit in some memory, and one in any case.
@@ -202,6 +216,7 @@ impl Run {
     }
 
     pub fn stop(&mut self, cx: &mut Context, shard: Shard) {
+        self.last_load = None;
         if let Some((mut runner, account)) = self.runners.remove(&shard) {
             runner.discard(cx);
             self.unindex(shard, &account);
@@ -241,7 +256,20 @@ impl Run {
         self.ready.iter().take_while(|next_step| next_step.0 <= frontier).any(|next_step| next_step.1 != NextStep::Seal)
     }
 
-    pub fn load(&self, cx: &Context, frontier: Round, threads: u32) -> Load {
+    /// Every report has this, and a small job beside a huge one makes many reports.
+    pub fn load(&mut self, cx: &Context, frontier: Round, threads: u32) -> Load {
+        let kept = (LOAD_KEPT_PER_SHARD * self.runners.len() as u32).min(cx.config.heartbeat / 2);
+        match &self.last_load {
+            Some((load, when)) if load.frontier == frontier && cx.since(*when) < kept => load.clone(),
+            _ => {
+                let load = self.measure_load(cx, frontier, threads);
+                self.last_load = Some((load.clone(), cx.now));
+                load
+            }
+        }
+    }
+
+    fn measure_load(&self, cx: &Context, frontier: Round, threads: u32) -> Load {
         let paces: Vec<Duration> = self.runners.values().filter_map(|(runner, _)| runner.pace()).collect();
         let usual_pace = paces.iter().sum::<Duration>() / paces.len().max(1) as u32;
         let busy = self.speed(frontier).filter(|speed| speed.awake >= 1.0);
@@ -249,6 +277,7 @@ impl Run {
         // In round 1 a tile is lent without a state, and may come back with a dense one.
         let rate_max = cx.config.loan_bytes_per_second as f64;
         let returns_much = frontier == 1 && self.speeds[1].all_state_bytes > self.speeds[1].all_seconds * rate_max;
+        let ask_time = self.ask_time(frontier);
         let mut load = Load { frontier, tile_time, ..Load::default() };
         for (&shard, (runner, account)) in &self.runners {
             let (left, all) = runner.tiles_left(frontier);
@@ -256,9 +285,9 @@ impl Run {
             let can_lend =
                 matches!(runner.next_step(), Some(NextStep::Begin | NextStep::Continue)) && runner.next == frontier;
             // Dense states take longer to send there and back than to advance.
-            let bytes_max = (self.ask_time(frontier) * all).as_secs_f64() * rate_max;
+            let bytes_max = (ask_time * all).as_secs_f64() * rate_max;
             if can_lend && runner.may_lend() && account.tile_bytes as f64 <= bytes_max && !returns_much {
-                load.backlog += self.ask_time(frontier) * left / threads;
+                load.backlog += ask_time * left / threads;
             }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
             load.spare.extend(runner.pace().map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay() }));
@@ -268,8 +297,9 @@ impl Run {
         let worth = |spare: &Spare| {
             spare.pace.mul_f64(spare.pace.div_duration_f64(spare.pace + spare.replay + Duration::from_nanos(1)))
         };
-        load.spare.sort_by_key(worth);
+        load.spare.sort_by_cached_key(worth);
         load.spare.drain(..load.spare.len().saturating_sub(SPARE_SHARDS));
+        load.spare.shrink_to_fit();
         load
     }
 }

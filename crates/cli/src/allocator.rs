@@ -45,7 +45,9 @@ pub fn keep_within(memory_bytes: u64) {
                 is_keeping = true;
                 mimalloc::option_set(PURGE_DELAY, KEEP_MILLISECONDS);
             }
-            std::thread::sleep(LOOK_EVERY);
+            // Looking is much of an idle node's work, so it waits as long as its room allows.
+            let margins_left = (memory_bytes.saturating_sub(bytes) / margin).clamp(1, 8);
+            std::thread::sleep(LOOK_EVERY * margins_left as u32);
         }
     });
 }

@@ -60,7 +60,7 @@ pub use codec::{DISK_VERSION, WIRE_VERSION};
 pub use compute::replay_check::check_replay;
 pub use compute::task::{Finished, Suspect, Task, panic_message};
 pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY};
-pub use log::audit::{Holding, audit, audit_mirror};
+pub use log::audit::{Holding, audit, audit_decisions, audit_mirror};
 pub use node::Node;
 pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtcd, Output};
 pub use transport::link::Packet;

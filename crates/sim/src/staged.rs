@@ -5,6 +5,7 @@
 
 mod admission;
 mod authority;
+mod decisions;
 mod lost_input;
 mod old_seeds;
 mod poison;

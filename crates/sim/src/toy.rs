@@ -131,6 +131,12 @@ impl Toy {
         Toy { border_bytes, ..self }
     }
 
+    /// The same, with a new decision of about so many bytes in every round, and with sums.
+    #[cfg(test)]
+    pub fn with_decisions_of(self, bytes: u64) -> Toy {
+        Toy { ballast_bytes: bytes / 2, new_directive_percent: 100, sums_words: 20, older_states: 3, ..self }
+    }
+
     /// The same, with outputs of up to so many bytes.
     #[cfg(test)]
     pub fn with_outputs_of(self, output_bytes: u64) -> Toy {

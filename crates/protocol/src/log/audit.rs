@@ -41,6 +41,19 @@ pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Ho
     reach.into_iter().map(|((job, shard), through)| Holding { job, shard, through }).collect()
 }
 
+/// The rounds of which a node would find the controller's state and the directive on a disk with these files, outside a ledger.
+pub fn audit_decisions<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<(JobId, Round)> {
+    let mut rounds = Vec::new();
+    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
+        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+            if let Key::Decision { run, round, .. } = frame.key {
+                rounds.push((run.job, round));
+            }
+        }
+    }
+    rounds
+}
+
 /// The jobs, and the version of the users, that a node would find in the mirror on a disk with these files.
 pub fn audit_mirror<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> (Vec<JobStatus>, u64) {
     let mut parts = BTreeMap::new();

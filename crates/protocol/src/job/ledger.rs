@@ -14,7 +14,7 @@ use seamline_model::{Decision, InputError, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{JobId, JobState, JobStatus, Publication, Recomputed, Submission};
-use crate::codec::encoded_len;
+use crate::codec::{decode, encode, encoded_len};
 use crate::job::plan::{Plan, RunId};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -298,6 +298,17 @@ impl Ledger {
     /// Whether it lacks the controller's states and directives, so that a rewound run has to be decided again.
     pub fn drops_decisions(&self) -> bool {
         self.is_archived() || self.header.as_ref().is_some_and(|header| header.plan.has_large_decisions())
+    }
+
+    /// A copy that shares no memory with this one.
+    ///
+    /// What ended jobs leave was allocated among their logs and tiles, and keeps the allocator from giving those pages
+    /// back. Copies that are made one after another lie close together.
+    pub fn repacked(&self) -> Ledger {
+        let parts = encode(&self.since(&Version::default()));
+        let mut copy = Ledger::new(self.job, self.nonce);
+        copy.apply(&decode(&parts).expect("it has just been encoded"));
+        copy
     }
 
     /// Replaces an ended job's rounds by a summary.

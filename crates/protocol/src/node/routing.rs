@@ -73,7 +73,7 @@ impl Node {
                 self.fetcher.take(cx, id, shard, outputs);
             }
 
-            (Message::Located(id, replicas), _) => self.fetcher.located(id, replicas),
+            (Message::Located(id, location), _) => self.fetcher.located(cx, id, location),
             (Message::WantReports(request), _) => replica.want_reports(cx, storage, from, request),
             (Message::CopyResults(run, sources), _) => replica.results.want(run, sources),
             (Message::WantResult(of), _) => replica.want_result(cx, storage, from, of),
@@ -147,6 +147,9 @@ impl Node {
     pub(super) fn reconcile(&mut self, job: JobId) {
         let Node { cx, world, storage, worker, replica, .. } = self;
         world.decisions.prune(&world.view, &world.mirror);
+        if world.mirror.version(job).is_forgotten() {
+            cx.links.give_up_for(cx.now, job);
+        }
         replica.reconcile(cx, world, storage, job);
         worker.reconcile(cx, world, job);
     }

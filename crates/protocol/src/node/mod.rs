@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::api::{ClusterIdentity, Config, JobState, JobStatus, Membership, Users};
 use crate::control::election::Election;
-use crate::control::follower::{CROWD, Follower};
+use crate::control::follower::{CROWD, Follower, gap};
 use crate::control::leader::{Leader, Snapshot};
 use crate::control::leadership::Leadership;
 use crate::gateway::fetch::Fetcher;
@@ -302,6 +302,7 @@ impl Node {
             self.worker.offer_sums(&mut self.cx, &self.world, &mut self.programs, leader);
         }
         self.cx.is_busy = self.worker.is_busy();
+        self.cx.report_gap = gap(&self.cx, self.world.view.members.len());
         if self.report_due().is_some_and(|due| due <= self.cx.now) {
             self.report();
         }

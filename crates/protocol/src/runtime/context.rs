@@ -28,6 +28,8 @@ pub struct Context {
     pub is_busy: bool,
     /// How long the node takes over a round of its quickest job, if it knows.
     pub pace: Duration,
+    /// The least time between two of its reports, which grows with the cluster.
+    pub report_gap: Duration,
     /// That of the cluster, once the node has one.
     pub identity: Option<ClusterIdentity>,
     pub bug: Option<Bug>,
@@ -49,6 +51,7 @@ impl Context {
             spilled_bytes: 0,
             is_busy: false,
             pace: Duration::ZERO,
+            report_gap: Duration::ZERO,
             identity: None,
             bug: None,
             deleting: BTreeMap::new(),
@@ -69,9 +72,11 @@ impl Context {
 
     /// How long to let writes, records for peers, or news for the leader gather. A busy node has better uses for its
     /// processor than a sync, a packet and a report for every shard; an idle one is probably being waited for.
+    /// But nothing can be saved sooner than it can be reported, so in a large cluster even that one batches.
     pub fn linger(&self) -> Duration {
         let linger = (self.pace / 8).clamp(self.config.heartbeat / 20, self.config.heartbeat / 4);
-        if self.is_busy && !self.config.is_alone() { linger } else { Duration::ZERO }
+        let own = if self.is_busy && !self.config.is_alone() { linger } else { Duration::ZERO };
+        own.max(self.report_gap / 2)
     }
 
     pub fn address(&self) -> &Address {

@@ -63,6 +63,8 @@ pub const STAGGER: u32 = 4;
 /// length for every so many nodes, until they outnumber the shards that one node has.
 const NODES_PER_REPLAY: u32 = 8;
 const REPLAY_FACTOR_MAX: u32 = 4;
+/// For that, old decisions may take one part in so many of a node's memory.
+const LEDGER_PART: u64 = 16;
 /// A job is long if it would keep the whole cluster busy for more than this.
 const BRIEF_MAX: Duration = Duration::from_secs(2);
 /// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
@@ -97,8 +99,11 @@ impl Plan {
             alone: config.is_alone(),
             is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
         };
-        if !plan.has_large_decisions() {
-            plan.replay_rounds *= (nodes.len() as u32 / NODES_PER_REPLAY).clamp(1, REPLAY_FACTOR_MAX);
+        let factor = (nodes.len() as u32 / NODES_PER_REPLAY).clamp(1, REPLAY_FACTOR_MAX);
+        let longer = Plan { replay_rounds: plan.replay_rounds * factor, ..plan };
+        // A longer replay needs more old directives, which must not crowd out the tiles.
+        if nodes.iter().all(|node| longer.ledger_bytes() <= node.memory / LEDGER_PART) {
+            plan = longer;
         }
         let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
         let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);

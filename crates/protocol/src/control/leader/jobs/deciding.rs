@@ -62,8 +62,9 @@ impl Job {
         let Some(header) = self.draft.header.clone() else { return };
         while !self.draft.has_ended() && self.draft.fate.failure.is_none() {
             let is_durable = |body: &Arc<DecisionBody>| is_on_disks(cx, nodes, body);
-            if let Some(decided) = self.decided.pop_front_if(|decided| decided.body.as_ref().is_none_or(is_durable)) {
-                let Decided { decision, digest, .. } = decided;
+            if self.decided.front().is_some_and(|first| first.body.as_ref().is_none_or(is_durable))
+                && let Some(Decided { decision, digest, .. }) = self.decided.pop_front()
+            {
                 let elapsed = cx.wall.saturating_sub(header.submitted);
                 let wire_bytes = self.draft.rounds.last().map_or(0, |last| last.wire_bytes);
                 let wire_bytes = wire_bytes + std::mem::take(&mut self.wire_bytes);

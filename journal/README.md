@@ -107,6 +107,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [Typed bindings](typed-bindings.md) | How one struct became both a flag and a keyword, and why that added code |
 | [Finishing the team's tools](finishing-the-teams-tools.md) | The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one |
+| [The site](the-site.md), [the figures behind the guides](the-figures-behind-the-guides.md) | How the same pages serve GitHub and MkDocs, and the runs that used to stand in them |
 | [The first release](the-first-release.md) | The wheel, the licences, the dependencies and the OpenAPI file |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |

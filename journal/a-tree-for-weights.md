@@ -22,7 +22,8 @@ The price is one more sync and report between a decision and its commit, which a
 
 One mistake was found by reading, before any test. The leader dropped a shard's older marks as soon as it had decided a round.
 With decided rounds waiting for their bodies, a job could be cancelled at a round whose marks were gone, and its copies would have
-seemed to differ from it.
+seemed to differ from it. Seed 1003000419 found another: an archived job that had been made again dropped its bodies, and the leader
+took that for their loss, and rewound it for ever.
 
 ## The tree is only the quick way
 Nodes form a heap with eight children each, which each works out from its own view. Bodies go down it, and sums come up a second

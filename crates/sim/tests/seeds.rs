@@ -118,8 +118,18 @@ fn the_clusters_own_etcd_takes_nothing_back_through_cuts_and_old_disks() {
 /// one that wrote a ledger's rounds for ever.
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [4_000_002_377, 4_000_002_570, 4_000_002_582, 2_000_002_639, 1_000_000_075, 5515, 7899, 11_640, 627_680]
-    {
+    for seed in [
+        4_000_002_377,
+        4_000_002_570,
+        4_000_002_582,
+        2_000_002_639,
+        1_000_000_075,
+        1_003_000_419,
+        5515,
+        7899,
+        11_640,
+        627_680,
+    ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }

@@ -131,7 +131,8 @@ impl Job {
 
     /// Once a heartbeat, sees to it that new decisions reach enough disks, and that this node has the old ones.
     pub fn repair_decisions(&mut self, cx: &mut Context, nodes: &Nodes, decisions: &mut Decisions) {
-        let is_at_work = !self.draft.has_ended() || self.draft.is_rewound();
+        // A rewound run of an archived job is retired once it has caught up, and the nodes then drop its decisions.
+        let is_at_work = !self.draft.has_ended() || (self.draft.is_rewound() && !self.retired);
         if !is_at_work || !self.committed.drops_decisions() || cx.now < self.next_repair {
             return;
         }

@@ -9,16 +9,10 @@
 
 use crate::domain::Domain;
 use crate::edge::{Edge, Penalty, Table};
-use crate::inference::{ReadRow, TakeRow, Tile};
-use crate::plan::Plan;
+use crate::plan::{PARTS, Plan, STRIP};
 use crate::reading::{Belief, Reading};
+use crate::tile::{ReadRow, TakeRow, Tile};
 use crate::vector::{Floats, Real, Vector, flat_mut};
-
-/// With few labels a pass takes so many rows at once, each a pixel behind the last, to have independent work.
-pub(crate) const STRIP: usize = 4;
-
-/// A pixel's rows of weights: its unary, its multiplier, and a message for each axis.
-pub(crate) const PARTS: usize = 4;
 
 /// What a pass does besides sending messages.
 pub(crate) type Mode = u8;
@@ -64,7 +58,8 @@ impl<'a, D: Domain> Subproblem<'a, D> {
         }
     }
 
-    /// Makes the cells from the scores. Each pixel's greatest goes to the dual, and none stays over `depth` nats below it.
+    /// Makes the cells from the scores. Each pixel's greatest goes to the dual, and none stays over `depth` nats below
+    /// it.
     #[inline(always)]
     pub fn load(&mut self, depth: f64, read: ReadRow<'_>) {
         let (labels, vectors, width) = (self.plan.settings.labels, self.vectors, self.tile.width);
@@ -139,7 +134,7 @@ impl<'a, D: Domain> Subproblem<'a, D> {
             }
             if MODE == READ {
                 self.reading.hand_over(self.plan, self.tile, top, take);
-                self.penalty.settle_counts();
+                self.penalty.pair_counts();
             }
         }
     }

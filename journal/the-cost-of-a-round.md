@@ -24,7 +24,9 @@ simulator a node with sleeping shards spent 0.3% of its core in the protocol.
 ## States are a cache
 A shard used to log its states once in 32 rounds, from round 8 on, even if it had slept since round 1. Now only the rounds in
 which it worked count, and it needs 32 of those. The others share the replay of a dead node's shards, so a cluster of 32 nodes or
-more waits for 128, which a labeling job seldom reaches. Learning keeps the old rule, since its old directives do not last.
+more waits for 128, which a labeling job seldom reaches. In learning every round counts, since old directives do not last, and the first
+snapshots come after a quarter of that period. It had kept the period of 32 at first, and 96 real machines then sent 72 GB in 40
+rounds, for 1.7 GB of borders.
 
 The price is paid after a power cut, when every node replays at once. At the very end of the small survey that would be about
 two fifths of the job's computing: all later rounds, and round 1 of the tiles that keep a state. Deciding by the time that a replay

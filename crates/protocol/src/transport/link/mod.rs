@@ -268,7 +268,7 @@ impl Links {
         // No one peer gets all of the shared window, in case it freezes.
         let (own, shared) = match lane {
             Lane::Control => (BYTES_IN_FLIGHT_MAX, usize::MAX),
-            Lane::Bulk => (BYTES_IN_FLIGHT_MAX, usize::MAX),
+            Lane::Bulk => (link.window.bytes.min(self.window.bytes / 2).min(BYTES_IN_FLIGHT_MAX), self.window.bytes),
         };
         let free = |part: usize| {
             (own / part).saturating_sub(link.bytes_in_flight).min((shared / part).saturating_sub(self.bytes_in_flight))

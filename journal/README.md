@@ -15,10 +15,12 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Tile size and sweeps](tile-size-and-sweeps.md) | How to end in round 1 |
 | [Blank areas](blank-areas.md), [flows through blanks](flows-through-blanks.md) | How the right label crosses a cloud |
 | [Coarse to fine](coarse-to-fine.md), [a local schedule](a-local-schedule.md) | What replaced the flows, and the switches on a model's size |
+| [A shorter attempt](a-shorter-attempt.md), [gaps that do not close](gaps-that-do-not-close.md) | How weather came to take a third of the rounds and of the state, and what is still missed after round 1 |
 | [When a job ends](when-a-job-ends.md) | Why a small gap is not enough |
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
 | [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |
 | [One SIMD layer](one-simd-layer.md) | Which library the kernels are written in, and what stays apart |
+| [Round 1, a percent at a time](round-1-by-instructions.md) | What made the mosaic, bytes and floats quicker, and why their bars are still missed |
 
 | Marginals and learning on grids | |
 |---|---|
@@ -97,6 +99,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [The independent check of one authority](the-independent-check-of-one-authority.md) | What an hour of faults on separate machines showed, and whether the replaced fault tests are as strict |
+| [The independent check, again](the-independent-check-again.md) | The same on the final build, with published maps, and a verdict on each changed test |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |
 | [The cold start](the-cold-start.md) | How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule |
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |

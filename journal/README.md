@@ -61,6 +61,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [What a saved round consists of](what-a-saved-round-consists-of.md) | What must be on disk before a client may see a round |
 | [The cost of a round](the-cost-of-a-round.md) | States as a cache, records as patches, and what a sleeping shard still costs |
 | [A tree for weights and gradients](a-tree-for-weights.md) | How large decisions stay out of etcd, and are still durable |
+| [Three flow controls](three-flow-controls.md) | Why our own congestion window stays |
 | [The leader](the-leader.md), [and etcd under it](the-leader-and-etcd.md) | Who commits, and what happens when it or its store is lost |
 | [Gradients and weights](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
 | [A crowd of nodes](a-crowd-of-nodes.md) | Why an overloaded leader made more work for itself, and how to get round a dead link |

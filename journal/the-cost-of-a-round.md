@@ -66,3 +66,47 @@ Bytes between eight local nodes, from `wire_bytes`. The survey has seed 7731, an
 | `mosaic:8192x8192` | 20 | 20 |
 | The same at `--tolerance 0.0001`, which now takes three rounds | 297 | **70**, twice: 3.5 times the default, against a bar of 8 |
 | The survey at 8192 x 4096 | 264 | 97 |
+
+With this log, 99 one-core machines saved the whole survey in about 640 s: 239 s for round 1, and 400 s for 87 later rounds. That was one run.
+
+## What a huge job cost a small one
+Beside a job of 10,526 shards, the protocol's thread spent most of its time in two places. Every report sorted all of a node's
+shards by a key that it computed anew in each comparison, and every tick took each shard out of four indices and put it back. A
+load is now kept for 30 µs a shard, and only a shard that has changed is indexed again. We have not measured the small job since.
+
+## Empty rounds on 1,000 nodes
+`benches/empty_rounds.py` on a quiet server with 32 cores. The bar is 0.25 s, and **it is missed**. Each line is one cluster.
+
+| | Seconds a round | A node's processor time for a round |
+|---|---|---|
+| 37c60ea | 2.86 | Over 70 ms |
+| Keys exchanged with X25519, not P-384 (17c5292) | The first job had not ended 130 s after `cluster up` began | |
+| And solvers at niceness 0, not 19 (bd605ef, with that flag changed) | 0.34, 0.41 | 14 ms |
+
+The first profile showed P-384 again. We had changed the certificates to P-256 long ago, but the library also prefers P-384 for the key
+exchange. Mending that did not help, so the handshakes were a symptom.
+
+**The slowdown after 86ae27c is the niceness of 19**, which 0b14af6 gave to the solvers of a crowd. Every round waits for every node's
+solver, and on a full host such a thread hardly runs: with 120 nodes on a busy machine, 67 solvers were runnable and had a fourteenth of
+a core between them. As we read it, the nodes that wait then ask again and open new connections, at full priority.
+
+At niceness 0 the host was still full, with about 900 threads waiting for the disk. So an idle node of a large cluster now batches its
+packets and syncs for half the time between two of its reports, and the thread that watches a node's memory looks less often while
+there is room. Neither has been measured on 1,000 nodes.
+
+## The main job on more machines
+These figures are **simulated**: `seamline-sim time --nodes N --rounds 1 --tile-micros 34000`, one seed. The time of a tile was chosen so
+that 99 machines take the 239 s that round 1 of the real survey took. So only the line for 64 is a check, and a loose one.
+
+| Nodes | Seconds | Times the ideal | The leader sends, MB | Real runs of the mosaic |
+|---|---|---|---|---|
+| 64 | 376 | 1.03 | 32 | 332 and 431 s, on earlier builds |
+| 100 | 240 | 1.03 | 28 | |
+| 400 | 60 | 1.02 | 45 | |
+| 1,000 | 25 | 1.05 | 99 | |
+| 3,000 | 10.4 | 1.34 | 280 | |
+
+10,000 nodes were not simulated. Every node has the whole view, so 3,000 already take 10 GB, and the need grows with the square. The
+work would take 2.3 s there. But the leader sends each node a view with all the others, which by extrapolation is a gigabyte or more,
+and already takes in nearly 10,000 packets a second. We expect 10,000 nodes to be no faster than 3,000 until views go down the tree too.
+The simulator charges for packets, and not for the leader's own computing, for bandwidth, or for reading the input.

@@ -70,7 +70,7 @@ Bytes between eight local nodes, from `wire_bytes`. The survey has seed 7731, an
 With this log, 99 one-core machines saved the whole survey in about 640 s: 239 s for round 1, and 400 s for 87 later rounds. That was one run.
 
 ## What a huge job cost a small one
-Beside a job of 10,526 shards, the protocol's thread spent most of its time in two places. Every report sorted all of a node's
+Beside a job of 10,526 shards, two functions led the profile of the protocol's thread. Every report sorted all of a node's
 shards by a key that it computed anew in each comparison, and every tick took each shard out of four indices and put it back. A
 load is now kept for 30 µs a shard, and only a shard that has changed is indexed again. We have not measured the small job since.
 

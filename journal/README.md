@@ -20,6 +20,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The solver's speed](solver-speed.md) | Where one thread's time goes |
 | [A band that stays in the cache, and tables that skip their rows](memory-and-tables.md) | Why all cores were slow together, and what makes a class tree cheap |
 | [One SIMD layer](one-simd-layer.md) | Which library the kernels are written in, and what stays apart |
+| [Round 1, a percent at a time](round-1-by-instructions.md) | What made the mosaic, bytes and floats quicker, and why their bars are still missed |
 
 | Marginals and learning on grids | |
 |---|---|
@@ -59,6 +60,8 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 |---|---|
 | [What a saved round consists of](what-a-saved-round-consists-of.md) | What must be on disk before a client may see a round |
 | [The cost of a round](the-cost-of-a-round.md) | States as a cache, records as patches, and what a sleeping shard still costs |
+| [A tree for weights and gradients](a-tree-for-weights.md) | How large decisions stay out of etcd, and are still durable |
+| [Three flow controls](three-flow-controls.md) | Why our own congestion window stays |
 | [The leader](the-leader.md), [and etcd under it](the-leader-and-etcd.md) | Who commits, and what happens when it or its store is lost |
 | [Gradients and weights](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
 | [A crowd of nodes](a-crowd-of-nodes.md) | Why an overloaded leader made more work for itself, and how to get round a dead link |
@@ -97,6 +100,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
 | [The small side](the-small-side.md) | What a new store may not take back: the roster's majorities, old disks, and rulings |
 | [The independent check of one authority](the-independent-check-of-one-authority.md) | What an hour of faults on separate machines showed, and whether the replaced fault tests are as strict |
+| [The independent check, again](the-independent-check-again.md) | The same on the final build, with published maps, and a verdict on each changed test |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |
 | [The cold start](the-cold-start.md) | How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule |
 | [Auditing a huge answer](auditing-a-huge-answer.md) | How to check a proof of 115 TB |

@@ -31,7 +31,7 @@ const FORBIDDING: f32 = 1e4;
 const BORDER_COST: f32 = 2.8;
 const INTERIOR_COST: f32 = 0.56;
 /// What a mistake about a group costs, against one about a class. Coarse annotations tend to be many and old.
-const GROUP_COST: f32 = 0.1;
+const GROUP_COST: f32 = 0.03;
 
 /// Which classes each annotation allows. The first annotations are the classes themselves, and groups follow.
 #[derive(Clone, Debug)]
@@ -65,6 +65,9 @@ impl AllowedClasses {
 
     /// Whether no class fits both annotations, so that there must be a border between them.
     pub fn exclude(&self, first: usize, second: usize) -> bool {
+        if first.max(second) < self.labels {
+            return first != second;
+        }
         first != second
             && !self.allowed(first).iter().zip(self.allowed(second)).any(|(&first, &second)| first && second)
     }

@@ -11,9 +11,11 @@ use crate::evidence::AllowedClasses;
 use crate::matrix::{Strided, multiply, padded};
 
 /// Hidden units, a whole number of vectors.
-const UNITS: usize = 32;
-/// More would make the plan too large to be sent with a job.
+const UNITS: usize = 64;
 const INPUTS_MAX: usize = 256;
+/// Up to so many perceptrons are averaged, as long as their hidden weights leave the plan small enough to send.
+const MEMBERS_MAX: usize = 3;
+const HIDDEN_WEIGHTS_MAX: usize = 2 * UNITS * INPUTS_MAX;
 const BATCH: usize = 192;
 /// So many examples in a batch are annotated with a class, if the others can be with a group.
 const FINE_MIN: usize = 24;
@@ -30,10 +32,14 @@ pub struct Perceptron {
 }
 
 impl Perceptron {
-    /// Whether there are a few examples for each weight. With fewer, held-out runs are too much like the others to show
-    /// what it has learned by heart.
-    pub fn is_affordable(examples: &Examples) -> bool {
-        (1..=INPUTS_MAX).contains(&examples.width) && examples.len() >= 4 * UNITS * examples.width
+    /// How many examples there are for each of its weights, or 0 if the features are too many.
+    pub fn examples_per_weight(examples: &Examples) -> usize {
+        if (1..=INPUTS_MAX).contains(&examples.width) { examples.len() / (UNITS * examples.width) } else { 0 }
+    }
+
+    /// How many to average.
+    pub fn members(examples: &Examples) -> u64 {
+        (HIDDEN_WEIGHTS_MAX / (UNITS * examples.width.max(1))).clamp(1, MEMBERS_MAX) as u64
     }
 
     /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.

@@ -24,8 +24,13 @@ const CANDIDATES: [Classifier; 6] = [
 ];
 /// The share of errors that a candidate must save in order to replace an earlier one.
 const GAIN_MIN: f64 = 0.01;
-/// So many perceptrons are averaged.
-const MEMBERS: u64 = 3;
+/// With fewer examples for each weight, held-out runs are too much like the others to show what a perceptron has learned
+/// by heart, and it is no candidate.
+const ENOUGH_EXAMPLES: usize = 4;
+/// With so many, a discriminant's errors count this much more. A fold holds out whole areas, which flatters the simpler
+/// classifier: the final one will have seen them all.
+const PLENTY_OF_EXAMPLES: usize = 16;
+const HANDICAP: f64 = 1.1;
 /// Calibration expects this share of the annotations to be arbitrary.
 const OUTLIERS: f64 = 0.1;
 
@@ -67,7 +72,8 @@ struct Validation {
 
 impl Start {
     pub fn choose(examples: &Examples, allowed_classes: &AllowedClasses, may_add_units: bool, isa: Isa) -> Start {
-        let may_add_units = may_add_units && Perceptron::is_affordable(examples);
+        let examples_per_weight = if may_add_units { Perceptron::examples_per_weight(examples) } else { 0 };
+        let may_add_units = examples_per_weight >= ENOUGH_EXAMPLES;
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
         let mut candidates: Vec<_> =
             CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Validation::default())).collect();
@@ -79,13 +85,20 @@ impl Start {
                 validation.add(examples, &held_out, &hidden, &classes, allowed_classes, isa);
             }
         }
+        let loss = |(candidate, validation): &(Classifier, Validation)| match candidate {
+            Classifier::Discriminant { .. } if examples_per_weight >= PLENTY_OF_EXAMPLES => {
+                HANDICAP * validation.error_rate()
+            }
+            _ => validation.error_rate(),
+        };
         let (classifier, held_out) = candidates
             .into_iter()
-            .reduce(|best, next| if next.1.error_rate() < (1.0 - GAIN_MIN) * best.1.error_rate() { next } else { best })
+            .reduce(|best, next| if loss(&next) < (1.0 - GAIN_MIN) * loss(&best) { next } else { best })
             .expect("there are candidates");
 
         let moments = Moments::robust(examples, &examples.runs, allowed_classes.labels, isa);
-        let (hidden, mut classes) = classifier.fit(examples, &examples.runs, &moments, allowed_classes, MEMBERS, isa);
+        let (hidden, mut classes) =
+            classifier.fit(examples, &examples.runs, &moments, allowed_classes, Perceptron::members(examples), isa);
         let mut seen = Validation::default();
         seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
         let factor = held_out.calibration();

@@ -2,11 +2,14 @@
 
 use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
 
+use crate::classes::FEW_LABELS;
 use crate::evidence::{AllowedClasses, Position};
 
 /// An unlabeled pixel is part of the model if an annotation lies within so many rows and columns of it. Pixels further
 /// away would change next to nothing, and so a few polygons in a huge scene cost little.
 pub const REACH: usize = 16;
+/// The same for many classes, whose pixels are dear and whose patches are small.
+const REACH_FOR_MANY_LABELS: usize = 4;
 /// A pixel is near a border if one that touches the border lies within so many rows and columns of it.
 const BORDER_REACH: usize = 2;
 
@@ -35,7 +38,8 @@ impl Annotations {
                 }
             }
         }
-        let is_modelled = dilate(is_annotated, width, REACH);
+        let reach = if allowed_classes.labels <= FEW_LABELS { REACH } else { REACH_FOR_MANY_LABELS };
+        let is_modelled = dilate(is_annotated, width, reach);
         Ok(Annotations { around, labels, is_modelled, is_near_border: dilate(is_at_border, width, BORDER_REACH) })
     }
 

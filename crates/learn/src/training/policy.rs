@@ -237,10 +237,10 @@ impl Trainer {
         let span = SETTLING.max(2 * self.schedule.lag);
         let least = |rounds: Range<Round>| {
             let reported = rounds.filter(|&ago| ago < round).filter_map(|ago| recall(history, ago));
-            reported.fold(f64::INFINITY, |least, then| least.min(then.objective))
+            reported.fold(f64::INFINITY, |least, then| least.min(then.now.report.objective))
         };
-        let level = least(1..span).min(state.objective) + GAIN_MIN * tolerance;
-        let has_settled = state.objective < level && least(span..2 * span) < level;
+        let level = least(1..span).min(report.objective) + GAIN_MIN * tolerance;
+        let has_settled = report.objective < level && least(span..2 * span) < level;
         round > 0 && report.disagreement <= tolerance && (has_settled || report.gradient <= tolerance)
     }
 

@@ -321,13 +321,18 @@ impl Place {
     pub fn remove_all(&self) -> io::Result<()> {
         match self {
             Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_dir_all(&*path))),
-            Place::Url(url) => Remote::to_write(url)?.remove_all(),
+            Place::Url(_) => self.remove_files(self.files()?.into_iter().map(|file| file.name)),
         }
     }
 
     /// All objects under a folder of a store.
     pub fn files(&self) -> io::Result<Vec<Listed>> {
         Remote::to_read(&self.to_string())?.files()
+    }
+
+    /// Removes objects under a folder of a store, by their relative paths, in few requests.
+    pub fn remove_files(&self, names: impl Iterator<Item = String>) -> io::Result<()> {
+        Remote::to_write(&self.to_string())?.remove_files(names)
     }
 
     /// Removes some of a folder's [files](Place::files). S3 keeps those that have changed since they were listed.

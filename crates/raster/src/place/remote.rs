@@ -223,8 +223,8 @@ impl Remote {
         Ok(files.into_iter().filter_map(listed).collect())
     }
 
-    pub fn remove_all(&self) -> io::Result<()> {
-        let keys: Vec<_> = self.files()?.iter().map(|file| self.child(&file.name)).collect();
+    pub fn remove_files(&self, names: impl Iterator<Item = String>) -> io::Result<()> {
+        let keys: Vec<_> = names.map(|name| self.child(&name)).collect();
         let deleted = |outcome| ready(unless_gone(outcome));
         self.run(|it| it.store.delete_stream(stream::iter(keys).boxed()).then(deleted).try_collect())
     }

@@ -81,7 +81,8 @@ pub(super) fn prepare(output: &Output, provenance: &Provenance) -> io::Result<Co
         for file in metadata.paths() {
             folder.join(file).move_to(&store.join(file)).map_err(attempt::explain)?;
         }
-        // The result is in place, and all else costs only room.
+        // The result is in place, and all else costs only room. To list the copies' sources would take longest.
+        let _ = folder.remove_files(chunks.into_iter().map(|[source, _]| source));
         let _ = revoke(&store, attempt).and_then(|()| sweep(&store));
         Ok(())
     }))

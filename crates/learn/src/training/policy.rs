@@ -20,7 +20,7 @@ const RISE: f64 = 1e-4;
 /// An objective this many times the best means that the weights have run away.
 const DIVERGED: f64 = 1e3;
 /// The weights have settled once so many rounds, or two lags if that is more, have gained next to nothing.
-const SETTLING: Round = 8;
+const SETTLING: Round = 6;
 /// That is this part of the tolerance.
 const GAIN_MIN: f64 = 0.25;
 

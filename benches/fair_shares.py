@@ -95,9 +95,10 @@ def run(cluster, seed, a):
     tokens, owner = [cluster.add_user(f"user{n}") for n in range(USERS)], cluster.add_user("owner", "--priority", a.priority)
     models = [f"mosaic:{side}x{side},seed={seed}" for side in SIDES]
     idle = {model: sorted(cluster.label(model, tokens[0]) for _ in range(3))[1] for model in models}
-    side = cluster.largest_side()
+    side = a.side or cluster.largest_side()
     huge = [cluster.ask("label", f"mosaic:{side}x{side},seed={seed + n}", "--detach", token=owner)[0]["job"] for n in range(8)]
-    while not cluster.progress(huge):
+    # The first tenth of a job's progress stands for the opening of its tiles, which is far quicker than the rest.
+    while cluster.progress(huge) <= 0.1:
         time.sleep(0.5)
     alone, _ = cluster.pace(huge, lambda: time.sleep(8))
     shared, timed = cluster.pace(huge, lambda: crowd(cluster, tokens, idle, a.seconds, seed))
@@ -116,6 +117,7 @@ if __name__ == "__main__":
     cli.add_argument("--threads", type=int, default=2, help="of each node")
     cli.add_argument("--memory", default="4GiB", help="of each node")
     cli.add_argument("--priority", default="normal", help="the huge job's")
+    cli.add_argument("--side", type=int, help="the huge job's, to give two builds the same one; by default the largest that is admitted")
     cli.add_argument("--seconds", type=float, default=60)
     a = cli.parse_args()
     seeds, shares = bench.seeds(a), []

@@ -4,7 +4,7 @@ from __future__ import annotations
 import importlib
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from ._chunks import Array
@@ -56,14 +56,25 @@ def of_onnx(session: Any) -> Network:
 
 
 def of_torch(module: Any) -> Network:
-    """The module runs on the device that it is on."""
+    """The module runs on the device that it is on, and in the precision of its weights."""
     torch = sys.modules["torch"]
     if module.training:
         raise BadInput("the PyTorch module is in training mode, where dropout and batch norms spoil it; call its eval()")
-    device = next((parameter.device for parameter in module.parameters()), "cpu")
+    like = next(module.parameters(), torch.empty(0))
 
     def run(window: Array) -> Any:
         with torch.inference_mode():
-            return module(torch.from_numpy(window)[None].to(device))[0].float().cpu().numpy()
+            output = module(torch.from_numpy(window)[None].to(like.device, like.dtype))
+            return logits_in(output)[0].float().cpu().numpy()
 
     return run
+
+
+def logits_in(output: Any) -> Any:
+    """torchvision's segmentation models name their logits `out`, and those of Hugging Face `logits`."""
+    if not isinstance(output, Mapping):
+        return output
+    for key in ("out", "logits"):
+        if key in output:
+            return output[key]
+    raise ValueError(f"it gave {list(output)}, and neither 'out' nor 'logits'; wrap it in a function that picks the logits")

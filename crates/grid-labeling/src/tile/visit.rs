@@ -1,13 +1,13 @@
 //! A round on a tile's pixels: take the multipliers, solve, and leave a record with new messages for the seams.
 
-use bytes::Bytes;
 use seamline_model::codec::Packed;
 use seamline_model::report::Digest;
-use seamline_model::{InputError, Label, Side};
+use seamline_model::{InputError, Label, Rect, Side};
 
-use super::attempt::Coarse;
+use super::attempt::{Coarse, Solution};
 use super::{Neighbour, Note, Step, Task, labels_along};
 use crate::certificate::Certificate;
+use crate::codec::Compressed;
 use crate::flats::Flats;
 use crate::pyramid::{Pyramid, Resolution, places};
 use crate::schedule::{Effort, Solved, share, solve};
@@ -30,37 +30,46 @@ enum Visit {
 }
 
 impl<W: Word> Task<'_, W> {
-    pub(super) fn visit(self, tolerance: f64, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
-        let Task { solver, rect, note: before, .. } = self;
-        let visit = match before.standing {
+    pub(super) fn visit(self, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
+        let Task { solver, rect, turn, .. } = self;
+        let schedule = &solver.schedule;
+        let tolerance = turn.directive.allowance(solver.config.tolerance).tolerance;
+        let visit = match self.note.standing {
             Standing { visits: 0, .. } => Visit::First,
             Standing { countdown: Some(_), .. } => Visit::Lift,
             _ => Visit::Later,
         };
-        let (mut coarse, kept): (Coarse, _) = codec::decode_front(self.turn.packed_state);
+
+        // Set the subproblem up, from the neighbours' messages and from what this tile has kept.
+        let (mut coarse, kept): (Coarse, _) = codec::decode_front(turn.packed_state);
+        let solution = coarse.solution.as_ref().map(Compressed::decompress);
+        let mut labels = if visit == Visit::First { None } else { Some(self.last_labels()?) };
+        if let (Visit::Lift, Some(labels), Some(pyramid), Some(solution)) =
+            (visit, &mut labels, &coarse.pyramid, &solution)
+        {
+            lift_labels(labels, rect, &pyramid.flats, solution);
+        }
         let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
         for neighbour in &self.neighbours {
             beyond[neighbour.side as usize] = Some(self.update_seam(neighbour, self.trust(visit, neighbour.side)));
         }
         let flat_edges = if visit == Visit::First { self.flat_edges() } else { Vec::new() };
-        let labels = self.starting_labels(visit, &coarse);
-        // A kept block sleeps on the labels that it was kept with. Without those, every block starts afresh.
-        let kept = if labels.is_some() { kept } else { &[] };
-
         let mut loader = Loader::new(&*solver.grid, &solver.units, rect, &beyond);
         loader.counts_ties = coarse.pyramid.is_some() || !flat_edges.is_empty();
         let mut subproblem = loader.load(kept, labels.as_deref())?;
-        if visit != Visit::First && subproblem.input_hash() != before.input_hash {
+        if visit != Visit::First && subproblem.input_hash() != self.note.input_hash {
             return Err(InputError::changed_near(&*solver.grid, rect));
         }
         let flats = match &coarse.pyramid {
             Some(pyramid) => pyramid.flats.clone(),
             None => Flats::find(&subproblem, &flat_edges),
         };
-        if let Some(solution) = &coarse.solution {
+        if let Some(solution) = solution {
             subproblem.lift(&solution.flows, Resolution::of_pixels(&solver.units), rect, |block| flats.is_near[block]);
         }
-        let is_wide = flats.is_wide(solver.schedule.wide_blocks);
+
+        // Solve it.
+        let is_wide = flats.is_wide(schedule.wide_blocks);
         let effort = self.effort(visit, is_wide);
         let solved = solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), tolerance, effort)?;
         if let Some(certificate) = certificate {
@@ -69,51 +78,66 @@ impl<W: Word> Task<'_, W> {
 
         // Only a tile that expects another visit from these very messages pays for keeping them, and for exact borders.
         let starts_attempt = visit == Visit::First && is_wide && !solved.has_met_aim;
-        let is_near = solved.local_gap.total() <= share(NEAR * tolerance, solved.local_gap.energy());
-        let is_done = is_near && !solver.schedule.is_tight;
-        let keeps = visit == Visit::Later || (visit == Visit::First && !starts_attempt && !is_done);
+        let has_pyramid = coarse.pyramid.is_some() || is_wide || flat_edges.len() >= schedule.flat_edges;
+        let keeps_messages = match visit {
+            Visit::First => {
+                let is_near = solved.local_gap.total() <= share(NEAR * tolerance, solved.local_gap.energy());
+                if schedule.is_tight { !starts_attempt } else { !is_near && !has_pyramid }
+            }
+            Visit::Lift => false,
+            Visit::Later => true,
+        };
         let mut kept = Kept::default();
-        if keeps {
+        if keeps_messages {
             kept = subproblem.keep(&solved.labels, &flats.is_near, &solved.local_gap, limits::kept_bytes(rect.area()));
             coarse.solution = None;
         }
-        let has_pyramid = coarse.pyramid.is_some() || is_wide || flat_edges.len() >= solver.schedule.flat_edges;
-        let visits = before.standing.visits + 1;
         let standing = Standing {
-            visits,
-            progress: if visit == Visit::Later { self.situation.progress() } else { Progress::default() },
-            visit_round: self.turn.round,
-            progress_round: if visit == Visit::Later {
-                self.situation.progress_round(self.turn.round)
-            } else {
-                self.turn.round
-            },
             has_pyramid,
             is_wide,
-            countdown: starts_attempt.then(|| solver.schedule.attempt_rounds()),
-            lifted_at: if visit == Visit::Lift { Some(visits) } else { before.standing.lifted_at },
-            ..before.standing
+            countdown: starts_attempt.then(|| schedule.attempt_rounds()),
+            ..self.standing_after(visit)
         };
-        let (borders, inside) = self.borders(&subproblem, &solved, &flats, standing, keeps || visit == Visit::Lift);
-        let note = Note {
-            standing,
-            input_hash: subproblem.input_hash(),
-            ceiling: subproblem.ceiling(),
-            bound: subproblem.bound(),
-            inside,
-            border_bytes: before.border_bytes + borders.iter().map(codec::size).sum::<u64>(),
-            pixel_sweeps: before.pixel_sweeps + solved.pixel_sweeps,
-            digest: Digest::of(&codec::encode(&rect), &solved.labels),
-        };
-        let gap = solved.local_gap.total() as f32 / (inside.energy - solved.local_gap.total()).max(1) as f32;
-        let record = output::record(self.turn.round, borders, note, gap, &solved.labels);
+        let record = self.record(&subproblem, &solved, &flats, standing, keeps_messages || visit == Visit::Lift);
 
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
         }
         drop(subproblem);
-        let state = if has_pyramid || keeps { codec::encode_front(&coarse, &kept.join()) } else { Bytes::new() };
-        Ok(Step { record, state: Packed(state), ..Step::default() })
+        let mut state = Packed::default();
+        if has_pyramid || keeps_messages {
+            state = Packed(codec::encode_front(&coarse, &kept.join()));
+        }
+        Ok(Step { record, state, ..Step::default() })
+    }
+
+    /// The labels that the last visit left in the tile's output.
+    fn last_labels(&self) -> Result<Vec<Label>, InputError> {
+        decode_labels(&self.turn.record.output, self.rect).ok_or_else(|| {
+            let Rect { top, left, .. } = self.rect;
+            let why =
+                format!("the saved labels at row {top}, column {left} are not those of this job; submit it again");
+            InputError::Changed(why)
+        })
+    }
+
+    /// Counts a visit, and the progress that led up to it.
+    fn standing_after(&self, visit: Visit) -> Standing {
+        let round = self.turn.round;
+        let mut standing = self.note.standing;
+        standing.visits += 1;
+        standing.visit_round = round;
+        if visit == Visit::Later {
+            standing.progress = self.situation.progress();
+            standing.progress_round = self.situation.progress_round(round);
+        } else {
+            standing.progress = Progress::default();
+            standing.progress_round = round;
+        }
+        if visit == Visit::Lift {
+            standing.lifted_at = Some(standing.visits);
+        }
+        standing
     }
 
     fn effort(&self, visit: Visit, is_wide: bool) -> Effort {
@@ -147,7 +171,7 @@ impl<W: Word> Task<'_, W> {
         let schedule = &self.solver.schedule;
         let Standing { visits, lifted_at, .. } = self.note.standing;
         if visit == Visit::Lift || lifted_at.is_some_and(|lift| visits < lift + schedule.held_visits) {
-            schedule.lifted_trust
+            schedule.held_trust
         } else if self.is_ending() {
             // It is about to retire, and should leave the best labels that fit its neighbours'.
             Trust::FULL
@@ -191,64 +215,86 @@ impl<W: Word> Task<'_, W> {
         pixels
     }
 
-    /// The last visit's labels, if there was one. A lift replaces those of the flat areas by the cells'.
-    fn starting_labels(&self, visit: Visit, coarse: &Coarse) -> Option<Vec<Label>> {
-        let mut labels = decode_labels(&self.turn.record.output, self.rect)?;
-        if let (Visit::Lift, Some(pyramid), Some(solution)) = (visit, &coarse.pyramid, &coarse.solution) {
-            let lifted = labels.iter_mut().zip(solution.labels(self.rect, 1));
-            for (pixel, (label, lifted)) in places(self.rect.height, self.rect.width).zip(lifted) {
-                if pyramid.flats.covers(pixel) {
-                    *label = lifted;
-                }
-            }
-        }
-        Some(labels)
-    }
-
-    /// The new borders, and the gap and the energy that are left inside the tile.
-    fn borders(
+    /// The record that a visit leaves: its messages to the seams, its terms of the job's sums, and its labels.
+    fn record(
         &self,
         subproblem: &Subproblem<'_, W>,
         solved: &Solved,
         flats: &Flats,
         standing: Standing,
         is_exact: bool,
-    ) -> (Vec<Border>, Balance) {
-        let units = &self.solver.units;
-        let mut inside =
-            Balance { gap: solved.local_gap.energy() - subproblem.bound(), energy: solved.local_gap.energy() };
+    ) -> super::Record {
+        let energy = solved.local_gap.energy();
+        let flat_pixels = if standing.has_pyramid { self.rect.area() as i64 } else { 0 };
+        let mut inside = Balance { gap: energy - subproblem.bound(), energy, flat_pixels };
         let mut ends = Vec::new();
         for &Neighbour { side, .. } in &self.neighbours {
-            let strengths = subproblem.strengths(subproblem.along(side), side);
-            let lows = if is_exact { Vec::new() } else { subproblem.least_seam_messages(side) };
-            let detail = Detail { bits: if is_exact { EXACT_BITS } else { COARSE_BITS }, lows: &lows };
-            let mut end = End {
-                messages: self.solver.pack(units, subproblem.seam_messages(side), &strengths, detail),
-                labels: labels_along(subproblem, &solved.labels, side),
-                is_flat: subproblem.along(side).map(|pixel| flats.covers(pixel)).collect(),
-                ..End::default()
-            };
-            if !end.is_flat.contains(&true) {
-                end.is_flat.clear();
-            }
-            inside.gap -= end.unpack(units, &strengths).sent();
-            if side.is_first() {
-                end.strengths = strengths;
-            }
+            let (end, sent) = self.end(subproblem, &solved.labels, flats, side, is_exact);
+            inside.gap -= sent;
             ends.push(end);
         }
-        let border = |end: &End| {
+        let mut borders = Vec::new();
+        for end in &ends {
             let is_flat = !end.is_flat.is_empty();
             let told = |countdown| CoarseBorder { countdown: if is_flat { countdown } else { 0 }, cells: None };
-            Border {
+            borders.push(Border {
                 pixels: end.encode(),
                 balance: inside.part(ends.len() as i64),
                 progress_round: standing.progress_round,
                 is_flat,
-                is_lifted: standing.lifted_at.is_some(),
                 coarse: standing.countdown.map(told),
-            }
+            });
+        }
+        let note = Note {
+            standing,
+            input_hash: subproblem.input_hash(),
+            ceiling: subproblem.ceiling(),
+            bound: subproblem.bound(),
+            inside,
+            border_bytes: self.note.border_bytes + borders.iter().map(seamline_model::codec::size).sum::<u64>(),
+            pixel_sweeps: self.note.pixel_sweeps + solved.pixel_sweeps,
+            digest: Digest::of(&codec::encode(&self.rect), &solved.labels),
         };
-        (ends.iter().map(border).collect(), inside)
+        let gap = solved.local_gap.total() as f32 / (energy - solved.local_gap.total()).max(1) as f32;
+        output::record(self.turn.round, &self.turn.directive, borders, note, gap, &solved.labels)
+    }
+
+    /// The tile's end of a seam, and the sum of its messages at its labels.
+    fn end(
+        &self,
+        subproblem: &Subproblem<'_, W>,
+        labels: &[Label],
+        flats: &Flats,
+        side: Side,
+        is_exact: bool,
+    ) -> (End, i64) {
+        let units = &self.solver.units;
+        let strengths = subproblem.strengths(subproblem.along(side), side);
+        let lows = if is_exact { Vec::new() } else { subproblem.least_seam_messages(side) };
+        let detail = Detail { bits: if is_exact { EXACT_BITS } else { COARSE_BITS }, lows: &lows };
+        let mut end = End {
+            messages: self.solver.pack(units, subproblem.seam_messages(side), &strengths, detail),
+            labels: labels_along(subproblem, labels, side),
+            is_flat: subproblem.along(side).map(|pixel| flats.covers(pixel)).collect(),
+            ..End::default()
+        };
+        if !end.is_flat.contains(&true) {
+            end.is_flat.clear();
+        }
+        let sent = end.unpack(units, &strengths).sent();
+        if side.is_first() {
+            end.strengths = strengths;
+        }
+        (end, sent)
+    }
+}
+
+/// Gives the pixels in and beside a tile's flat areas the labels of their cells.
+fn lift_labels(labels: &mut [Label], tile: Rect, flats: &Flats, solution: &Solution) {
+    let lifted = labels.iter_mut().zip(solution.labels(tile, 1));
+    for (pixel, (label, lifted)) in places(tile.height, tile.width).zip(lifted) {
+        if flats.covers(pixel) {
+            *label = lifted;
+        }
     }
 }

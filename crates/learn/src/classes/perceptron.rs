@@ -19,6 +19,8 @@ const HIDDEN_WEIGHTS_MAX: usize = 2 * UNITS * INPUTS_MAX;
 const BATCH: usize = 192;
 /// So many examples in a batch are annotated with a class, if the others can be with a group.
 const FINE_MIN: usize = 24;
+/// At least one in so many of those examples is of any one class that occurs at all.
+const RAREST: usize = 200;
 /// Training sees each example about this often, but takes no more than `STEPS_MAX` steps.
 const EPOCHS: usize = 30;
 const STEPS_MAX: usize = 4000;
@@ -57,6 +59,7 @@ impl Perceptron {
         // A few scribbles must not drown in a coarse map, so they fill a fixed part of each batch.
         let members = runs.iter().flat_map(|run| run.examples.clone().map(|example| (example, run.annotation)));
         let (fine, coarse): (Vec<_>, Vec<_>) = members.partition(|&(_, annotation)| annotation < labels);
+        let fine = with_rare_classes_repeated(fine, labels);
         let steps = (EPOCHS * (fine.len() + coarse.len())).div_ceil(BATCH).min(STEPS_MAX);
 
         let means = mean_features(examples);
@@ -107,6 +110,16 @@ impl Perceptron {
         }
         Perceptron { hidden: members.into_iter().flat_map(|member| member.hidden).collect(), classes }
     }
+}
+
+/// Takes examples with their classes. Weight decay would leave nothing of a class that hardly ever comes up in a batch.
+fn with_rare_classes_repeated(mut examples: Vec<(usize, usize)>, labels: usize) -> Vec<(usize, usize)> {
+    let count_min = examples.len() / RAREST;
+    for class in 0..labels {
+        let own: Vec<_> = examples.iter().copied().filter(|&(_, given)| given == class).collect();
+        examples.extend(own.iter().cycle().take(count_min.saturating_sub(own.len())));
+    }
+    examples
 }
 
 /// Turns a pixel's scores into the derivatives of its loss: the softmax, less the softmax of the allowed classes.

@@ -10,12 +10,12 @@ use super::examples::{Examples, Run};
 use crate::evidence::AllowedClasses;
 use crate::matrix::{Strided, multiply, padded};
 
-/// Hidden units, a whole number of vectors.
-const UNITS: usize = 64;
+/// The most hidden units. They must make a whole number of vectors.
+pub const UNITS_MAX: usize = 64;
 const INPUTS_MAX: usize = 256;
 /// Up to so many perceptrons are averaged, as long as their hidden weights leave the plan small enough to send.
 const MEMBERS_MAX: usize = 3;
-const HIDDEN_WEIGHTS_MAX: usize = 2 * UNITS * INPUTS_MAX;
+const HIDDEN_WEIGHTS_MAX: usize = 2 * UNITS_MAX * INPUTS_MAX;
 const BATCH: usize = 192;
 /// So many examples in a batch are annotated with a class, if the others can be with a group.
 const FINE_MIN: usize = 24;
@@ -36,12 +36,12 @@ pub struct Perceptron {
 impl Perceptron {
     /// How many examples there are for each of its weights, or 0 if the features are too many.
     pub fn examples_per_weight(examples: &Examples) -> usize {
-        if (1..=INPUTS_MAX).contains(&examples.width) { examples.len() / (UNITS * examples.width) } else { 0 }
+        if (1..=INPUTS_MAX).contains(&examples.width) { examples.len() / (UNITS_MAX * examples.width) } else { 0 }
     }
 
     /// How many to average.
     pub fn members(examples: &Examples) -> u64 {
-        (HIDDEN_WEIGHTS_MAX / (UNITS * examples.width.max(1))).clamp(1, MEMBERS_MAX) as u64
+        (HIDDEN_WEIGHTS_MAX / (UNITS_MAX * examples.width.max(1))).clamp(1, MEMBERS_MAX) as u64
     }
 
     /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.
@@ -49,6 +49,7 @@ impl Perceptron {
         examples: &Examples,
         runs: &[Run],
         allowed_classes: &AllowedClasses,
+        hidden_units: usize,
         decay: f32,
         seed: u64,
         isa: Isa,
@@ -63,8 +64,8 @@ impl Perceptron {
         let steps = (EPOCHS * (fine.len() + coarse.len())).div_ceil(BATCH).min(STEPS_MAX);
 
         let means = mean_features(examples);
-        let mut first = Layer::new(width, UNITS, &mut random);
-        let mut second = Layer::new(UNITS, labels, &mut random);
+        let mut first = Layer::new(width, hidden_units, &mut random);
+        let mut second = Layer::new(hidden_units, labels, &mut random);
         let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0.0); BATCH]);
         for step in 0..steps {
             for (place, annotation) in annotations.iter_mut().enumerate() {
@@ -91,7 +92,7 @@ impl Perceptron {
             first.step(&inputs, &back, rate, decay, isa);
         }
 
-        let mut hidden = first.functions(UNITS);
+        let mut hidden = first.functions(hidden_units);
         for unit in &mut hidden {
             unit.bias -= unit.weights.iter().zip(&means).map(|(weight, mean)| weight * mean).sum::<f32>();
         }

@@ -10,17 +10,17 @@ use serde::{Deserialize, Serialize};
 use super::Linear;
 use super::discriminant::Moments;
 use super::examples::{Examples, FOLDS, Run, evaluate};
-use super::perceptron::Perceptron;
+use super::perceptron::{Perceptron, UNITS_MAX};
 use crate::evidence::AllowedClasses;
 
-/// In the order of preference.
+/// In the order of preference. Under strong decay, more hidden units would only cost time.
 const CANDIDATES: [Classifier; 6] = [
     Classifier::Discriminant { shrinkage: 0.1 },
     Classifier::Discriminant { shrinkage: 1.0 },
     Classifier::Discriminant { shrinkage: 0.01 },
-    Classifier::Perceptron { decay: 1e-2 },
-    Classifier::Perceptron { decay: 2e-3 },
-    Classifier::Perceptron { decay: 2e-4 },
+    Classifier::Perceptron { units: UNITS_MAX / 2, decay: 1e-2 },
+    Classifier::Perceptron { units: UNITS_MAX, decay: 2e-3 },
+    Classifier::Perceptron { units: UNITS_MAX, decay: 2e-4 },
 ];
 /// The share of errors that a candidate must save in order to replace an earlier one.
 const GAIN_MIN: f64 = 0.01;
@@ -39,7 +39,7 @@ const OUTLIERS: f64 = 0.1;
 #[serde(rename_all = "snake_case")]
 pub enum Classifier {
     Discriminant { shrinkage: f64 },
-    Perceptron { decay: f64 },
+    Perceptron { units: usize, decay: f64 },
 }
 
 /// What cross-validation chose.
@@ -129,8 +129,8 @@ impl Classifier {
     ) -> (Vec<Linear>, Vec<Linear>) {
         match self {
             Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
-            Classifier::Perceptron { decay } => {
-                let train = |seed| Perceptron::train(examples, runs, allowed_classes, decay as f32, seed, isa);
+            Classifier::Perceptron { units, decay } => {
+                let train = |seed| Perceptron::train(examples, runs, allowed_classes, units, decay as f32, seed, isa);
                 let Perceptron { hidden, mut classes } = Perceptron::average((1..=members).map(train).collect());
                 for (class, &pixels) in classes.iter_mut().zip(&moments.pixels) {
                     class.weights.splice(..0, vec![0.0; examples.width]);

@@ -11,7 +11,7 @@ use crate::evidence::AllowedClasses;
 /// The height and width of a window.
 const EDGE: usize = 48;
 /// How many windows are picked evenly.
-const WINDOWS_MAX: usize = 4096;
+const WINDOWS_MAX: usize = 1024;
 
 /// Windows spread evenly over the annotated parts of some scenes.
 pub struct Sample<'a> {

@@ -87,6 +87,9 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine got wrong once in 4,000 runs, and what three more such runs found |
 | [An ended job's reports](an-ended-jobs-reports.md) | How they outlast a recovery, and when a client is told that they are lost |
 | [What ended jobs cost](what-ended-jobs-cost.md) | Attempts on the leader's memory and on the time of a takeover |
+| [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
+| [Crashes and stutters](crashes-and-stutters.md) | How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent |
+| [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
@@ -103,6 +106,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Watching a running job](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [Typed bindings](typed-bindings.md) | How one struct became both a flag and a keyword, and why that added code |
 | [Finishing the team's tools](finishing-the-teams-tools.md) | The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one |
+| [The site](the-site.md), [the figures behind the guides](the-figures-behind-the-guides.md) | How the same pages serve GitHub and MkDocs, and the runs that used to stand in them |
 | [The first release](the-first-release.md) | The wheel, the licences, the dependencies and the OpenAPI file |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |

@@ -7,7 +7,7 @@ mod plan;
 mod stream;
 mod xml;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use seamline_model::{InputError, Pixels, Rect};
@@ -23,6 +23,9 @@ use plan::{Bands, Piece, Plan};
 /// The files that one mosaic keeps open, unless a pixel needs more.
 const OPEN_MAX: usize = 48;
 
+/// Files in a store are opened when a reader comes within so many pixels of them.
+const OPEN_AHEAD: u64 = 512;
+
 /// The index has at most this many cells along a side.
 const CELLS_ALONG_MAX: usize = 128;
 
@@ -34,6 +37,8 @@ struct Mosaic {
     block_store: BlockStore,
     /// The pieces that were read last, newest first.
     open: Mutex<VecDeque<(usize, Arc<Source>)>>,
+    /// The pieces that are being opened ahead of their use.
+    opening: Mutex<HashSet<usize>>,
 }
 
 /// What it takes to read some files, one after the other. See [`Source`].
@@ -64,7 +69,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
             index.entry((cell.top, cell.left)).or_default().push(number);
         }
     }
-    let mosaic = Mosaic { plan, cell, index, block_store, open: Mutex::default() };
+    let mosaic = Mosaic { plan, cell, index, block_store, open: Mutex::default(), opening: Mutex::default() };
     // Keys say a CRS exactly to the GeoTIFF that we write. This also shows early if a machine lacks the files.
     if !mosaic.plan.pieces.is_empty() {
         let first = &mosaic.file(0)?.header.georef;
@@ -73,7 +78,15 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
         }
     }
     let Needs { reading_bytes, stored_bytes, block_pixels } = needs;
-    Ok(Source { header, scales, version, reading_bytes, stored_bytes, block_pixels, values: Box::new(mosaic) })
+    Ok(Source {
+        header,
+        scales,
+        version,
+        reading_bytes,
+        stored_bytes,
+        block_pixels,
+        values: Box::new(Arc::new(mosaic)),
+    })
 }
 
 fn plan_of_vrt(place: &Place, block_store: &BlockStore) -> Result<(Plan, Needs), InputError> {
@@ -174,6 +187,22 @@ impl Mosaic {
         Ok(file)
     }
 
+    /// Opening a file in a store takes several round trips, which a reader should not wait for.
+    fn open_soon(self: &Arc<Self>, number: usize) {
+        let is_open = move |mosaic: &Mosaic| mosaic.open.lock().unwrap().iter().any(|(open, _)| *open == number);
+        if matches!(self.plan.pieces[number].place, Place::Path(_)) || is_open(self) {
+            return;
+        }
+        let mosaic = self.clone();
+        seamline_io::ahead::soon(move || {
+            if !is_open(&mosaic) && mosaic.opening.lock().unwrap().insert(number) {
+                // If it fails, its reader will see why.
+                let _ = mosaic.file(number);
+                mosaic.opening.lock().unwrap().remove(&number);
+            }
+        });
+    }
+
     /// The pieces that touch `rect`, from the lowest up.
     fn touching(&self, rect: Rect) -> Vec<usize> {
         let cells = rects::cells(rect, self.cell, self.cell).filter_map(|cell| self.index.get(&(cell.top, cell.left)));
@@ -233,7 +262,7 @@ impl Mosaic {
     }
 }
 
-impl Values for Mosaic {
+impl Values for Arc<Mosaic> {
     fn expect(&self, rect: Rect) {
         for number in self.touching(rect) {
             let piece = &self.plan.pieces[number];
@@ -242,6 +271,9 @@ impl Values for Mosaic {
             {
                 file.values.expect(piece.in_file(part));
             }
+        }
+        for number in self.touching(rect.grown(OPEN_AHEAD, self.plan.header.extent())) {
+            self.open_soon(number);
         }
     }
 

@@ -28,6 +28,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
 | [What learning learns](what-learning-learns.md) | Why the likelihood alone made the model worse |
 | [One objective for learning](one-objective-for-learning.md) | Why two inferences replaced the likelihood and its cap, how the scale is fixed, and what each setting was chosen on |
+| [A second pass at learning](a-second-pass-at-learning.md) | What was tried for plain RGB, groups, sparse annotations, blending and the guide's defaults |
 | [The step under a lag](the-step-under-a-lag.md) | How to move the weights on a gradient that is four rounds old |
 | [A lag that follows the scenes](a-lag-that-follows-the-scenes.md) | How long a lag hides a freeze, and who can afford one |
 
@@ -45,6 +46,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 |---|---|
 | [Reading model folders](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
 | [Publishing without a client](publishing-without-a-client.md) | Who makes the confidence and the blocks, and why a new leader may simply start again |
+| [What publishing and cold reads cost](publishing-and-cold-reads.md) | Where the time of a huge map's publishing goes, and why cold files still miss their bar |
 | [Reading rasters](reading-rasters.md) | What to do when a file's blocks are not our tiles |
 | [Decoding each block once](decoding-each-block-once.md) | Why real files cost three to twelve times the mosaic, and what waits where now |
 | [Hostile input](hostile-input.md) | How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write |

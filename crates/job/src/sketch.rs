@@ -1,7 +1,7 @@
 //! A small picture of any part of a saved result, at any scale, for a map to show.
 //!
-//! Each of its dots shows one pixel of the grid. Seen from afar every dot would lie in another tile, and a picture would
-//! cost gigabytes. Then squares of dots show the same pixel, so that no picture reads more than a fixed amount.
+//! Each of its dots shows one pixel of the grid. Seen from afar every dot would lie in another tile, and a picture
+//! would cost gigabytes. Then squares of dots show the same pixel, so that no picture reads more than a fixed amount.
 
 use std::ops::Range;
 
@@ -9,10 +9,8 @@ use seamline_model::{Rect, TileId, Tiling};
 use seamline_raster::NO_CLASS;
 use serde::Deserialize;
 
+use crate::backdrop::SIDE;
 use crate::{About, Task};
-
-/// A sketch has this many dots along each side.
-pub(crate) const SIDE: usize = 256;
 
 /// The most tiles along a side that one sketch reads, and the most values that it decodes unless one tile has more.
 const TILES_ALONG_MAX: usize = 32;

@@ -2,14 +2,18 @@
 //!
 //! Each region goes to the bucket of its earliest variable, and a bucket is packed into as few clusters as a limit on
 //! their entries allows. A cluster's other variables are its *head*, which goes on to a later bucket as a child region.
+//!
+//! Two clusters of one bucket must agree on the variable that they eliminate. If they share more than that, a
+//! *separator* makes them agree on all that they share, as in a join graph (Ihler, Flerova, Dechter and Otten 2012). It
+//! has no entropy of its own, so it only adds messages to minimise over, and the bound stays true.
 
 use std::collections::BTreeMap;
 
 use seamline_model::graph::{Piece, Table};
 
-use crate::frame::{Frame, Source};
-use crate::net::Kernel;
-use crate::projection::{Projection, entries};
+use crate::factor_graph::Kernel;
+use crate::projection::{Projection, entries, places};
+use crate::subproblem::{Source, Subproblem};
 
 /// So many of a bucket's clusters are tried for each region. A hub's bucket has thousands.
 const TRIED_MAX: usize = 32;
@@ -25,17 +29,24 @@ struct Cluster {
     is_closed: bool,
 }
 
+/// Two clusters of one bucket, and the variables that they share.
+struct Separator {
+    clusters: [usize; 2],
+    scope: Vec<u32>,
+}
+
 /// A tile's clusters in order of elimination, and its robust regions that are too large for any.
 pub(super) struct Buckets {
     clusters: Vec<Cluster>,
+    separators: Vec<Separator>,
     stars: Vec<usize>,
     /// The piece's variables, earliest first.
     order: Vec<u32>,
-    /// The entries of all clusters.
+    /// The entries of all clusters and of the separators' two messages.
     pub entries: u64,
 }
 
-/// A factor of the net, as a term `weight * entropy(variable | head)`.
+/// A cluster or a spoke, as a term `weight * entropy(variable | head)`.
 #[derive(Clone, Copy)]
 pub(super) struct Term {
     pub variable: u32,
@@ -43,7 +54,8 @@ pub(super) struct Term {
 }
 
 impl Buckets {
-    /// `turn` orders the piece's variables. A structured region is written out if it has at most `tabulated_max` entries.
+    /// `turn` orders the piece's variables. A structured region is written out if it has at most `tabulated_max`
+    /// entries.
     pub fn new(piece: &Piece, turn: impl Fn(u32) -> u64, limit: u64, tabulated_max: u64) -> Buckets {
         let size = |scope: &[u32]| entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
         let sorted = |mut scope: Vec<u32>| {
@@ -67,7 +79,7 @@ impl Buckets {
             }
         }
         let order = sorted((0..piece.variables.len() as u32).collect()).into_iter().rev().collect();
-        let mut buckets = Buckets { clusters: Vec::new(), stars, order, entries: 0 };
+        let mut buckets = Buckets { clusters: Vec::new(), separators: Vec::new(), stars, order, entries: 0 };
         while let Some((_, mut items)) = waiting.pop_first() {
             items.sort_by_key(|item| std::cmp::Reverse(size(&item.scope)));
             let first = buckets.clusters.len();
@@ -95,8 +107,26 @@ impl Buckets {
                     wait(&mut waiting, Cluster { scope, heads: vec![i], ..Cluster::default() });
                 }
             }
+            for later in first..buckets.clusters.len() {
+                if let Some(separator) = buckets.separator(first, later) {
+                    buckets.entries += 2 * size(&separator.scope);
+                    buckets.separators.push(separator);
+                }
+            }
         }
         buckets
+    }
+
+    /// Ties a cluster to that earlier one of its bucket, from `first` on, with which it shares the most.
+    fn separator(&self, first: usize, later: usize) -> Option<Separator> {
+        let is_open = |cluster: usize| !self.clusters[cluster].is_closed;
+        let between = |earlier: usize| {
+            let mut scope = self.clusters[later].scope.clone();
+            scope.retain(|variable| self.clusters[earlier].scope.contains(variable));
+            Separator { clusters: [earlier, later], scope }
+        };
+        let candidates = (first..later).take(TRIED_MAX).filter(|&earlier| is_open(earlier) && is_open(later));
+        candidates.map(between).filter(|separator| separator.scope.len() > 1).max_by_key(|it| it.scope.len())
     }
 
     /// The variable that each cluster or spoke eliminates.
@@ -106,41 +136,62 @@ impl Buckets {
     }
 
     /// Adds a factor for each cluster and spoke. Gives their terms, and the nodes in order of elimination.
-    pub fn build(&self, frame: &mut Frame<'_>) -> (Vec<Term>, Vec<usize>) {
-        let (piece, mut terms, mut head_nodes) = (frame.piece, Vec::new(), Vec::new());
+    pub fn build(&self, subproblem: &mut Subproblem<'_>) -> (Vec<Term>, Vec<usize>) {
+        let (piece, mut terms, mut head_nodes) = (subproblem.piece, Vec::new(), Vec::new());
         let mut before = vec![Vec::new(); piece.variables.len()];
-        for cluster in &self.clusters {
+        let mut separators = before.clone();
+        // Besides its own head and variable, a cluster holds these nodes, each over some of its variables.
+        let mut held: Vec<Vec<(u32, &[u32])>> = vec![Vec::new(); self.clusters.len()];
+        for Separator { clusters, scope } in &self.separators {
+            let size = entries(scope.iter().map(|&variable| piece.variables[variable as usize].labels));
+            let node = subproblem.add_node(size as u32, Source::Separator);
+            separators[scope[scope.len() - 1] as usize].push(node as usize);
+            clusters.iter().for_each(|&cluster| held[cluster].push((node, scope)));
+        }
+        for (cluster, mut held) in self.clusters.iter().zip(held) {
             let (&variable, head) = cluster.scope.split_last().expect("a cluster has two variables or more");
             let sizes: Vec<u32> =
                 cluster.scope.iter().map(|&variable| piece.variables[variable as usize].labels).collect();
-            terms.push(Term { variable, head_port: frame.net.ports.len() });
+            terms.push(Term { variable, head_port: subproblem.graph.ports.len() });
             let head_size = entries(sizes[..head.len()].iter().copied()) as u32;
-            head_nodes.push(if let &[single] = head { single } else { frame.add_node(head_size, Source::Nothing) });
-            if let (&[region], []) = (&cluster.regions[..], &cluster.heads[..])
+            head_nodes.push(if let &[single] = head {
+                single
+            } else {
+                subproblem.add_node(head_size, Source::Nothing)
+            });
+            if let (&[region], [], []) = (&cluster.regions[..], &cluster.heads[..], &held[..])
                 && let Table::Potts { cost } = piece.regions[region].table
             {
-                frame.add_potts(&cluster.scope, cost);
+                subproblem.add_potts(&cluster.scope, cost);
                 continue;
             }
-            let table = cluster.table(frame, &sizes);
-            frame.net.add_factor(Kernel::Dense(table));
-            frame.net.add_dense_port(head_nodes[head_nodes.len() - 1], &sizes, &(0..head.len()).collect::<Vec<_>>());
-            frame.net.add_dense_port(variable, &sizes, &[head.len()]);
+            let table = cluster.table(subproblem, &sizes);
+            subproblem.graph.add_factor(Kernel::Dense(table));
+            subproblem.graph.add_dense_port(
+                head_nodes[head_nodes.len() - 1],
+                &sizes,
+                &(0..head.len()).collect::<Vec<_>>(),
+            );
+            subproblem.graph.add_dense_port(variable, &sizes, &[head.len()]);
             for &earlier in &cluster.heads {
                 let scope = &self.clusters[earlier].scope;
-                let place =
-                    |variable| cluster.scope.iter().position(|other| other == variable).expect("it holds this head");
-                let places: Vec<usize> = scope[..scope.len() - 1].iter().map(place).collect();
-                frame.net.add_dense_port(head_nodes[earlier], &sizes, &places);
+                held.push((head_nodes[earlier], &scope[..scope.len() - 1]));
                 before[variable as usize].push(head_nodes[earlier] as usize);
             }
+            for (node, scope) in held {
+                subproblem.graph.add_dense_port(node, &sizes, &places(&cluster.scope, scope));
+            }
         }
-        let mut order: Vec<usize> =
-            self.order.iter().flat_map(|&v| before[v as usize].iter().copied().chain([v as usize])).collect();
+        // A separator comes after the bucket's heads. If it matched beliefs that are out of date, they would swing.
+        let mut order: Vec<usize> = self
+            .order
+            .iter()
+            .flat_map(|&v| before[v as usize].iter().chain(&separators[v as usize]).copied().chain([v as usize]))
+            .collect();
         for region in self.stars.iter().map(|&region| &piece.regions[region]) {
             let Table::Robust { cost, cap } = region.table else { unreachable!("only robust regions are stars") };
-            let first_port = frame.net.ports.len();
-            order.push(frame.add_star(region, cost, cap) as usize);
+            let first_port = subproblem.graph.ports.len();
+            order.push(subproblem.add_star(region, cost, cap) as usize);
             // Each spoke has a port at its member, and then one at the centre.
             let spokes = region.scope.iter().zip((first_port + 1..).step_by(2));
             terms.extend(spokes.map(|(&variable, head_port)| Term { variable, head_port }));
@@ -151,12 +202,13 @@ impl Buckets {
 
 impl Cluster {
     /// The sum of its regions' tables.
-    fn table(&self, frame: &mut Frame<'_>, sizes: &[u32]) -> u32 {
+    fn table(&self, subproblem: &mut Subproblem<'_>, sizes: &[u32]) -> u32 {
         let mut sum = vec![0; entries(sizes.iter().copied()) as usize];
-        for region in self.regions.iter().map(|&region| &frame.piece.regions[region]) {
-            let table = frame.table(region);
-            Projection::between(&self.scope, sizes, &region.scope).spread(&frame.net.tables[table as usize], &mut sum);
+        for region in self.regions.iter().map(|&region| &subproblem.piece.regions[region]) {
+            let table = subproblem.table(region);
+            Projection::between(&self.scope, sizes, &region.scope)
+                .spread(&subproblem.graph.tables[table as usize], &mut sum);
         }
-        frame.add_table(sum)
+        subproblem.add_table(sum)
     }
 }

@@ -3,17 +3,21 @@
 //! Each district chooses both for itself. It eliminates its inner variables first, and those that it shares with other
 //! districts last and by their numbers, so that all the districts' orders are parts of one order of the whole graph.
 
-use seamline_model::graph::{Header, Piece};
+use seamline_model::graph::{Header, Piece, Region, Table};
 use serde::{Deserialize, Serialize};
 
 use super::buckets::Buckets;
 use super::order;
 use crate::district::{self, District, Districts};
+use crate::projection::entries;
 use crate::ties::TABULATED_MAX;
 
+/// A district's clusters may have so many times the entries of its regions. That is a share and not a number, so a
+/// model gets the same clusters alone as it does within a larger one.
+const GROWTH_MAX: u64 = 48;
 /// The most entries in all of a district's clusters, if they give the exact answer in one sweep, and if they do not.
 const EXACT_ENTRIES_MAX: u64 = 1 << 22;
-const ENTRIES_MAX: u64 = 1 << 19;
+const ENTRIES_MAX: u64 = 3 << 20;
 /// No tile has more than so many times its even share of those.
 const UNEVENNESS_MAX: u64 = 8;
 
@@ -74,10 +78,12 @@ impl Plan {
         let fills = order::least_fill(&district.joined, &is_shared);
         let by_fill = order::shared_last(&district.joined, &is_shared, |variable| fills[variable]);
 
-        let budget = entries_max(district.joined.own as u64);
-        let tile_budget = UNEVENNESS_MAX * budget / district.pieces.len() as u64;
+        let given: u64 = district.own_regions().map(|region| plain_entries(&district.joined, region)).sum();
+        let budget = entries_max(district.joined.own as u64).min(GROWTH_MAX * given);
+
         let is_lone_tile = district.pieces.len() == 1 && district.is_isolated();
         let unsplit_budget = if is_lone_tile { EXACT_ENTRIES_MAX.max(budget) } else { budget };
+        let tile_budget = UNEVENNESS_MAX * unsplit_budget / district.pieces.len() as u64;
         let mut best = Plan::new(district, &by_fill, ClusterSizes::least(header));
         for turns in [by_fill, by_number] {
             for merged_max in [0].into_iter().chain((3..=EXACT_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits)) {
@@ -127,7 +133,8 @@ impl Plan {
         let piece = header.largest;
         // Each region may have a table of its own, and heads that add up to as much again.
         let least = 2 * piece.regions * piece.table_max.max(ClusterSizes::least(header).tabulated_max);
-        let budget = entries_max(piece.own * districts.tiles_max());
+        let given = (piece.regions * piece.table_max + piece.link_labels) * districts.tiles_max();
+        let budget = entries_max(piece.own * districts.tiles_max()).min(GROWTH_MAX * given);
         // Districts differ in size by a tile.
         let kept = least.max(budget.min(UNEVENNESS_MAX * budget / (districts.tiles_max() - 1).max(1)));
         let can_be_alone = districts.tiles_max() <= 2;
@@ -138,6 +145,14 @@ impl Plan {
 /// The budget of a district with so many variables. Only a tile that the user has made large has more than the usual.
 fn entries_max(variables: u64) -> u64 {
     ENTRIES_MAX * (variables / district::VARIABLES_MAX).max(1)
+}
+
+/// The entries that passing a region's messages costs, if it shares its cluster with nothing.
+fn plain_entries(piece: &Piece, region: &Region) -> u64 {
+    match region.table {
+        Table::Dense(_) => entries(piece.sizes(region)),
+        Table::Potts { .. } | Table::Robust { .. } => piece.sizes(region).map(u64::from).sum(),
+    }
 }
 
 /// For each variable of a piece, whether a region joins it to another piece.

@@ -10,7 +10,7 @@
 | Landsat's usual blocks; Pines and the synthetic scenes with the seeds 7001 and 8113 | Other blocks of Landsat; the seeds 100 to 103, and 7 and 8 |
 
 **One choice did look at the test scenes.** A sample of 4,096 windows in place of 1,024 gained 1.8 points of mean IoU from RGB, and changed nothing on the network's validation scenes. On `dubai-network/test` it then gave 0.682, and 0.688 with fewer hidden units,
-where the earlier learner had 0.698. We went back to 1,024. So `test` was scored three more times, and its figure is the best of three. The spread of 1.6 points is probably what another sample does by chance, and unseen scenes should be expected to fall anywhere in it.
+where the earlier learner had 0.698. We went back to 1,024 in 90410ae. So `test` was scored three more times, and its figure is the best of three. The spread of 1.6 points is probably what another sample does by chance, and unseen scenes should be expected to fall anywhere in it.
 
 ## The results
 | | Before | Now | Bar |
@@ -20,8 +20,8 @@ where the earlier learner had 0.698. We went back to 1,024. So `test` was scored
 | Indian Pines | 0.723, 0.730 | 0.722, 0.741 | 0.72 |
 | What groups add on Dubai, in points | 10.0, 8.9 | 7.3, 7.4: **missed, and by more** | 10 |
 | The same on Landsat | 1.8, -1.6 | 1.0, and just below -1.0: **one miss** | -1 |
-| Training time against 9374bb4, where half of the pixels are annotated in patches | 3 to 6 | SPARSE | 3 |
-| The same where 30% are annotated as single points | 3.2 to 3.7 | 3.3, 3.6: **missed** | 3 |
+| Training time against 9374bb4, where half of the pixels are annotated in patches | 3 to 6 | 2.7, 2.9, 2.9 and 3.8: **one miss** | 3 |
+| The same where 30% are annotated as single points | 3.7 | 3.3, 3.6: **missed** | 3 |
 
 Accuracy on the synthetic scenes is between 0.2 points lower and 0.4 higher than at 9374bb4.
 
@@ -55,7 +55,7 @@ Mean IoU with groups, as the mean of three or four draws of scribbles. Scribbles
 | A preference for the middle decay | 0.505, and Landsat 3 points worse | 0.484 |
 
 Draws of scribbles differ by up to 8 points, which is more than any of these. What we kept gained on one split, did nothing on the other, and lost a point with groups on the one reported draw that we compared; scribbles alone gained 1.6 points there, and that counts against the bar too.
-Over all the splits, groups add 7 to 11 points. Two thirds of the remaining errors are *between* groups, so a better classifier would help more than a better use of the scribbles.
+Over all the splits, groups add 7 to 11 points. In the run that we looked at, four fifths of the remaining errors are *between* groups, so a better classifier would help more than a better use of the scribbles.
 
 ## Sparse annotations
 Two inferences over twice the pixels for 1.7 times the rounds make the factor of six. No one function stands out in a profile.

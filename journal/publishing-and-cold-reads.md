@@ -35,7 +35,7 @@ The rest of the gain is fused multiplications, and libdeflate with a predictor o
 We had thought that reading and solving did not overlap. A log of the requests shows that they do: about nine are under way at all times. What is left has two parts.
 
 - **Two nodes read the blocks along their common border,** since each needs a strip of the other's tiles, and so do nodes that borrow tiles at the end. One node alone reads each block 1.01 times. The excess falls with the side of a node's share, so at full size it should be about a tenth.
-- **Opening the input takes about 110 round trips in a row,** or 3 s here. Opening a mosaic's files ahead saved 6% at 100 ms a request.
+- **Opening the input takes about a hundred round trips in a row,** or 3 s here. Opening a mosaic's files ahead saved 6% at 100 ms a request.
 
 On a disk, `benches/cold_files.py --size 2560` took 3.3, 3.8 and 4.7 s, against 3.5, 3.6 and 3.8 s at 9374bb4, alternately. Fetching the strengths ahead did not show. The disk's own time varied from 0.5 to 15 s, so the ratios, from 0.3 to 2.2, mean little.
 That benchmark empties the page cache every second, and with it what was fetched ahead, so we read each byte 1.4 times where the old program read it 1.2 times. None of this was run on separate machines.

@@ -2,7 +2,7 @@
 
 use seamline_model::{InputError, Label, Rect, Scene, UNLABELED};
 
-use crate::classes::FEW_LABELS;
+use crate::config::FEW_LABELS;
 use crate::evidence::{AllowedClasses, Position};
 
 /// An unlabeled pixel is part of the model if an annotation lies within so many rows and columns of it. Pixels further

@@ -34,6 +34,7 @@ The classifier of single pixels with the first strengths, as mean IoU:
 
 The last two lost because cross-validation then chose another decay, and that was the real finding: **its choices are close calls with large stakes.** On the network's logits the discriminant made 20.5% errors and the perceptron 20.2%,
 yet the perceptron is 3 points better on new scenes. With another sample the discriminant won. A fold holds out whole mosaics, which flatters the simpler model. So with plenty of examples a discriminant must now win by a tenth.
+With few it is the other way round: on a small synthetic set a perceptron won by 4% of the errors, and was then 4 points less accurate. Two tests of warm starts caught that.
 That showed a second fault at once: the perceptron lost a class with one small polygon among two million pixels. Every class is now at least one in 200 of its examples.
 
 **Training stopped too early.** From RGB it ended in round 16, at an objective of 0.238, where round 44 has 0.220. The estimate of an unsettled early round had been too low, and looked like a plateau. Convergence is now judged by the reported objective, which adds the disagreement.

@@ -27,9 +27,10 @@ const GAIN_MIN: f64 = 0.01;
 /// With fewer examples for each weight, held-out runs are too much like the others to show what a perceptron has learned
 /// by heart, and it is no candidate.
 const ENOUGH_EXAMPLES: usize = 4;
-/// With so many, a discriminant's errors count this much more. A fold holds out whole areas, which flatters the simpler
-/// classifier: the final one will have seen them all.
+/// A close call goes to a perceptron if there are so many, and else to a discriminant. Folds hold out whole areas, so with
+/// plenty of examples they flatter the simpler classifier; with few they are noisy, and the simpler one is safer.
 const PLENTY_OF_EXAMPLES: usize = 16;
+/// The errors of the other kind count so many times.
 const HANDICAP: f64 = 1.1;
 /// Calibration expects this share of the annotations to be arbitrary.
 const OUTLIERS: f64 = 0.1;
@@ -85,11 +86,10 @@ impl Start {
                 validation.add(examples, &held_out, &hidden, &classes, allowed_classes, isa);
             }
         }
-        let loss = |(candidate, validation): &(Classifier, Validation)| match candidate {
-            Classifier::Discriminant { .. } if examples_per_weight >= PLENTY_OF_EXAMPLES => {
-                HANDICAP * validation.error_rate()
-            }
-            _ => validation.error_rate(),
+        let loss = |(candidate, validation): &(Classifier, Validation)| {
+            let is_perceptron = matches!(candidate, Classifier::Perceptron { .. });
+            let is_favoured = is_perceptron == (examples_per_weight >= PLENTY_OF_EXAMPLES);
+            if is_favoured { validation.error_rate() } else { HANDICAP * validation.error_rate() }
         };
         let (classifier, held_out) = candidates
             .into_iter()

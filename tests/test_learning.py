@@ -246,7 +246,7 @@ def test_codes_go_in_and_come_out_by_the_legend(small, folder, trained, tmp_path
     assert (jobs.label(scene, *weights, "--pins", tmp_path / "pins.png").labels == 22).all()
 
 
-def test_weights_follow_their_classes_into_a_legend_of_another_order(small, folder, tmp_path):
+def test_weights_follow_their_classes_into_a_legend_of_another_order(small, folder, trained, tmp_path):
     codes = np.array([111, 211, 255, 311, 312, 523] + [65535] * 250, np.uint16)
     scenes = write([(features, codes[annotations]) for features, annotations in small[0]], tmp_path / "scenes")
     classes = [{"name": f"c{c}", "value": int(codes[c])} for c in range(LABELS)]

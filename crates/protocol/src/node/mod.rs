@@ -8,13 +8,13 @@ use bytes::Bytes;
 
 use crate::api::{ClusterIdentity, Config, JobState, JobStatus, Membership, Users};
 use crate::control::election::Election;
-use crate::control::follower::{CROWD, Follower};
+use crate::control::follower::{CROWD, Follower, gap};
 use crate::control::leader::{Leader, Snapshot};
 use crate::control::leadership::Leadership;
 use crate::control::stalls::Stalls;
 use crate::gateway::fetch::Fetcher;
 use crate::gateway::front::{Front, Situation};
-use crate::job::ledger::Part;
+
 use crate::job::result::reports_in;
 use crate::log::blobs::Blobs;
 use crate::log::replica::Replica;
@@ -307,10 +307,12 @@ impl Node {
             self.worker.offer_sums(&mut self.cx, &self.world, &mut self.programs, leader);
         }
         self.cx.is_busy = self.worker.is_busy();
+        self.cx.report_gap = gap(&self.cx, self.world.view.members.len());
         if self.report_due().is_some_and(|due| due <= self.cx.now) {
             self.report();
         }
         self.lead();
+        self.world.decisions.write(&mut self.storage);
         let stranded = self.stranded();
         let cx = &mut self.cx;
         let situation = Situation {
@@ -336,7 +338,7 @@ impl Node {
             if self.leaving || leader.should_hand_over(&self.cx) {
                 leader.abdicate(&mut self.cx);
             }
-            leader.flush(&mut self.cx, &mut self.programs);
+            leader.flush(&mut self.cx, &mut self.programs, &mut self.world.decisions);
             if !self.cx.config.is_alone() || !self.commit_alone() {
                 break;
             }
@@ -369,9 +371,7 @@ impl Node {
         if let Some(users) = changes.users {
             self.world.mirror.merge_users(&mut self.storage, users);
         }
-        for mut delta in changes.deltas {
-            // The mirror sheds rounds by itself.
-            delta.parts.retain(|part| !matches!(part, Part::Round(_, saved) if saved.is_shed));
+        for delta in changes.deltas {
             self.world.mirror.apply(&mut self.storage, &delta);
             self.reconcile(delta.job);
         }
@@ -427,6 +427,7 @@ impl Node {
         }
         self.leader.iter_mut().for_each(|leader| leader.tick(cx));
         world.mirror.tick(storage);
+        world.decisions.tick(cx, &world.view, &world.mirror, storage, self.follower.leader());
         self.programs.tick(cx, world);
         self.worker.tick(cx, world);
         self.replica.tick(cx, world, storage);
@@ -449,6 +450,7 @@ impl Node {
         let has_news = !self.replica.changed.is_empty()
             || !self.replica.results.changed.is_empty()
             || !self.world.mirror.changed.is_empty()
+            || self.world.decisions.changed
             || self.programs.changed
             || (self.worker.changed && !self.cx.config.is_alone())
             || self.disk_error().is_some() != self.reported_disk_error;
@@ -456,11 +458,14 @@ impl Node {
     }
 
     fn report(&mut self) {
-        (self.programs.changed, self.worker.changed) = (false, false);
+        self.programs.changed = false;
+        self.worker.changed = false;
+        self.world.decisions.changed = false;
         self.reported_disk_error = self.disk_error().is_some();
         let report = Report {
             loads: self.worker.loads(&self.cx, &self.world),
             appetite: self.worker.appetite(&self.world),
+            decisions: self.world.decisions.durable(&self.storage),
             input_errors: self.programs.errors(),
             disk_error: self.disk_error().cloned(),
             disk_used: self.storage.bytes() + self.blobs.bytes() + self.cx.spilled_bytes,

@@ -20,7 +20,7 @@ const RISE: f64 = 1e-4;
 /// An objective this many times the best means that the weights have run away.
 const DIVERGED: f64 = 1e3;
 /// The weights have settled once so many rounds, or two lags if that is more, have gained next to nothing.
-const SETTLING: Round = 8;
+const SETTLING: Round = 6;
 /// That is this part of the tolerance.
 const GAIN_MIN: f64 = 0.25;
 
@@ -237,10 +237,10 @@ impl Trainer {
         let span = SETTLING.max(2 * self.schedule.lag);
         let least = |rounds: Range<Round>| {
             let reported = rounds.filter(|&ago| ago < round).filter_map(|ago| recall(history, ago));
-            reported.fold(f64::INFINITY, |least, then| least.min(then.objective))
+            reported.fold(f64::INFINITY, |least, then| least.min(then.now.report.objective))
         };
-        let level = least(1..span).min(state.objective) + GAIN_MIN * tolerance;
-        let has_settled = state.objective < level && least(span..2 * span) < level;
+        let level = least(1..span).min(report.objective) + GAIN_MIN * tolerance;
+        let has_settled = report.objective < level && least(span..2 * span) < level;
         round > 0 && report.disagreement <= tolerance && (has_settled || report.gradient <= tolerance)
     }
 

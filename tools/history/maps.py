@@ -1,4 +1,5 @@
 """Maps that jobs publish by themselves: how a reader sees one, and what is promised of it."""
+import bisect
 import collections
 import gzip
 import json
@@ -67,13 +68,14 @@ def a_map_is_whole_and_the_latest(record, reference):
     jobs = {(entry["user"], entry["key"]): job for job, entry in record.admissions}
     done = record.first_seen_done()
     for look in record.of("look"):
+        earlier = orders[look["out"]]
         allowed = {None}
-        for order in orders[look["out"]]:
-            job = jobs.get((order["user"], order["key"]))
-            if job and order["ended"] < look["ended"]:
-                if done[job] < look["began"]:
-                    allowed.clear()
+        for place in reversed(range(bisect.bisect(earlier, look["ended"], key=lambda order: order["ended"]))):
+            if job := jobs.get((earlier[place]["user"], earlier[place]["key"])):
                 allowed.add(reference.maps(record.works[job], Path(look["out"]).suffix)[look["layer"]])
+                if done[job] < look["began"]:
+                    allowed.remove(None)
+                    break
         if look["map"] not in allowed:
             yield f"{look['out']} does not hold the latest job's {look['layer']}, whole", look
 

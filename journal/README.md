@@ -92,7 +92,6 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [What ended jobs cost](what-ended-jobs-cost.md) | Attempts on the leader's memory and on the time of a takeover |
 | [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
 | [Crashes and stutters](crashes-and-stutters.md) | How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent |
-| [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |
@@ -114,5 +113,6 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [The first release](the-first-release.md) | The wheel, the licences, the dependencies and the OpenAPI file |
 | [The time of the build](the-time-of-the-build.md) | Why a newcomer waited five minutes |
 | [The time of `make test`](the-time-of-make-test.md) | Where it goes |
+| [A stranger's reading](a-strangers-reading.md) | Which words and steps stopped a reader who knew the fields and not the project |
 | [The simplifying pass](simplifying.md) | What a second reading removed, and the bugs that it found |
 | [One typed layer](one-typed-layer.md) | What six programs can share, and why four seam protocols stay apart |

@@ -2,9 +2,14 @@
 //!
 //! # The dual
 //!
-//! A labeling `x` has the energy `sum_p cost_p(x_p) + sum_e w_e * penalty(x_first, x_second)`, which is to be minimised.
-//! Let each pixel `p` leave a vector `a_pe` over its labels with each of its edges `e`. This *reparametrisation* changes no
-//! labeling's energy, and no labeling can beat the sum of the terms' own minima:
+//! A labeling `x` has the energy `sum_p cost_p(x_p) + sum_e w_e * penalty(x_first, x_second)`, which is to be
+//! minimised. The edges join each pixel to its four neighbours. An edge's *first* pixel is its left or upper one, and
+//! `w_e` is its *strength*. Clients see the *score* instead, which is a constant, the *ceiling*, less the energy. So
+//! the lower bound on the energy that is computed here is reported as an upper bound on the score.
+//!
+//! Let each pixel `p` move a vector `a_pe` of costs, one for each label, from its own term to that of each of its edges
+//! `e`. This *reparametrisation* changes no labeling's energy, and no labeling can beat the sum of the terms' own
+//! minima:
 //!
 //! ```text
 //! bound(a) = sum over pixels p of      min over x of     cost_p(x) - sum over e of a_pe(x)
@@ -16,9 +21,14 @@
 //!
 //! # Inside a tile, and across a seam
 //!
-//! A tile is a subproblem of the dual decomposition (Komodakis, Paragios and Tziritas 2011). Inside it, TRW-S raises the
-//! bound by exact block steps (Kolmogorov 2006, figure 3). An edge across a seam has the vector `a` from one tile and `b`
-//! from the other. Each has one writer, so the bound holds for *any* two records, however long either tile has slept.
+//! A *tile* is a fixed rectangle of pixels, and a subproblem of the dual decomposition (Komodakis, Paragios and
+//! Tziritas 2011). Inside it, TRW-S raises the bound by exact steps of block coordinate ascent (Kolmogorov 2006, figure
+//! 3). A *seam* is the set of edges between two tiles. Each of them has the vector `a` from one tile and `b` from the
+//! other.
+//!
+//! A job runs in *rounds*. In each, a tile either *sleeps*, and changes nothing, or leaves a new *record*, which holds
+//! its labels and its vectors for its seams. The dual has no constraint that ties `a` to `b`, and each has one writer.
+//! So the bound holds for *any* two records of two neighbours, however long either has slept.
 //!
 //! With `send(b)(x) = min over y of w * penalty(x, y) + b(y)`, a tile begins its round by adding a *multiplier* to the
 //! costs of its border pixel, in place of `-a`:
@@ -30,24 +40,38 @@
 //! ```
 //!
 //! Under any of them the edge's term and the pixel's together lose nothing, as in the edge update of MPLP++ (Tourani,
-//! Shekhovtsov, Rother and Savchynskyy 2018, section 4). After round 1, tiles work by turns, as the squares of a
-//! chessboard, and the one that works takes all. So this is block coordinate ascent too.
+//! Shekhovtsov, Rother and Savchynskyy 2018, section 4). In round 1 all tiles work at once: a seam's first tile holds a
+//! guess at `a` and gives, and the other takes. After that, tiles work on their pixels by turns, as the black and the
+//! white squares of a chessboard, and the one that works takes all. So this is block coordinate ascent too. Sharing is
+//! used only on the coarse cells described below, where neighbours work in the same round.
 //!
 //! # The rounds
 //!
-//! In each round, each tile does the first of these that applies:
+//! The *tolerance* is the duality gap, relative to the bound, at which the job may end. A *flat area* is one where the
+//! scores hardly tell some labels apart, such as a cloud or a sea. Messages cross it too slowly, so it is first solved
+//! on *cells*, which are squares of pixels that must all take one label.
+//!
+//! Round 0 only gives each tile an empty record. In each later round, each tile does the first of these that applies:
 //!
 //! ```text
 //! in round 1                    guess its seams' multipliers from narrow strips, and solve its pixels
-//! if it has a wide flat area    solve it with its neighbours on cells of 16, then 8, then 4 pixels,
-//!                               and lift those multipliers and labels to its pixels
+//! if it has a wide flat area and too much gap, or joins a neighbour that has,
+//!                               solve that area with its neighbours on cells of 16, then 8, then 4 pixels a side,
+//!                               over many rounds, and then lift those multipliers and labels to its pixels
 //! if its neighbourhood has more than its share of the gap, and is still closing it,
 //!                               take the seams' multipliers on its turn, and solve its pixels again
 //! otherwise                     sleep
 //! ```
 //!
-//! The job ends when the sum of the tiles' gaps is within the tolerance, which for most is in round 1, or when all sleep.
-//! A flat area is one where the scores hardly tell some labels apart, such as a cloud or a sea.
+//! The job ends when the sum of the tiles' gaps is within the tolerance, which for most jobs is in round 1, or when all
+//! tiles sleep, or at the round limit. A job that is within the tolerance still waits for any flat area that is owed
+//! its solution on cells.
+//!
+//! # Where to read on
+//!
+//! There is no loop over the rounds in this crate. A runtime calls each tile once in a round (`advance` in
+//! `labeling::tile`), adds up the tiles' `partial_sums`, and gives the total to the `policy`, which says whether to go
+//! on. [`Lockstep`](seamline_model::Lockstep) is the plainest such runtime.
 //!
 //! [`Labeling`] is the whole solver, as a [`Program`](seamline_model::Program). Read it from the top down:
 //!

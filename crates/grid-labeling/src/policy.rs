@@ -1,7 +1,12 @@
 //! What a round adds up to, what is reported of it, and what the tiles are told next.
 //!
+//! The controller in `seamline_model` calls this policy once in each round, with the total of all tiles'
+//! [`PartialSums`]. The policy keeps the best labeling and the best bound so far, which may come from different rounds.
+//! What it tells the tiles is a [`Directive`], which reaches them [`LAG`] rounds later.
+//!
 //! A job has *converged* when its gap is within the tolerance and no flat area is still owed its attempt from coarse to
-//! fine. It has *stalled* when no tile has any work left to do.
+//! fine. It has *stalled* when no tile has any work left to do or, if the user has set a patience, when the gap has not
+//! fallen by a twenty-fifth in that many rounds.
 
 use seamline_model::controller::{Assessment, Policy, Standing, Sum};
 use seamline_model::report::{self, Digest, Status};
@@ -18,10 +23,11 @@ const IDLE_ROUNDS: Round = 2;
 /// The tolerance of the tiles is halved at most this many times.
 const HALVINGS_MAX: usize = 3;
 
-/// The sums of some tiles for one round. Energies are in the job's units.
+/// The sums of some tiles for one round. Energies are in the job's fixed-point units, which are `2^-shift` of the
+/// model's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PartialSums {
-    /// In the model's units.
+    /// The score that a labeling of energy 0 would have. This alone is in the model's units.
     pub ceiling: i128,
     pub energy: i128,
     /// A lower bound on the energy.
@@ -31,12 +37,13 @@ pub struct PartialSums {
     pub retired_gap: i128,
     /// Whether a flat area is still owed its attempt from coarse to fine.
     pub is_attempt_owed: bool,
-    /// The pixels of the tiles with a flat area, and the allowance that is left unused away from those.
+    /// The pixels of the tiles that have a flat area.
     pub flat_pixels: u64,
+    /// How much more gap the tolerance would allow, in the tiles that have no flat area in or beside them.
     pub surplus: i128,
-    /// The worst tile. In one tile's sums, that tile.
+    /// The tile with the largest gap relative to its bound. In one tile's sums, that tile.
     pub worst: TileGap,
-    /// Sums over all rounds so far.
+    /// This and the next two are sums over all rounds so far. A step is a visit, or a round on cells.
     pub steps: u64,
     pub border_bytes: u64,
     pub pixel_sweeps: u64,
@@ -81,6 +88,7 @@ impl Sum for PartialSums {
     }
 }
 
+/// What the policy remembers from one round to the next.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct State {
     /// The best labeling's round and sums.
@@ -99,7 +107,12 @@ pub struct State {
 }
 
 impl State {
-    /// Shares out round 1's surplus, and asks the tiles for more if what they do by themselves has not met the gap.
+    /// Updates the directive in two ways.
+    ///
+    /// After round 1, the gap that the other tiles were allowed and did not use is granted to those with flat areas.
+    /// Later, if all tiles have gone to sleep, each tile's allowance is halved. That wakes tiles that can still
+    /// improve, to make up for those that retired in debt. It is not tried if the retired tiles' gap alone breaks the
+    /// tolerance.
     fn direct(&mut self, round: Round, sums: &PartialSums, tolerance: f64) {
         if round == 1 && sums.flat_pixels > 0 {
             self.directive.gap_for_flat_pixel = sums.surplus.max(0) as f64 / sums.flat_pixels as f64;
@@ -138,7 +151,7 @@ impl Policy for LabelPolicy {
         if round == 0 {
             return Assessment::default();
         }
-        // The optimum is a whole number, so a bound on it may be rounded up.
+        // The model's costs are integers, and so is its least energy. So a lower bound on that may be rounded up.
         let bound = -(-sums.bound >> self.shift);
         if round == 1 || bound >= state.bound {
             (state.bound, state.bound_round) = (bound, round);
@@ -146,6 +159,7 @@ impl Policy for LabelPolicy {
         if round == 1 || sums.energy <= state.best.energy {
             (state.best, state.best_round) = (*sums, round);
         }
+        // This is the absolute duality gap. The assertion's message speaks of scores, as clients do.
         let excess = (state.best.energy >> self.shift) - state.bound;
         assert!(excess >= 0, "a bound is below a score");
         let is_within = self.gap(state).is_some_and(|gap| gap <= self.config.tolerance);

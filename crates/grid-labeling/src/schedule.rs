@@ -1,4 +1,8 @@
 //! The solver's parameters. They are the same for every model, and in tests.
+//!
+//! This module holds the numbers, and `wake` applies them to choose what a tile does in a round. A *sweep* is a forward
+//! and a backward pass of TRW-S. A *block* is 16 x 16 pixels of a tile. A tile's *debt* is the amount by which the gap
+//! in and around it exceeds what the tolerance allows there.
 
 use seamline_model::{Round, Side};
 
@@ -12,27 +16,30 @@ use crate::trust::Trust;
 /// solved on ever smaller cells, and it ends with a visit, the *lift*.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Schedule {
-    /// Round 1, which is all that most tiles need.
+    /// The effort of round 1, which is all that most tiles need.
     pub first_visit: Effort,
-    /// The sweeps of the strip from which a seam's multipliers are first guessed, and the bits that the guess keeps.
+    /// Before its first visit, a tile guesses each seam's multipliers by solving a narrow strip that lies over the
+    /// seam. These are the sweeps of that strip, and the bits of precision that the guess keeps.
     pub guess_sweeps: u32,
     pub guess_bits: u32,
     /// Whether the tolerance is so small that the seams alone may break it, so that every tile expects a second visit.
     pub is_tight: bool,
     /// How many times the gap on its seams counts in a tile's debt.
     pub seam_weight: i64,
-    /// The visit that ends an attempt.
+    /// The effort of the visit that ends an attempt.
     pub lift: Effort,
-    /// Any other visit, while the tile makes progress.
+    /// The effort of any other visit, while the tile makes progress.
     pub later_visit: Effort,
-    /// One after it has made none. What is left is then mostly in the labels, so it sweeps less and moves more.
+    /// The effort of a visit after the tile has made no progress. The gap that is left is then mostly the fault of the
+    /// labels and not of the bound, so the visit sweeps less and spends more on improving the labels.
     pub stuck_visit: Effort,
 
-    /// A tile makes progress when its debt falls by a part that is this many times its relative gap, within these
-    /// limits. A gap of several percent that does not fall fast is one that the relaxation cannot close.
+    /// A tile makes progress when its debt falls by the fraction `progress_factor * gap / energy`, clamped to
+    /// `progress_limits`. So a larger gap has to fall faster: one of several percent that does not is taken to be one
+    /// that the LP relaxation cannot close.
     pub progress_factor: f64,
     pub progress_limits: [f64; 2],
-    /// An area retires after this many rounds without any.
+    /// A tile *retires*, and sleeps although it is in debt, after this many rounds without progress in or near it.
     pub patience: Round,
     /// Each phase of [rounding across tiles](Self::trust) ends with so many rounds of plain descent.
     pub descent_rounds: Round,
@@ -41,15 +48,18 @@ pub(crate) struct Schedule {
     pub wide_blocks: usize,
     /// A tile can join its neighbours' attempt if this many edges of its seams are flat.
     pub flat_edges: usize,
-    /// For each of [`CELLS`].
+    /// How an attempt works on each size of cell in [`CELLS`], coarsest first.
     pub levels: [Level; CELLS.len()],
-    /// A tile on the coarsest level has news if its gap has fallen by this part, or has doubled.
+    /// A tile on the coarsest level has *news* if its gap has fallen by this fraction, or has doubled. News is a sign
+    /// that messages are still crossing the area, so it prolongs that level.
     pub coarse_progress: f64,
-    /// It has none if its gap is within this many times the tolerance: cells are too coarse for that to say much.
+    /// A tile has no news if its gap is within this many times the tolerance, since cells are too coarse for so small a
+    /// gap to say much.
     pub coarse_leeway: f64,
     /// After news it stays on that level for so many rounds, and so do the tiles that hear of it in time.
     pub news_rounds: u32,
-    /// On the finer levels, in the lift and for `held_visits` after it, labels hold together with this trust.
+    /// On the finer levels, in the lift and for `held_visits` after it, a tile gives its neighbours' labels this weight
+    /// when it chooses its own. That keeps the tiles of one area from changing their label one by one.
     pub held_trust: Trust,
     pub held_visits: u32,
 }
@@ -57,28 +67,35 @@ pub(crate) struct Schedule {
 /// What one call of [`solve`](crate::solve::solve) aims at, and may spend.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Effort {
-    /// The local gap at which it ends, as a part of what the tolerance allows. The rest is left for the seams.
+    /// The solve ends once its local gap is within this fraction of what the tolerance allows. The rest is left for the
+    /// seams.
     pub aim: f64,
     /// The sweeps before the labeling is first rounded and evaluated.
     pub opening_sweeps: u32,
     /// Its budget, in sweeps of the whole subproblem.
     pub sweeps: u32,
-    /// Whether it takes the dear steps too: it sweeps every block, and widens every palette that has some of the gap.
+    /// Whether it takes the expensive steps too. It then begins with every block awake, and after the first evaluation
+    /// widens the palette of every block that has more than an even share of the gap that is aimed at.
     pub is_thorough: bool,
     pub moves: Moves,
-    /// The rows of blocks in a [sliding band](crate::subproblem::Subproblem::sweep_in_bands), if it sweeps in those. That suits noise, but
-    /// not a gap that has to travel.
+    /// The rows of blocks in a [sliding band](crate::subproblem::Subproblem::sweep_in_bands), if it sweeps in those. A
+    /// band stays in the cache, but carries messages only a short way. That suits noise, and not a gap that only
+    /// messages from far away can close.
     pub band_rows: Option<usize>,
 }
 
-/// How the labeling is improved. Under each, expansion moves end the work if only a small area is left in trouble.
+/// How the labeling is improved. A *rounding* is a labeling that is read off the present messages.
+///
+/// Under each variant, a solve that misses its aim ends with expansion moves if at most an eighth of the blocks are
+/// awake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Moves {
-    /// It takes from each rounding the connected areas that are better.
+    /// The labeling takes from each rounding the connected areas that are better.
     Quick,
-    /// Each rounding is improved row by row and column by column, and fused with it by a minimum cut.
+    /// Each rounding is improved row by row and column by column, and fused with the labeling by a minimum cut.
     Lines,
-    /// Each rounding is fused with it by a minimum cut, and expansion moves end the work over any area.
+    /// Each rounding is fused with the labeling by a minimum cut, and the expansion moves are made however many blocks
+    /// are awake.
     Expansions,
 }
 
@@ -86,7 +103,7 @@ pub(crate) enum Moves {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Level {
     pub rounds: u32,
-    /// In each round.
+    /// The sweeps in each of those rounds.
     pub sweeps: u32,
     /// The part of its last move that a seam's multiplier makes again.
     pub momentum: f64,
@@ -159,7 +176,8 @@ impl Schedule {
         self.levels.iter().map(|level| level.rounds).sum()
     }
 
-    /// The countdown of a tile that has had news.
+    /// The countdown of a tile that has had news. A tile's *countdown* is the number of rounds on cells that are left
+    /// in its attempt.
     pub fn countdown_after_news(&self) -> u32 {
         self.attempt_rounds() - self.levels[0].rounds + self.news_rounds
     }
@@ -170,13 +188,17 @@ impl Schedule {
         (0..CELLS.len()).find(|&index| countdown >= finer_rounds(index)).unwrap_or(0)
     }
 
-    /// How a visit trusts the labels beyond one side.
+    /// How much weight a visit gives to the neighbour's labels beyond one side, and not to its messages, when it
+    /// chooses its own labels. This affects only the labeling, and never the multipliers that the visit starts from.
     ///
-    /// TRW-S rounds by taking the labels behind a pixel as given, and following the messages from ahead. Done a tile at a
-    /// time, that spreads agreement from one corner and cannot oscillate. But the corner decides on the least evidence
-    /// and never gives way, so two corners take turns, in phases that grow to cross ever wider areas.
+    /// TRW-S reads off a labeling in scan order: it takes the labels behind a pixel as given, and follows the messages
+    /// from ahead. Done a tile at a time, that spreads agreement from one corner of the grid and cannot oscillate. But
+    /// that corner decides on the least evidence and never gives way. So the order starts from the top left in even
+    /// *phases*, and from the bottom right in odd ones. Phase `k` lasts from round `k * k` until the next square, so
+    /// later phases cross ever wider areas.
     pub fn trust(&self, round: Round, side: Side) -> Trust {
-        // Most jobs that get this far end soon. So the first two turns round in the chessboard's order, which needs no wave.
+        // Most jobs that get this far end soon, and cannot wait for agreement to spread from a corner. So the tiles
+        // that work in round 2 follow only messages, and those that work in round 3 take their labels as given.
         match round {
             2 => return Trust::NONE,
             3 => return Trust::FULL,

@@ -1,5 +1,10 @@
 //! The inner loop: it solves one subproblem, with the multipliers on its seams held fixed.
 //!
+//! The subproblem is cut into *blocks* of 16 x 16 pixels, and only those that are *awake* are swept. A block passes
+//! messages over its *palette*: a few labels that each have a *lane* of a SIMD vector, and one *rest lane* that stands
+//! for all the others at the cost of the cheapest. That keeps the bound true, but may loosen it. To *widen* a palette
+//! is to give more labels their own lanes. One turn of the loop below is an *evaluation*.
+//!
 //! ```text
 //! repeat
 //!     sweep the blocks that are awake with TRW-S            which raises the bound
@@ -35,7 +40,11 @@ pub(crate) struct Solved {
     pub has_met_aim: bool,
 }
 
-/// `labels` may be empty. They are only ever changed for the better, counting what the seams charge for them.
+/// Raises the subproblem's bound and improves `labels`, until the gap is within the effort's aim, stops closing, or has
+/// used up the effort's sweeps.
+///
+/// `labels` may be empty. They are only ever changed for the better, counting what the seams charge for them. `W` is
+/// the integer type of the messages, and `loader` reads a block's scores from the model when they are needed.
 pub(crate) fn solve<'a, W: Word>(
     subproblem: &mut Subproblem<'a, W>,
     loader: &mut Loader<'a, W>,
@@ -55,7 +64,8 @@ pub(crate) fn solve<'a, W: Word>(
     let mut pixel_sweeps = 0;
     let mut sweeps = effort.opening_sweeps;
     loop {
-        // The two ways of rounding go wrong in different places, so the better parts of both are far better than either.
+        // Rounding alternates between scan order and its reverse. The two go wrong in different places, so the better
+        // parts of both are far better than either.
         let way = if gap_history.len().is_multiple_of(2) { Way::Forward } else { Way::Backward };
         loader.read_awake(subproblem)?;
         let (mut proposal, regrets) = sweep_and_round(subproblem, sweeps, effort, way, &labels);
@@ -69,7 +79,8 @@ pub(crate) fn solve<'a, W: Word>(
         }
         gap_history.push(local_gap.total());
 
-        // Noise is mended where it lies, so a band wakes the blocks without any gap only now and then.
+        // The ring is the four blocks beside a troubled one. Bands are used on noise, which is mended where it lies, so
+        // with them a neighbour that has no gap of its own is woken only at every third evaluation.
         let whole_ring = effort.band_rows.is_none() || gap_history.len().is_multiple_of(3);
         wake_troubled(subproblem, &local_gap, target, whole_ring);
         loader.read_awake(subproblem)?;
@@ -81,8 +92,9 @@ pub(crate) fn solve<'a, W: Word>(
             break;
         }
 
-        // A block gets more lanes if its rest lane was preferred. Rounding does not see one that holds the bound back
-        // only as a fraction, so for a thorough effort the local gap is reason enough.
+        // A block's regret is how much the rounding would have preferred its rest lane to the labels that it chose, and
+        // a large one widens the palette. But the rest lane can also loosen the bound through a fractional solution,
+        // which no rounding shows. So for a thorough effort the local gap is reason enough.
         let block_target = target / subproblem.blocks.len() as i64;
         for index in subproblem.awake() {
             let is_suspect = effort.is_thorough && gap_history.len() == 1 && local_gap.blocks[index] > block_target;
@@ -96,7 +108,8 @@ pub(crate) fn solve<'a, W: Word>(
             let halvings = (local_gap.total() / target.max(1)).checked_ilog2().unwrap_or(0);
             (2 * halvings).max(2 + gap_history.len() as u32 / 4).min(BAND_SWEEPS_MAX)
         } else {
-            // A gap that has to travel closes about as 1 / sweeps, so each evaluation waits twice as long.
+            // A gap that needs messages from far away closes about as 1 / sweeps, so the sweeps between two evaluations
+            // double.
             let affordable = (budget - pixel_sweeps) / subproblem.awake_pixels().max(1);
             (2 * sweeps).min(affordable.clamp(2, SWEEPS_MAX) as u32)
         };
@@ -132,7 +145,8 @@ fn sweep_and_round<W: Word>(
     for _ in 1..sweeps {
         subproblem.sweep(Seams::Closed);
     }
-    // Rounding follows messages that point against its own way.
+    // Rounding needs the messages from the pixels that it has yet to label, so it comes after a pass in the opposite
+    // direction.
     subproblem.pass_forward(Seams::Open);
     if way == Way::Forward {
         subproblem.pass_backward();
@@ -167,7 +181,8 @@ fn has_stalled(gap_history: &[i64]) -> bool {
     }
 }
 
-/// Of the blocks that were kept from the last visit, wakes those that the new multipliers have put in trouble.
+/// Of the blocks whose messages were kept from the last visit, wakes those in which the new multipliers have opened a
+/// local gap, and their neighbours. A thorough effort wakes all.
 fn wake_kept<W: Word>(subproblem: &mut Subproblem<'_, W>, local_gap: &LocalGaps, effort: Effort) {
     let was_awake = subproblem.awake();
     wake_troubled(subproblem, local_gap, 0, true);

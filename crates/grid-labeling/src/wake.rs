@@ -1,10 +1,12 @@
 //! What a tile does in a round. That depends on the tile, its neighbours and the round, and never on the model's size.
 //!
-//! The job's gap is within the tolerance if `sum of gaps <= tolerance * sum of bounds`. Each tile answers for half of
-//! its own terms of those sums and for a share of its neighbours', and is *in debt* if its part breaks the inequality.
+//! The job's gap is within the tolerance if `sum of gaps <= tolerance * sum of bounds`. Those sums are divided among
+//! the tiles. Each tile answers for half of the terms inside it and half of those on its seams, and the other half of
+//! its inside is divided equally among its neighbours. A tile is *in debt* if its part breaks the inequality.
+//!
 //! So the gap is met once no tile is in debt, a good tile makes up for a poor one beside it, and a very poor one wakes
 //! the neighbours that it needs. Tiles in debt work by turns, as the squares of a chessboard, until they stop making
-//! progress and *retire*.
+//! progress and *retire*, which means that they sleep in spite of their debt.
 
 use std::ops::Add;
 
@@ -27,7 +29,8 @@ pub struct Balance {
 pub(crate) struct Allowance {
     /// As a part of its bound.
     pub tolerance: f64,
-    /// Besides that. See [`Directive`](crate::directive::Directive).
+    /// The further gap that is allowed for each pixel of a tile with a flat area. See
+    /// [`Directive`](crate::directive::Directive).
     pub for_flat_pixel: f64,
 }
 
@@ -99,7 +102,7 @@ pub(crate) struct Standing {
     pub progress: Progress,
     /// The last round in which its area made progress, as far as it has heard.
     pub progress_round: Round,
-    /// Whether it keeps a pyramid, and so can join an attempt.
+    /// Whether it keeps a *pyramid*, which is its model on each size of cell, and so can join an attempt.
     pub has_pyramid: bool,
     /// Whether it has a flat area that is wide enough to start one.
     pub is_wide: bool,
@@ -115,7 +118,7 @@ pub(crate) struct Standing {
 /// What follows from a tile's record and its neighbours' borders.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Surroundings {
-    /// The tile's own, with half of each seam.
+    /// The tile's own gap and energy, with half of each seam's.
     pub own: Balance,
     /// The part of the job's sums that it answers for.
     pub shared: Balance,

@@ -8,8 +8,36 @@
 //!
 //! # How it works
 //!
-//! A job's tiles are cut into *shards*. Everything that a shard makes in a round is a pure function of its name, so any
-//! node may compute anything and a duplicate is harmless. Data is pushed once; whoever lacks it asks until it comes.
+//! A job's tiles are divided into groups called *shards*. All that a shard makes in a round is determined by the job,
+//! the shard and the round's number, so any node may compute anything and a duplicate is harmless. Data is pushed once,
+//! and whoever lacks it asks until it comes.
+//!
+//! Each shard has one *runner*, the node that computes it, and a few *replicas*, the nodes that keep its log. The log
+//! has an *entry* for each round in which anything changed. One node of the cluster is the *leader*, and it keeps each
+//! job's *ledger*, the list of its decided rounds, in etcd.
+//!
+//! # The commit path
+//!
+//! 1. The runner *advances* the shard's tiles by a round, and sends the borders that changed to the runners of the
+//!    neighbouring shards (`worker::runner`).
+//! 2. Once their borders of that round have come, it *seals* the round: it makes the entry (`compute::shard::seal`),
+//!    and sends that to the replicas (`worker::runner::log`). It may now begin the next round.
+//! 3. Each replica writes the entry to its disk (`log::replica`). It then tells the leader, not the runner, how far its
+//!    log reaches without a hole, and gives it the entry's *mark*: two hashes, and the shard's partial sums.
+//! 4. Once a majority of every shard's replicas have the round, the leader checks the hashes, adds up the sums, and has
+//!    the program *decide* what to report and whether to go on (`control::leader::jobs::deciding`).
+//! 5. The leader adds the decision to the ledger, by a compare-and-swap on the key of etcd that names the leader
+//!    (`control::leader::commit`). This is the commit point. The round is now *saved*, and clients may see it.
+//!
+//! The first round that is not saved is the *frontier*. Runners may be a fixed number of rounds, the *window*, ahead of
+//! it.
+//!
+//! # If you know Raft
+//!
+//! A shard's log needs no consensus, because only one entry is possible for each round. So it has no terms, no election
+//! and no truncation of conflicting entries, and two runners of one shard do no harm. Two marks that differ are taken
+//! to mean that the input has changed, and the running job fails. The only consensus is etcd's. The leader here is a
+//! client of etcd, and need not be etcd's own Raft leader. To *fold* a log is to compact it.
 //!
 //! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *replicas*,
 //! which keep its log of *entries*, with what changed in each round. Replicas tell the *leader* how far their disks
@@ -28,9 +56,9 @@
 //! | `job` | A job's data: its plan, the entries of its logs, its ledger, and who does what for it |
 //! | `compute` | Advancing a shard by a round, as a pure function |
 //! | `transport` | Messages, and their packets |
-//! | `runtime` | A node's clock, its ways out, its disk, and what it believes |
+//! | `runtime` | A node's clock, its queue of outputs, its disk, and what it knows of the cluster |
 //! | `log` | The replicas that a node keeps, and uploaded input |
-//! | `worker` | The shards that a node runs: scheduling, spilling, and lending tiles to idle nodes |
+//! | `worker` | The shards that a node runs: scheduling, spilling to disk, and lending tiles to idle nodes |
 //! | `control` | The election, each node's session, and the leader |
 //! | `gateway` | Clients' requests, at any node |
 //! | `node` | Passes each input to its part, and runs the parts in order |

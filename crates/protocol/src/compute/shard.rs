@@ -247,8 +247,11 @@ pub struct Activity {
     pub received: Vec<Border>,
 }
 
-/// Ends a round: delivers its borders, sums the tiles that they reach, and gives the entry and the sums. If
-/// nothing happened and no states are to be saved, `tiles` is not touched.
+/// Ends a round, and returns its log entry and its transient sums.
+///
+/// It delivers the round's borders to the tiles' inboxes, recomputes the partial sums of the tiles that worked or got a
+/// border, and writes what changed into the entry. If nothing happened and no states are to be saved, `tiles` is not
+/// touched.
 pub fn seal(
     program: &dyn Program,
     layout: &Layout,

@@ -18,10 +18,11 @@ use crate::job::patch::Patch;
 /// All that the leader needs of a shard's round. It stays the same while the shard sleeps undisturbed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// Covers every entry so far.
+    /// A hash chain over the records and the received borders of every entry so far.
     pub digest: u64,
-    /// The hashes of all borders told to other shards, less those of all heard from them. Over a whole job this sums
-    /// to zero, unless a neighbour has used a record other than the one that was saved.
+    /// The sum of the hashes of all borders sent to other shards, less that of all received from them. Over all shards
+    /// of a job this sums to zero in every round, unless a neighbour has used a record other than the one that was
+    /// saved.
     pub balance: u64,
     /// The sum of the tiles' partial sums.
     pub partial_sums: Bytes,
@@ -31,9 +32,9 @@ pub struct Mark {
 pub enum Kind {
     /// Nothing has happened since the entry before.
     Quiet,
-    /// Some states can only be had by replay.
+    /// An ordinary entry. It has records and no states, so some tiles' states can only be had by replaying rounds.
     Plain,
-    /// With this entry the log has every tile's state, so it can be folded here.
+    /// With this entry the log has every tile's state, so it can be *folded* here: compacted into one entry.
     Snapshot,
     /// The log up to a snapshot, folded into one entry.
     Base,

@@ -1,9 +1,14 @@
 //! A round of one tile, and its part of the round's sums.
 //!
+//! The runtime makes two calls. `advance` takes the tile's last record and its *inbox*, which holds the latest border
+//! from each neighbour, and returns a new record, or `None` if the tile sleeps. Once the neighbours' borders of that
+//! same round have come, `partial_sums` evaluates the seams between the new records. It also works out the tile's
+//! `Surroundings`, from which the next `advance` chooses its action. A tile that works does so in one of two ways:
+//!
 //! | Module | The round |
 //! |---|---|
 //! | `visit` | On the pixels. It reads the model, and makes new labels and a new term of the bound |
-//! | `attempt` | On cells, in a flat area. It reads nothing, and changes neither |
+//! | `attempt` | On cells, in a flat area. It reads no scores, and changes neither the labels nor the bound |
 
 pub(crate) mod attempt;
 mod visit;
@@ -33,8 +38,9 @@ pub(crate) type Turn<'a> = algorithm::Turn<'a, Labeling>;
 pub(crate) type Record = algorithm::RecordOf<Labeling>;
 pub(crate) type Step = algorithm::Step<Labeling>;
 
-/// [`TileSolver`] without its choice of word.
+/// [`TileSolver`] without its type parameter, the integer in which messages are held.
 pub(crate) trait Solver: Send + Sync {
+    /// The job's costs are in units of `2^-shift` of the model's.
     fn shift(&self) -> u32;
     fn needs(&self) -> Needs;
     /// A tile that visits its pixels also writes its multipliers into `certificate`.
@@ -42,7 +48,8 @@ pub(crate) trait Solver: Send + Sync {
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Border]) -> PartialSums;
 }
 
-/// A record's note. Energies are in the job's units, and are those of the last visit.
+/// The few numbers that a tile keeps in its record for itself: for its partial sums and its next round. Energies are in
+/// the job's fixed-point units, and are those of the last visit.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Note {
     standing: Standing,
@@ -65,7 +72,8 @@ struct Neighbour {
 }
 
 impl Neighbour {
-    /// The end that has the strengths, and the first guess's hints.
+    /// The end of the seam that belongs to its left or upper tile. Only that one has the edges' strengths, and the
+    /// labels that the first guess suggests.
     fn first_end(&self) -> End {
         End::decode(if self.side.is_first() { &self.own.pixels } else { &self.other.pixels })
     }
@@ -145,6 +153,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut countdown = None;
         for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
             let sums = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels)).sums();
+            // Both tiles evaluate the seam, but only the left or upper one adds it to the job's energy and bound.
             if side.is_first() {
                 energy += sums.energy;
                 bound += sums.bound;
@@ -155,7 +164,8 @@ impl<W: Word> Solver for TileSolver<W> {
             countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
         }
         let own = note.inside + seams.part(2);
-        // A tile closes its own gap first, which would leave the last errors lined up along the seams.
+        // A tile closes its own gap first, which would leave the last errors lined up along the seams. So under a tight
+        // tolerance the seams' gap counts several times over.
         let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
         let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
         let surroundings = Surroundings { own, shared, progress_round, countdown };
@@ -206,7 +216,8 @@ impl<W: Word> TileSolver<W> {
     /// Makes the borders that round 1 starts from: each seam's guess, as if its first tile had sent it.
     fn open(&self, turn: &mut Turn<'_>) -> Result<(), InputError> {
         let seams: Vec<_> = self.tiling.neighbours(turn.tile).enumerate().collect();
-        // Right and below come first, since another thread may be making the others just now.
+        // A seam's two tiles need the same guess, and share it if they can. Right and below come first, since another
+        // thread may be making the guesses for the left and the top just now.
         for (i, (side, other)) in seams.into_iter().rev() {
             let (first, side, border) = match side.is_first() {
                 true => (turn.tile, side, &mut turn.record.borders[i]),

@@ -1,4 +1,10 @@
-//! A round on a tile's pixels: take the multipliers, solve, and leave a record with new messages for the seams.
+//! A *visit*, which is a round on a tile's pixels. It has four steps:
+//!
+//! 1. Compute each seam's multipliers from the two tiles' last borders.
+//! 2. Load the subproblem from the model, with any messages that the last visit kept, or that were found on cells.
+//! 3. Solve it, with those multipliers held fixed.
+//! 4. Leave a *record*, with the labels and new messages for the seams, and a *state*, with whatever is worth keeping
+//!    for a later round.
 
 use seamline_model::codec::Packed;
 use seamline_model::report::Digest;
@@ -149,7 +155,8 @@ impl<W: Word> Task<'_, W> {
             Visit::First => schedule.first_visit,
             Visit::Lift => schedule.lift,
             Visit::Later if self.situation.progress().idle == 0 => schedule.later_visit,
-            // In a flat area a gap that has stood still has to travel, and a wrong label covers many blocks.
+            // In a flat area, a gap that has stood still needs messages from far away, and a wrong label covers many
+            // blocks. So the visit keeps its full number of sweeps.
             Visit::Later if self.note.standing.has_pyramid => {
                 let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
                 let moves = if is_descent { Moves::Expansions } else { Moves::Lines };

@@ -1,4 +1,9 @@
 //! The leader's side of etcd: one transaction at a time, each carrying all that has been drafted since the last.
+//!
+//! Every transaction is a compare-and-swap on [`LEADER_KEY`]. It expects the value that this leader wrote last, and
+//! writes one with the next serial number. That fences a deposed leader, whose comparison fails. It also makes a
+//! transaction safe to repeat: if the repeat fails, the leader reads the key, and finds its own new value there if the
+//! first try went through.
 
 use std::time::Duration;
 
@@ -59,6 +64,7 @@ struct Transaction {
 }
 
 enum Step {
+    /// A new leader reads all jobs and users.
     Load,
     Swap(Transaction),
     /// The comparison failed. If the leadership is the one that we meant to write, an earlier try had succeeded unheard.

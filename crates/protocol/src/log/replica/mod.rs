@@ -1,4 +1,8 @@
-//! The copies of shards' logs that a node keeps: taking entries, catching up and folding.
+//! The copies of shards' logs that a node keeps: taking entries, catching up, and folding (compacting) them.
+//!
+//! On the commit path, [`Replica::take`] queues an entry for the disk, and [`Replica::durable`] adds it to the node's
+//! copy once it is there. [`Replica::report`] then makes what the leader is told. Entries may come in any order and
+//! from any node, but a copy counts only as far as it reaches without a hole. A replica that lacks a round asks for it.
 
 mod copy;
 mod results;
@@ -35,7 +39,7 @@ struct Duty {
 #[derive(Default)]
 pub struct Replica {
     copies: BTreeMap<ShardId, LogCopy>,
-    /// The shards that the view has us hold and that may still grow.
+    /// The shards of which this node is a replica, according to the leader's view, and whose logs may still grow.
     duties: BTreeMap<ShardId, Duty>,
     /// Copies of which the leader has to be told.
     pub changed: BTreeSet<ShardId>,
@@ -118,7 +122,8 @@ impl Replica {
         self.reach(of).max(last_taken.map_or(0, |round| round.saturating_add(1)))
     }
 
-    /// Asks for what is missing, if it is time: of the runner while it is unsaved, and else of the other replicas.
+    /// Asks for the first missing round, if it is time. The runner is asked for a round that is not saved yet, and the
+    /// other replicas for one that is.
     fn ask(&mut self, cx: &mut Context, world: &World, storage: &Storage, of: ShardId) {
         if !self.duties.get(&of).is_some_and(|duty| duty.retry.is_due(cx)) || storage.error().is_some() {
             return;
@@ -215,7 +220,7 @@ impl Replica {
         }
     }
 
-    /// Takes an entry that has been written.
+    /// Adds an entry that has reached the disk to its copy. Only from now on is the leader told of it.
     pub fn durable(&mut self, world: &World, storage: &mut Storage, of: ShardId, value: Bytes) {
         if let Ok(Entry { head, bytes }) = Entry::try_from(value) {
             self.add(world, storage, of, head, bytes.len() as u64);
@@ -302,6 +307,7 @@ impl Replica {
         Some(())
     }
 
+    /// What the leader is to be told of a copy: how far it reaches, and the marks that the leader may not have.
     pub fn report(&self, world: &World, of: ShardId) -> CopyReport {
         let saved = match world.ledger(of.run.job) {
             // Its rounds may have to be decided again.

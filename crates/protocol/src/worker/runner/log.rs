@@ -10,7 +10,8 @@ use crate::runtime::context::Context;
 use crate::runtime::world::World;
 use crate::transport::message::{LogAnswer, LogRequest, Message, Role};
 
-/// The replicas are told that a shard has slept once the frontier is within this part of the window of what they have.
+/// A sleeping shard's replicas are brought up to date once the frontier is within `window / NOTICE_PART` rounds of the
+/// end of what they have been sent.
 const NOTICE_PART: Round = 4;
 
 impl Runner {
@@ -20,8 +21,11 @@ impl Runner {
         self.replicate_if_due(cx, world);
     }
 
-    /// A quiet entry waits until the frontier needs it. By then a later one has taken its place, so a shard that sleeps
-    /// ahead of the frontier is heard of about once in a window of rounds.
+    /// Sends the last sealed entry to the replicas. The runner gets no acknowledgement: a replica that misses it asks.
+    ///
+    /// A *quiet* entry, which says only that nothing has happened, waits until the frontier needs it. By then a later
+    /// one has taken its place, so a shard that sleeps ahead of the frontier is heard of about once in a window of
+    /// rounds.
     pub(super) fn replicate_if_due(&mut self, cx: &mut Context, world: &World) {
         let is_needed = self.sent_until <= self.frontier(world).saturating_add(self.plan.window / NOTICE_PART);
         let Some(entry) = self.unsent.take_if(|entry| is_needed || entry.head.kind != Kind::Quiet) else { return };

@@ -5,8 +5,17 @@
 //!                                       ^____________________________________|
 //! ```
 //!
+//! A new runner loads the shard's log from the replicas, and restores the tiles from it. Each round then has three
+//! stages. It *advances* the tiles, *listens* for the borders of the neighbouring shards, and *seals* the round, which
+//! is to make its entry for the log. To *ask* a tile is to call its round function, which may answer that the tile
+//! sleeps.
+//!
 //! Neighbours are told a round's borders as soon as its tiles have advanced, before anything is durable: a lost record
-//! is made again bit for bit. The round's entry goes to the replicas once the neighbours' borders have come.
+//! is made again bit for bit. The entry has to wait for their borders, because it logs those too. That is what lets a
+//! shard be restored from its own log alone.
+//!
+//! Tiles go to a thread as a [`Loan`] and come back as a [`Repayment`], whether that thread is on this node or on an
+//! idle one that helps.
 
 mod log;
 mod unsaved;
@@ -35,11 +44,13 @@ use crate::runtime::world::World;
 const LOAN_BYTES_MAX: u64 = 2 << 20;
 
 enum Stage {
-    /// For memory to load the log into.
+    /// Waiting for memory to load the log into.
     Waiting,
-    /// Getting the log from the replicas. These have given all that they have.
+    /// Getting the log from the replicas. The set holds those that have given all that they have.
     Loading(Retry, BTreeSet<Address>),
+    /// Rebuilding the tiles from the log, and replaying the rounds whose states it lacks.
     Restoring,
+    /// Between two rounds.
     Resting,
     Advancing {
         /// The tiles still to be asked.
@@ -47,7 +58,9 @@ enum Stage {
         /// Those being asked: here, or elsewhere and then with the time at which to give up waiting.
         out: BTreeMap<Index, Option<Duration>>,
     },
+    /// Waiting for the neighbouring shards' borders of this round.
     Listening,
+    /// A thread is making the round's entry.
     Sealing,
 }
 
@@ -87,7 +100,7 @@ pub struct Runner {
     /// The replicas have been sent the rounds before this one. Any later ones were quiet, and this entry says so.
     pub sent_until: Round,
     unsent: Option<Entry>,
-    /// The digest and the sums of each round that is sealed and not saved.
+    /// The digest and the transient sums, such as a gradient, of each round that is sealed and not saved.
     pub sums: BTreeMap<Round, (u64, Bytes)>,
     timesheet: Timesheet,
 }
@@ -155,7 +168,7 @@ impl Runner {
         self.tiles.is_here() && !self.is_suspect() && self.defaulted != Some(self.next)
     }
 
-    /// Follows a change in the job's slots or frontier.
+    /// Follows a change in the job's frontier, or in its *slots*, which say who runs and who keeps each shard.
     pub fn reconcile(&mut self, cx: &mut Context, world: &World) {
         self.suspect_until = world.view.slot(self.id).map_or(0, |slot| slot.suspect_until);
         if self.layout.is_none() {
@@ -402,6 +415,7 @@ impl Runner {
         }
     }
 
+    /// Takes a round's entry and transient sums, hands the entry on for the replicas, and moves to the next round.
     fn sealed(&mut self, cx: &mut Context, world: &World, (entry, sums): (Entry, Bytes)) {
         if self.plan.has_sums() && self.next >= self.frontier(world) {
             self.sums.insert(self.next, (entry.head.mark.digest, sums));

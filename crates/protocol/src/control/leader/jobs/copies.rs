@@ -23,6 +23,7 @@ pub struct KnownCopy {
 }
 
 impl KnownCopy {
+    /// Whether the copy has a round on disk, and its replica has told this leader that round's mark.
     pub fn vouches_for(&self, round: Round) -> bool {
         (self.from..self.next).contains(&round)
     }

@@ -1,5 +1,9 @@
 //! From a round that is durable to its decision: for the first time, or again in a run that was rewound.
 //!
+//! A round is *durable* once a majority of every shard's replicas have it on disk. It is *saved* only when its decision
+//! is in etcd too. A job is *rewound*, and runs again from round 0, if no copy of some shard reaches the last saved
+//! round and its neighbours' logs cannot make it again.
+//!
 //! A rewound run needs every directive from round 0 on. Where ledgers
 //! [drop](crate::job::ledger::Ledger::drops_decisions) them, the rounds are decided again. That needs no agreement,
 //! since it can only give the same decisions, so the directives travel in the view and the controller states stay with
@@ -51,7 +55,8 @@ impl Job {
         }
     }
 
-    /// Decides every new round that has become durable.
+    /// Decides every new round that has become durable, and adds it to the draft. The committer takes it from there to
+    /// etcd.
     pub fn decide(&mut self, cx: &mut Context, program: &dyn Program, copies: &mut Copies, view: &View) {
         let Some(header) = self.draft.header.clone() else { return };
         while !self.draft.has_ended()
@@ -65,7 +70,7 @@ impl Job {
         }
     }
 
-    /// A round's decision and digest, once it is durable and its sums have come.
+    /// A round's decision and digest, once it is durable and any transient sums have come from the runners.
     fn decision(
         &mut self,
         cx: &mut Context,
@@ -86,6 +91,8 @@ impl Job {
             .collect::<Option<_>>()?;
         let sums = if plan.has_sums() { Some(self.totals.take(cx, view, run, round, plan.shards)?) } else { None };
         let (digest, balance) = copies.digest(round);
+        // Every border that a shard received must be one that its neighbour logged as sent, and the transient sums must
+        // stem from the logged records. Otherwise two computations of one round have differed, and the job fails.
         if balance != 0 || sums.as_ref().is_some_and(|sums| sums.digest != digest) {
             self.diverged(cx, round);
             return None;

@@ -1,7 +1,10 @@
-//! A job as the leader has it. A fact about it passes through two hands:
+//! A job as the leader has it. The leader holds two versions of its ledger, and a fact passes through both:
 //!
-//! 1. It enters the *draft*: a round does once a majority of every shard's replicas have it on disk.
+//! 1. It enters the *draft*, which is only in the leader's memory. A round does so once a majority of every shard's
+//!    replicas have it on disk, and it has been decided.
 //! 2. It is *committed* in etcd. Now runners act on it, and clients see it.
+//!
+//! A draft that dies with its leader is no loss, since the next leader decides the same from the same marks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,7 +36,8 @@ pub struct Job {
     pub state: JobState,
     /// The first round of the present run that is not saved.
     pub frontier: Round,
-    /// The copies are known to hold what was committed. Nothing is decided until they are.
+    /// The copies are known to hold what was committed: their digests of the last saved round add up to the ledger's. A
+    /// new leader decides nothing until they do.
     pub verified: bool,
     /// The shards before this one were ready for the next step when last looked at.
     cursor: Shard,
@@ -46,6 +50,7 @@ pub struct Job {
     pub stuck: Option<(u64, Duration)>,
     /// The rounds that clients are fetching, and when they last said so.
     pub pins: BTreeMap<Round, Duration>,
+    /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
     /// An earlier leader took it, and may have started it.
     pub is_inherited: bool,
@@ -212,7 +217,7 @@ impl Job {
         self.pins.keys().filter(|&&pin| Some(pin) != best).map(|pin| pin.saturating_add(1)).fold(saved, Round::min)
     }
 
-    /// The rounds before this one may be shed.
+    /// The rounds before this one may be *shed*: the ledger may drop their controller states and directives.
     fn sheddable(&self) -> Round {
         match self.plan().filter(|plan| plan.sheds() && !self.committed.is_rewound()) {
             Some(_) if self.retired => self.committed.len(),

@@ -40,7 +40,7 @@ documents were mended. A changed comment in a solver does change [the engine's f
 |---|---|
 | **No place follows a round from the runner to etcd, module by module** | Five steps in the protocol's `lib.rs`, and the missing ones in the architecture |
 | **Where are the terms and the truncation? Is the leader etcd's?** | "If you know Raft", in the same file |
-| Seal, mark, frontier, window, fold, shed, view, slot, run and rewind are missing from the architecture's words | Added. The glossary gained a few too |
+| Seal, mark, frontier, window, fold, view, slot, run and rewind are missing from the architecture's words | Added. The glossary gained a few too |
 | Durable, saved and committed | Told apart |
 | "The two halves, and all bytes"; "shows up an etcd"; "pins"; "owns its output"; "a pure function of its name" | Rewritten |
 | "No global barrier", yet the leader waits for every shard | Rule 7 says when the leader holds tiles up |
@@ -69,5 +69,5 @@ These want a new name, which a comment cannot give.
 | `fold`, `Kind::Base`, `Kind::Snapshot` | `compact`, `Snapshot`, `WithStates` | Raft's snapshot is our base |
 | `Run::offered`, `offer_sums`, `tile::Task`, `Seams::Open` | `sums_sent_until`, `send_sums`, `TileRound`, `SeamFlow::KeepHalf` | They say little |
 
-Nothing outside these paths was read closely, and neither were the kernels, the attempt on cells, the election or recovery. The reader who wrote these mends was no longer a stranger by then, so they want
+Nothing outside these paths was read closely, and neither were the kernels, the attempt on cells, the election, recovery or [the tree for large decisions](a-tree-for-weights.md). The reader who wrote these mends was no longer a stranger by then, so they want
 a second one. The documentation of the crates was not built.

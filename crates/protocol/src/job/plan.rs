@@ -63,6 +63,8 @@ pub const STAGGER: u32 = 4;
 /// length for every so many nodes, until they outnumber the shards that one node has.
 const NODES_PER_REPLAY: u32 = 8;
 const REPLAY_FACTOR_MAX: u32 = 4;
+/// For that, old decisions may take one part in so many of a node's memory.
+const LEDGER_PART: u64 = 16;
 /// A job is long if it would keep the whole cluster busy for more than this.
 const BRIEF_MAX: Duration = Duration::from_secs(2);
 /// Of the memory that a long job claims for its shards, one part in so many is left for brief jobs.
@@ -97,8 +99,11 @@ impl Plan {
             alone: config.is_alone(),
             is_long: !config.is_alone() && usual_time(&outline, nodes) > BRIEF_MAX,
         };
-        if !plan.sheds() {
-            plan.replay_rounds *= (nodes.len() as u32 / NODES_PER_REPLAY).clamp(1, REPLAY_FACTOR_MAX);
+        let factor = (nodes.len() as u32 / NODES_PER_REPLAY).clamp(1, REPLAY_FACTOR_MAX);
+        let longer = Plan { replay_rounds: plan.replay_rounds * factor, ..plan };
+        // A longer replay needs more old directives, which must not crowd out the tiles.
+        if nodes.iter().all(|node| longer.ledger_bytes() <= node.memory / LEDGER_PART) {
+            plan = longer;
         }
         let threads: u64 = nodes.iter().map(|node| u64::from(node.threads)).sum();
         let default = (threads * u64::from(config.shards_per_thread)).min(SHARDS_DEFAULT_MAX);
@@ -152,22 +157,29 @@ impl Plan {
         self.outline.needs.sums_bytes > 0
     }
 
-    /// Whether decisions are so large that ledgers shed those which are no longer needed.
-    pub fn sheds(&self) -> bool {
+    /// Whether decisions are so large that their [bodies](crate::job::ledger::DecisionBody) stay out of the ledger.
+    pub fn has_large_decisions(&self) -> bool {
         self.has_sums() || self.outline.needs.decision_bytes > 0
     }
 
     /// For how many rounds a controller state or a directive may be needed: by the controller, or by the longest
     /// replay.
-    pub fn decisions_kept(&self) -> Round {
+    fn decisions_kept(&self) -> Round {
         let replayed = self.replay_rounds.saturating_add(self.replay_rounds / 4).saturating_add(self.outline.lag);
         replayed.max(self.outline.needs.older_states).saturating_add(1)
     }
 
-    /// The memory, and the disk, that large decisions take on every node. The leader's totals take no more.
+    /// The rounds whose controller states or directives may be needed at a frontier.
+    pub fn decisions_needed(&self, frontier: Round) -> Range<Round> {
+        let first = if self.has_large_decisions() { frontier.saturating_sub(self.decisions_kept()) } else { 0 };
+        first..frontier
+    }
+
+    /// The memory, and the disk, that large decisions take on every node. So do the totals of its children in the tree.
     pub fn ledger_bytes(&self) -> u64 {
         let needs = self.outline.needs;
-        let decisions = needs.decision_bytes.saturating_mul(u64::from(self.decisions_kept()) + u64::from(self.window));
+        let decisions =
+            needs.decision_bytes.saturating_mul(u64::from(self.decisions_kept()) + 2 * u64::from(self.window));
         decisions.saturating_add(needs.sums_bytes.saturating_mul(self.window.into()))
     }
 

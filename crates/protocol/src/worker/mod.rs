@@ -40,6 +40,7 @@ use crate::compute::task::{Finished, Outcome};
 use crate::job::entry::Border;
 use crate::job::ledger::{Header, Ledger};
 use crate::job::plan::{RunId, Shard, ShardId};
+use crate::job::tree::Tree;
 use crate::runtime::context::Context;
 use crate::runtime::programs::Programs;
 use crate::runtime::world::World;
@@ -148,6 +149,9 @@ impl Worker {
                 run.start(cx, world, shard);
             }
         }
+        if let Some(run) = self.runs.get_mut(&job).filter(|_| header.plan.has_sums()) {
+            run.tree = Some(Tree::new(slots.iter().filter_map(|slot| slot.runner), cx.config.fan_out));
+        }
     }
 
     /// In a flood borders are dropped, and asked for again when they are needed.
@@ -221,13 +225,13 @@ impl Worker {
         }
     }
 
-    pub fn loads(&self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
+    pub fn loads(&mut self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
         let threads = self.budget(cx).threads_max as u32;
         let ages = self.tasks.values().filter(|task| !task.is_replay).map(|task| cx.since(task.started));
         let task_age = ages.max().unwrap_or_default();
-        let load = |run: &Run| {
+        let load = |run: &mut Run| {
             Some((run.id, Load { task_age, ..run.load(cx, world.view.standing(run.id)?.frontier, threads) }))
         };
-        self.runs.values().filter_map(load).collect()
+        self.runs.values_mut().filter_map(load).collect()
     }
 }

@@ -10,13 +10,17 @@ use super::examples::{Examples, Run};
 use crate::evidence::AllowedClasses;
 use crate::matrix::{Strided, multiply, padded};
 
-/// Hidden units, a whole number of vectors.
-const UNITS: usize = 32;
-/// More would make the plan too large to be sent with a job.
+/// The most hidden units. They must make a whole number of vectors.
+pub const UNITS_MAX: usize = 64;
 const INPUTS_MAX: usize = 256;
+/// Up to so many perceptrons are averaged, as long as their hidden weights leave the plan small enough to send.
+const MEMBERS_MAX: usize = 3;
+const HIDDEN_WEIGHTS_MAX: usize = 2 * UNITS_MAX * INPUTS_MAX;
 const BATCH: usize = 192;
 /// So many examples in a batch are annotated with a class, if the others can be with a group.
 const FINE_MIN: usize = 24;
+/// At least one in so many of those examples is of any one class that occurs at all.
+const RAREST: usize = 200;
 /// Training sees each example about this often, but takes no more than `STEPS_MAX` steps.
 const EPOCHS: usize = 30;
 const STEPS_MAX: usize = 4000;
@@ -30,10 +34,14 @@ pub struct Perceptron {
 }
 
 impl Perceptron {
-    /// Whether there are a few examples for each weight. With fewer, held-out runs are too much like the others to show
-    /// what it has learned by heart.
-    pub fn is_affordable(examples: &Examples) -> bool {
-        (1..=INPUTS_MAX).contains(&examples.width) && examples.len() >= 4 * UNITS * examples.width
+    /// How many examples there are for each of its weights, or 0 if the features are too many.
+    pub fn examples_per_weight(examples: &Examples) -> usize {
+        if (1..=INPUTS_MAX).contains(&examples.width) { examples.len() / (UNITS_MAX * examples.width) } else { 0 }
+    }
+
+    /// How many to average.
+    pub fn members(examples: &Examples) -> u64 {
+        (HIDDEN_WEIGHTS_MAX / (UNITS_MAX * examples.width.max(1))).clamp(1, MEMBERS_MAX) as u64
     }
 
     /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.
@@ -41,6 +49,7 @@ impl Perceptron {
         examples: &Examples,
         runs: &[Run],
         allowed_classes: &AllowedClasses,
+        hidden_units: usize,
         decay: f32,
         seed: u64,
         isa: Isa,
@@ -51,11 +60,12 @@ impl Perceptron {
         // A few scribbles must not drown in a coarse map, so they fill a fixed part of each batch.
         let members = runs.iter().flat_map(|run| run.examples.clone().map(|example| (example, run.annotation)));
         let (fine, coarse): (Vec<_>, Vec<_>) = members.partition(|&(_, annotation)| annotation < labels);
+        let fine = with_rare_classes_repeated(fine, labels);
         let steps = (EPOCHS * (fine.len() + coarse.len())).div_ceil(BATCH).min(STEPS_MAX);
 
         let means = mean_features(examples);
-        let mut first = Layer::new(width, UNITS, &mut random);
-        let mut second = Layer::new(UNITS, labels, &mut random);
+        let mut first = Layer::new(width, hidden_units, &mut random);
+        let mut second = Layer::new(hidden_units, labels, &mut random);
         let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0.0); BATCH]);
         for step in 0..steps {
             for (place, annotation) in annotations.iter_mut().enumerate() {
@@ -82,7 +92,7 @@ impl Perceptron {
             first.step(&inputs, &back, rate, decay, isa);
         }
 
-        let mut hidden = first.functions(UNITS);
+        let mut hidden = first.functions(hidden_units);
         for unit in &mut hidden {
             unit.bias -= unit.weights.iter().zip(&means).map(|(weight, mean)| weight * mean).sum::<f32>();
         }
@@ -101,6 +111,16 @@ impl Perceptron {
         }
         Perceptron { hidden: members.into_iter().flat_map(|member| member.hidden).collect(), classes }
     }
+}
+
+/// Takes examples with their classes. Weight decay would leave nothing of a class that hardly ever comes up in a batch.
+fn with_rare_classes_repeated(mut examples: Vec<(usize, usize)>, labels: usize) -> Vec<(usize, usize)> {
+    let count_min = examples.len() / RAREST;
+    for class in 0..labels {
+        let own: Vec<_> = examples.iter().copied().filter(|&(_, given)| given == class).collect();
+        examples.extend(own.iter().cycle().take(count_min.saturating_sub(own.len())));
+    }
+    examples
 }
 
 /// Turns a pixel's scores into the derivatives of its loss: the softmax, less the softmax of the allowed classes.

@@ -10,22 +10,28 @@ use serde::{Deserialize, Serialize};
 use super::Linear;
 use super::discriminant::Moments;
 use super::examples::{Examples, FOLDS, Run, evaluate};
-use super::perceptron::Perceptron;
+use super::perceptron::{Perceptron, UNITS_MAX};
 use crate::evidence::AllowedClasses;
 
-/// In the order of preference.
+/// In the order of preference. Under strong decay, more hidden units would only cost time.
 const CANDIDATES: [Classifier; 6] = [
     Classifier::Discriminant { shrinkage: 0.1 },
     Classifier::Discriminant { shrinkage: 1.0 },
     Classifier::Discriminant { shrinkage: 0.01 },
-    Classifier::Perceptron { decay: 1e-2 },
-    Classifier::Perceptron { decay: 2e-3 },
-    Classifier::Perceptron { decay: 2e-4 },
+    Classifier::Perceptron { units: UNITS_MAX / 2, decay: 1e-2 },
+    Classifier::Perceptron { units: UNITS_MAX, decay: 2e-3 },
+    Classifier::Perceptron { units: UNITS_MAX, decay: 2e-4 },
 ];
 /// The share of errors that a candidate must save in order to replace an earlier one.
 const GAIN_MIN: f64 = 0.01;
-/// So many perceptrons are averaged.
-const MEMBERS: u64 = 3;
+/// With fewer examples for each weight, held-out runs are too much like the others to show what a perceptron has learned
+/// by heart, and it is no candidate.
+const ENOUGH_EXAMPLES: usize = 4;
+/// A close call goes to a perceptron if there are so many, and else to a discriminant. Folds hold out whole areas, so with
+/// plenty of examples they flatter the simpler classifier; with few they are noisy, and the simpler one is safer.
+const PLENTY_OF_EXAMPLES: usize = 16;
+/// The errors of the other kind count so many times.
+const HANDICAP: f64 = 1.1;
 /// Calibration expects this share of the annotations to be arbitrary.
 const OUTLIERS: f64 = 0.1;
 
@@ -34,7 +40,7 @@ const OUTLIERS: f64 = 0.1;
 #[serde(rename_all = "snake_case")]
 pub enum Classifier {
     Discriminant { shrinkage: f64 },
-    Perceptron { decay: f64 },
+    Perceptron { units: usize, decay: f64 },
 }
 
 /// What cross-validation chose.
@@ -67,7 +73,8 @@ struct Validation {
 
 impl Start {
     pub fn choose(examples: &Examples, allowed_classes: &AllowedClasses, may_add_units: bool, isa: Isa) -> Start {
-        let may_add_units = may_add_units && Perceptron::is_affordable(examples);
+        let examples_per_weight = if may_add_units { Perceptron::examples_per_weight(examples) } else { 0 };
+        let may_add_units = examples_per_weight >= ENOUGH_EXAMPLES;
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
         let mut candidates: Vec<_> =
             CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Validation::default())).collect();
@@ -79,13 +86,19 @@ impl Start {
                 validation.add(examples, &held_out, &hidden, &classes, allowed_classes, isa);
             }
         }
+        let loss = |(candidate, validation): &(Classifier, Validation)| {
+            let is_perceptron = matches!(candidate, Classifier::Perceptron { .. });
+            let is_favoured = is_perceptron == (examples_per_weight >= PLENTY_OF_EXAMPLES);
+            if is_favoured { validation.error_rate() } else { HANDICAP * validation.error_rate() }
+        };
         let (classifier, held_out) = candidates
             .into_iter()
-            .reduce(|best, next| if next.1.error_rate() < (1.0 - GAIN_MIN) * best.1.error_rate() { next } else { best })
+            .reduce(|best, next| if loss(&next) < (1.0 - GAIN_MIN) * loss(&best) { next } else { best })
             .expect("there are candidates");
 
         let moments = Moments::robust(examples, &examples.runs, allowed_classes.labels, isa);
-        let (hidden, mut classes) = classifier.fit(examples, &examples.runs, &moments, allowed_classes, MEMBERS, isa);
+        let (hidden, mut classes) =
+            classifier.fit(examples, &examples.runs, &moments, allowed_classes, Perceptron::members(examples), isa);
         let mut seen = Validation::default();
         seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
         let factor = held_out.calibration();
@@ -116,8 +129,8 @@ impl Classifier {
     ) -> (Vec<Linear>, Vec<Linear>) {
         match self {
             Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
-            Classifier::Perceptron { decay } => {
-                let train = |seed| Perceptron::train(examples, runs, allowed_classes, decay as f32, seed, isa);
+            Classifier::Perceptron { units, decay } => {
+                let train = |seed| Perceptron::train(examples, runs, allowed_classes, units, decay as f32, seed, isa);
                 let Perceptron { hidden, mut classes } = Perceptron::average((1..=members).map(train).collect());
                 for (class, &pixels) in classes.iter_mut().zip(&moments.pixels) {
                     class.weights.splice(..0, vec![0.0; examples.width]);

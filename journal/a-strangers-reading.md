@@ -67,7 +67,7 @@ These want a new name, which a comment cannot give.
 | `Runner::horizon`, `Job::horizon` | `load_limit`, `first_unbegun_round` | Two definitions |
 | `schedule`, `wake` | `parameters`, `schedule` | Each would then hold what it says |
 | `fold`, `Kind::Base`, `Kind::Snapshot` | `compact`, `Snapshot`, `WithStates` | Raft's snapshot is our base |
-| `Run::offered`, `offer_sums`, `tile::Task`, `Seams::Open` | `sums_sent_until`, `send_sums`, `TileRound`, `SeamFlow::KeepHalf` | They say little |
+| `offer_sums`, `tile::Task`, `Seams::Open` | `send_sums`, `TileRound`, `SeamFlow::KeepHalf` | They say little |
 
 Nothing outside these paths was read closely, and neither were the kernels, the attempt on cells, the election, recovery or [the tree for large decisions](a-tree-for-weights.md). The reader who wrote these mends was no longer a stranger by then, so they want
 a second one. The documentation of the crates was not built.

@@ -29,6 +29,10 @@
 //! 5. The leader adds the decision to the ledger, by a compare-and-swap on the key of etcd that names the leader
 //!    (`control::leader::commit`). This is the commit point. The round is now *saved*, and clients may see it.
 //!
+//! A large decision, such as new weights in learning, has one more step before the fifth. Its bulk goes to the nodes'
+//! disks instead of the ledger, and as many machines must have it as it takes to save a shard's round
+//! (`runtime::decisions`).
+//!
 //! The first round that is not saved is the *frontier*. Runners may be a fixed number of rounds, the *window*, ahead of
 //! it.
 //!
@@ -38,12 +42,6 @@
 //! and no truncation of conflicting entries, and two runners of one shard do no harm. Two marks that differ are taken
 //! to mean that the input has changed, and the running job fails. The only consensus is etcd's. The leader here is a
 //! client of etcd, and need not be etcd's own Raft leader. To *fold* a log is to compact it.
-//!
-//! Each shard has one *runner*, which advances it and tells its neighbours' runners its borders, and a few *replicas*,
-//! which keep its log of *entries*, with what changed in each round. Replicas tell the *leader* how far their disks
-//! reach, with each entry's small *mark*. Once a majority of every shard's replicas have a round, the leader decides it
-//! and adds it to the job's *ledger* in etcd, the only authority. Clients see a round once it is committed there.
-//! The first round that is not saved is the *frontier*; runners may be a window of rounds ahead of it.
 //!
 //! # Its parts
 //!

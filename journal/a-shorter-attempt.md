@@ -52,3 +52,7 @@ left the survey's gap as it was, but three bays stalled at 0.2% to 1.3%: they ar
 
 A round on cells no longer touches the tile's output, so labels are saved twice, not twenty times. A tile keeps at most 4 MiB of its pixels' messages, where it kept 8. That, and a bound on the workspace that
 is written phase by phase, give small nodes their slack back. `tests/workspace.rs` in the crate weighs the bound against the allocator: the worst data that we could make takes 91% of it.
+
+## What fresh seeds showed
+Three surveys took 1.8 times the clear one, and a fourth (88104) **3.4 times**. Its ordinary ground leaves little to share, so some 70 lifted tiles polished for fifteen rounds while one attempt went on.
+The schedule before this one took 83 rounds and 60 CPU seconds on it, and this one takes 43 and 78. So resting was the cheaper on one machine, and this is the quicker on a cluster.

@@ -16,16 +16,19 @@ Figures are single runs on seed 1, on a busy machine. [The performance page](../
 
 `ties-many-t64` once ran 300 rounds at one gap. Tiles that hovered about their aim kept lowering a tiny debt by a twentieth, and that counted as progress for the whole area. A quarter of a tile's gap now always counts, which took the scene from 542 rounds to 228.
 
-**The time is still missed** on the small frustrated and tied scenes. Progress is judged tile by tile while waves of labels pass, so in sixteen small tiles some gap is always dipping. An area's own sums would be steady, but nobody adds those up (see below).
+**The time is still missed,** in seven of ten runs on fresh seeds, so seed 1 had flattered us. Counting a neighbour's progress only if it has a third of one's own gap took `frustrated-t64` from about 3 s to 1, which still misses,
+and nearly doubled the gaps of two other scenes. It was not kept.
+Progress is judged tile by tile while waves of labels pass, so in sixteen small tiles some gap is always dipping. An area's own sums would be steady, but nobody adds those up (see below).
 
 ## `layers`
 Its table all but forbids half of the changes of label. Flatness was measured against the largest penalty, so noise looked flat, and the attempt left huge messages that then unwound by 0.003 points a round.
 Without the attempt the small scene took 39 rounds, not 345. Measuring against the *median* penalty mended that (7a3e9fe), but changed every ordinary table too, and one grid of one-pixel tiles then came to rest further from the LP than its test allows.
-The scale is now the largest penalty, but at most four times the median.
+The scale is now the largest penalty, but at most four times the median. Both sizes then converge on seed 1. On a fresh seed both stall at 0.2%, so this is **better, and still missed**.
 
 ## `maze`, and the large `beacon`
 One pixel decides the label of a whole blank, so its evidence for each other pixel is far below one unit, and labels must be handed from tile to tile. In the maze they must go left and right by turns.
-The small maze is solved. The large one was not, with news that holds an area for 5, 6 or 8 rounds, labels that follow the messages on all of the coarsest level, fusion by a cut, or a patience of 10 or 20 rounds. The large beacon gets its labels, but retires with a bound that is 3 or 4 units short of 20.
+The small maze was solved on seed 1, and fresh seeds showed that the shorter attempt had broken it on six of ten. Holding an area for 8 or 10 rounds after news mended nine and ten of them. So did letting news count for two rounds, which was kept, and costs a survey about one round.
+The large maze keeps its gap. That did not change with news that holds an area for 5, 6 or 8 rounds, labels that follow the messages on all of the coarsest level, fusion by a cut, or a patience of 10 or 20 rounds. The large beacon gets its labels, but retires with a bound that is 3 or 4 units short of 20.
 
 ## A network's logits
 | Rounds for three scenes, at smoothing 1 and at 3 with a guide | |

@@ -28,7 +28,7 @@ The scale is now the largest penalty, but at most four times the median. Both si
 ## `maze`, and the large `beacon`
 One pixel decides the label of a whole blank, so its evidence for each other pixel is far below one unit, and labels must be handed from tile to tile. In the maze they must go left and right by turns.
 The small maze was solved on seed 1, and fresh seeds showed that the shorter attempt had broken it on six of ten. Holding an area for 8 or 10 rounds after news mended nine and ten of them. So did letting news count for two rounds, which was kept, and costs a survey about one round.
-The large maze keeps its gap. That did not change with news that holds an area for 5, 6 or 8 rounds, labels that follow the messages on all of the coarsest level, fusion by a cut, or a patience of 10 or 20 rounds. The large beacon gets its labels, but retires with a bound that is 3 or 4 units short of 20.
+The large maze keeps its gap. That did not change with news that holds an area for 5 to 7 rounds, labels that follow the messages on all of the coarsest level, fusion by a cut, or a patience of 10 or 20 rounds. The large beacon gets its labels, but retires with a bound that is 3 or 4 units short of 20.
 
 ## A network's logits
 | Rounds for three scenes, at smoothing 1 and at 3 with a guide | |

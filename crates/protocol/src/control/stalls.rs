@@ -18,9 +18,11 @@ const STALL_MAX: Duration = Duration::from_millis(250);
 const LEAK: u32 = 8;
 /// A full bucket takes 8 s to drain.
 const LEVEL_MAX: Duration = Duration::from_secs(1);
-/// A node begins to stutter when its level exceeds this, plus so many times the median level.
+/// A node begins to stutter when its level exceeds this, plus so many times the usual level.
 const LEVEL_OF_STUTTER: Duration = Duration::from_millis(350);
-const TIMES_THE_MEDIAN: u32 = 3;
+const TIMES_THE_USUAL: u32 = 3;
+/// If more nodes than this, or than a quarter, are stalled, then the cause is one that they share.
+const STUTTERERS_MAX: usize = 8;
 
 /// A node's own recent stalls.
 #[derive(Default)]
@@ -43,7 +45,19 @@ impl Stalls {
     }
 }
 
-/// Whether a node with this level stutters. One that did before does until it is no worse than the median.
-pub fn stutters(level: Duration, median: Duration, did_before: bool) -> bool {
-    if did_before { level > median } else { level > LEVEL_OF_STUTTER + median * TIMES_THE_MEDIAN }
+/// A node's level as the leader estimates it. A report that is `overdue` is most likely a stall that is not over yet.
+pub fn estimate(reported: Duration, overdue: Duration) -> Duration {
+    reported + overdue.min(STALL_MAX)
+}
+
+/// The highest of all nodes' levels, once the few worst are set aside. Only those few can be said to stutter.
+pub fn usual_level(mut levels: Vec<Duration>) -> Duration {
+    levels.sort_unstable();
+    let few = (levels.len() / 4).clamp(1, STUTTERERS_MAX);
+    levels.iter().rev().nth(few).copied().unwrap_or(LEVEL_MAX)
+}
+
+/// Whether a node with this level stutters. One that did before does until its level is no more than the `usual` one.
+pub fn stutters(level: Duration, usual: Duration, did_before: bool) -> bool {
+    if did_before { level > usual } else { level > LEVEL_OF_STUTTER + usual * TIMES_THE_USUAL }
 }

@@ -172,12 +172,13 @@ pub fn end_silent(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
 
 /// Takes note of the nodes that have begun to [stutter](stalls), and of those that have ceased to.
 pub fn find_stutterers(cx: &mut Context, nodes: &mut Nodes) {
-    let levels: Vec<(Place, Duration)> = nodes.up.iter().map(|(&place, peer)| (place, peer.stall_level)).collect();
-    let mut sorted: Vec<Duration> = levels.iter().map(|&(_, level)| level).collect();
-    sorted.sort_unstable();
+    let overdue = |peer: &Peer| cx.since(peer.last_heard).saturating_sub(cx.config.heartbeat * 3 / 2);
+    let level = |peer: &Peer| stalls::estimate(peer.stall_level, overdue(peer));
+    let levels: Vec<(Place, Duration)> = nodes.up.iter().map(|(&place, peer)| (place, level(peer))).collect();
+    let usual = stalls::usual_level(levels.iter().map(|&(_, level)| level).collect());
     for (place, level) in levels {
         let did_before = nodes.stutters(place);
-        let stutters = stalls::stutters(level, sorted[sorted.len() / 2], did_before);
+        let stutters = stalls::stutters(level, usual, did_before);
         if stutters != did_before {
             let news = if stutters { "stutters" } else { "runs smoothly again" };
             cx.log(format!("{} {news}", nodes.profile(place).name));

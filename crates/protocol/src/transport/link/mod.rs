@@ -21,7 +21,7 @@ use packet::{Ack, AckRequest, Fragment, Path};
 use peer::{FRAGMENT_BYTES, Link, SentPacket};
 use window::Window;
 
-use crate::api::{Address, Config};
+use crate::api::{Address, Config, JobId};
 use crate::codec::encoded_len;
 use crate::transport::message::{Lane, Message, Subject};
 
@@ -119,6 +119,14 @@ impl Links {
             self.ready.insert(key);
         }
         bytes
+    }
+
+    /// Gives up early on the silent peers for which messages of a forgotten job are waiting. They may well be dead.
+    pub fn give_up_for(&mut self, now: Duration, job: JobId) {
+        let is_stuck = |_: &Key, link: &mut Link| now > link.last_heard + self.heartbeat && link.has_message_of(job);
+        for (_, link) in self.links.extract_if(.., is_stuck) {
+            self.queued_bytes -= link.large_bytes;
+        }
     }
 
     /// Whether large messages have lately been coming from a peer.

@@ -30,7 +30,7 @@ From outside, a node that stutters looks like one with hard tiles, and [moving s
 | Compare a task's processor time with its wall time | A node without shards has no tasks, so it could never be cleared |
 | **The node measures how late its own timers ring** | Built. It does not depend on the data, and works for the leader and for an idle node |
 
-The driver reports how long it overslept, which leaves out time that it spent working. The leader holds each node's recent total against the median, and sets one flag in the view. Placement,
+The driver reports how long it overslept, which leaves out time that it spent working. The leader holds each node's recent total against the others', and sets one flag in the view. Placement,
 lending, the choice of a replica to read from, the lead and the vote in etcd all go by that flag. Ticks come at random intervals, since a tick of 100 ms falls in step with a cycle of 100 ms and is never late.
 
 In the simulator, with `time --nodes 8 --side 4096 --tile-micros 2000 --rounds 450 --stutter CYCLE`, the job takes 33.5 s undisturbed. Beyond the loss of a core:
@@ -39,6 +39,21 @@ In the simulator, with `time --nodes 8 --side 4096 --tile-micros 2000 --rounds 4
 |---|---|---|---|
 | A worker | 1.02 | 1.03 | 1.12 |
 | The leader | 1.03 | 1.04 | 1.13 |
+
+With real processes on a quiet server, `benches/stutter.py --side 384 --rounds 800` at 340699f took 22.6 s undisturbed, in one run. The bar is 1.25, for a job of 30 s.
+
+| Cycle | 0.1 s | 0.5 s | 2.5 s |
+|---|---|---|---|
+| A worker, whose member leads etcd | 1.15 | 1.18 | **1.36** |
+| The leader | 1.12 | 1.10 | **1.26** |
+
+A node could report its second stop only after that stop, 4.75 s in. Since then the leader also counts a report that is overdue, and at most a quarter of the nodes, or eight, can be said to stutter.
+
+## A thousand nodes
+At 340699f, `benches/thousand_nodes.py` brought them up in 21 s with one leader and no voter removed. Its first job then did not end within 140 s, and we had not kept the logs.
+
+The simulator showed a likely cause, with `time --nodes 1000 --side 24576 --tile-micros 600000 --crowding 8`. The leader sent placement to 256 KiB worth of nodes in each turn, and a leader whose time goes to
+heartbeats has two turns a second. Round 0 was still unfinished after 130 s, and it crawled in the same way before the changes above. A leader now makes up for as many as 16 missed turns, and that job takes 25 s.
 
 ## Clouds and seas
 We expected to lend the tiles of flat areas. A trace of the survey at 8192 x 8192 ruled that out. After round 1, a fifth of the tiles work for about 1 ms a round on a state of 400 kB, and in

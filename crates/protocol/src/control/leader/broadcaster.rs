@@ -19,6 +19,8 @@ use crate::transport::message::{Message, News, ViewNews};
 const UPDATE_BYTES_MAX: usize = 16 << 20;
 /// The time between two such parts.
 const UPDATE_PAUSE: Duration = Duration::from_millis(1);
+/// The most parts that are sent together.
+const PARTS_AT_ONCE_MAX: usize = 16;
 /// The bytes of ledgers that may come with the news. Whatever is larger goes in a parcel.
 const NEWS_BYTES_MAX: usize = 32 << 10;
 
@@ -92,7 +94,10 @@ impl Broadcaster {
             return;
         }
         let on_the_way = nodes.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
-        let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(UPDATE_BYTES_MAX / 64);
+        // A leader that is behind gets few chances, and makes up for some of those that it has missed.
+        let missed = if has_chance { cx.since(self.next_chance).div_duration_f64(UPDATE_PAUSE) as usize } else { 0 };
+        let parts = (1 + missed).min(PARTS_AT_ONCE_MAX);
+        let mut room = UPDATE_BYTES_MAX.saturating_sub(on_the_way).min(parts * (UPDATE_BYTES_MAX / 64));
         if has_chance {
             self.next_chance = cx.now + UPDATE_PAUSE;
         }

@@ -48,12 +48,17 @@ With real processes on a quiet server, `benches/stutter.py --side 384 --rounds 8
 | The leader | 1.12 | 1.10 | **1.26** |
 
 A node could report its second stop only after that stop, 4.75 s in. Since then the leader also counts a report that is overdue, and at most a quarter of the nodes, or eight, can be said to stutter.
+At 37fbe20, on a job of 26.1 s, cycles of 2.5 s cost 1.21 as a worker and **1.26** as the leader, in one run.
 
 ## A thousand nodes
 At 340699f, `benches/thousand_nodes.py` brought them up in 21 s with one leader and no voter removed. Its first job then did not end within 140 s, and we had not kept the logs.
 
-The simulator showed a likely cause, with `time --nodes 1000 --side 24576 --tile-micros 600000 --crowding 8`. The leader sent placement to 256 KiB worth of nodes in each turn, and a leader whose time goes to
+The simulator showed a possible cause, with `time --nodes 1000 --side 24576 --tile-micros 600000 --crowding 8`. The leader sent placement to 256 KiB worth of nodes in each turn, and a leader whose time goes to
 heartbeats has two turns a second. Round 0 was still unfinished after 130 s, and it crawled in the same way before the changes above. A leader now makes up for as many as 16 missed turns, and that job takes 25 s.
+
+**That did not mend the real run, and the bar is missed.** At 37fbe20 the nodes came up in 28 s, again with no voter removed. The mosaic was running and had saved no round after 95 s. The logs rule out our other guess:
+no node was said to stutter, none was taken for dead, and the leader stayed. The leader takes over half a core when idle, so a profile of it during that job is the next step. We do not know which commit
+since 0b14af6 brought this on, and the jobs through kills were never reached.
 
 ## Clouds and seas
 We expected to lend the tiles of flat areas. A trace of the survey at 8192 x 8192 ruled that out. After round 1, a fifth of the tiles work for about 1 ms a round on a state of 400 kB, and in

@@ -4,7 +4,8 @@ use seamline_io::memory;
 use seamline_model::{Image, InputError, Pixels, Rect};
 use seamline_raster::{Raster, cache, rects};
 
-use crate::sketch::SIDE;
+/// A backdrop, and the sketch that lies on it, have this many dots along each side.
+pub(crate) const SIDE: usize = 256;
 
 /// A picture costs as much as the pixels that it spans, so none is made from further away than this step.
 pub const BACKDROP_STEP_MAX: u32 = 16;

@@ -4,8 +4,8 @@
 //!
 //! 1. Every tile [advances](Program::advance), from its own and its neighbours' records as of round `r - 1`.
 //! 2. Every tile finds its [partial sums](Program::partial_sums), from its own and its neighbours' records as of `r`.
-//! 3. The partial sums, and the [transient sums](Step::transient_sums) of the tiles that were awake, are [merged](Program::merge) in any
-//!    order, and the total is [decided](Program::decide).
+//! 3. The partial sums, and the [transient sums](Step::transient_sums) of the tiles that were awake, are
+//!    [merged](Program::merge) in any order, and the total is [decided](Program::decide).
 //!
 //! A tile that sleeps through a round leaves no record, so its record "as of" a round is the last that it left. Round
 //! 0 has no records before it and is not reported. [`Lockstep`](crate::Lockstep) is this page as code.
@@ -135,12 +135,13 @@ pub struct Needs {
     /// The most bytes in any tiles' [transient sums](Step::transient_sums) once merged. With 0, no step may have any.
     pub sums_bytes: u64,
     /// The most bytes in a decision's controller state and directive together, or 0 for a few hundred. Every node is
-    /// sent both in every round. At most [`Needs::DECISION_BYTES_MAX`].
+    /// sent both in every round.
     pub decision_bytes: u64,
     /// How many of its states the controller is given besides the last. A long history then costs each round only its
     /// own part.
     pub older_states: Round,
-    /// Guesses at the mean state of a tile, and at its mean record, for ordinary data. 0 means as much as for the worst.
+    /// Guesses at the mean state of a tile, and at its mean record, for ordinary data. 0 means as much as for the
+    /// worst.
     pub usual_state_bytes: u64,
     /// See [`Needs::usual_state_bytes`].
     pub usual_record_bytes: u64,
@@ -149,9 +150,6 @@ pub struct Needs {
 }
 
 impl Needs {
-    /// A decision is one value in etcd.
-    pub const DECISION_BYTES_MAX: u64 = 960 << 10;
-
     /// The rounds whose states the controller in a round is given.
     pub fn controller_states(&self, round: Round) -> Range<Round> {
         round.saturating_sub(self.older_states).saturating_sub(1)..round

@@ -13,7 +13,7 @@ use super::block::Block;
 use super::palette::{Palette, Translation};
 use super::{EDGE, Seams, Subproblem};
 use crate::penalty::level;
-use crate::pyramid::{Resolution, places};
+use crate::resolution::{Resolution, places};
 use crate::simd::{LANES, Lanes, Simd, Word, vectorised};
 
 /// The bits of a flow along the strongest edge.
@@ -125,6 +125,7 @@ impl<W: Word> Subproblem<'_, W> {
             let coarse = &flows.blocks[block.top / ratio / EDGE * flows.columns + block.left / ratio / EDGE];
             let palette = Palette::new(coarse.singles.clone(), units.labels);
             let lift = Lift { coarse, palette, resolutions: [flows.resolution, resolution], tile, largest: units.penalty.largest };
+            block.start_messages();
             lift.fill::<S>(block);
         });
     }

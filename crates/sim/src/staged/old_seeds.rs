@@ -4,7 +4,7 @@ use seamline_protocol::{Config, Profile};
 
 use super::{config, job, keeps_to_its_memory};
 use crate::agenda::{MILLI, SECOND};
-use crate::faults::Fault;
+use crate::fault::Fault;
 use crate::referee::Violation;
 use crate::store::Health;
 use crate::toy::Toy;

@@ -50,6 +50,10 @@ With real processes on a quiet server, `benches/stutter.py --side 384 --rounds 8
 A node could report its second stop only after that stop, 4.75 s in. Since then the leader also counts a report that is overdue, and at most a quarter of the nodes, or eight, can be said to stutter.
 At 37fbe20, on a job of 26.1 s, cycles of 2.5 s cost 1.21 as a worker and **1.26** as the leader, in one run.
 
+**A false alarm that was dear.** In the full survey with every machine frozen for 2 s once in 100 s, five nodes had two freezes close together, and each was said to stutter for about 3 s. Their shards moved and
+replayed round 1, and one round took 121 s instead of 3. We had reckoned such a move at a few rounds. Now a job leaves its shards where they are until the stutter has lasted a twelfth of the job's age, or 15 s.
+The age stands in for the cost of replay, which the leader knows for only a few shards. That run has not been repeated, and nor have the figures above.
+
 ## A thousand nodes
 At 340699f, `benches/thousand_nodes.py` brought them up in 21 s with one leader and no voter removed. Its first job then did not end within 140 s, and we had not kept the logs.
 

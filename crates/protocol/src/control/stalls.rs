@@ -6,7 +6,7 @@
 //!
 //! Each node pours its stalls into a leaky bucket, and reports the level. The leader holds that against the other nodes'
 //! levels, since nothing is gained by moving work when all are stalled alike. A node that *stutters* stays a member and
-//! keeps its copies, but it runs no shards, borrows no tiles, does not lead, and gives up its vote in etcd.
+//! keeps its copies, but it borrows no tiles, does not lead, gives up its vote in etcd, and soon runs no shards.
 
 use std::time::Duration;
 

@@ -105,6 +105,8 @@ pub struct Peer {
     pub disk_used: u64,
     pub leaving: bool,
     pub stall_level: Duration,
+    /// Since when this leader has known it to stutter.
+    pub stutters_since: Option<Duration>,
     pub appetite: Appetite,
     /// It has been told whom to help since its last report.
     pub has_lender: bool,

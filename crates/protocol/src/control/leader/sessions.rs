@@ -183,6 +183,9 @@ pub fn find_stutterers(cx: &mut Context, nodes: &mut Nodes) {
     for (place, level) in levels {
         let did_before = nodes.stutters(place);
         let stutters = stalls::stutters(level, usual, did_before);
+        if let Some(peer) = nodes.up.get_mut(&place) {
+            peer.stutters_since = stutters.then(|| peer.stutters_since.unwrap_or(cx.now));
+        }
         if stutters != did_before {
             let news = if stutters { "stutters" } else { "runs smoothly again" };
             cx.log(format!("{} {news}", nodes.profile(place).name));

@@ -2,6 +2,8 @@
 //!
 //! One procedure serves a new job, a death, a return and a power cut: keep what still stands, and fill what is empty.
 
+use std::time::Duration;
+
 use super::admission::{disk_needed, shortage, sum};
 use super::pool::Pool;
 use crate::api::{JobId, JobState};
@@ -17,11 +19,23 @@ use crate::runtime::context::Context;
 /// machines whose loss together would matter; several mean that a dead node's copies are rebuilt from several disks.
 pub const GROUP: Shard = 8;
 
+/// A job bears a stutter for one second in so many of its age, up to a limit.
+const AGE_PER_STUTTER: u32 = 12;
+const STUTTER_BORNE_MAX: Duration = Duration::from_secs(15);
+
 /// Whether a node may have no time to compute, so that every round would wait for its shards. That goes for one that
 /// stutters, for the leader of a crowd, and for a slow leader.
 pub fn is_spared(cx: &Context, nodes: &Nodes, job: &Job, place: Place) -> bool {
     let is_leading_hard = nodes.up.len() > CROWD || job.spares_leader;
-    nodes.stutters(place) || (is_leading_hard && nodes.address(place) == cx.address())
+    has_stuttered_for_long(cx, nodes, job, place) || (is_leading_hard && nodes.address(place) == cx.address())
+}
+
+/// Two freezes that happen to be close pass for a stutter of a few seconds. The older a job is, the more a move has to
+/// replay, and so the longer a stutter must last to be worth one.
+fn has_stuttered_for_long(cx: &Context, nodes: &Nodes, job: &Job, place: Place) -> bool {
+    let Some(since) = nodes.up.get(&place).and_then(|peer| peer.stutters_since) else { return false };
+    let age = job.committed.header.as_ref().map_or(Duration::ZERO, |header| cx.wall.saturating_sub(header.submitted));
+    cx.since(since) >= (age / AGE_PER_STUTTER).min(STUTTER_BORNE_MAX)
 }
 
 /// Says whether the job is left waiting for room. One that is [held](super) by another is not even tried.

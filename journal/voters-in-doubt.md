@@ -56,3 +56,10 @@ shown it, since it damages one disk in all and does not count a removal as a rep
 | **A member that has heard of its own removal never starts** | Built. Nodes already pass etcd's list of members around and keep it on disk. The simulator now does so too |
 
 If that member was down from before its removal until the old disk came back, and none of the three meets anybody who knows better, then nothing can tell. Two disks have then forgotten at once, and `docs/guarantees.md` now counts an emptied disk until its node has rejoined, and not just until it has been replaced. That is a narrower promise than we had written.
+
+## A seed that still fails
+Seed 7701478 fails at 42d059b: etcd stays down, and nothing is lost. Of three voters one is removed, while a second stops before it learns that the removal is committed. The removed one is then
+scrapped. The voter that lags still counts by three, so it waits to hear from the third.
+
+By our reading it has to. If its disk were an old copy and the removed voter ran out of sight, those two could elect a leader that lacks later commits, and it cannot tell the cases apart. `docs/cluster.md` allows this pause.
+The simulator's operator does not, because it counts lost disks only among the memberships of logs that are up to date. We found this too late for a changed check to be reviewed, so the check stands and the seed fails.

@@ -1,5 +1,9 @@
 //! From a round that is durable to its decision: for the first time, or again in a run that was rewound.
 //!
+//! A round is *durable* once a majority of every shard's replicas have it on disk. It is *saved* only when its decision
+//! is in etcd too. A job is *rewound*, and runs again from round 0, if something that was saved is lost and cannot be
+//! made again in any other way.
+//!
 //! Where ledgers [drop](crate::job::ledger::Ledger::drops_decisions) the controller's states and directives, those go
 //! to the [nodes' disks](crate::runtime::decisions) instead, and a new round enters the draft only once they are there.
 //!
@@ -80,7 +84,8 @@ impl Job {
         }
     }
 
-    /// Decides a round, once it is durable and its sums have come. What the ledger would drop is sent to the nodes.
+    /// Decides a round, once it is durable and any transient sums have come from the runners. What the ledger would
+    /// drop, which is the decision's *body*, is sent to the nodes.
     fn decide_round(
         &mut self,
         cx: &mut Context,
@@ -101,6 +106,8 @@ impl Job {
         let (digest, balance) = copies.digest(round);
         // An archived job has only its last digest, which covers all rounds before.
         let is_as_saved = self.committed.round(round).is_none_or(|saved| saved.digest == digest);
+        // Every border that a shard received must be one that its neighbour logged as sent, and the transient sums must
+        // stem from the logged records. Otherwise two computations of one round have differed, and the job fails.
         if balance != 0 || !is_as_saved || sums.as_ref().is_some_and(|sums| sums.digest != digest) {
             self.diverged(cx, round);
             return None;

@@ -1,7 +1,10 @@
-//! A job as the leader has it. A fact about it passes through two hands:
+//! A job as the leader has it. The leader holds two versions of its ledger, and a fact passes through both:
 //!
-//! 1. It enters the *draft*: a round does once a majority of every shard's replicas have it on disk.
+//! 1. It enters the *draft*, which is only in the leader's memory. A round does so once a majority of every shard's
+//!    replicas have it on disk, it has been decided, and any large part of the decision is on enough disks too.
 //! 2. It is *committed* in etcd. Now runners act on it, and clients see it.
+//!
+//! A draft that dies with its leader is no loss, since the next leader decides the same from the same marks.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -43,7 +46,8 @@ pub struct Job {
     pub state: JobState,
     /// The first round of the present run that is not saved.
     pub frontier: Round,
-    /// The copies are known to hold what was committed. Nothing is decided until they are.
+    /// The copies are known to hold what was committed: their digests of the last saved round add up to the ledger's. A
+    /// new leader decides nothing until they do.
     pub verified: bool,
     /// The shards before this one were ready for the next step when last looked at.
     cursor: Shard,
@@ -59,6 +63,7 @@ pub struct Job {
     pub stuck: Option<(u64, Duration)>,
     /// The rounds that clients are fetching, and when they last said so.
     pub pins: BTreeMap<Round, Duration>,
+    /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
     /// An earlier leader took it, and may have started it.
     pub is_inherited: bool,

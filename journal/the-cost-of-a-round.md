@@ -82,6 +82,7 @@ load is now kept for 30 µs a shard, and only a shard that has changed is indexe
 | 37c60ea | 2.86 | Over 70 ms |
 | Keys exchanged with X25519, not P-384 (17c5292) | The first job had not ended 130 s after `cluster up` began | |
 | And solvers at niceness 0, not 19 (bd605ef, with that flag changed) | 0.34, 0.41 | 14 ms |
+| And idle nodes batching (1769d92, with that flag changed; from `benches/thousand_nodes.py`) | 0.42, and 0.39 through kills | |
 
 The first profile showed P-384 again. We had changed the certificates to P-256 long ago, but the library also prefers P-384 for the key
 exchange. Mending that did not help, so the handshakes were a symptom.
@@ -92,7 +93,10 @@ a core between them. As we read it, the nodes that wait then ask again and open 
 
 At niceness 0 the host was still full, with about 900 threads waiting for the disk. So an idle node of a large cluster now batches its
 packets and syncs for half the time between two of its reports, and the thread that watches a node's memory looks less often while
-there is room. Neither has been measured on 1,000 nodes.
+there is room. As the last line shows, that gained nothing.
+
+A crowd's solvers now run at niceness 0. In that last run every job ended with the right bits, also when the leader and 20 more were
+killed, and no voter was removed. The price is that 49 live nodes were taken for dead during the first mosaic, and one in the next job.
 
 ## The main job on more machines
 These figures are **simulated**: `seamline-sim time --nodes N --rounds 1 --tile-micros 34000`, one seed. The time of a tile was chosen so

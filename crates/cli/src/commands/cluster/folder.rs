@@ -144,7 +144,8 @@ impl Folder {
                 command.args(self.nodes().iter().take(SEEDS_MAX).map(|seed| format!("--join={}", seed.address)));
             }
             let in_a_crowd = self.nodes().len() > FEW_NODES;
-            command.args(in_a_crowd.then_some("--niceness=19"));
+            // Every round waits for every solver, and on a full host one that gives way hardly runs at all.
+            command.args(in_a_crowd.then_some("--niceness=0"));
             ["logs", "pids"].iter().try_for_each(|name| create_private_folder(&self.path.join(name)))?;
             let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
             let group = Group::spawn(command, &self.data(node), log, in_a_crowd)?;

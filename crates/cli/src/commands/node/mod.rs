@@ -60,7 +60,7 @@ pub struct Arguments {
     #[arg(long, env = "SEAMLINE_LOG_JSON", value_parser = clap::builder::FalseyValueParser::new())]
     log_json: bool,
 
-    /// How far the solver gives way to heartbeats and etcd, as for `nice`. On a host with far more nodes than cores, 19
+    /// How far the solver gives way to heartbeats and etcd, as for `nice`. On a host with far more nodes than cores, 0
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u8).range(..=19))]
     niceness: u8,
 

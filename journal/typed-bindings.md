@@ -32,3 +32,8 @@ The `TypedDict`s that editors read are still written by hand. A test holds them 
 ## Saving a result
 A result could keep its job alive and fetch from it again, but a loop over a thousand scenes would then hold a thousand pools of threads. So it keeps only its values and
 the plain description of its model, and `save` paints the raster from those with the engine's own writer. A test checks that the GeoTIFF has the same bytes as with `output=`.
+
+## A limit that Python's jobs kept only by luck
+`test_ten_times_the_memory` failed once in the whole suite: the process grew by 137 MiB under `memory="128MiB"`. Run 24 times side by side, it grew by 112 to 125. The program
+tells its allocator to give freed memory back at once under a tight limit, but a job in Python never did, since "a host's memory is its own affair". That was a wrong thought: the allocator
+serves only our own code. Fewer arenas or a lower threshold in the C library changed nothing. With the program's setting the growth is 78 to 82 MiB.

@@ -17,7 +17,7 @@ use crate::{BadInput, raise};
 #[pyfunction]
 pub fn run(goal: &Bound<'_, PyAny>, keywords: &Bound<'_, PyAny>) -> PyResult<Call> {
     let options = JobOptions::from_keywords(read(goal, "goal")?, read(keywords, "a keyword")?).map_err(raise)?;
-    Call::start(move |caller| match options.run(caller)? {
+    Call::start(move |caller| match options.run_hosted(caller)? {
         Outcome::Estimated(estimate) if estimate.refusal.is_some() => {
             Err(Failure::Refused(estimate.refusal.unwrap_or_default()))
         }

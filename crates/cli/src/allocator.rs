@@ -56,6 +56,17 @@ pub fn keep_within(memory_bytes: u64) {
     });
 }
 
+/// The same for a job in another program's process, such as Python's. That process's size says nothing about the job, so
+/// only the limit counts.
+pub fn keep_hosted_job_within(memory_bytes: u64) {
+    const ALLOCATORS_OWN_MILLISECONDS: std::ffi::c_long = 1000;
+    if memory_bytes < TIGHT_BYTES {
+        stop_keeping();
+    } else {
+        mimalloc::option_set(PURGE_DELAY, ALLOCATORS_OWN_MILLISECONDS);
+    }
+}
+
 /// Keeps a node from staying as large as it was at its busiest.
 ///
 /// Huge pages make the solver up to a quarter faster. But one small object that lives on keeps a whole huge page, and

@@ -64,6 +64,14 @@ pub fn command<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + S
 }
 
 impl JobOptions {
+    /// [Runs](Self::run) the job in another program's process.
+    pub fn run_hosted(&self, frontend: &mut impl Frontend) -> Result<Outcome, Failure> {
+        if self.on.cluster.is_none() {
+            crate::allocator::keep_hosted_job_within(self.memory().0);
+        }
+        self.run(frontend)
+    }
+
     /// Runs the job, on this thread as far as the client's part goes.
     pub fn run(&self, frontend: &mut impl Frontend) -> Result<Outcome, Failure> {
         let start = Instant::now();

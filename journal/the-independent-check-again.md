@@ -30,6 +30,20 @@ answers `publishing` until its pieces are removed, as `docs/rasters.md` says, an
 
 `test_history` also failed once in ten runs before any fault. It had drawn two scenes of 10 x 6 pixels with no annotation, which 9374bb4 refuses too. Such small scenes are now fully annotated.
 
+## Method
+
+Seven machines of four cores ran the nodes, with Debian's etcd. An eighth ran 34 clients and an S3 server. There was half an hour, so the timetable is twice as dense as the
+last one: mostly kills and short freezes, 2 to 5 s apart, which also strike while a damaged disk is being repaired. Power cuts, which drop unsynced writes, came from outside on a clock of their own.
+
+## What the rehearsal found
+
+Four minutes at 88d9882, with seed 901, **broke two promises**. Both concern a job that is publishing, which no record had held before. No bit, map or result was wrong.
+
+| Promise | What a client saw | Cause |
+|---|---|---|
+| A client that must wait is told why within 30 s | The quorum was lost while a job was publishing. After 37 s its status was still `publishing`, with no reason | In the ledger such a job is done, and only unfinished jobs were shown as paused |
+| An event stream has a line every second | Three streams of publishing jobs were silent for 6 s, on nodes that answered every probe | They asked for the job's status, which waits for a leader |
+
 ## The changed tests
 
 They were read, and not run against the old code.
@@ -46,7 +60,9 @@ They were read, and not run against the old code.
 | The planted stale multiplier | The same bug, in the new log |
 | More than a thousand ended jobs | The promise was reversed on purpose, and the new test holds the new one |
 | The tests of publishing, and the copy of a bucket that skips a deleted object | As strict. A map that lacks a piece still cannot be read |
-| Refused connections, stutters, and power cuts while etcd is flaky | More faults, under the same checks |
+| The tests of the network wait for their port | As strict. Only the binding is tried again |
+| Seeds 7701478 and 8007155237 fail, and their check is unchanged | Rightly left so. By [their account](voters-in-doubt.md) the pause is safe and documented, but the bar of 100,000 seeds without an exception is missed |
+| Narrow trees for decisions, refused connections, stutters, and power cuts while etcd is flaky | More faults, under the same checks |
 
 **Seed 8002005949 narrowed a promise.** There etcd lost a commit with one voter on an old disk, and another emptied long before, whose vote had been given away. That was within the limit
 as it was written. The guarantees now count a disk as empty until its node has rejoined, which excludes the case honestly, but does not close it.

@@ -1,6 +1,7 @@
 """Jobs that own their output: the cluster writes it with no client alive, whole or not at all."""
 import contextlib
 import json
+import subprocess
 import threading
 import uuid
 
@@ -170,6 +171,33 @@ def test_the_next_leader_publishes(cluster, store, expected, tmp_path, fault, ou
         rig.until(lambda: "has stopped publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the old leader to stop")
         assert_published(store.s3.download(tmp_path / "later"), expected, out)
     assert len(store.s3.keys()) == files
+
+
+def test_a_job_that_loses_its_quorum_while_publishing_says_why_it_waits(cluster, store, expected, tmp_path):
+    store.strike(*LAST_PIECE)
+    job = detach(cluster, MODEL, *store.outputs(".zarr"))
+    assert store.struck.wait(rig.HANG_SECONDS)
+    leader = cluster.leader()
+    survivor = next(name for name in cluster.pids if name != leader)
+    others = [name for name in cluster.pids if name != survivor]
+    cluster.kill(*others)
+
+    def waiting():
+        return [status for status in cluster.ask("jobs", at=survivor) if status["job"] == job and status["reason"]]
+
+    [status] = rig.until(waiting, "a reason")
+    assert status["state"] == "publishing" and "leader" in status["reason"]
+    command = jobs.command("watch", job, "--json", "--cluster", cluster.folder)
+    with subprocess.Popen(["timeout", str(rig.HANG_SECONDS), *command], stdout=subprocess.PIPE, text=True) as watcher:
+        try:
+            events = (json.loads(line)["event"] for line in watcher.stdout)
+            assert "paused" in events
+            store.heal()
+            cluster.start(*others)
+            assert [event for event in events if event in ("resumed", "done")][-2:] == ["resumed", "done"]
+        finally:
+            watcher.terminate()
+    assert_published(store.s3.download(tmp_path / "then"), expected, ".zarr")
 
 
 @pytest.mark.parametrize(

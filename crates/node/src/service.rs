@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use futures_util::{Stream, stream};
 use seamline_io::OutputError;
 use seamline_job::{Destination, Source, Spec, engine};
 use seamline_model::{Round, TileId};
 use seamline_protocol::{
-    Best, BlobId, Claim, JobId, Outline, Publication, Refusal, Reply, Request, Submission, Suspect,
+    Best, BlobId, Claim, JobId, JobStatus, Node, Outline, Publication, Refusal, Reply, Request, Submission, Suspect,
 };
 use serde_json::Value;
 
 use crate::api::{
-    BestView, Description, Error, EstimateView, JobRequest, JobView, Narrator, Position, UsageView, Window,
+    BestView, Description, Error, EstimateView, JobRequest, JobView, Narrator, Position, State, UsageView, Window,
 };
 use crate::driver::Driver;
 use crate::painters::Painters;
@@ -27,6 +28,8 @@ const KEY_BYTES_MAX: usize = 256;
 
 /// How often the leader is asked how a publication stands, for a client that follows its job.
 const PUBLICATION_POLL: Duration = Duration::from_millis(250);
+
+type StatusQuestion = BoxFuture<'static, Result<JobStatus, Error>>;
 
 /// Asks the driver, and takes apart the one kind of reply that the request has.
 macro_rules! ask {
@@ -130,7 +133,11 @@ impl Service {
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobView>, Error> {
-        ask!(self, Request::Jobs, Reply::Jobs(jobs) => jobs.into_iter().map(JobView::from).collect())
+        let mut views = Vec::new();
+        for status in ask!(self, Request::Jobs, Reply::Jobs(jobs) => jobs)? {
+            views.push(self.view(status).await);
+        }
+        Ok(views)
     }
 
     pub async fn usage(&self) -> Result<Vec<UsageView>, Error> {
@@ -138,7 +145,8 @@ impl Service {
     }
 
     pub async fn status(&self, job: JobId) -> Result<JobView, Error> {
-        ask!(self, Request::Status(job), Reply::Status(status) => status.into())
+        let status = ask!(self, Request::Status(job), Reply::Status(status) => status)?;
+        Ok(self.view(status).await)
     }
 
     pub async fn cancel(&self, job: JobId) -> Result<JobView, Error> {
@@ -176,16 +184,45 @@ impl Service {
 
     /// A job's events in batches, at least one a second, up to its last event or the first error.
     pub fn events(&self, job: JobId, position: Position) -> impl Stream<Item = Result<Vec<Value>, Error>> + use<> {
-        stream::try_unfold((self.clone(), Narrator::new(position)), move |(service, mut narrator)| async move {
+        let start = (self.clone(), Narrator::new(position), None);
+        stream::try_unfold(start, move |(service, mut narrator, mut question)| async move {
             if narrator.awaits_publication() {
-                tokio::time::sleep(PUBLICATION_POLL).await;
-                let status = ask!(service, Request::Status(job), Reply::Status(status) => status)?;
-                return Ok(Some((vec![narrator.tell_ending(&status)], (service, narrator))));
+                let status = service.poll_status(job, &mut question).await?;
+                let events = narrator.tell_publication(status.as_ref(), service.stranded().await);
+                return Ok(Some((events, (service, narrator, question))));
             }
             let Some(cursor) = narrator.cursor() else { return Ok(None) };
             let update = ask!(service, Request::Watch(job, cursor), Reply::Update(update) => update)?;
-            Ok(Some((narrator.tell(update), (service, narrator))))
+            Ok(Some((narrator.tell(update), (service, narrator, question))))
         })
+    }
+
+    /// A job's status, if the leader gives it soon. If not, the `question` stays open for the next call.
+    async fn poll_status(&self, job: JobId, question: &mut Option<StatusQuestion>) -> Result<Option<JobStatus>, Error> {
+        let service = self.clone();
+        let asked = question.get_or_insert_with(|| {
+            Box::pin(async move {
+                tokio::time::sleep(PUBLICATION_POLL).await;
+                ask!(service, Request::Status(job), Reply::Status(status) => status)
+            })
+        });
+        let Ok(answer) = tokio::time::timeout(3 * PUBLICATION_POLL, asked).await else { return Ok(None) };
+        *question = None;
+        answer.map(Some)
+    }
+
+    /// Why this node has long had no leader, if that is so.
+    async fn stranded(&self) -> Option<String> {
+        self.driver.look(Node::stranded).await.flatten()
+    }
+
+    /// A job as clients see it. Only the leader publishes, so a job that is publishing waits while there is none.
+    async fn view(&self, status: JobStatus) -> JobView {
+        let mut view = JobView::from(status);
+        if view.state == State::Publishing && !view.confirmed {
+            view.reason = self.stranded().await;
+        }
+        view
     }
 
     pub async fn best_as_saved(&self, job: JobId) -> Result<Best, Error> {

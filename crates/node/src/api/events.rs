@@ -37,12 +37,19 @@ impl Position {
     }
 }
 
+fn publishing(percent: u8) -> Value {
+    json!({"event": "publishing", "progress": f64::from(percent) / 100.0})
+}
+
 /// Turns the protocol's updates into events.
 pub(crate) struct Narrator {
     cursor: Cursor,
     paused: bool,
     /// Whether the job is done, and its last event waits for its output.
     is_publishing: bool,
+    percent_published: u8,
+    /// Why publishing is paused, as the reader was last told in this stream.
+    publishing_pause: Option<String>,
     /// The state that the reader was last told of in this stream.
     told: Option<JobState>,
     /// The recovery that it was last told of in this stream.
@@ -52,7 +59,15 @@ pub(crate) struct Narrator {
 impl Narrator {
     pub fn new(Position { from, recomputed, paused }: Position) -> Narrator {
         let cursor = Cursor { round: from.saturating_sub(1), recomputed, ..Cursor::default() };
-        Narrator { cursor, paused, is_publishing: false, told: None, recovered_at: None }
+        Narrator {
+            cursor,
+            paused,
+            is_publishing: false,
+            percent_published: 0,
+            publishing_pause: None,
+            told: None,
+            recovered_at: None,
+        }
     }
 
     /// What to ask for next, unless the job's last event has been told.
@@ -63,7 +78,11 @@ impl Narrator {
     /// Never empty, so that a reader can tell a quiet job from a frozen node.
     pub fn tell(&mut self, Update { reports, recomputed, status, cursor }: Update) -> Vec<Value> {
         let mut events = Vec::new();
-        let waits = matches!(status.state, JobState::Paused(_) | JobState::Cancelled | JobState::Failed(_));
+        // Whether publishing has resumed is for `tell_publication` to say.
+        let is_publishing = matches!(status.state, JobState::Done(_))
+            && matches!(publication(&status), Some(Publication::Pending(_) | Publication::Abandoning(_)));
+        let waits =
+            is_publishing || matches!(status.state, JobState::Paused(_) | JobState::Cancelled | JobState::Failed(_));
         if self.paused && (!waits || !reports.is_empty()) {
             // A round that was decided just before a pause may be committed during it. The pause is then told again.
             if !matches!(status.state, JobState::Paused(_)) {
@@ -91,23 +110,45 @@ impl Narrator {
             }
             _ => json!({"event": "progress", "saved_round": status.saved_round, "progress": progress(&status)}),
         });
-        self.paused = matches!(status.state, JobState::Paused(_));
+        self.paused = matches!(status.state, JobState::Paused(_)) || (self.paused && is_publishing);
         (self.cursor, self.told) = (cursor, Some(status.state));
         events
     }
 
-    /// Whether all that is left to tell comes from [`Narrator::tell_ending`].
+    /// Whether all that is left to tell comes from [`Narrator::tell_publication`].
     pub fn awaits_publication(&self) -> bool {
         self.is_publishing
     }
 
+    /// The events of a job that is publishing. There may be no `status` for a while, if the leader is slow or gone.
+    /// `stranded` says why this node has long had no leader. Never empty.
+    pub fn tell_publication(&mut self, status: Option<&JobStatus>, stranded: Option<String>) -> Vec<Value> {
+        let event = match status {
+            Some(status) => self.tell_ending(status),
+            None => publishing(self.percent_published),
+        };
+        let pause = stranded.filter(|_| self.is_publishing);
+        let mut events = Vec::new();
+        match &pause {
+            Some(reason) if self.publishing_pause != pause => events.push(json!({"event": "paused", "reason": reason})),
+            None if self.paused => events.push(json!({"event": "resumed"})),
+            _ => {}
+        }
+        self.paused = pause.is_some();
+        self.publishing_pause = pause;
+        events.push(event);
+        events
+    }
+
     /// The last event of a job that is done, or how far its output has been written.
-    pub fn tell_ending(&mut self, status: &JobStatus) -> Value {
-        let publishing = |percent: u8| json!({"event": "publishing", "progress": f64::from(percent) / 100.0});
+    fn tell_ending(&mut self, status: &JobStatus) -> Value {
         let event = match (done(status), publication(status)) {
             // A node without a leader may be behind.
             (None, _) | (_, Some(Publication::Abandoning(_))) => publishing(0),
-            (_, Some(Publication::Pending(percent))) => publishing(*percent),
+            (_, Some(Publication::Pending(percent))) => {
+                self.percent_published = *percent;
+                publishing(*percent)
+            }
             (_, Some(Publication::Abandoned(None))) => json!({"event": "cancelled"}),
             (_, Some(Publication::Abandoned(Some(why)))) => {
                 json!({"event": "failed", "reason": unpublished(why), "bad_input": false})

@@ -230,11 +230,22 @@ impl Version {
         !other.header || (is_same_job && self.rounds >= other.rounds && self.fate.covers(&other.fate))
     }
 
-    /// Whether a ledger of this version has something that the leader's lacks. Of two rivals the longer wins.
+    /// Whether a ledger of this version has something that the leader's lacks.
+    ///
+    /// *Rivals* are two submissions under one key. The one from after more recoveries wins, since a recovery had
+    /// declared the other lost. Failing that, the longer one does.
     pub fn adds_to(&self, leader: &Version) -> bool {
         let rival = leader.header && self.nonce != leader.nonce && !self.is_forgotten();
-        !leader.covers(self) && (!rival || (self.rounds, self.nonce) > (leader.rounds, leader.nonce))
+        let rank = |version: &Version| (version.nonce >> NONCE_RANDOM_BITS, version.rounds, version.nonce);
+        !leader.covers(self) && (!rival || rank(self) > rank(leader))
     }
+}
+
+const NONCE_RANDOM_BITS: u32 = 24;
+
+/// What tells a submission from its [rivals](Version::adds_to): the recoveries before it, and then random bits.
+pub fn submission_nonce(recoveries: u32, random: u64) -> u32 {
+    recoveries.min(u8::MAX.into()) << NONCE_RANDOM_BITS | (random % (1 << NONCE_RANDOM_BITS)) as u32
 }
 
 #[derive(Clone, Debug)]
@@ -456,4 +467,23 @@ pub fn assemble(deltas: impl IntoIterator<Item = Delta>) -> Vec<Ledger> {
         ledgers.entry((delta.job, delta.nonce)).or_insert_with(|| Ledger::new(delta.job, delta.nonce)).apply(&delta);
     }
     ledgers.into_values().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seed 8009154787: an old disk brought back a submission that a recovery had lost, in place of its successor.
+    #[test]
+    fn a_submission_from_after_a_recovery_beats_any_rival_from_before() {
+        let version = |recoveries, random, rounds| Version {
+            nonce: submission_nonce(recoveries, random),
+            header: true,
+            rounds,
+            ..Version::default()
+        };
+        let (lost, later) = (version(1, u64::MAX, 9), version(2, 0, 1));
+        assert!(later.adds_to(&lost) && !lost.adds_to(&later));
+        assert!(lost.adds_to(&version(1, 5, 8)) && !version(1, 5, 8).adds_to(&lost));
+    }
 }

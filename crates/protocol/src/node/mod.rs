@@ -379,7 +379,7 @@ impl Node {
     }
 
     /// Why nothing can be saved, if the node has long been without a leader. It cannot know who else is up.
-    fn stranded(&self) -> Option<String> {
+    pub fn stranded(&self) -> Option<String> {
         let (config, replicas) = (&self.cx.config, self.cx.config.replicas());
         (self.cx.since(self.follower.last_commit) > 3 * config.failure_timeout && !config.is_alone()).then(|| {
             let disk = self.disk_error().map(|error| format!("; this node's disk fails: {error}")).unwrap_or_default();

@@ -15,7 +15,7 @@ use super::usage::usage;
 use crate::api::{
     Address, Best, Estimate, JobId, JobStatus, Publication, Recovery, Refusal, Reply, Request, Submission, Users,
 };
-use crate::job::ledger::{Header, Version};
+use crate::job::ledger::{Header, Version, submission_nonce};
 use crate::runtime::context::Context;
 use crate::transport::message::Message;
 
@@ -213,7 +213,7 @@ fn submit(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, submission: &Submiss
             cx.config.ended_jobs_max
         )));
     }
-    let nonce = cx.new_nonce() as u32;
+    let nonce = submission_nonce(cx.recoveries(), cx.new_nonce());
     let job = jobs.add(cx, id, nonce);
     job.draft.header = Some(Arc::new(Header { submission: submission.clone(), plan, submitted: cx.wall }));
     Ok(id)

@@ -96,6 +96,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [What ended jobs cost](what-ended-jobs-cost.md) | Attempts on the leader's memory and on the time of a takeover |
 | [A hundred thousand seeds](a-hundred-thousand-seeds.md) | What the rebuilt engine still gets wrong, once in 4,000 runs |
 | [Crashes and stutters](crashes-and-stutters.md) | How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent |
+| [The full survey](the-full-survey.md) | What made it fit, and where the time went under faults |
 | [A pause for lost input](a-pause-for-lost-input.md) | When a job that could not read its input has really resumed |
 | [Voters in doubt](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [The independent check](the-independent-check.md) | What somebody found who did not read the code |

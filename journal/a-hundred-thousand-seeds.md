@@ -61,3 +61,25 @@ Each cause in the system is kept as a scenario or a test that fails without its 
 - **4003020372.** A late visitor submitted a job after the clean-up, and its node was weighed as if it had none. The run now waits for its last visitor.
 
 Every run of this size has found something new, so the next may too. The rate has fallen from one in 4,000 to one in 100,000, and still no seed has given a wrong bit.
+
+## On the last builds
+Three more runs of 100,352 seeds followed the rebuilt log, the tree and the quicker detection of crashes.
+
+| Build | Failed | Seed | What happened |
+|---|---|---|---|
+| 5ceae31 | 1 | 8007155237 | etcd stays paused, and nothing is lost. **Not mended** |
+| 0c03f15 | 2 | 8009154787 | A recovery took back a confirmed cancel. Mended |
+| | | 4009104399 | A node holds 0.7 MB after its jobs are forgotten. The cause was not found. **Not mended** |
+| 9df1392 | 2 | 8011144204 | A recovery never ended. Mended, and no run of this size has followed |
+| | | 1011046164 | A node holds 0.3 MB after its jobs are forgotten. Not examined. **Not mended** |
+
+**8007155237** is the case of [seed 7701478](voters-in-doubt.md#a-seed-that-still-fails), but no fault had taken a disk. A voter had missed that a removal was committed, and the removed member's data was gone, so the voter waits for a report
+that cannot come. The operator's guide allows that pause, and `cluster recover` ends it. A removed member could keep its log for reports until it is added again. We did not touch the rule without the time to run its larger models.
+
+**8009154787** was real. A recovery lost a job, whose key was then submitted again and cancelled. An old disk brought the first submission back, and in the next recovery the two were ranked by their rounds and
+then by chance. The one that was submitted after more recoveries now wins. The seed takes the same course with that change, and passes.
+
+**8011144204.** A survivor's member of etcd had logged a round that was never committed, and the job was then cancelled and archived without it. The recovery salvaged that round, and asked for it again and
+again, since an archived ledger takes no rounds. Such a ledger now counts as having them all.
+
+So no run has been clean. Of the last 301,056 seeds, five failed, and none gave a wrong bit.

@@ -227,7 +227,9 @@ impl Version {
             return self.is_forgotten();
         }
         let is_same_job = self.header && self.nonce == other.nonce;
-        !other.header || (is_same_job && self.rounds >= other.rounds && self.fate.covers(&other.fate))
+        // An archived job's rounds are final. A survivor can have one more, that its etcd had logged but never committed.
+        let has_all_rounds = self.fate.archived || self.rounds >= other.rounds;
+        !other.header || (is_same_job && has_all_rounds && self.fate.covers(&other.fate))
     }
 
     /// Whether a ledger of this version has something that the leader's lacks.
@@ -472,6 +474,15 @@ pub fn assemble(deltas: impl IntoIterator<Item = Delta>) -> Vec<Ledger> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Seed 8011144204: a recovery asked for such a round for ever, since an archived ledger takes none.
+    #[test]
+    fn a_round_beyond_the_end_of_an_archived_job_adds_nothing() {
+        let fate = FateVersion { cancelled: true, archived: true, ..FateVersion::default() };
+        let archived = Version { nonce: 1, header: true, rounds: 0, fate };
+        let survivor = Version { rounds: 1, fate: FateVersion::default(), ..archived };
+        assert!(archived.adds_to(&survivor) && !survivor.adds_to(&archived));
+    }
 
     /// Seed 8009154787: an old disk brought back a submission that a recovery had lost, in place of its successor.
     #[test]

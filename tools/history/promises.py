@@ -212,7 +212,9 @@ def streams_keep_talking(record, _):
     for entry in record.of("broken"):
         if entry["stream"] in opened and "timed out" in entry["reply"]:
             probes = record.probes(entry["node"], entry["ended"] - SILENCE_SECONDS, entry["ended"])
-            if all(map(is_prompt, probes)) and len({probe["reply"].get("pid") for probe in probes}) == 1:
+            # A power cut closes no connection, so a reader that was busy meanwhile may time out long after the node is back.
+            since = [probe for probe in record.probes(entry["node"], entry["began"], entry["ended"])[1:] if probe["status"] == 200]
+            if all(map(is_prompt, probes)) and len({probe["reply"].get("pid") for probe in probes + since}) == 1:
                 yield "a stream fell silent on a node that was alive", entry
 
 

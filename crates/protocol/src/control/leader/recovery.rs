@@ -26,13 +26,19 @@ pub enum Surplus {
 
 pub fn find_surplus(cx: &Context, jobs: &Jobs, report: &Report) -> Option<Surplus> {
     let ours = |id| jobs.get(id).map(|job| job.draft.version()).unwrap_or_default();
-    let what = match report.ledgers.iter().find(|(id, theirs)| theirs.adds_to(&ours(*id))) {
+    let predates_recovery = report.recoveries < cx.recoveries();
+    let has_more = |(id, theirs): &&(JobId, Version)| {
+        let ours = ours(*id);
+        // A submission that the recovery lost gives way to its rival, but its further rounds are worth reporting.
+        theirs.adds_to(&ours) || (predates_recovery && !ours.covers(theirs) && theirs.rounds > ours.rounds)
+    };
+    let what = match report.ledgers.iter().find(has_more) {
         _ if cx.has_bug(Bug::TrustAnOldEtcd) => return None,
         Some((id, _)) => format!("more of job {id}"),
         None if report.users_version > jobs.drafted_users.version => "a later change of the users".into(),
         None => return None,
     };
-    Some(if report.recoveries < cx.recoveries() { Surplus::LostInRecovery(what) } else { Surplus::LostByEtcd(what) })
+    Some(if predates_recovery { Surplus::LostInRecovery(what) } else { Surplus::LostByEtcd(what) })
 }
 
 /// The ledgers of which a node has more than the leader, and the leader's versions.

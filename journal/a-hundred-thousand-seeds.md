@@ -78,6 +78,7 @@ that cannot come. The operator's guide allows that pause, and `cluster recover` 
 
 **8009154787** was real. A recovery lost a job, whose key was then submitted again and cancelled. An old disk brought the first submission back, and in the next recovery the two were ranked by their rounds and
 then by chance. The one that was submitted after more recoveries now wins. The seed takes the same course with that change, and passes.
+That change was at first too wide: a node whose old disk had more rounds of the lost submission no longer stopped to report them. A staged scenario caught it, and the node stops again.
 
 **8011144204.** A survivor's member of etcd had logged a round that was never committed, and the job was then cancelled and archived without it. The recovery salvaged that round, and asked for it again and
 again, since an archived ledger takes no rounds. Such a ledger now counts as having them all.

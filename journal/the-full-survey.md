@@ -9,7 +9,7 @@ We had blamed the sleeping shards and the idle rounds. What counted was [not log
 Publishing takes 30 s, where it took 150 s for a quarter. Much of that was the S3 server, which is now `s3s-fs` instead of moto.
 
 **The estimate of disk was half of the truth.** The dry run said 78 GiB. Nine nodes that we watched peaked at 1.6 GiB on average, which makes 156 GiB for all. A hard tile was taken to log 16 more records
-like its first, but its borders grow as its cells shrink. It is now taken to log 32. That number is fitted to this one survey.
+like its first, but its borders grow as its cells shrink. It is now taken to log 32. That number was fitted to this one survey. On another seed it then gave 105 GiB, against 121.
 
 ## Faults: the same bits, and too slow
 Every machine froze for 2 s about once in 100 s. Eleven were killed and stayed down, among them the leader and its successor. One was destroyed, and at 350 s the power failed everywhere.

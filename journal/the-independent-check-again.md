@@ -44,6 +44,44 @@ Four minutes at 88d9882, with seed 901, **broke two promises**. Both concern a j
 | A client that must wait is told why within 30 s | The quorum was lost while a job was publishing. After 37 s its status was still `publishing`, with no reason | In the ledger such a job is done, and only unfinished jobs were shown as paused |
 | An event stream has a line every second | Three streams of publishing jobs were silent for 6 s, on nodes that answered every probe | They asked for the job's status, which waits for a leader |
 
+The real run began at 0c03f15, and showed both again. It was stopped after eight minutes, when they had been mended, and begun anew with the same seed.
+
+## What happened
+
+**At 9df1392, no promise was broken in 233 faults.** One check did complain once, and that check was wrong, as told below. No node exited by itself, no log had a panic or a token,
+and no recovery was needed but the two that were planned.
+
+| | |
+|---|---|
+| Seed, and seconds of faults | 1905; 1,620 |
+| Jobs, and requests | 6,106; 130,190 |
+| **Faults** | **233** |
+| Aimed at the leader or a voter, and struck one | 176 |
+| Kills and retirements, of nodes or of etcd alone | 88 |
+| Freezes | 59 |
+| Power cuts: of one machine, of five for 45 s, and of all | 11; 1; 19 |
+| Partitions of all kinds | 10 |
+| One disk wiped, old, flipped or truncated | 18 |
+| Damage before the repair | 19 |
+| A lost or old disk while the others are down | 6 |
+| Three voters lose etcd's data, and the operator runs `recover` | 2 |
+
+A fault that a power cut ended early is counted, if it had struck. Six more never struck.
+
+- **Every kept job was asked for at the end.** Of 5,900, 5,870 gave one process's bits, and 30 had been cancelled before they had an answer. All gave their reports from round 1. Their owners had forgotten the other 206.
+- **Maps.** 1,577 jobs had an output of their own, and publishing was begun more than once for 133 of them. All 39,250 readings found what they should: the latest map, whole, or none before the first.
+- **Waiting.** Four standstills lasted 32 to 59 s, and from 30 s on every answer had a reason. The recoveries took 19 and 22 s.
+- **Memory.** The highest peak that was noted was 382 MiB, of 2 GiB allowed.
+
+**The check that was wrong.** `streams_keep_talking` reported one silent stream. Its reader had spent 11 s retrying a cancel, and meanwhile the node lost its power and came back. A power cut closes no
+connection, so the reader then waited on a dead one. The check had looked only at the last 6 s, in which the node was well. It now demands one process since the stream was opened. With that it finds nothing
+in this record, and still finds the three true silences in each of the two earlier ones.
+
+**Two more fixes to recovery came after that build,** both from the simulator. They were checked only on one machine, with seven nodes, 34 clients, maps in a folder and no power cuts. At 27c5756, 937 jobs met
+24 faults, two of them recoveries, and no promise was broken. At 7853aa8, 290 jobs met only four faults, one of them a recovery, and none was broken either. No old disk came back in that one, so it did not reach the line that was mended.
+
+This is half an hour, and not the hour that was asked for. The record was too large to keep.
+
 ## The changed tests
 
 They were read, and not run against the old code.

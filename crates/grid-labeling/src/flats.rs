@@ -23,7 +23,7 @@ pub(crate) struct Flats {
 impl Flats {
     /// `shores` are the pixels that a flat area beyond a seam reaches.
     pub fn find<W: Word>(subproblem: &Subproblem<'_, W>, shores: &[(usize, usize)]) -> Flats {
-        let mut is_new: Vec<bool> = subproblem.blocks.iter().map(|block| block.input.is_blank).collect();
+        let mut is_new: Vec<bool> = subproblem.blocks.iter().map(|block| block.input.is_flat).collect();
         let mut is_near = vec![false; is_new.len()];
         let mut largest = 0;
         let mut waiting = Vec::new();

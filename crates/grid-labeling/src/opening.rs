@@ -60,7 +60,7 @@ pub(crate) fn guess<W: Word>(
     subproblem.improve(&mut labels, &mut proposal);
     let step = if side.is_upright() { 1 } else { strip.width };
     let hint = |&(y, x): &(usize, usize)| {
-        (!subproblem.locate((y, x)).0.input.is_blank).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
+        (!subproblem.locate((y, x)).0.input.is_flat).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
     };
     let hints = middle.iter().map(hint).collect();
 

@@ -1,6 +1,6 @@
 //! A lossless code for kept messages, in which most labels share one value.
 //!
-//! That value is the cap where a few labels stand out, and something lower in a blank area where most of them tie. A
+//! That value is the cap where a few labels stand out, and something lower in a flat area where most of them tie. A
 //! vector is written as a common value, a count, and that many (lane, value) exceptions. Where the data
 //! are smooth most repeat the one before them, which takes a bit.
 

@@ -189,7 +189,7 @@ impl Key {
         cache().remove(self);
     }
 
-    /// Metadata that all of the entry has now been read. It stays at least until the thread's tile is done.
+    /// Notes that all of the entry has now been read. It stays at least until the thread's tile is done.
     pub fn was_read_whole(self) {
         READ_WHOLE.with_borrow_mut(|keys| keys.iter_mut().for_each(|keys| keys.push(self)));
     }

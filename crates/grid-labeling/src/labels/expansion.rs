@@ -49,7 +49,7 @@ impl<W: Word> Subproblem<'_, W> {
                 awake.iter().copied().filter(|&index| votes[index][label] >= votes_min).collect();
             while let Some(source) = sources.pop() {
                 for index in self.around(source).filter(|&index| self.blocks[index].is_awake) {
-                    if !std::mem::replace(&mut area[index], true) && is_favourite && self.blocks[index].input.is_blank {
+                    if !std::mem::replace(&mut area[index], true) && is_favourite && self.blocks[index].input.is_flat {
                         sources.push(index);
                     }
                 }

@@ -85,7 +85,8 @@ pub(crate) struct Input {
     pub ceiling: i64,
     /// Of all that was read, if that could ever change.
     pub hash: u64,
-    pub is_blank: bool,
+    /// Whether its scores hardly tell some labels apart.
+    pub is_flat: bool,
 }
 
 /// What stands in for the costs of a block that has not been read.

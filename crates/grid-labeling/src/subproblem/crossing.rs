@@ -146,7 +146,7 @@ impl<'a, W: Word> Crossing<'a, W> {
             }
         }
         let diagonal = |i| (&diagonals[i * m..][..m], W::MAX);
-        Translation::new(self.sender, self.receiver).apply_sized::<S>(
+        Translation::<W>::between(self.sender, self.receiver).apply_sized::<S>(
             edges.len(),
             diagonal,
             |i| edges[i].2,

@@ -1,7 +1,7 @@
 //! What a tile keeps between rounds: the palettes and messages of its blocks, as many as its budget holds.
 //!
 //! Any messages are a valid start, so what is not kept costs sweeps, never validity. A block in noise soon makes its
-//! own again, but a blank's hold a flow that took many rounds to build. So a blank that does not fit is kept as
+//! own again, but a flat block's hold a flow that took many rounds to build. So one that does not fit is kept as
 //! a *sketch*: the few labels that stand out, such as the shore's and a decoy's, against the mean of all the others.
 //! A mean of flows is still a flow, and where those labels cost the same it is at least as good as they were.
 //!
@@ -50,7 +50,7 @@ impl Kept {
 }
 
 impl<W: Word> Subproblem<'_, W> {
-    /// At most `bytes_max` bytes. The `watched` blocks, in and around blanks, come first, then those with the most
+    /// At most `bytes_max` bytes. The `watched` blocks, in and around flat areas, come first, then those with the most
     /// local gap around them.
     pub fn keep(&self, labels: &[Label], watched: &[bool], local_gap: &LocalGaps, bytes_max: usize) -> Kept {
         let Some(mut room) = bytes_max.checked_sub(self.blocks.len() * HEADER_BYTES) else { return Kept::default() };
@@ -58,7 +58,7 @@ impl<W: Word> Subproblem<'_, W> {
         order.sort_by_cached_key(|&index| {
             (!watched[index], -self.around(index).map(|near| local_gap.blocks[near]).sum::<i64>())
         });
-        let (blanks, others) = order.split_at(order.partition_point(|&index| watched[index]));
+        let (flat, others) = order.split_at(order.partition_point(|&index| watched[index]));
         let mut kept = vec![Vec::new(); self.blocks.len()];
         let exact = |&index: &usize| (index, self.exact(&self.blocks[index], labels));
         let mut left = room;
@@ -67,12 +67,12 @@ impl<W: Word> Subproblem<'_, W> {
             kept[index] = bytes;
             Some(())
         };
-        if blanks.iter().map(exact).try_for_each(fits).is_some() {
+        if flat.iter().map(exact).try_for_each(fits).is_some() {
             room = left;
         } else {
             // Each of the others gets half a share.
-            let share = 2 * room / (2 * blanks.len() + others.len());
-            for &index in blanks {
+            let share = 2 * room / (2 * flat.len() + others.len());
+            for &index in flat {
                 kept[index] = self.blocks[index].sketch(self.units, share);
                 room -= kept[index].len();
             }

@@ -48,7 +48,7 @@ impl<'a, W: Word> Loader<'a, W> {
 
     /// From what the last round [kept](Subproblem::keep), if anything, and its labels.
     ///
-    /// The blocks that it reads are awake: the blank ones, and those whose kept term of the bound is of no use.
+    /// The blocks that it reads are awake: the flat ones, and those whose kept term of the bound is of no use.
     pub fn load(&mut self, state: &'a [u8], labels: Option<&[Label]>) -> Result<Subproblem<'a, W>, InputError> {
         let blocks = Vec::with_capacity(self.rect.height.div_ceil(EDGE) * self.rect.width.div_ceil(EDGE));
         let mut subproblem = Subproblem { units: self.units, rect: self.rect, blocks, state };
@@ -78,7 +78,7 @@ impl<'a, W: Word> Loader<'a, W> {
             let mut behind = [Side::Left, Side::Top].into_iter().filter_map(|side| subproblem.beside(index, side));
             let has_lost = behind.any(|other| subproblem.blocks[other].unread.is_none());
             let block = &mut subproblem.blocks[index];
-            block.is_awake |= has_lost || block.input.is_blank;
+            block.is_awake |= has_lost || block.input.is_flat;
         }
         self.read_awake(&mut subproblem)?;
         Ok(subproblem)
@@ -119,7 +119,7 @@ impl<'a, W: Word> Loader<'a, W> {
         self.join(&mut block);
         block.start_messages();
         vectorised!(self.units.isa, S => {
-            let translation = Translation::new(&old.palette, &block.palette);
+            let translation = Translation::<W>::between(&old.palette, &block.palette);
             for (new, edges) in block.edges.iter_mut().zip(&old.edges) {
                 // Lanes beyond the last label start as the rest too: with a table, the cap may be more than is due.
                 let m = old.vectors();
@@ -202,14 +202,14 @@ impl<'a, W: Word> Loader<'a, W> {
             (sum(across) + sum(down), in_use(across) + in_use(down))
         });
         let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest_usual;
-        let Screened { palette, costs, is_blank, ceiling } = screen(units.isa, scores, cap, choice);
+        let Screened { palette, costs, is_flat, ceiling } = screen(units.isa, scores, cap, choice);
 
         // The edges to the left and above are those of other blocks.
         let others = across.iter().step_by(width + 1).chain(&down[..width]).map(|&other| u64::from(other)).sum::<u64>();
         let ceiling = ceiling - (strength - others) as i64 * i64::from(units.penalty.floor);
         let mut block = Block {
             costs,
-            input: Input { ceiling, hash, is_blank },
+            input: Input { ceiling, hash, is_flat },
             is_awake: true,
             ..Block::without_messages(place, palette)
         };

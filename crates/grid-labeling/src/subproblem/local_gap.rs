@@ -1,6 +1,6 @@
 //! Where a labeling's gap lies.
 //!
-//! The messages rewrite the energy as the bound plus terms that are never below 0, so the gap is a sum of local
+//! The messages rewrite the energy as the bound plus terms that are never below 0, so the gap is a sum of
 //! *local gaps*. Where the local gap of an area is 0, no change inside it can improve the labeling.
 
 use seamline_model::{Label, Side};

@@ -167,11 +167,6 @@ pub(crate) struct Translation<W, const VECTORS: usize = VECTORS_MAX> {
 }
 
 impl<W: Word> Translation<W> {
-    #[inline(always)]
-    pub fn new(old: &Palette, new: &Palette) -> Self {
-        Self::between(old, new)
-    }
-
     /// From the lanes of all labels.
     #[inline(always)]
     pub fn from_labels(labels: usize, new: &Palette) -> Self {

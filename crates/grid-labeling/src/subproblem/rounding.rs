@@ -50,7 +50,7 @@ impl<W: Word> Subproblem<'_, W> {
 impl<W: Word> Block<W> {
     /// Writes the labels of the `chosen` lanes among the subproblem's, and [remembers](Rounded) them.
     #[inline(always)]
-    fn take_labels(&mut self, chosen: &Frame, labels: &mut [Label], stride: usize) {
+    fn take_labels(&mut self, chosen: &Choices, labels: &mut [Label], stride: usize) {
         let (width, lanes) = (self.width, self.vectors() * LANES);
         let mut singles = [0; LABELS_MAX];
         singles[..self.palette.singles().len()].copy_from_slice(self.palette.singles());
@@ -69,7 +69,7 @@ impl<W: Word> Block<W> {
 }
 
 /// A lane for each pixel of a block and around it.
-type Frame = [[u8; 2 * EDGE]; EDGE + 2];
+type Choices = [[u8; 2 * EDGE]; EDGE + 2];
 
 /// One side of a pixel.
 struct Beside<'a, W> {
@@ -106,7 +106,7 @@ struct Rounding<'a, W> {
 impl<W: Word> Rounding<'_, W> {
     /// The lanes that it chooses, and its regret. As in a pass, each arm is a copy of the kernel.
     #[inline(always)]
-    fn choose<S: Simd>(&self, labels: &[Label], next: Prefetch, way: Way) -> (Frame, i64) {
+    fn choose<S: Simd>(&self, labels: &[Label], next: Prefetch, way: Way) -> (Choices, i64) {
         let is_plain = self.units.penalty.is_potts() && self.block.rims.iter().all(Option::is_none);
         match (self.block.shape(), is_plain) {
             ([EDGE, EDGE, 1], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 1], true),
@@ -130,15 +130,19 @@ impl<W: Word> Rounding<'_, W> {
         way: Way,
         [height, width, n]: [usize; 3],
         is_plain: bool,
-    ) -> (Frame, i64) {
-        let (Rounding { block, units, .. }, load, splat) = (*self, W::In::<S>::load, W::In::<S>::splat);
-        let (costs, singles) = (&block.costs[..height * width * n], block.palette.singles().len());
+    ) -> (Choices, i64) {
+        let Rounding { block, units, .. } = *self;
+        let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
+        let costs = &block.costs[..height * width * n];
+        let singles = block.palette.singles().len();
         let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
         let (down_strengths, down) = block.edges[1].first((height + 1) * width, n);
         let steering = block.rims.each_ref().map(|rim| rim.as_ref().map(|rim| &rim.steering[..]));
         let (clip, unit) = (splat(units.clip), splat(W::of(1 << units.shift)));
         let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
-        let (sums, mut regret, mut chosen) = (&mut [[W::ZERO; LANES]; VECTORS_MAX][..n], 0, self.frame(labels, way));
+        let sums = &mut [[W::ZERO; LANES]; VECTORS_MAX][..n];
+        let mut chosen = self.choices_behind(labels, way);
+        let mut regret = 0;
         let least_change = if is_plain { Some(W::of(1)) } else { units.penalty.least_change() }.filter(|_| !S::PLAIN);
         by_diagonals::<W>(
             [height, width, n],
@@ -203,7 +207,8 @@ impl<W: Word> Rounding<'_, W> {
                 if lane >= singles {
                     sums[n - 1] = load(&sums[n - 1]).or(not_single).lanes();
                     let second = least::<S, W>(sums);
-                    (lane, regret) = (find::<S, W>(sums, second), regret + second.wide() - best.wide());
+                    lane = find::<S, W>(sums, second);
+                    regret += second.wide() - best.wide();
                 }
                 chosen[y + 1][x + 1] = lane as u8;
             },
@@ -211,8 +216,8 @@ impl<W: Word> Rounding<'_, W> {
         (chosen, regret)
     }
 
-    /// With the lanes of the pixels behind the block.
-    fn frame(&self, labels: &[Label], way: Way) -> Frame {
+    /// The lanes of the pixels behind the block, and 0 for its own.
+    fn choices_behind(&self, labels: &[Label], way: Way) -> Choices {
         let block = self.block;
         let (row, column) = if way == Way::Forward { (0, 0) } else { (block.height + 1, block.width + 1) };
         let corner = (block.top * self.stride + block.left).wrapping_sub(self.stride + 1);
@@ -220,14 +225,14 @@ impl<W: Word> Rounding<'_, W> {
         let lane = |y: usize, x: usize| {
             labels.get(corner.wrapping_add(y * self.stride + x)).map_or(0, |&label| block.palette.lane(label) as u8)
         };
-        let mut frame = [[0; 2 * EDGE]; EDGE + 2];
-        for (x, own) in (1..).zip(&mut frame[row][1..][..block.width]) {
+        let mut choices = [[0; 2 * EDGE]; EDGE + 2];
+        for (x, own) in (1..).zip(&mut choices[row][1..][..block.width]) {
             *own = lane(row, x);
         }
-        for (y, own) in (1..).zip(&mut frame[1..][..block.height]) {
+        for (y, own) in (1..).zip(&mut choices[1..][..block.height]) {
             own[column] = lane(y, column);
         }
-        frame
+        choices
     }
 
     /// The penalties between a lane behind and each lane.

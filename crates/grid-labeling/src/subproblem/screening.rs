@@ -20,8 +20,8 @@ use crate::simd::{
 };
 use crate::sparse::in_use;
 
-/// The height and width of a cell. Until a block has labels, each cell's best label stands in for them.
-const CELL: usize = EDGE / 2;
+/// The height and width of a quadrant. Until a block has labels, each quadrant's best label stands in for them.
+const QUADRANT: usize = EDGE / 2;
 
 /// Four times this is more than any cost.
 const REACH_MAX: u32 = 1 << 14;
@@ -70,7 +70,7 @@ pub(super) struct Demands<'a> {
     /// The block's labels so far, if it has any, and the number of them from one row to the next.
     pub labels: Option<(&'a [Label], usize)>,
     pub is_potts: bool,
-    /// Whether labels that merely tie have claims even if the block is not blank.
+    /// Whether labels that merely tie have claims even if the block is not flat.
     pub counts_ties: bool,
 }
 
@@ -80,7 +80,7 @@ pub(super) struct Screened {
     /// `[pixel][vector]` in the palette's lanes.
     pub costs: Vec<Lanes<u16>>,
     /// Whether the data hardly tell two labels apart anywhere in the block, so that its label comes from afar.
-    pub is_blank: bool,
+    pub is_flat: bool,
     /// The sum of each pixel's best score.
     pub ceiling: i64,
 }
@@ -116,7 +116,7 @@ struct Screening<'a, const C: usize> {
     cap: u32,
     /// Each pixel's best score.
     best: Plane,
-    /// For each cell, its best label on a sample of its pixels.
+    /// For each quadrant, its best label on a sample of its pixels.
     winners: [[Label; 2]; 2],
 }
 
@@ -125,15 +125,15 @@ impl<'a, const C: usize> Screening<'a, C> {
     fn run<S: Simd>(scores: Scores<'a>, cap: u32, choice: Choice<'_>) -> Screened {
         let mut screening = Self { scores, cap, best: [[0; EDGE]; EDGE], winners: [[0; 2]; 2] };
         screening.find_best::<S>();
-        // Every fourth pixel, with every row and column among them, clears nearly all blocks of being blank.
-        let is_sampled = scores.height * scores.width >= CELL * CELL;
-        let is_blank = screening.looks_blank::<S>(is_sampled, 3) && screening.looks_blank::<S>(false, 1);
+        // Every fourth pixel, with every row and column among them, clears nearly all blocks of being flat.
+        let is_sampled = scores.height * scores.width >= QUADRANT * QUADRANT;
+        let is_flat = screening.looks_flat::<S>(is_sampled, 3) && screening.looks_flat::<S>(false, 1);
         let palette = match choice {
             Choice::Given(palette) => palette.clone(),
-            Choice::Smallest(demands) => screening.choose::<S>(demands, is_blank),
+            Choice::Smallest(demands) => screening.choose::<S>(demands, is_flat),
         };
         let ceiling: i32 = screening.best.as_flattened().iter().map(|&best| i32::from(best)).sum();
-        Screened { costs: screening.costs::<S>(&palette), palette, is_blank, ceiling: ceiling.into() }
+        Screened { costs: screening.costs::<S>(&palette), palette, is_flat, ceiling: ceiling.into() }
     }
 
     #[inline(always)]
@@ -178,13 +178,13 @@ impl<'a, const C: usize> Screening<'a, C> {
         }
     }
 
-    /// The rows and columns of each cell.
+    /// The rows and columns of each quadrant.
     #[inline(always)]
-    fn cells(&self) -> impl Iterator<Item = [std::ops::Range<usize>; 2]> + use<C> {
+    fn quadrants(&self) -> impl Iterator<Item = [std::ops::Range<usize>; 2]> + use<C> {
         let (height, width) = (self.scores.height.min(EDGE), self.scores.width.min(EDGE));
-        let corners = [(0, 0), (0, CELL), (CELL, 0), (CELL, CELL)].into_iter();
+        let corners = [(0, 0), (0, QUADRANT), (QUADRANT, 0), (QUADRANT, QUADRANT)].into_iter();
         let corners = corners.filter(move |&(top, left)| top < height && left < width);
-        corners.map(move |(top, left)| [top..height.min(top + CELL), left..width.min(left + CELL)])
+        corners.map(move |(top, left)| [top..height.min(top + QUADRANT), left..width.min(left + QUADRANT)])
     }
 
     /// Adds to each label's sum, `weight` times, what its score lies above the `floors` at some `pixels`. That is at most
@@ -224,15 +224,15 @@ impl<'a, const C: usize> Screening<'a, C> {
         perfect as u32
     }
 
-    /// Finds the cells' winners, on one pixel in four if it `is_sampled`, and tells whether labels tie there, give or take `leeway` times.
+    /// Finds the quadrants' winners, on one pixel in four if it `is_sampled`, and tells whether labels tie there, give or take `leeway` times.
     #[inline(always)]
-    fn looks_blank<S: Simd>(&mut self, is_sampled: bool, leeway: u32) -> bool {
+    fn looks_flat<S: Simd>(&mut self, is_sampled: bool, leeway: u32) -> bool {
         // No label is further behind than four edges, since more makes no difference.
         let (labels, clip) = (self.scores.labels, (4 * self.cap).clamp(1, u16::MAX.into()) as u16);
         let (mut totals, mut pixels, mut perfect) = ([[0; CHUNK]; C], 0, 0);
         let mut floors = self.best;
         floors.as_flattened_mut().iter_mut().for_each(|floor| *floor = lowered(*floor, clip));
-        for [rows, columns] in self.cells() {
+        for [rows, columns] in self.quadrants() {
             let mut sample = [0; EDGE];
             for y in rows.clone() {
                 let spaced = if is_sampled { 0x1111 << [0, 2, 3, 1][y % 4] } else { u16::MAX };
@@ -247,7 +247,7 @@ impl<'a, const C: usize> Screening<'a, C> {
                 top_rank = top_rank.max(sum << 8 | (255 - label));
                 *total += sum;
             }
-            self.winners[rows.start / CELL][columns.start / CELL] = !top_rank as Label;
+            self.winners[rows.start / QUADRANT][columns.start / QUADRANT] = !top_rank as Label;
         }
         let faint = (u64::from(leeway) * pixels * u64::from(self.cap) / u64::from(TIE_PART)) as u32;
         let totals = &totals.as_flattened()[..labels];
@@ -261,7 +261,7 @@ impl<'a, const C: usize> Screening<'a, C> {
         self.cap > 0 && (near_perfect >= 2 || near_top >= 8)
     }
 
-    /// What each label gains on the pixels' `labels`, or else on their cells' winners: at most a cap a pixel. Every
+    /// What each label gains on the pixels' `labels`, or else on their quadrants' winners: at most a cap a pixel. Every
     /// label but the rival has a head start of `margin`.
     #[inline(always)]
     fn claims<S: Simd>(&self, margin: u16, labels: Option<(&[Label], usize)>) -> Sums<C> {
@@ -274,7 +274,8 @@ impl<'a, const C: usize> Screening<'a, C> {
         for y in 0..height {
             let mut costs = [0; EDGE];
             for x in 0..width {
-                let rival = labels.map_or(self.winners[y / CELL][x / CELL], |(labels, stride)| labels[y * stride + x]);
+                let rival =
+                    labels.map_or(self.winners[y / QUADRANT][x / QUADRANT], |(labels, stride)| labels[y * stride + x]);
                 costs[x] = self.best[y][x].wrapping_sub(words[self.start(y, x) + usize::from(rival)]) as u16;
             }
             for x in 0..EDGE {
@@ -294,13 +295,14 @@ impl<'a, const C: usize> Screening<'a, C> {
 
     /// The smallest palette that meets the `demands`, and whose rest lane looks harmless.
     #[inline(always)]
-    fn choose<S: Simd>(&self, demands: Demands<'_>, is_blank: bool) -> Palette {
+    fn choose<S: Simd>(&self, demands: Demands<'_>, is_flat: bool) -> Palette {
         /// More than any claim.
         const REQUIRED: u32 = 1 << 23;
         // Where labels tie, the rest lane gains nothing on any pixel and yet holds the bound back.
-        let margin = if demands.counts_ties || is_blank { self.cap.min(REACH_MAX).div_ceil(TIE_PART) } else { 0 };
+        let margin = if demands.counts_ties || is_flat { self.cap.min(REACH_MAX).div_ceil(TIE_PART) } else { 0 };
         let (count, mut claims) = (self.scores.labels, self.claims::<S>(margin as u16, demands.labels));
-        let winners = self.cells().map(|[rows, columns]| self.winners[rows.start / CELL][columns.start / CELL]);
+        let winners =
+            self.quadrants().map(|[rows, columns]| self.winners[rows.start / QUADRANT][columns.start / QUADRANT]);
         for label in winners.chain(demands.required.iter().copied()) {
             claims.as_flattened_mut()[usize::from(label)] = REQUIRED;
         }
@@ -430,7 +432,7 @@ mod tests {
             for isa in Isa::available() {
                 let fast = screen(isa, scores, cap, Choice::Smallest(demands));
                 prop_assert!(fast.costs == plain.costs && fast.palette.singles() == palette.singles(), "{isa} differs");
-                prop_assert_eq!((fast.is_blank, fast.ceiling), (plain.is_blank, ceiling));
+                prop_assert_eq!((fast.is_flat, fast.ceiling), (plain.is_flat, ceiling));
             }
         }
     }

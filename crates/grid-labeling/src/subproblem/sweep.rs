@@ -23,7 +23,7 @@ pub(crate) enum Seams {
     /// They keep half, and the backward pass takes the other half to the other two sides.
     Open,
     /// They give it all back. What a seam keeps is taken up again by the next sweep, which carries it
-    /// a step further along the seam. In a blank those steps add up to a current that chokes the rows beside it.
+    /// a step further along the seam. In a flat area those steps add up to a current that chokes the rows beside it.
     Closed,
 }
 
@@ -91,7 +91,7 @@ impl<W: Word> Subproblem<'_, W> {
             for side in ahead(Way::Backward) {
                 match self.pair(band, index, side) {
                     Some((block, Neighbour::Awake(other))) => _ = block.receive::<S>(side, other, units),
-                    Some((block, Neighbour::Asleep(other))) => block.take_debt::<S>(side, other, units, &mut held[0]),
+                    Some((block, Neighbour::Asleep(other))) => block.receive_from_sleeper::<S>(side, other, units, &mut held[0]),
                     None => {}
                 }
             }
@@ -128,7 +128,7 @@ impl<W: Word> Subproblem<'_, W> {
             for side in ahead(Way::Backward) {
                 match self.pair(band, index, side) {
                     Some((_, Neighbour::Awake(_))) => {}
-                    Some((block, Neighbour::Asleep(other))) => constants += block.pay_debt::<S>(side, other, units, &mut buffer),
+                    Some((block, Neighbour::Asleep(other))) => constants += block.excess_over_sleeper::<S>(side, other, units, &mut buffer),
                     None => _ = self.blocks[index].send_to_seam::<S>(side, Seams::Open, &units.penalty),
                 }
             }
@@ -184,7 +184,7 @@ impl<W: Word> Block<W> {
 
     /// The front of `buffer`, as long as the messages on one side.
     #[inline(always)]
-    fn room<'a>(&self, side: Side, buffer: &'a mut Vec<Lanes<W>>) -> &'a mut [Lanes<W>] {
+    fn front<'a>(&self, side: Side, buffer: &'a mut Vec<Lanes<W>>) -> &'a mut [Lanes<W>] {
         let length = self.length(side) * self.vectors();
         if buffer.len() < length {
             buffer.resize(length, [W::ZERO; LANES]);
@@ -195,7 +195,7 @@ impl<W: Word> Block<W> {
     #[inline(always)]
     fn read_side(&self, side: Side, buffer: &mut Vec<Lanes<W>>) {
         let (run, own) = (self.run(side), &self.edges[axis(side)].messages);
-        copy_run((own, run), (self.room(side, buffer), Run::packed(run.count)), self.vectors());
+        copy_run((own, run), (self.front(side, buffer), Run::packed(run.count)), self.vectors());
     }
 
     #[inline(always)]
@@ -272,27 +272,40 @@ impl<W: Word> Block<W> {
 
     /// Takes the complement of the messages that a sleeping block to the left or above has already been sent.
     #[inline(always)]
-    fn take_debt<S: Simd>(&mut self, side: Side, sleeper: &Block<W>, units: &Units<W>, buffer: &mut Vec<Lanes<W>>) {
+    fn receive_from_sleeper<S: Simd>(
+        &mut self,
+        side: Side,
+        sleeper: &Block<W>,
+        units: &Units<W>,
+        buffer: &mut Vec<Lanes<W>>,
+    ) {
         let (theirs, m) = (&sleeper.edges[axis(side)], sleeper.vectors());
-        let debts = sleeper.room(side, buffer);
-        sized!(m, [1, 2] => for (debt, other) in debts.chunks_exact_mut(m).zip(sleeper.edges_along(side.opposite())) {
+        let complements = sleeper.front(side, buffer);
+        sized!(m, [1, 2] => for (complement, other) in complements.chunks_exact_mut(m).zip(sleeper.edges_along(side.opposite())) {
             let cap = W::In::<S>::splat(units.penalty.cap(theirs.strengths[other]));
-            for (debt, sent) in debt.iter_mut().zip(theirs.message(other, m)) {
-                *debt = cap.sub(Vector::load(sent)).lanes();
+            for (complement, sent) in complement.iter_mut().zip(theirs.message(other, m)) {
+                *complement = cap.sub(Vector::load(sent)).lanes();
             }
-            level::<S, W>(debt, W::MAX);
+            level::<S, W>(complement, W::MAX);
         });
         let run = self.run(side);
-        let outgoing = Outgoing { messages: (debts, Run::packed(run.count)), ..sleeper.outgoing(side.opposite()) };
+        let outgoing =
+            Outgoing { messages: (complements, Run::packed(run.count)), ..sleeper.outgoing(side.opposite()) };
         let crossing = Crossing::new(sleeper, &self.palette, Way::Forward, units);
         crossing.send::<S>(outgoing, &mut self.edges[axis(side)].messages, run);
     }
 
     /// The least by which the messages that a sleeping block would now be sent exceed those that it has.
     #[inline(always)]
-    fn pay_debt<S: Simd>(&self, side: Side, sleeper: &Block<W>, units: &Units<W>, buffer: &mut Vec<Lanes<W>>) -> i64 {
+    fn excess_over_sleeper<S: Simd>(
+        &self,
+        side: Side,
+        sleeper: &Block<W>,
+        units: &Units<W>,
+        buffer: &mut Vec<Lanes<W>>,
+    ) -> i64 {
         let (theirs, n) = (&sleeper.edges[axis(side)], sleeper.vectors());
-        let sent = sleeper.room(side, buffer);
+        let sent = sleeper.front(side, buffer);
         let crossing = Crossing::new(self, &sleeper.palette, Way::Backward, units);
         let mut constants = crossing.send::<S>(self.outgoing(side), sent, Run::packed(self.length(side)));
         sized!(n, [1, 2] => for (sent, other) in sent.chunks_exact(n).zip(sleeper.edges_along(side.opposite())) {

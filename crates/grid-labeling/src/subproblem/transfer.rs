@@ -146,7 +146,7 @@ impl<W: Word> Lift<'_, W> {
     fn fill<S: Simd>(&self, block: &mut Block<W>) {
         let [from, to] = self.resolutions;
         let (ratio, n) = (from.cell / to.cell, block.vectors());
-        let translation = Translation::<u16>::new(&self.palette, &block.palette);
+        let translation = Translation::<u16>::between(&self.palette, &block.palette);
         let [mut behind, mut ahead] = [(); 2].map(|()| vec![[0; LANES]; n]);
         let mut face = vec![[0; LANES]; self.palette.vectors()];
         let mut flow = vec![[0u32; LANES]; n];

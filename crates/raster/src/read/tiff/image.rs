@@ -41,7 +41,7 @@ pub(in crate::read) struct TiffImage {
     /// Where each chunk is in the file, plane by plane and row by row. Empty for one that a sparse file leaves out.
     chunks: Vec<Range<u64>>,
     /// One value of such a chunk.
-    blank: Vec<u8>,
+    fill_value: Vec<u8>,
     is_in_place: bool,
     /// The most that the chunks of one block take as they are stored.
     longest_block: u64,
@@ -97,7 +97,7 @@ impl TiffImage {
             chunk,
             planes,
             chunks,
-            blank: element.bytes_of(nodata.unwrap_or(0.0)),
+            fill_value: element.bytes_of(nodata.unwrap_or(0.0)),
             is_in_place: false,
             longest_block: 0,
         };
@@ -178,7 +178,7 @@ impl TiffImage {
         let (place, samples) = (&self.object.place, self.layout.bands / self.planes);
         let (start, row_bytes) = (values.len(), self.chunk.1 * samples * self.layout.element.size());
         if packed.is_empty() {
-            values.extend(self.blank.iter().cycle().take(rows * row_bytes));
+            values.extend(self.fill_value.iter().cycle().take(rows * row_bytes));
             return Ok(());
         }
         self.decompress(packed, self.chunk.0 * row_bytes, values)?;
@@ -217,8 +217,8 @@ impl TiffImage {
         // The library makes zeros of what a sparse file leaves out.
         for (y, row) in (rect.top..).zip(values.chunks_exact_mut(rect.width * self.layout.pixel_bytes())) {
             for plane in (0..self.planes).filter(|&plane| self.chunk_at(plane, y, rect.left).is_empty()) {
-                let left_out = row.chunks_exact_mut(self.blank.len()).skip(plane).step_by(self.planes);
-                left_out.for_each(|value| value.copy_from_slice(&self.blank));
+                let left_out = row.chunks_exact_mut(self.fill_value.len()).skip(plane).step_by(self.planes);
+                left_out.for_each(|value| value.copy_from_slice(&self.fill_value));
             }
         }
         Ok(values)

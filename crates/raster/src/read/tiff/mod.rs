@@ -30,7 +30,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
     let tiff = parse(&object)?;
     let metadata = {
-        let _reservation = memory::reserve(tags::notes_bytes(&tiff.ifds()[0]), place)?;
+        let _reservation = memory::reserve(tags::metadata_bytes(&tiff.ifds()[0]), place)?;
         tags::metadata(&tiff.ifds()[0])
     };
     let metadata = metadata.with_sidecars(place)?;

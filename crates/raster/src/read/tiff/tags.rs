@@ -34,7 +34,7 @@ fn georef(ifd: &Ifd) -> Georef {
 }
 
 /// The most memory that [`metadata`] takes.
-pub(super) fn notes_bytes(ifd: &Ifd) -> u64 {
+pub(super) fn metadata_bytes(ifd: &Ifd) -> u64 {
     // Twice, since a name is parsed again.
     text(ifd, GDAL_METADATA).map_or(0, |metadata| 2 * seamline_io::memory::parsed_bytes(metadata.as_bytes()))
 }

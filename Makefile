@@ -38,7 +38,7 @@ demo:
 
 # Each build has long stretches on one or two cores, so they overlap well. The tests then have the machine to themselves.
 test:
-	@$(NEED) compiler linters venv etcd curl chromium
+	@$(NEED) compiler linters venv etcd curl chromium faults
 	@$(MAKE) --no-print-directory --jobs=4 --output-sync=line lint build-tests build wheel
 	$(RUST_TESTS)
 	$(PYTHON_TESTS)
@@ -57,7 +57,7 @@ test-rust: .venv/requirements.txt
 	$(RUST_TESTS)
 
 test-python: all wheel
-	@$(NEED) curl chromium
+	@$(NEED) curl chromium faults
 	$(PYTHON_TESTS)
 
 docs: .venv/requirements.txt

@@ -11,6 +11,20 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tools"))
 
 
+def pytest_configure(config):
+    config.addinivalue_line(
+        "markers",
+        "known_bug(*ids, certain=True): the test shows these open bugs, which the README lists under 'Known issues'. "
+        "It is expected to fail, and must fail unless certain=False.",
+    )
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        for mark in item.iter_markers("known_bug"):
+            item.add_marker(pytest.mark.xfail(reason=f"known bug {', '.join(mark.args)}", strict=mark.kwargs.get("certain", True)))
+
+
 @pytest.fixture(scope="session")
 def test_data():
     """The folder of third-party data, which is not part of the repository."""

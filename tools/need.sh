@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs those of the named things that are missing: compiler, linters, venv, etcd, curl, chromium. For Debian and Ubuntu.
+# Installs those of the named things that are missing: compiler, linters, venv, etcd, curl, chromium, faults.
+# For Debian and Ubuntu.
 set -euo pipefail
 
 have() { command -v "$1" >/dev/null; }
@@ -27,6 +28,15 @@ install_etcd() {
     fi
 }
 
+# What the tests cause their faults with: each package, after a command that it brings.
+install_fault_tools() {
+    local missing=() pair
+    for pair in strace:strace faketime:faketime etcdctl:etcd-client nft:nftables ip:iproute2 mkfs.ext4:e2fsprogs; do
+        PATH=$PATH:/usr/sbin:/sbin have "${pair%:*}" || missing+=("${pair#*:}")
+    done
+    [ ${#missing[@]} = 0 ] || apt_install "${missing[@]}"
+}
+
 for thing in "$@"; do
     case $thing in
     compiler) { have cc && have c++; } || apt_install build-essential ;;
@@ -35,6 +45,7 @@ for thing in "$@"; do
     chromium) have chromium || apt_install chromium fonts-dejavu-core || echo "no chromium: the page will not be tested" ;;
     curl) have curl || apt_install curl ;;
     etcd) have etcd || install_etcd ;;
-    *) echo "error: $thing is none of compiler, linters, venv, etcd, curl, chromium" >&2; exit 2 ;;
+    faults) install_fault_tools ;;
+    *) echo "error: $thing is none of compiler, linters, venv, etcd, curl, chromium, faults" >&2; exit 2 ;;
     esac
 done

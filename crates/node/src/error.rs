@@ -23,7 +23,7 @@ pub enum Error {
     /// There is too little memory or disk for the job.
     #[error("{0}")]
     Refused(String),
-    /// There is no such job, or no such path.
+    /// There is no such job, no such path, or no such piece of an upload.
     #[error("{0}")]
     NotFound(String),
     /// The job has saved no answer.

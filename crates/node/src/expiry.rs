@@ -1,25 +1,25 @@
 //! Forgets the jobs whose owners or whose operator gave them a lifetime. The leader does it, by the same request as any client.
+//!
+//! A lifetime is counted on the cluster's own clock, which runs only while there is a leader and cannot be set. So no
+//! machine's time of day can shorten it.
 
 use std::time::Duration;
 
+use seamline_protocol::Node;
+
 use crate::api::JobView;
-use crate::machine;
 use crate::service::Service;
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 
-/// Runs on every node, for `address`, and does nothing while that node does not lead.
-pub(crate) async fn forget_expired_jobs(service: Service, address: String) {
+/// Runs on every node, and does nothing while that node does not lead.
+pub(crate) async fn forget_expired_jobs(service: Service) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let membership = service.driver.membership().await;
-        if membership.leader.is_none_or(|place| *membership.members[place].profile.address != address) {
-            continue;
-        }
-        let now = machine::since_1970().as_secs_f64();
-        for status in service.driver.look(|node| node.confirmed()).await.unwrap_or_default() {
+        for (status, age) in service.driver.look(Node::ended_jobs).await.unwrap_or_default() {
             let id = status.job;
-            if JobView::from(status).expires().is_some_and(|time| time <= now) {
+            let lifetime = JobView::from(status).description.forget_after_seconds;
+            if lifetime.is_some_and(|seconds| age.as_secs() >= seconds.get()) {
                 tracing::info!(job = %id, "its lifetime is over");
                 // If this fails, the next look finds the job again.
                 let _ = service.forget(id).await;

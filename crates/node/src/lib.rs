@@ -42,7 +42,7 @@ pub mod trust;
 
 pub use client::{Alone, Client, Interrupt, Order};
 pub use config::{ClusterFile, Member, NodeConfig};
-pub use disk::create_private_folder;
+pub use disk::{check_format, create_private_folder, has_handed_over};
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
 pub use pool::{watch_idleness, watch_waiting};

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::activity::Observer;
 use crate::api::JobView;
-use crate::disk::{Disk, capacity_bytes, replace_file};
+use crate::disk::{Disk, capacity_bytes, forget_handing_over, note_handed_over, replace_file};
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
@@ -34,6 +34,7 @@ const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
 
 /// A running node. To drop it is to crash it, which is always safe.
 pub struct Node {
+    data: PathBuf,
     driver: Driver,
     etcd: Arc<Etcd>,
     asked_to_drain: Arc<Notify>,
@@ -47,6 +48,8 @@ impl Node {
         seamline_io::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
         let disk = Disk::durable(&config.data).map_err(unusable)?;
+        forget_handing_over(&config.data).map_err(unusable)?;
+        let data = config.data.clone();
         let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(unusable)?;
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
         let host = config.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
@@ -93,9 +96,9 @@ impl Node {
             asked_to_drain: asked_to_drain.clone(),
         };
         tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
-        tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator()), host.config.address.clone()));
+        tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
-        Ok(Node { driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
+        Ok(Node { data, driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
     }
 
     /// Waits until an operator asks this node to [leave](Node::leave).
@@ -103,10 +106,19 @@ impl Node {
         self.asked_to_drain.notified().await;
     }
 
-    /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.
-    pub async fn leave(&self) {
+    /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing, and unless
+    /// there is an error, its folder says that [it may go too](crate::has_handed_over).
+    pub async fn leave(&self) -> Result<(), String> {
         self.driver.leave().await;
         self.etcd.leave(HANDOVER_LIMIT).await;
+        let data = self.data.display();
+        if self.driver.look(|node| node.has_unreadable_copies()).await != Some(false) {
+            return Err(format!(
+                "the node has left, but could not read some files in {data}, and did not hand those over"
+            ));
+        }
+        note_handed_over(&self.data)
+            .map_err(|error| format!("the node has left, but cannot note that in {data}: {error}"))
     }
 
     /// Waits until the cluster turns out to have been recovered without this node, which must then stop. Gives a report

@@ -25,6 +25,7 @@ impl fmt::Display for Exchange<'_> {
             Request::Outputs(job, round, tiles) => write!(f, "{} outputs of {job} in round {round}", tiles.len()),
             Request::PutBlob(blob) => write!(f, "put {} bytes", blob.len()),
             Request::Publish(job, publication) => write!(f, "publish {job}: {publication:?}"),
+            Request::RenewBlob(blob) => write!(f, "renew {blob:.8}"),
             Request::GetBlob(blob) => write!(f, "get {blob:.8}"),
         }?;
         let status = |f: &mut fmt::Formatter<'_>, status: &JobStatus| {

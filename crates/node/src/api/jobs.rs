@@ -175,14 +175,6 @@ pub struct JobView {
     pub output: Option<OutputView>,
 }
 
-impl JobView {
-    /// When it is to be forgotten, in seconds since 1970, if it has ended and was given a lifetime.
-    pub fn expires(&self) -> Option<f64> {
-        let lifetime = self.description.forget_after_seconds.filter(|_| self.state.has_ended())?;
-        Some(self.submitted + self.seconds + lifetime.get() as f64)
-    }
-}
-
 /// What a node has logged about a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct LogLine {

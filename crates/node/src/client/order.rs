@@ -1,23 +1,40 @@
 //! A job's way to where it runs, with its model if that has to be sent along.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use seamline_job::{Model, Opened, Task, Upload};
 
-use super::Client;
+use super::{Client, Place};
 use crate::api::{Error, EstimateView, Input, JobId, JobRequest};
 
 const PIECES_IN_FLIGHT: usize = 4;
+
+/// The nodes keep a blob that no job names for an hour, so a long upload has its blobs renewed this often.
+const RENEW_EVERY: Duration = Duration::from_secs(600);
+const RENEWALS_PER_REQUEST: usize = 256;
+
+/// How often the pieces that the nodes have lost are sent again, before the submission fails.
+const RESENDS_MAX: usize = 3;
 
 /// A job that is ready to be submitted.
 pub struct Order<'a> {
     client: &'a Client,
     request: JobRequest,
-    /// The model, if it has yet to be uploaded.
-    unsent: Option<Opened>,
+    /// The model, if it is uploaded.
+    transfer: Option<Transfer>,
     /// Why the nodes cannot read the model themselves, if they were asked and cannot.
     pub unreadable: Option<String>,
+}
+
+/// A model on its way to the nodes.
+struct Transfer {
+    source: Arc<(Upload, Opened)>,
+    /// The names of each piece's blobs. A piece that has yet to be sent has none.
+    names: RefCell<Vec<Vec<String>>>,
 }
 
 impl Client {
@@ -30,15 +47,20 @@ impl Client {
             checked => checked.transpose().map(|_| None)?,
         };
         let unsent = (has_files && (upload || unreadable.is_some())).then(|| model.open()).transpose()?;
-        if let Some(opened) = &unsent {
+        let is_sent_first = unsent.as_ref().is_some_and(Opened::is_read_at_once);
+        let mut transfer = None;
+        if let Some(opened) = unsent {
             let about = model.about();
             let task = Task::new(request.goal, &request.config, &about)?;
             let refusal =
                 format!("{} is too large to upload; try larger tiles, or a path that every node can read", about.name);
-            request.model = Input::Uploaded(Upload::plan(opened, about, &task).ok_or(Error::Refused(refusal))?.into());
+            let plan = Upload::plan(&opened, about, &task).ok_or(Error::Refused(refusal))?;
+            request.model = Input::Uploaded(plan.clone().into());
+            let names = vec![Vec::new(); plan.pieces() as usize].into();
+            transfer = Some(Transfer { source: Arc::new((plan, opened)), names });
         }
-        let mut order = Order { client: self, request, unsent, unreadable };
-        if order.unsent.as_ref().is_some_and(Opened::is_read_at_once) {
+        let mut order = Order { client: self, request, transfer, unreadable };
+        if is_sent_first {
             order.send(|_| ())?;
         }
         if output.is_some() {
@@ -50,26 +72,67 @@ impl Client {
         }
         Ok(order)
     }
+}
 
-    /// Sends each piece of a model, and gives the names of their blobs.
-    async fn upload(
-        &self,
-        model: Opened,
-        plan: Upload,
-        mut progress: impl FnMut(f32),
-    ) -> Result<Vec<Vec<String>>, Error> {
-        let (pieces, shared) = (plan.pieces(), Arc::new((plan, model)));
-        let puts = stream::iter(0..pieces).map(async |piece| {
-            let shared = shared.clone();
-            let blobs = tokio::task::spawn_blocking(move || shared.0.encode(&shared.1, piece));
+impl Transfer {
+    fn unsent(&self) -> Vec<u32> {
+        (0..).zip(self.names.borrow().iter()).filter(|(_, names)| names.is_empty()).map(|(piece, _)| piece).collect()
+    }
+
+    /// Sends the pieces that the nodes lack, and meanwhile has them keep the others.
+    async fn send(&self, place: &Place, mut progress: impl FnMut(f32)) -> Result<(), Error> {
+        let (unsent, pieces) = (self.unsent(), self.source.0.pieces() as usize);
+        let mut sent = pieces - unsent.len();
+        let puts = stream::iter(unsent).map(async |piece| {
+            let source = self.source.clone();
+            let blobs = tokio::task::spawn_blocking(move || source.0.encode(&source.1, piece));
             let blobs = blobs.await.expect("reading does not panic")?;
-            stream::iter(blobs).then(|blob| self.place.put_blob(blob)).try_collect().await
+            let names = stream::iter(blobs).then(|blob| place.put_blob(blob)).try_collect().await?;
+            self.names.borrow_mut()[piece as usize] = names;
+            Ok(())
         });
-        let names = puts.buffered(PIECES_IN_FLIGHT).enumerate().map(|(piece, names)| {
-            progress((piece + 1) as f32 / pieces as f32);
-            names
+        let sending = puts.buffered(PIECES_IN_FLIGHT).try_for_each(|()| {
+            sent += 1;
+            progress(sent as f32 / pieces as f32);
+            std::future::ready(Ok(()))
         });
-        names.try_collect().await
+        let renewing = async {
+            loop {
+                tokio::time::sleep(RENEW_EVERY).await;
+                // Whatever is lost meanwhile is found out when the job is submitted.
+                let _ = self.renew(place).await;
+            }
+        };
+        tokio::select! {
+            outcome = sending => outcome,
+            never = renewing => never,
+        }
+    }
+
+    /// Has the nodes keep what has been sent for another hour, and gives the names of the blobs that they lack.
+    async fn renew(&self, place: &Place) -> Result<BTreeSet<String>, Error> {
+        let names = self.names.borrow().concat();
+        let mut missing = BTreeSet::new();
+        for names in names.chunks(RENEWALS_PER_REQUEST) {
+            missing.extend(place.renew_blobs(names).await?);
+        }
+        Ok(missing)
+    }
+
+    /// Sends the pieces that the nodes have lost again.
+    async fn resend(&self, place: &Place, progress: impl FnMut(f32)) -> Result<(), Error> {
+        let sent_before = self.names.borrow().clone();
+        let missing = self.renew(place).await?;
+        for names in self.names.borrow_mut().iter_mut() {
+            if names.iter().any(|name| missing.contains(name)) {
+                names.clear();
+            }
+        }
+        self.send(place, progress).await?;
+        if *self.names.borrow() != sent_before {
+            return Err(Error::Unreadable(format!("{} has changed while it was uploaded", self.source.0.about().name)));
+        }
+        Ok(())
     }
 }
 
@@ -85,17 +148,26 @@ impl Order<'_> {
     }
 
     /// Uploads and submits. `progress` is told which part of the model is safe, from 0 to 1.
-    pub fn submit(mut self, progress: impl FnMut(f32)) -> Result<JobId, Error> {
-        if self.unsent.is_some() {
+    pub fn submit(mut self, mut progress: impl FnMut(f32)) -> Result<JobId, Error> {
+        if self.transfer.as_ref().is_some_and(|transfer| !transfer.unsent().is_empty()) {
             self.check_room()?;
+            self.send(&mut progress)?;
         }
-        self.send(progress)?;
+        for _ in 0..RESENDS_MAX {
+            match (self.client.submit(&self.request), &self.transfer) {
+                (Err(Error::NotFound(_) | Error::Unreadable(_)), Some(transfer)) => {
+                    self.client.wait(transfer.resend(&self.client.place, &mut progress))?;
+                }
+                (outcome, _) => return outcome,
+            }
+        }
         self.client.submit(&self.request)
     }
 
     fn send(&mut self, progress: impl FnMut(f32)) -> Result<(), Error> {
-        if let (Some(model), Input::Uploaded(plan)) = (self.unsent.take(), &mut self.request.model) {
-            plan.place(self.client.wait(self.client.upload(model, (**plan).clone(), progress))?);
+        if let (Some(transfer), Input::Uploaded(plan)) = (&self.transfer, &mut self.request.model) {
+            self.client.wait(transfer.send(&self.client.place, progress))?;
+            plan.place(transfer.names.borrow().clone());
         }
         Ok(())
     }

@@ -67,6 +67,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(users::list_users, users::add_user))
         .routes(routes!(users::revoke_user))
         .routes(routes!(jobs::put_blob))
+        .routes(routes!(jobs::renew_blobs))
         .routes(routes!(jobs::check))
         .routes(routes!(jobs::estimate))
         .routes(routes!(jobs::list_jobs, jobs::submit))

@@ -129,4 +129,12 @@ pub enum Bug {
     TrustAStaleRead,
     /// A recovery does not wait for all of its survivors.
     RecoverWithoutWaiting,
+    /// A segment that has long failed to be read is taken for empty, and deleted.
+    DeleteUnreadableFiles,
+    /// A node whose disk fails still counts as a keeper of results and uploads.
+    CountSickReplica,
+    /// A node confirms an upload that it remembers having, without reading it.
+    ConfirmUnreadBlob,
+    /// A process that logs no states restores a shard from a folded log, with empty ones.
+    RestoreWithoutStates,
 }

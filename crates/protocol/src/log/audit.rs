@@ -25,12 +25,17 @@ pub struct Holding {
     pub has_result: bool,
 }
 
+/// The frames of a file, if it is a segment.
+fn frames(name: &str, content: &[u8]) -> Vec<frame::Frame> {
+    segment_of(name).map_or_else(Vec::new, |segment| frame::all(segment.salt, &Bytes::copy_from_slice(content)))
+}
+
 /// What a node would find on a disk with these files. For checking from outside that saved rounds are durable.
 pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Holding> {
     let mut copies = BTreeMap::new();
     let mut results = BTreeSet::new();
-    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
-        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+    for (name, content) in files {
+        for frame in frames(name, content) {
             if let (Key::Entry { of, .. } | Key::Result(of), Ok(entry)) = (frame.key, Entry::try_from(frame.value)) {
                 copies.entry(of).or_insert_with(LogCopy::default).insert(of, entry.head, 0);
                 if frame.key == Key::Result(of) {
@@ -52,8 +57,8 @@ pub fn audit<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<Ho
 /// The rounds of which a node would find the controller's state and the directive on a disk with these files, outside a ledger.
 pub fn audit_decisions<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> Vec<(JobId, Round)> {
     let mut rounds = Vec::new();
-    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
-        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+    for (name, content) in files {
+        for frame in frames(name, content) {
             if let Key::Decision { run, round, .. } = frame.key {
                 rounds.push((run.job, round));
             }
@@ -66,8 +71,8 @@ pub fn audit_decisions<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>)
 pub fn audit_mirror<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> (Vec<JobStatus>, u64) {
     let mut parts = BTreeMap::new();
     let mut users_version = 0;
-    for (_, content) in files.into_iter().filter(|(name, _)| segment_of(name).is_some()) {
-        for frame in frame::all(&Bytes::copy_from_slice(content)) {
+    for (name, content) in files {
+        for frame in frames(name, content) {
             match (frame.key, decode::<Part>(&frame.value)) {
                 (Key::Ledger { job, nonce, part: name }, Some(part)) => {
                     parts.insert((job, nonce, name), Delta { job, nonce, parts: vec![part] });

@@ -86,7 +86,7 @@ pub enum DiskOp {
     Append(String, Vec<Bytes>),
     /// Makes a file's content, and its name in the folder, survive a power cut.
     Sync(String),
-    /// Reads part of a file, or less if the file ends first: [`DiskReply::Data`].
+    /// Reads part of a file, or less if the file ends first: [`DiskReply::Data`], or [`DiskReply::Missing`].
     Read {
         /// The file.
         file: String,
@@ -108,6 +108,8 @@ pub enum DiskReply {
     Files(Vec<(String, u64)>),
     /// The bytes read.
     Data(Bytes),
+    /// The folder is there, and has no such file.
+    Missing,
 }
 
 /// An operation on etcd, as a map whose swaps are linearizable. No leases, watches or revisions are needed.

@@ -42,10 +42,26 @@ impl Mirror {
             let mut ledger = Ledger::new(job, nonce);
             ledger.apply(&Delta { job, nonce, parts: parts.into_values().collect() });
             self.merge(storage, &ledger);
-            if self.ledgers.get(&job).is_none_or(|kept| kept.nonce != nonce) {
+            if self.ledgers.get(&job).map_or(!storage.is_incomplete(), |kept| kept.nonce != nonce) {
                 // Its header was damaged, or it is of a rival submission.
                 remove_parts(storage, job, nonce);
             }
+        }
+    }
+
+    /// Whether a value on the disk is part of the mirror as it is now.
+    pub fn holds(&self, key: Key) -> bool {
+        match key {
+            Key::Ledger { job, nonce, part } => {
+                self.ledgers.get(&job).filter(|ledger| ledger.nonce == nonce).is_some_and(|ledger| match part {
+                    PartName::Header => ledger.header.is_some(),
+                    PartName::Round(round) => (round as usize) < ledger.rounds.len(),
+                    PartName::Fate(fate) => fate == ledger.version().fate,
+                })
+            }
+            Key::Users(version) => version == self.users.version,
+            Key::Recoveries(count) => count == self.recoveries,
+            Key::Entry { .. } | Key::Result(_) | Key::Decision { .. } => false,
         }
     }
 

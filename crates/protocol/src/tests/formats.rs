@@ -82,7 +82,7 @@ fn the_wire_format_is_the_announced_one() {
 #[test]
 fn the_disk_format_is_the_announced_one() {
     let mut format = Format::new();
-    format.add("frames", |(key, value): &(Key, Bytes)| frame::prefix(key, value));
+    format.add("frames", |(salt, key, value): &(u64, Key, Bytes)| frame::prefix(*salt, key, value));
     format.add_entries();
     format.add_encoded::<Part>("a mirror's ledgers");
     format.add_encoded::<(Delta, Users, Leadership, ClusterIdentity)>("the values in etcd");

@@ -45,8 +45,8 @@ pub enum Message {
     Users(u64, Users),
     /// In a recovery, a survivor's users, for a leader that has an earlier version.
     OfferUsers(Users),
-    /// A client's request that only the leader can answer, and a number for it.
-    Ask(u64, Box<Request>),
+    /// A client's request that only the leader can answer: the leader's term, a number for the request, and the request.
+    Ask(u64, u64, Box<Request>),
     Answer(u64, Box<Reply>),
 
     /// The borders that changed on a seam in a round; often none.
@@ -88,7 +88,11 @@ pub enum Message {
 
     /// Keep this blob, and say so once it is on disk.
     KeepBlob(BlobId, Bytes),
+    /// Keep this blob for another hour, and say so if it can be read.
+    RenewBlob(BlobId),
     KeptBlob(BlobId),
+    /// The blob that was to be kept or renewed is not here, or cannot be read.
+    LacksBlob(BlobId),
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
     NoRoomForBlob(BlobId, u64),
     /// You should have these blobs.
@@ -306,6 +310,8 @@ pub struct News {
     pub is_recovering: bool,
     pub users_version: u64,
     pub ledgers: Vec<Delta>,
+    /// Whether the node has reported the submission of every job that the leader has.
+    pub knows_every_job: bool,
     /// The leader's versions of ledgers of which the node has more.
     pub lacking: Vec<(JobId, Option<Version>)>,
     pub view: Option<ViewNews>,
@@ -384,6 +390,7 @@ impl Message {
                 | WantDecisions(..)
                 | WantBlob(_)
                 | KeepBlob(..)
+                | RenewBlob(_)
         )
     }
 
@@ -396,7 +403,7 @@ impl Message {
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Subtotal(sums) => Subject::Subtotal(sums.run, sums.round),
             Message::Decision(body, _) => Subject::Decision(body.run, body.round),
-            Message::Ask(id, _) => Subject::Request(*id, 0),
+            Message::Ask(_, id, _) => Subject::Request(*id, 0),
             Message::Answer(id, _) | Message::Located(id, _) => Subject::Reply(*id, 0),
             Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
             Message::Outputs(id, shard, _) => Subject::Reply(*id, *shard),

@@ -15,7 +15,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use seamline_node::trust::{Credentials, Token};
-use seamline_node::{ClusterFile, Member, create_private_folder};
+use seamline_node::{ClusterFile, Member, check_format, create_private_folder};
 use serde::{Deserialize, Serialize};
 
 use super::processes::Group;
@@ -77,6 +77,12 @@ impl Folder {
     /// Keeps other commands from changing the cluster until the file is dropped.
     pub fn lock(path: &Path) -> Result<File, Failure> {
         File::open(path).and_then(|folder| folder.lock().map(|()| folder)).map_err(|why| unusable(path, why))
+    }
+
+    /// Refuses a cluster that another version of Seamline made, before anything in its folder is changed.
+    pub fn check_format(&self) -> Result<(), Failure> {
+        let check = |node| check_format(&self.data(node)).map_err(|why| unusable(&self.path, why));
+        self.nodes().iter().try_for_each(check)
     }
 
     pub fn save(&self) -> Result<(), Failure> {

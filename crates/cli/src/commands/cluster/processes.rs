@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -14,12 +14,12 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group, setsid};
 pub struct Group {
     pub pid: u32,
     /// The node's data folder. The node and its etcd both name it, which tells them from later users of the number.
-    mark: Vec<u8>,
+    data: PathBuf,
 }
 
 impl Group {
     pub fn new(pid: u32, data: &Path) -> Group {
-        Group { pid, mark: data.as_os_str().as_encoded_bytes().into() }
+        Group { pid, data: data.into() }
     }
 
     /// Starts a command in a process group of its own, which outlives the terminal and the parent.
@@ -83,7 +83,16 @@ impl Group {
             return false;
         }
         // A process that is on its way out has no command line any more, but may still hold its ports.
-        let line = fs::read(format!("/proc/{pid}/cmdline"));
-        line.is_ok_and(|line| line.is_empty() || line.windows(self.mark.len()).any(|part| part == self.mark))
+        let Ok(line) = fs::read(format!("/proc/{pid}/cmdline")) else { return false };
+        let names = |path: &Path| {
+            let path = path.as_os_str().as_encoded_bytes();
+            line.windows(path.len()).any(|part| part == path)
+        };
+        // If the cluster's folder has been moved, the command has its old path, but the working directory has followed.
+        let has_moved = || {
+            let is_in_cluster = fs::read_link(format!("/proc/{pid}/cwd")).ok().as_deref() == self.data.parent();
+            is_in_cluster && names(&Path::new("/").join(self.data.file_name().unwrap_or_default()))
+        };
+        line.is_empty() || names(&self.data) || has_moved()
     }
 }

@@ -146,6 +146,8 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     if peer.users_version < jobs.users.version {
         cx.send(to, Message::Users(peer.ticket, jobs.users.clone()));
     }
+    let is_known = |&id: &JobId| jobs.get(id).is_none_or(|job| peer.known(id).has_submission_of(&job.draft.version()));
+    let knows_every_job = situation.is_leading && peer.unequal.iter().all(is_known);
     let news = News {
         ticket: peer.ticket,
         report: peer.report,
@@ -153,6 +155,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
         is_recovering: committer.leadership.recovering,
         users_version: jobs.users.version,
         ledgers,
+        knows_every_job,
         lacking,
         view,
         lender,

@@ -113,6 +113,16 @@ impl Committer {
         cx.since(self.began.0).max(cx.wall.saturating_sub(self.began.1))
     }
 
+    /// What the cluster's clock shows now.
+    pub fn clock(&self, cx: &Context) -> Duration {
+        self.leadership.clock + cx.since(self.began.0)
+    }
+
+    /// Sets the cluster's clock forward to a time that it is known to have shown.
+    pub fn catch_up_with(&mut self, cx: &Context, time: Duration) {
+        self.leadership.clock += time.saturating_sub(self.clock(cx));
+    }
+
     /// Whether one step has gone on for so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         self.step.is_some() && !cx.config.is_alone() && cx.since(self.began.0) > 2 * cx.config.failure_timeout
@@ -127,6 +137,7 @@ impl Committer {
         deltas: impl Iterator<Item = Delta>,
     ) {
         self.leadership.serial += 1;
+        self.leadership.clock = self.clock(cx);
         self.began = (cx.now, cx.wall);
         if cx.config.is_alone() {
             self.step = Some(Step::Save { changes: Changes { deltas: deltas.collect(), users }, is_begun: false });

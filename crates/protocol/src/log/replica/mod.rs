@@ -105,6 +105,14 @@ impl Replica {
         self.results.remove(storage, of);
     }
 
+    /// Where no states are logged, only a replay from round 0 can restore a shard, and a folded log no longer has those
+    /// rounds. Without the log the shard counts as lost, and is made again.
+    pub fn discard_if_folded(&mut self, storage: &mut Storage, of: ShardId) {
+        if self.copies.get(&of).is_some_and(|copy| copy.folded() > 0) && !self.results.holds(of) {
+            self.discard_log(storage, of);
+        }
+    }
+
     fn discard_log(&mut self, storage: &mut Storage, of: ShardId) {
         let first = Key::Entry { of, round: 0, form: Form::Single };
         storage.remove_all(first, Key::Entry { of, round: Round::MAX, form: Form::Base });

@@ -1,0 +1,59 @@
+"""One process whose own disk fails or is damaged loses only time."""
+import os
+import re
+import signal
+import struct
+
+import jobs
+import rig
+from file_faults import Faults
+
+
+def test_a_failed_read_of_a_spill_changes_no_bit(tmp_path, monkeypatch):
+    """R14. Without --state no states are logged, and the logs are folded after round 8."""
+    for name in "model", "disk":
+        (tmp_path / name).mkdir()
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "disk"))
+    faults = Faults(tmp_path / "faults", monkeypatch)
+    model = rig.write_frustrated(tmp_path / "model", 256, seed=1)
+    arguments = (model, "--tile", 32, "--memory", "20MiB", "--threads", 1, "--max-rounds", 17, "--tolerance", 0, "--temperature", 5)
+    expected = jobs.marginals(*arguments).done
+    client = rig.Client(tmp_path / "beliefs.npy", *arguments, goal="marginals")
+    client.wait_for("round", 9)
+    os.kill(client.process.pid, signal.SIGSTOP)
+    faults.add("once", tmp_path / "disk")
+    os.kill(client.process.pid, signal.SIGCONT)
+    code, message = client.end()
+    assert faults.has_struck_once() and code == 0, message
+    done = client.seen("done")[0]
+    assert (done["digest"], done["log_z_bound"]) == (expected["digest"], expected["log_z_bound"])
+
+
+def damage_a_folded_log(files):
+    """Flips a bit in every folded entry of one shard. Their keys begin with the shard's name, and end with a 1."""
+    shard = None
+    for path in sorted(files.glob("*.log")):
+        data = bytearray(path.read_bytes())
+        for start in [found.start() for found in re.finditer(b"sEaM", data)]:
+            key_bytes, value_bytes = struct.unpack_from("<II", data, start + 8)
+            key = data[start + 24 : start + 24 + key_bytes]
+            if key[:1] + key[-1:] == b"\0\1" and key[:-2] == (shard := shard or key[:-2]):
+                data[start + 24 + key_bytes + value_bytes // 2] ^= 1
+        path.write_bytes(data)
+    assert shard, "no log has been folded"
+
+
+def test_a_damaged_state_of_a_job_that_has_ended_costs_only_time(tmp_path):
+    """K5."""
+    arguments = ("mosaic:96x96", "--tile", 32, "--tolerance", 0, "--max-rounds", 40, "--state", tmp_path / "state")
+    expected = jobs.marginals(*arguments, timeout=rig.HANG_SECONDS)
+    damage_a_folded_log(tmp_path / "state/files")
+    assert jobs.marginals(*arguments, timeout=rig.HANG_SECONDS).answer == expected.answer
+    assert any(event["event"] == "recomputed" for event in jobs.marginals(*arguments).events), "no damage was found"
+
+
+def test_a_state_folder_keeps_the_files_that_it_had(tmp_path):
+    """K14."""
+    (lock := tmp_path / "lock").write_text("the user's own")
+    jobs.succeed("label", "mosaic:32x32", "-o", tmp_path / "x.npy", "--state", tmp_path)
+    assert lock.read_text() == "the user's own"

@@ -78,3 +78,19 @@ def test_codes_above_254_score_as_small_ones_do(tmp_path, has_legend):
 def test_bad_input(tmp_path, truth, words):
     process = jobs.run("evaluate", *save(tmp_path, np.zeros((6, 6), np.uint8), truth))
     assert process.returncode == 2 and words in process.stderr, process.stderr
+
+
+def test_no_data_in_a_map_is_a_miss_and_no_class(tmp_path):
+    """N11."""
+    truth = np.uint8([[0, 1, 2]]).repeat(10, 0)
+    labels = truth.copy()
+    labels[0, 0] = 255
+    for found in (evaluate(*save(tmp_path, labels, truth)), score.score([(labels, truth)])):
+        assert (found["accuracy"], found["mean_iou"]) == pytest.approx((29 / 30, (0.9 + 1 + 1) / 3))
+
+
+@pytest.mark.parametrize("nodata, accuracy", [(65535, 0.75), (None, 1)])
+def test_255_is_a_class_where_no_data_is_65535(tmp_path, nodata, accuracy):
+    """N22."""
+    truth = rasters.write(tmp_path / "truth.tif", np.uint16([[255, 255, 300, 300]]), nodata=nodata)
+    assert evaluate(rasters.write(tmp_path / "map.tif", np.uint16([[255, 300, 300, 300]])), truth)["accuracy"] == accuracy

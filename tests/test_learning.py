@@ -10,6 +10,7 @@ from scipy.spatial import cKDTree
 import annotated
 import baseline
 import jobs
+import rasters
 from annotated import UNLABELED, write
 
 LABELS = 6
@@ -68,6 +69,30 @@ def test_validation_reports_what_label_gets(small, folder, trained):
     overlaps = [((found == c) & (truth == c)).sum() / ((found == c) | (truth == c)).sum() for c in range(LABELS)]
     assert accuracy_of(trained) == pytest.approx((found == truth).mean()) and accuracy_of(trained) > 0.75
     assert trained.done["validation"]["class_iou"] == pytest.approx(overlaps)
+
+
+def test_validation_misses_the_pixels_that_have_no_data(small, folder, tmp_path):
+    """N11."""
+    features, annotations = small[1][0]
+    features = np.moveaxis(features, 2, 0).copy()
+    features[:, :20] = np.nan
+    files = rasters.write(tmp_path / "features.tif", features), rasters.write(tmp_path / "annotations.tif", annotations)
+    job = learn_to(tmp_path / "w.json", folder / "train", "--labels", LABELS, "--max-rounds", 3, "--validate", tmp_path)
+    jobs.succeed("label", files[0], "--weights", tmp_path / "w.json", "-o", tmp_path / "map.tif")
+    evaluated = json.loads(jobs.succeed("evaluate", tmp_path / "map.tif", files[1], "--json"))
+    for key in ("accuracy", "mean_iou"):
+        assert job.done["validation"][key] == pytest.approx(evaluated[key], abs=1e-9)
+
+
+@pytest.mark.parametrize("value, share", [(-np.inf, 0.02), (np.inf, 0.1), (1e20, 0.05)])
+def test_infinite_features_do_not_hide_the_others(tmp_path, value, share):
+    """N15. A ratio of bands or a logarithm makes them."""
+    draw = np.random.default_rng(1)
+    truth = draw.integers(0, 3, (6, 6), np.uint8).repeat(16, 0).repeat(16, 1)
+    features = 2.0 * (np.arange(3)[:, None, None] == truth) + draw.normal(size=(3, 96, 96))
+    rasters.write(tmp_path / "features.tif", np.float32(np.where(draw.random(features.shape) < share, value, features)))
+    rasters.write(tmp_path / "annotations.tif", truth)
+    assert accuracy_of(jobs.learn(tmp_path, "--labels", 3, "--validate", tmp_path)) > 0.95
 
 
 def test_the_likelihoods_marginals_are_about_as_sure_as_they_are_right(small, folder, tmp_path):
@@ -259,6 +284,20 @@ def test_weights_follow_their_classes_into_a_legend_of_another_order(small, fold
     assert (label("w.json", "--legend", tmp_path / "second.json") == expected).mean() > 0.99
     learn_to(tmp_path / "warm.json", scenes, "--legend", tmp_path / "second.json", "--weights", tmp_path / "w.json", "--max-rounds", 1)
     assert (label("warm.json") == expected).mean() > 0.99
+
+
+def test_a_legend_never_gives_a_class_the_name_of_another(folder, tmp_path):
+    """N10. Classes may be reordered, or renamed in their places."""
+    def named(names):
+        return "--legend", legend(tmp_path / "legend.json", classes=[{"name": name} for name in names], groups=[])
+
+    learn_to(tmp_path / "w.json", folder / "train", *named("abcdef"), "--max-rounds", 3)
+    model = folder / "test/00", "--weights", tmp_path / "w.json"
+    expected = jobs.label(*model).labels
+    assert (jobs.label(*model, *named("uvwxyz")).labels == expected).all()
+    assert (np.array([1, 0, 2, 3, 4, 5])[jobs.label(*model, *named("bacdez")).labels] == expected).mean() > 0.99
+    process = jobs.run("label", *model, *named("zabcde"), "-o", tmp_path / "x.npy")
+    assert process.returncode == 2 and "does not fit the weights' classes" in process.stderr
 
 
 def test_groups_help_a_few_scribbles(tmp_path):

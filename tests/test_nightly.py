@@ -2,6 +2,7 @@
 import fcntl
 import json
 import os
+import runpy
 import shutil
 import subprocess
 import sys
@@ -120,6 +121,45 @@ def test_better_weights_are_kept(team):
     team.annotate(CODES)
     assert team.publish("--afresh")["kept"] == "learned"
     assert team.accuracy() > 0.95
+
+
+def write_legend(team, codes, prefix="class"):
+    classes = [{"name": f"{prefix} {code}", "value": int(code)} for code in codes]
+    (team.folder / "legend.json").write_text(json.dumps({"classes": classes}))
+
+
+@pytest.mark.parametrize("flags", [[], ["--afresh"]])
+@pytest.mark.parametrize("change", ["a class is removed", "a band is added"])
+def test_a_night_gets_past_weights_that_no_longer_fit(team, change, flags):
+    """N18."""
+    for seed, scene in enumerate(path.parent for path in sorted(team.folder.glob("**/features.tif"))):
+        if change == "a class is removed":
+            write_scene(scene, seed, ONE_CLASS_MISSING)
+            write_legend(team, CODES[:2])
+        else:
+            with rasterio.open(scene / "features.tif") as raster:
+                write_raster(scene / "features.tif", raster.read([1, 2, 3, 1]))
+    report = team.publish(*flags)
+    assert report["kept"] == "learned" and "previous_do_not_fit" in report
+    assert team.accuracy() > 0.95
+
+
+def test_weights_that_are_kept_label_by_tonights_legend(team):
+    """N18."""
+    write_legend(team, CODES, prefix="renamed")
+    team.annotate(ONE_CLASS_MISSING)
+    assert team.publish()["kept"] == "previous"
+    with rasterio.open(team.current / "map.tif") as raster:
+        assert raster.tags()["CLASS_41"] == "renamed 41"
+
+
+def test_publishing_reaches_the_disk(tmp_path, monkeypatch):
+    """N24. The folder with the link is synced after the link is made."""
+    publish, synced = runpy.run_path(str(jobs.ROOT / "examples/nightly.py"))["publish"], []
+    monkeypatch.setattr(os, "fsync", lambda file: synced.append((os.fstat(file).st_ino, (tmp_path / "current").exists())))
+    (tmp_path / "tonight").mkdir()
+    publish(tmp_path / "tonight", tmp_path / "current")
+    assert synced[-1] == (tmp_path.stat().st_ino, True)
 
 
 @pytest.mark.parametrize("flags, reason", [

@@ -51,10 +51,18 @@ class ChunkedArray:
     def has(self, window: Window) -> bool:
         return self.folder.has(self.key(window.top, window.left))
 
-    def put(self, top: int, left: int, values: Array) -> None:
-        """Writes the chunk that begins at this pixel, unless somebody has written it already."""
+    def put(self, top: int, left: int, values: Array) -> bool:
+        """Writes the chunk that begins at this pixel. Returns False if somebody has written it already."""
         missing = [(0, 0), (0, self.side - values.shape[1]), (0, self.side - values.shape[2])]
-        self.folder.put(self.key(top, left), np.pad(values, missing).tobytes(), zstd=True)
+        return self.folder.put(self.key(top, left), np.pad(values, missing).tobytes(), zstd=True)
+
+    def get_bytes(self, window: Window) -> Array:
+        """The chunk of an array of bytes that has this window, and has been written."""
+        content = self.folder.get(self.key(window.top, window.left), zstd=True) or b""
+        return np.frombuffer(content, np.uint8).reshape(-1, self.side, self.side)[:, : window.height, : window.width]
+
+    def stored_bytes(self, window: Window) -> int:
+        return len(self.folder.get(self.key(window.top, window.left)) or b"")
 
     def finish(self, shape: Sequence[int], kind: Any, georeference: Georeference, **attributes: Any) -> None:
         """Makes it an array. Attributes that are None are left out."""

@@ -1,6 +1,7 @@
 """The kinds of network that `predict` takes, each as a function from (bands, y, x) to (classes, y, x)."""
 from __future__ import annotations
 
+import hashlib
 import importlib
 import os
 import sys
@@ -21,7 +22,7 @@ def as_function(network: Any, threads: int | None = None) -> Network:
         return as_function(network())
     if is_onnx_session(network):
         return of_onnx(network)
-    if "torch" in sys.modules and isinstance(network, sys.modules["torch"].nn.Module):
+    if is_torch_module(network):
         return of_torch(network)
     if not callable(network):
         raise BadInput(f"the network is a {type(network).__name__}; give a function, a PyTorch module or an ONNX model")
@@ -36,6 +37,23 @@ def for_sending(network: Any) -> Any:
     if is_onnx_session(network):
         raise BadInput("an ONNX session cannot be sent to Ray's workers; give the path of its model instead")
     return network
+
+
+def weights_digest(network: Any) -> str | None:
+    """What tells an ONNX file or a PyTorch module from any other. What a function computes shows only in its output."""
+    if isinstance(network, (str, bytes, os.PathLike)):
+        return hashlib.sha256(for_sending(network)).hexdigest()[:16]
+    if not is_torch_module(network):
+        return None
+    digest = hashlib.sha256()
+    for tensor in network.state_dict().values():
+        if sys.modules["torch"].is_tensor(tensor) and tensor.is_floating_point():
+            digest.update(tensor.detach().cpu().float().numpy().tobytes())
+    return digest.hexdigest()[:16]
+
+
+def is_torch_module(network: Any) -> bool:
+    return "torch" in sys.modules and isinstance(network, sys.modules["torch"].nn.Module)
 
 
 def is_onnx_session(network: Any) -> bool:

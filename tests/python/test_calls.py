@@ -11,8 +11,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import rasters
 import rig
 import seamline
+import stores
 from seamline import _options
 
 SMALL = "mosaic:96x96,seed=4"
@@ -169,3 +171,19 @@ def test_a_submitted_job_writes_its_own_output_in_the_cluster_of_the_environment
     job = seamline.Client().submit("mosaic:100x100", output=output)
     assert list(job.watch())[-1]["event"] == "done"
     assert (np.load(output) == seamline.label("mosaic:100x100").labels).all()
+
+
+def test_a_forked_worker_reads_a_url_that_its_parent_has_read(logits, tmp_path):
+    """N17."""
+    rasters.write(tmp_path / "logits.tif", logits)
+    with stores.web(tmp_path) as port:
+        script = f"""if True:
+            import multiprocessing, seamline
+            def work():
+                return seamline.label("http://127.0.0.1:{port}/logits.tif", scores="logits").digest
+            expected = work()
+            with multiprocessing.get_context("fork").Pool(1) as pool:
+                assert pool.apply_async(work).get(60) == expected == work()
+        """
+        ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
+    assert ended.returncode == 0, ended.stderr

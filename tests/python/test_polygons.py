@@ -65,3 +65,13 @@ def test_bad_input_names_the_file_the_feature_and_the_fix(image, tmp_path, secon
     ended = subprocess.run([sys.executable, "-m", "seamline", *command], capture_output=True, text=True)
     assert ended.returncode == 2 and "drawn.geojson" in ended.stderr and words in ended.stderr, ended.stderr
     assert not (tmp_path / "out.tif").exists()
+
+
+def test_a_name_that_two_classes_share_is_refused_and_their_codes_are_not(image, tmp_path):
+    """N21."""
+    legend = {"classes": [{"name": "other", "value": 7}, {"name": "other", "value": 9}]}
+    shapes = [box(0, 0, 9, 9), box(10, 10, 19, 19)]
+    burnt = seamline.rasterize(write(tmp_path / "codes.geojson", shapes, [7, 9]), image, tmp_path / "out.tif", legend=legend)
+    assert set(np.unique(rasters.read(burnt))) == {7, 9, 255}
+    with pytest.raises(seamline.BadInput, match="has twice"):
+        seamline.rasterize(write(tmp_path / "names.geojson", shapes, ["other"] * 2), image, tmp_path / "out.tif", legend=legend)

@@ -26,9 +26,9 @@ def blur(image):
     return ndimage.uniform_filter(image, (1, 5, 5), mode="mirror") / 16
 
 
-def fickle(image):
-    """A network that never gives the same output twice."""
-    return blur(image) + np.random.default_rng().normal(size=image.shape)
+def jittery(image):
+    """The same network on a processor that rounds in another way each time."""
+    return blur(image) + np.random.default_rng().uniform(-0.004, 0.004, image.shape)
 
 
 def chunks(store):
@@ -87,33 +87,37 @@ def raises(_):
 def test_a_fault_of_the_network_names_its_window_and_the_run_resumes(image, tmp_path, fault, words):
     calls, store = itertools.count(), tmp_path / "out.zarr"
     with pytest.raises(seamline.Failed, match=words) as failure:
-        seamline.predict(lambda it: fickle(it) if next(calls) < 6 else fault(it), image, store, workers=1, **GRID)
+        seamline.predict(lambda it: jittery(it) if next(calls) < 6 else fault(it), image, store, workers=1, **GRID)
     assert "at row 48, column 96" in str(failure.value)
     with pytest.raises(seamline.BadInput):
         seamline.label(store, scores="probabilities", smoothing=1)
 
     before, again = chunks(store), []
-    seamline.predict(lambda it: again.append(1) or fickle(it), image, store, **GRID)
-    assert len(before) == 6 and len(again) == WINDOWS - 6 and before.items() <= chunks(store).items()
+    seamline.predict(lambda it: again.append(1) or jittery(it), image, store, **GRID)
+    assert len(again) == WINDOWS - 6 + 1, "the missing windows, and one to check the network on"
+    assert len(before) == 6 and before.items() <= chunks(store).items()
 
 
 @pytest.mark.parametrize("place", ["folder", "s3"])
-def test_of_two_writers_of_a_chunk_the_first_wins(image, tmp_path, place):
-    """Both runs find every chunk missing. The second is held until the first has finished."""
+@pytest.mark.parametrize("is_same_network", [True, False])
+def test_of_two_writers_of_a_chunk_the_first_wins(image, tmp_path, place, is_same_network):
+    """Both runs find every chunk missing. The second is held until the first has finished.
+
+    Its output differs by no more than rounding, and yet favours another class. Or it is another network, and is refused (N7).
+    """
     script = f"""if True:
-        import sys, threading, numpy as np, seamline
+        import concurrent.futures, sys, threading, numpy as np, seamline
         image, store = np.ones((3, 60, 60), np.float32), sys.argv[1]
         has_begun, may_finish = threading.Event(), threading.Event()
         def late(window):
             has_begun.set()
             may_finish.wait()
-            return window * [[[0]], [[9]], [[0]]]
-        second = threading.Thread(target=seamline.predict, args=(late, image, store), kwargs={GRID})
-        second.start()
+            return window * [[[0]], [[{0.012 if is_same_network else 9}]], [[0]]]
+        second = concurrent.futures.ThreadPoolExecutor().submit(seamline.predict, late, image, store, **{GRID})
         has_begun.wait()
-        seamline.predict(lambda window: window * [[[0]], [[0]], [[9]]], image, store, **{GRID})
+        seamline.predict(lambda window: window * [[[0]], [[0]], [[0.012]]], image, store, **{GRID})
         may_finish.set()
-        second.join()
+        assert second.result() if {is_same_network} else "another network" in str(second.exception())
         assert (seamline.label(store, scores="probabilities", smoothing=1).labels == 2).all()
     """
     with stores.s3(uuid.uuid4().hex) as bucket:
@@ -125,8 +129,9 @@ def test_of_two_writers_of_a_chunk_the_first_wins(image, tmp_path, place):
 def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):
     path, store = rasters.write(tmp_path / "image.tif", image), tmp_path / "out.zarr"
     seamline.predict(blur, path, store, **GRID)
-    seamline.predict(raises, path, store, **GRID)
-    assert "finished already" in caplog.text
+    before, again = chunks(store), []
+    seamline.predict(lambda it: again.append(1) or jittery(it), path, store, **GRID)
+    assert "finished already" in caplog.text and len(again) == 1 and chunks(store) == before
     with pytest.raises(seamline.BadInput, match="halo 4, and not 8"):
         seamline.predict(blur, path, store, window=48, halo=8)
     with pytest.raises(seamline.BadInput, match="image_version"):
@@ -137,6 +142,61 @@ def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):
     zarr.save(tmp_path / "theirs.zarr", image)
     with pytest.raises(seamline.BadInput, match="something else"):
         seamline.predict(blur, path, tmp_path / "theirs.zarr")
+
+
+def interrupted(network, image, store):
+    """Stops a run once half of its windows are stored."""
+    def stop(event):
+        if event["done"] >= 0.5:
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        seamline.predict(network, image, store, workers=1, progress=stop, **GRID)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_another_network_or_image_is_refused(image, tmp_path, is_finished):
+    """N7. The first window is blank, so there the networks agree. The images differ in one pixel."""
+    image, store = image.copy(), tmp_path / "out.zarr"
+    image[:, :60, :60] = 0
+    changed = image.copy()
+    changed[1, 77, 101] ^= 1
+    if is_finished:
+        seamline.predict(blur, image, store, **GRID)
+    else:
+        interrupted(blur, image, store)
+    before = chunks(store)
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(lambda window: blur(window)[::-1], image, store, **GRID)
+    with pytest.raises(seamline.BadInput, match="image_version"):
+        seamline.predict(blur, changed, store, **GRID)
+    assert chunks(store) == before
+    assert_is_one_pass(seamline.predict(blur, image, store, **GRID), image)
+
+
+def test_a_store_that_two_networks_wrote_at_once_is_never_finished(image, tmp_path):
+    """N7. They agree on the first window. The second run stores some more while the first is at work on its third."""
+    image, store, calls = image.copy(), tmp_path / "out.zarr", itertools.count()
+    image[:, :60, :110] = 0
+
+    def overtaken(window):
+        if next(calls) == 2:
+            interrupted(lambda it: blur(it)[::-1], image, store)
+        return blur(window)
+
+    with pytest.raises(seamline.BadInput, match="another network|two networks"):
+        seamline.predict(overtaken, image, store, workers=1, **GRID)
+    with pytest.raises(seamline.BadInput, match="two networks"):
+        seamline.predict(lambda it: blur(it)[::-1], image, store, **GRID)
+
+
+def test_an_onnx_file_is_known_by_its_bytes(test_data, image, tmp_path):
+    """N7. So a network that differs only where it is not checked is refused too."""
+    first, second = (test_data / "dubai-network" / name for name in ("unet.onnx", "unet180.onnx"))
+    for _ in range(2):
+        seamline.predict(first, image, tmp_path / "out.zarr", 96, 16)
+    with pytest.raises(seamline.BadInput, match="network_version"):
+        seamline.predict(second, image, tmp_path / "out.zarr", 96, 16)
 
 
 def test_a_real_network_in_windows_agrees_with_one_pass(test_data, tmp_path):

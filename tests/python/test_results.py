@@ -87,3 +87,33 @@ def test_a_graph_has_no_picture_and_no_raster(tmp_path):
         result.save(tmp_path / "labels.tif")
     result.save(tmp_path / "labels.npy")
     assert list(np.load(tmp_path / "labels.npy")) == [0, 1]
+
+
+def test_a_result_never_gives_another_jobs_content(logits, tmp_path, monkeypatch):
+    """N13."""
+    monkeypatch.chdir(tmp_path)
+    truth, read = logits.argmax(0), dict(scores="logits", smoothing=1.5)
+    first = seamline.learn([seamline.Scene(logits, truth)], "weights.json", labels=6)
+    labeling = seamline.label(logits, "labels.npy", weights=first)
+    expected, picture = labeling.labels, seamline.label(logits, "map.tif", **read)
+
+    (tmp_path / "elsewhere").mkdir()
+    monkeypatch.chdir("elsewhere")
+    seamline.label(logits[::-1], "labels.npy", **read)
+    assert (labeling.labels == expected).all() and picture._repr_png_()
+
+    monkeypatch.chdir(tmp_path)
+    seamline.learn([seamline.Scene(logits, (truth + 1) % 6)], "weights.json", labels=6)
+    assert (seamline.label(logits, weights=first).labels == expected).all()
+    for name in ("labels.npy", "map.tif"):
+        seamline.label(logits[::-1], name, **read)
+    with pytest.raises(seamline.Failed, match="no longer holds"):
+        labeling.labels
+    assert picture._repr_png_() is None
+
+
+def test_a_legend_that_is_a_dict_gives_the_same_bytes_each_time(scores, tmp_path):
+    """N23."""
+    for name in ("first.tif", "second.tif"):
+        seamline.label(scores, tmp_path / name, **READ)
+    assert (tmp_path / "first.tif").read_bytes() == (tmp_path / "second.tif").read_bytes()

@@ -16,6 +16,8 @@ const WINDOW_COLUMNS: usize = 512;
 struct ClassMap<'a> {
     image: Arc<dyn Image>,
     classes: &'a Classes,
+    /// Whether 255 is a code like any other, though no legend says so.
+    is_wide: bool,
 }
 
 /// Numbers the classes, whose codes may be too large for a label.
@@ -32,8 +34,10 @@ pub fn evaluate(pairs: &[[String; 2]], legend: Option<&str>, threads: usize) -> 
     for [map, truth] in pairs {
         let (map, truth) = (ImageFile::named(map)?, ImageFile::named(truth)?);
         map.check_same_grid(&truth)?;
-        let map = ClassMap::open(&map, &classes)?;
+        let mut map = ClassMap::open(&map, &classes)?;
         let truth = ClassMap::open(&truth, &classes)?;
+        // A map that has data everywhere declares no nodata value.
+        map.is_wide |= truth.is_wide;
         count_map(&map, &truth, threads, &mut counts)?;
     }
     Ok(counts.scores(classes.listed()))
@@ -95,14 +99,17 @@ impl Classes {
     }
 
     /// A pixel that is annotated only with a group of classes cannot be right or wrong, and is left unlabeled.
-    fn label(&self, value: f32) -> Option<Label> {
+    fn label(&self, value: f32, is_wide: bool) -> Option<Label> {
         let code = Some(value as u16).filter(|&code| f32::from(code) == value)?;
+        if code == u16::from(UNLABELED) && self.legend.is_none() && !is_wide {
+            return Some(UNLABELED);
+        }
         let mut codes = self.codes.lock().unwrap();
         if let Some(label) = codes.iter().position(|&known| known == code) {
             return Some(label as Label);
         }
-        let is_group = self.legend.as_ref().is_some_and(|legend| legend.codes().0.contains(&code));
-        if is_group || code == u16::from(UNLABELED) || code == CodeTable::WIDE_NODATA {
+        let is_no_class = |legend: &Legend| code == u16::from(UNLABELED) || legend.codes().0.contains(&code);
+        if self.legend.as_ref().is_some_and(is_no_class) || code == CodeTable::WIDE_NODATA {
             return Some(UNLABELED);
         }
         if self.legend.is_some() || codes.len() == usize::from(UNLABELED) {
@@ -131,7 +138,8 @@ impl<'a> ClassMap<'a> {
             let (name, bands) = (file.name(), image.bands());
             return Err(InputError::Invalid(format!("{name} has {bands} bands; give one band of class codes")));
         }
-        Ok(ClassMap { image, classes })
+        let is_wide = file.raster().map(|raster| raster.has_nodata_value(CodeTable::WIDE_NODATA.into())).transpose()?;
+        Ok(ClassMap { image, classes, is_wide: is_wide.unwrap_or(false) })
     }
 
     fn read(&self, rect: Rect) -> Result<LabelWindow, InputError> {
@@ -142,7 +150,8 @@ impl<'a> ClassMap<'a> {
         let mut last = (f32::NAN, UNLABELED);
         for (index, (&value, &is_valid)) in pixels.values.iter().zip(&pixels.valid).enumerate() {
             if is_valid && value != last.0 {
-                last = (value, self.classes.label(value).ok_or_else(|| self.unknown(value, rect, index))?);
+                last =
+                    (value, self.classes.label(value, self.is_wide).ok_or_else(|| self.unknown(value, rect, index))?);
             }
             labels.push(if is_valid { last.1 } else { UNLABELED });
         }

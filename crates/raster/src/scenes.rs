@@ -218,6 +218,11 @@ impl SceneFiles {
         self.scenes.iter().flat_map(|scene| scene.image.files().chain([&scene.annotations]))
     }
 
+    /// The features of the scene that has this number.
+    pub fn features(&self, scene: usize) -> Option<&ImageFile> {
+        self.scenes.get(scene).map(|scene| &scene.image.features)
+    }
+
     /// Opens them, if they are still what was described.
     pub fn open(&self) -> Result<Vec<Arc<dyn Scene>>, InputError> {
         side_by_side(&self.scenes, SCENES_AT_ONCE, |scene| {

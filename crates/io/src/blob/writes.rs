@@ -7,19 +7,25 @@ pub use system::Watch;
 
 #[cfg(target_os = "linux")]
 mod system {
-    use std::collections::BTreeMap;
+    use std::collections::btree_map::{BTreeMap, Entry};
     use std::fs::File;
     use std::mem::MaybeUninit;
     use std::os::fd::{AsRawFd, OwnedFd};
-    use std::sync::{LazyLock, Mutex};
+    use std::sync::{Arc, Mutex};
 
     use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
-    /// `None` if the system's limit on watchers has been reached.
-    static WATCHER: LazyLock<Option<Mutex<Watcher>>> = LazyLock::new(|| {
-        let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
-        Some(Mutex::new(Watcher { events, files: BTreeMap::new() }))
-    });
+    /// This process's watcher, or `None` if the system's limit on them has been reached. A forked process needs its own,
+    /// or it and its parent would take each other's events.
+    fn watcher() -> Option<Arc<Mutex<Watcher>>> {
+        static WATCHERS: Mutex<BTreeMap<u32, Arc<Mutex<Watcher>>>> = Mutex::new(BTreeMap::new());
+        let mut watchers = WATCHERS.lock().unwrap();
+        if let Entry::Vacant(new) = watchers.entry(std::process::id()) {
+            let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
+            new.insert(Arc::new(Mutex::new(Watcher { events, files: BTreeMap::new() })));
+        }
+        watchers.get(&std::process::id()).cloned()
+    }
 
     struct Watcher {
         events: OwnedFd,
@@ -35,7 +41,7 @@ mod system {
 
     /// Notices writes to one file, from when it is made.
     pub struct Watch {
-        watcher: &'static Mutex<Watcher>,
+        watcher: Arc<Mutex<Watcher>>,
         descriptor: i32,
         writes_before: u64,
     }
@@ -56,14 +62,14 @@ mod system {
 
     impl Watch {
         pub fn new(file: &File) -> Option<Watch> {
-            let watcher = WATCHER.as_ref()?;
+            let watcher = watcher()?;
             let mut locked = watcher.lock().unwrap();
             locked.count_writes();
             let path = format!("/proc/self/fd/{}", file.as_raw_fd());
             let descriptor = inotify::add_watch(&locked.events, path, WatchFlags::MODIFY).ok()?;
             let watched = locked.files.entry(descriptor).or_default();
             watched.watches += 1;
-            Some(Watch { watcher, descriptor, writes_before: watched.writes })
+            Some(Watch { watcher: watcher.clone(), descriptor, writes_before: watched.writes })
         }
 
         pub fn saw_a_write(&self) -> bool {

@@ -1,0 +1,212 @@
+"""An array gives the same answer as the file that it came from, or is refused: N8, N9, N12 and N14."""
+import dask.array
+import numpy as np
+import pytest
+import rasterio
+import rioxarray
+import xarray
+import zarr
+
+import rasters
+import seamline
+
+READ = dict(scores="logits", smoothing=1.5)
+LEARN = dict(labels=3, max_rounds=3)
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def fields(labels=3, seed=0):
+    """Noisy logits of square fields, and the truth."""
+    draw = np.random.default_rng(seed)
+    truth = np.kron(draw.integers(0, labels, (6, 8)), np.ones((8, 8), int))
+    logits = 2.0 * (np.arange(labels)[:, None, None] == truth) + draw.normal(size=(labels, *truth.shape))
+    return logits.astype(np.float32), truth.astype(np.uint8)
+
+
+def tif(name, values, scales=None, offset=0, transform=rasters.TRANSFORM, **more):
+    values = values.reshape(-1, *values.shape[-2:])
+    with rasterio.open(name, "w", "GTiff", *values.shape[:0:-1], len(values), rasters.UTM, transform, values.dtype, **more) as file:
+        file.write(values)
+        if scales:
+            file.scales, file.offsets = np.broadcast_to(scales, len(values)).tolist(), [offset] * len(values)
+    return name
+
+
+def stored_logits(name, seed=0):
+    """In sixteenths of a nat, with a strip that has no data."""
+    stored = np.round(16 * fields(seed=seed)[0]).astype(np.int16)
+    stored[:, 5 * seed : 5 * seed + 5] = -9999
+    return tif(name, stored, 1 / 16, 2, nodata=-9999)
+
+
+def stored_classes(name):
+    """The nodata value is also the code of a class."""
+    return tif(name, np.where(np.arange(64) < 40, fields()[1], 0).astype(np.uint8), nodata=0)
+
+
+def with_missing_value(name):
+    array = rioxarray.open_rasterio(name).load()
+    array.attrs["missing_value"] = array.attrs.pop("_FillValue")
+    return array
+
+
+def in_zarr(name):
+    array = rioxarray.open_rasterio(name)
+    attributes = {key: float(array.attrs[key]) for key in ("_FillValue", "scale_factor", "add_offset")}
+    return zarr.create_array({}, data=array.values, attributes=attributes)
+
+
+KINDS = {
+    "rasterio": rasterio.open,
+    "lazy xarray": rioxarray.open_rasterio,
+    "loaded xarray": lambda name: rioxarray.open_rasterio(name).load(),
+    "xarray over dask": lambda name: rioxarray.open_rasterio(name, chunks=20).transpose("x", "band", "y"),
+    "masked xarray": lambda name: rioxarray.open_rasterio(name, masked=True).load(),
+    "decoded xarray": lambda name: rioxarray.open_rasterio(name, mask_and_scale=True),
+    "missing_value": with_missing_value,
+    "dataset": lambda name: rioxarray.open_rasterio(name, band_as_variable=True),
+    "zarr": in_zarr,
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("argument", ["model", "guide", "pins"])
+def test_labeling_reads_an_array_as_its_file(kind, argument):
+    files = dict(model=stored_logits("logits.tif"), guide=stored_logits("guide.tif", 1), pins=stored_classes("pins.tif"))
+    expected = seamline.label(**files, **READ)
+    found = seamline.label(**files | {argument: KINDS[kind](files[argument])}, **READ)
+    assert (np.asarray(expected) == 255).sum() == 5 * 64
+    assert (found.digest, found.score) == (expected.digest, expected.score)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_learning_reads_an_array_as_its_file(kind):
+    files = dict(features=stored_logits("features.tif"), annotations=stored_classes("annotations.tif"), guide=stored_logits("guide.tif", 1))
+    expected = seamline.learn(".", validate=".", **LEARN)
+    scene = seamline.Scene(**{role: KINDS[kind](name) for role, name in files.items()})
+    found = seamline.learn([scene], validate=[scene], **LEARN)
+    assert (found.digest, found.report["validation"]) == (expected.digest, expected.report["validation"])
+    array = KINDS[kind](files["features"])
+    assert len({seamline.label(it, guide="guide.tif", weights=found).digest for it in (array, "features.tif")}) == 1
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_network_sees_an_array_as_its_file(kind):
+    name = stored_logits("image.tif")
+    stores = [seamline.predict(np.copy, image, f"{number}.zarr", 32, 0) for number, image in enumerate([name, KINDS[kind](name)])]
+    assert np.array_equal(*(zarr.open(store)[:] for store in stores))
+
+
+@pytest.mark.parametrize("kind", ["lazy xarray", "loaded xarray", "decoded xarray", "dataset", "zarr"])
+def test_a_grid_applies_a_scale(kind):
+    stored = np.round(16 * fields()[0]).astype(np.int16)
+    array = KINDS[kind](tif("logits.tif", stored, 1 / 16, nodata=-9999))
+    assert seamline.label(seamline.Grid(array, 1.0, 1.0)).digest == seamline.label(seamline.Grid(stored / 16, 1.0, 1.0)).digest
+
+
+def declared_missing(values):
+    return xarray.DataArray(values, attrs={"_FillValue": values.flat[0]})
+
+
+@pytest.mark.parametrize("spoil", [
+    lambda values: np.ma.masked_equal(values, values.flat[0]),
+    lambda values: list(np.ma.masked_equal(values, values.flat[0])),
+    lambda values: dask.array.ma.masked_equal(dask.array.from_array(values), values.flat[0]),
+    declared_missing,
+])
+def test_a_grid_or_a_graph_refuses_missing_values(spoil):
+    logits, truth = fields()
+    scores = logits[:, 0].T
+    for build in [
+        lambda: seamline.Grid(spoil(logits), 1, 1),
+        lambda: seamline.Grid(logits, spoil(np.ones((48, 63))), 1),
+        lambda: seamline.Grid(logits, 1, 1, spoil(1 - np.eye(3))),
+        lambda: seamline.Graph(spoil(scores)),
+        lambda: seamline.Graph(scores, features=scores, annotations=spoil(truth[0])),
+        lambda: seamline.Graph(scores).add_tables([[0, 1]], spoil(np.eye(3))),
+    ]:
+        with pytest.raises(seamline.BadInput, match="masked or missing|is a list"):
+            build().save("model")
+
+
+@pytest.mark.parametrize("kind", [np.uint8, bool, np.int8])
+def test_masked_annotations_are_unlabeled(kind):
+    """Even where 255 is the code of a class."""
+    logits, truth = fields(labels=2)
+    drawn = np.ma.array(truth.astype(kind), mask=np.broadcast_to(np.arange(64) >= 24, truth.shape))
+    legend = {"classes": [{"name": "a"}, {"name": "b"}, {"name": "c", "value": 255}]}
+    weights = seamline.learn([seamline.Scene(logits, drawn)], legend=legend, max_rounds=1)
+    assert sum(weights.weights["made_from"]["data"]["class_pixels"]) == drawn.count()
+
+
+def test_what_an_array_has_lost_of_its_file_is_refused():
+    stored = np.round(16 * fields()[0]).astype(np.int16)
+    with rasterio.open(tif("masked.tif", stored), "r+") as file:
+        file.write_mask(fields()[1] > 0)
+    assert seamline.label(rioxarray.open_rasterio("masked.tif", masked=True), **READ).digest == seamline.label("masked.tif", **READ).digest
+    bands = rioxarray.open_rasterio(stored_logits("logits.tif"))
+    for array, words in [
+        (rioxarray.open_rasterio("masked.tif"), "a mask"),
+        (rioxarray.open_rasterio(tif("scales.tif", stored, [1, 2, 3])), "differ in scale"),
+        (rioxarray.open_rasterio("scales.tif", band_as_variable=True), "differ in fill value or scale"),
+        (bands.assign_attrs(_Unsigned="true"), "unsigned"),
+        (list(bands), "is a list"),
+    ]:
+        with pytest.raises(seamline.BadInput, match=words):
+            seamline.label(array, **READ)
+
+
+@pytest.mark.parametrize("has_crs", [True, False])
+@pytest.mark.parametrize("move", [lambda it: it.sortby("y"), lambda it: it.assign_coords(x=it.x + 50_000)])
+def test_arrays_on_different_grids_are_refused(move, has_crs):
+    logits, truth = (rioxarray.open_rasterio(tif(f"{number}.tif", it)) for number, it in enumerate(fields()))
+    if not has_crs:
+        logits, truth = logits.drop_vars("spatial_ref"), truth.drop_vars("spatial_ref")
+    assert np.array_equal(seamline.label(logits, pins=truth, guide=logits, **READ), truth[0])
+    for call in [
+        lambda: seamline.learn([seamline.Scene(logits, move(truth))], **LEARN),
+        lambda: seamline.learn([seamline.Scene(logits.values, truth, move(logits))], **LEARN),
+        lambda: seamline.label(logits, pins=move(truth), **READ),
+        lambda: seamline.label("0.tif", pins=move(truth), **READ),
+        lambda: seamline.label(logits, guide=move(logits), **READ),
+        lambda: seamline.label(seamline.Grid(logits, 1, 1), pins=move(truth)),
+        lambda: seamline.label(seamline.Grid(logits, move(truth[0, :, 1:]), move(truth[0, 1:]))),
+    ]:
+        with pytest.raises(seamline.BadInput, match="different grid"):
+            call()
+
+
+@pytest.mark.parametrize("angle", [0, 30])
+@pytest.mark.parametrize("rows, columns", [(np.s_[7:8], np.s_[3:]), (np.s_[7:], np.s_[3:4]), (np.s_[7:], np.s_[3:])])
+def test_a_slice_of_an_xarray_keeps_its_place(angle, rows, columns):
+    """N20."""
+    transform = rasters.TRANSFORM @ rasterio.Affine.rotation(angle)
+    part = rioxarray.open_rasterio(tif("logits.tif", fields()[0], transform=transform))[:, rows, columns]
+    expected = transform @ rasterio.Affine.translation(3, 7)
+    assert seamline.label(part, **READ).geotransform == pytest.approx(expected.to_gdal(), abs=1e-6)
+
+
+def test_a_saved_model_is_never_mixed_with_an_earlier_one():
+    logits, truth = fields()
+    for folder, earlier, later, words in [
+        ("grid", seamline.Grid(logits, 1, 1, 9 - 9 * np.eye(3)), seamline.Grid(logits, 1, 1), "penalty.npy"),
+        ("guided", seamline.Scene(logits, truth, logits), seamline.Scene(logits, truth), "guide.npy"),
+        ("plain", seamline.Scene(logits, truth), seamline.Scene(dask.array.from_array(logits), truth), "features.npy"),
+    ]:
+        earlier.save(folder)
+        earlier.save(folder)
+        with pytest.raises(seamline.BadInput, match=words):
+            later.save(folder)
+
+
+def test_a_scene_may_be_saved_over_the_files_that_it_reads():
+    logits, truth = fields()
+    seamline.Scene(dask.array.from_array(logits), truth).save("scene")
+    seamline.Scene(dask.array.from_zarr("scene/features.zarr") + 1, np.load("scene/annotations.npy", mmap_mode="r")).save("scene")
+    assert np.array_equal(zarr.open("scene/features.zarr")[:], logits + 1) and np.array_equal(np.load("scene/annotations.npy"), truth)

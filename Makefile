@@ -7,15 +7,17 @@
 #   make wheel    installs the Python package into .venv, as `pip install .` would anywhere
 #   make dist     builds a wheel for other machines into out/dist, and tries it without Rust
 #   make bench    the benchmarks that need one machine; BENCHES=one_thread picks some
+#   make promises checks every promise on a cluster under faults, in about 15 minutes; FAULT_SECONDS=1800 makes it longer
 
 BENCHES := one_thread pixel_cost smooth_logits full_table peak_memory border_bytes hard_scenes cold_files rasters_in rasters_out local_cluster failover
+FAULT_SECONDS := 700
 NEED := bash tools/need.sh
 # The Rust tests run tools/mosaic.py with this too.
 export PYTHON := $(CURDIR)/.venv/bin/python
 RUST_TESTS := cargo test --workspace --locked
 PYTHON_TESTS := "$(PYTHON)" -m pytest -n auto --maxprocesses 16 --dist worksteal -rs tests
 
-.PHONY: all build demo test lint build-tests test-rust test-python docs wheel dist bench clean
+.PHONY: all build demo test lint build-tests test-rust test-python docs wheel dist bench promises clean
 # Only `make test` builds side by side, once it has installed what is needed. Cargo must not take its four jobs for the cores.
 ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
@@ -75,6 +77,11 @@ bench: all .venv/requirements.txt
 	"$(PYTHON)" -m pip install --quiet --disable-pip-version-check -r benches/requirements.txt
 	@missed=; for name in $(BENCHES); do printf '\n## %s\n\n' $$name; "$(PYTHON)" benches/$$name.py || missed="$$missed $$name"; done; \
 	[ -z "$$missed" ] || { echo "missed a bar or failed:$$missed"; exit 1; }
+
+# Namespaces and loop devices need root.
+promises: all .venv/requirements.txt
+	@$(NEED) curl faults
+	$$([ "$$(id -u)" = 0 ] || echo sudo --preserve-env=SEAMLINE_BIN) "$(PYTHON)" -B tools/promise_check out/promises/$$(date +%Y%m%d-%H%M%S) --seconds $(FAULT_SECONDS)
 
 .venv/requirements.txt: tests/requirements.txt
 	@$(NEED) venv

@@ -1,0 +1,72 @@
+"""Records the clients of a cluster on this machine while its nodes fail, and holds the record against PROMISES.md. It needs root.
+
+    python tools/promise_check FOLDER                                   the four usual runs, side by side
+    python tools/promise_check FOLDER --faults power,voters --nodes 5   one run
+
+It exits with 1 if a promise is broken, and with 2 if the check itself went wrong. A run's folder keeps the record, the nodes' logs and
+the verdict. Given a folder that has a record, it only checks that again. SEAMLINE_BIN chooses another build than this checkout's.
+"""
+import argparse
+import random
+import signal
+import subprocess
+import sys
+import traceback
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path[:1] = [str(HERE.parent), str(HERE.parent.parent / "tests/cluster")]
+
+import sandbox
+from promise_check import more_faults, recording, verdict
+
+
+def usual_runs(options):
+    """Each run is a process, since it takes namespaces of its own. Returns the worst of their exit codes."""
+    options.folder.mkdir(parents=True, exist_ok=True)
+    runs = {}
+    try:
+        for number, (name, (nodes, faults)) in enumerate(more_faults.USUAL_RUNS.items()):
+            flags = [f"--faults={faults}", f"--nodes={nodes}", f"--seed={options.seed + number}", f"--seconds={options.seconds}", f"--show={options.show}"]
+            flags += ["--patient"] * options.patient + ["--without-fsync"] * options.without_fsync
+            with open(options.folder / f"{name}.txt", "a") as log:
+                runs[name] = subprocess.Popen([sys.executable, HERE, options.folder / name, *flags], stdout=log, stderr=log)
+            print(f"{name}: seed {options.seed + number}, followed in {log.name}", flush=True)
+        codes = {name: run.wait() for name, run in runs.items()}
+    finally:
+        for run in runs.values():
+            run.terminate()
+        for run in runs.values():
+            run.wait()
+    for name, code in codes.items():
+        path = options.folder / name / "verdict.txt" if code in (0, 1) else options.folder / f"{name}.txt"
+        print(f"\n## {name}\n\n{path.read_text()}", end="")
+    return max(code if code >= 0 else 2 for code in codes.values())
+
+
+def main(options):
+    if not any(options.folder.glob("record.jsonl*")):
+        if reason := sandbox.obstacle():
+            print(f"error: {reason}", file=sys.stderr)
+            return 2
+        if not options.faults:
+            return usual_runs(options)
+        recording.record(options, options.folder.absolute())
+    return verdict.check(options.folder, options.show)
+
+
+cli = argparse.ArgumentParser(prog="promise_check", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+cli.add_argument("folder", type=Path)
+cli.add_argument("--seed", type=int, default=random.randrange(10**6), help="fixes the faults and the jobs, but not the timing; new by default")
+cli.add_argument("--seconds", type=int, default=700, help="no fault begins after this")
+cli.add_argument("--faults", type=more_faults.kinds_named, help=f"kinds, or the groups {', '.join(more_faults.GROUPS)}")
+cli.add_argument("--nodes", type=int, default=7, help="with --faults: 5 or more; `power` and `voters` also work with 3 or 4")
+cli.add_argument("--patient", action="store_true", help="after every fault, wait until each job has moved on")
+cli.add_argument("--without-fsync", action="store_true", help="the control: nodes do not sync their shards' logs, so with --faults power_cut_of_all the check must fail")
+cli.add_argument("--show", type=int, default=4, help="for how many faults a breach of each promise is shown")
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+try:
+    sys.exit(main(cli.parse_args()))
+except Exception:
+    traceback.print_exc()
+    sys.exit(2)

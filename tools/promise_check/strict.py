@@ -1,0 +1,215 @@
+"""The promises that tools/history lacks, or checks with more slack than the documents give. They are in the form of its promises.py.
+
+These know what was done to each machine, from the `deed` entries that recording.py writes.
+"""
+import collections
+import itertools
+import json
+import math
+
+from history.record import ENDS, Record, earliest, is_prompt
+
+PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
+# What the recorder's own threads and a busy machine may add to a time that is measured from outside.
+SLACK_SECONDS = 0.5
+# Each deed that begins something, what that is, and the deeds that end it.
+SPELLS = {"kill": ("down", "start"), "power_cut": ("down", "start"), "retire": ("down", "start"), "freeze": ("down", "thaw", "start")}
+SPELLS |= {"freeze_node": ("down", "thaw"), "thin": ("thin", "widen")} | dict.fromkeys(("cut", "bar", "lose"), ("cut", "heal"))
+
+
+def without_poison(record):
+    """A poisoned job rightly fails, and no client of the project's knows it."""
+    jobs, entries = {entry["job"] for entry in record.of("poison")}, []
+    for entry in record.entries if jobs else ():
+        is_list = entry["op"] == "list" and entry["status"] == 200
+        entries.append(entry | {"reply": [status for status in entry["reply"] if status["job"] not in jobs]} if is_list else entry)
+    return Record(entries) if jobs else record
+
+
+def fault_at(record, entries):
+    """The last fault that had begun when a breach was seen."""
+    time = entries[-1]["ended"] if entries and entries[-1]["op"] != "log" else -1
+    begun = [fault for fault in record.of("fault") if fault["began"] <= time]
+    return f"{begun[-1]['fault']}@{begun[-1]['began']:.0f}" if begun else "no fault"
+
+
+def spells(record, *kinds):
+    """For each node, when it was down or frozen, or on a thin link. A cut anywhere counts for every node."""
+    nodes, found, open_ = record.entries[0]["nodes"], collections.defaultdict(list), {}
+    for entry in sorted(record.of("deed", "death"), key=lambda entry: entry["began"]):
+        deed, who = (entry["deed"], entry["who"]) if entry["op"] == "deed" else ("kill", [entry["who"]])
+        for place, number in enumerate(who):
+            kind, *ends = SPELLS.get(deed, (None,))
+            if deed == "keep_copy" and "down" in kinds:
+                found[nodes[number]].append((entry["began"], entry["ended"]))
+            elif kind in kinds:
+                open_.setdefault((number, deed), (entry["began"] - 0.3 * (entry["op"] == "death"), ends))
+            elif deed != "start" or entry["outcomes"][place]:
+                for key in [key for key, (_, ends) in open_.items() if key[0] == number and deed in ends]:
+                    span = open_.pop(key)[0], entry["ended"]
+                    for node in nodes if SPELLS[key[1]][0] == "cut" else [nodes[number]]:
+                        found[node].append(span)
+    for (number, _), (began, _) in open_.items():
+        found[nodes[number]].append((began, math.inf))
+    return found
+
+
+def overlaps(spans, start, end):
+    return any(began <= end and start <= ended for began, ended in spans)
+
+
+def hiccups(record):
+    """When the recorder itself stood still: with so many clients, it writes something every moment."""
+    times = [entry["ended"] for entry in record.entries]
+    return [(a, b) for a, b in itertools.pairwise(times) if b - a > SLACK_SECONDS]
+
+
+def users_change_within_two_seconds(record, _):
+    """A node that has had a leader for 2 s since `revoke` returned refuses the token. One that started since then never takes it."""
+    revoked = earliest((entry["name"], entry["ended"]) for entry in record.of("revoke") if entry["status"] in (200, 204))
+    away, nodes, starts = spells(record, "down", "cut", "thin"), record.entries[0]["nodes"], collections.defaultdict(list)
+    for entry in record.of("deed"):
+        for number, outcome in zip(entry["who"], entry["outcomes"]):
+            starts[nodes[number]] += [entry["began"]] * (outcome == "started")
+    for entry in record.of("visit"):
+        node, since = entry["node"], entry["began"] - USERS_SECONDS - SLACK_SECONDS
+        if entry["status"] != 200 or (late := entry["began"] - revoked[entry["user"]]) < 0:
+            continue
+        probes = record.probes(node, since, entry["ended"])
+        if any(revoked[entry["user"]] < start < entry["began"] for start in starts[node]):
+            yield f"a node that had just started took a token {late:.1f} s after it was revoked", entry
+        elif revoked[entry["user"]] < since and not overlaps(away[node], since, entry["ended"]):
+            if probes and all(is_prompt(probe) and probe["reply"].get("has_leader") for probe in probes):
+                yield f"a node with a leader took a token {late:.1f} s after it was revoked", entry
+
+
+def a_line_every_second(record, _):
+    """From the request on, a stream on a node that is neither down, frozen nor cut off has a line every second."""
+    away, stood_still, busy = spells(record, "down", "cut", "thin"), hiccups(record), collections.defaultdict(list)
+    for entry in record.of("cancel"):
+        busy[entry["job"]].append((entry["began"], entry["ended"]))
+    broken = {entry["stream"]: entry for entry in record.of("broken") if "timed out" in entry["reply"]}
+    answered = {watch["stream"] for watch in record.of("watch")}
+    for watch, entries in record.streams() + [(entry, []) for stream, entry in broken.items() if stream not in answered]:
+        if "node" not in watch:
+            continue
+        entries = entries + [broken[watch["stream"]]] if watch["stream"] in broken else entries
+        for start, entry in zip([watch["began"], *(entry["ended"] for entry in entries)], entries):
+            if (silence := entry["ended"] - start) > LINE_SECONDS + SLACK_SECONDS:
+                if not overlaps(away[watch["node"]] + busy[watch["job"]] + stood_still, start, entry["ended"]):
+                    yield f"a stream was silent for {silence:.1f} s {'before its first line' if start == watch['began'] else 'between two lines'}", entry
+
+
+def standstills(record):
+    """Each job's stretches of over 30 s in which it showed nothing new, and no machine was harmed or mended."""
+    is_change = lambda entry: entry["deed"] != "keep_copy" and (entry["deed"] != "start" or any(entry["outcomes"]))
+    changes, news = sorted(entry["ended"] for entry in record.of("deed") if is_change(entry)), collections.defaultdict(dict)
+    over, seen = earliest((s.job, s.entry["ended"]) for s in record.sights if s.state in ENDS), collections.defaultdict(list)
+    for sight in record.sights:
+        seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
+        progress = (sight.status or sight.entry.get("event") or {}).get("progress") or 0
+        news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
+    for job in record.works:
+        start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
+        times = sorted(time for time in (*news[job].values(), *changes) if start < time < end)
+        # A job that nobody looked at may have gone on.
+        is_seen_stuck = lambda a, b: any(a + PAUSE_SECONDS < time < b for time in seen[job])
+        yield from ((job, a, b) for a, b in itertools.pairwise([start, *times, end]) if is_seen_stuck(a, b))
+
+
+def no_job_stands_still_in_silence(record, _):
+    """Once a job has stood still for 30 s, its status has a reason and its streams have been told, whatever other jobs do."""
+    statuses, streams = collections.defaultdict(list), collections.defaultdict(list)
+    for sight in record.sights:
+        statuses[sight.job] += [sight] * bool(sight.status)
+    for watch, entries in record.streams():
+        streams[watch["job"]].append((watch, entries))
+    for job, start, end in standstills(record):
+        is_due = lambda entry: start + PAUSE_SECONDS < entry["ended"] < end - 2
+        silent = [sight.entry for sight in statuses[job] if is_due(sight.entry) and sight.state not in ENDS and not sight.status["reason"]]
+        for watch, entries in streams[job]:
+            is_told = watch["paused"]
+            for entry in entries:
+                kind = entry["event"]["event"]
+                is_told = kind in ("paused", "queued") or (is_told and kind not in ("resumed", "round"))
+                silent += [entry] * (is_due(entry) and not is_told and entry["ended"] > watch["ended"] + 1.5)
+        if silent:
+            yield f"job {job} stood still from {start:.0f} s to {end:.0f} s, and gave no reason", min(silent, key=lambda entry: entry["ended"])
+
+
+def a_minority_costs_only_time(record, _):
+    """While one machine of four, or two of five or more, are out of order, the others go on: no job stands still for 30 s."""
+    stretches = list(standstills(record))
+    for fault in record.of("fault"):
+        held = [job for job, start, end in stretches if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS]
+        if fault["is_minor"] and held:
+            late = [entry for entry in record.events("done") if fault["ended"] - 20 < entry["ended"] < fault["ended"]]
+            ended = {entry["job"] for entry in late if record.admitted[entry["job"]] > fault["began"]}
+            yield f"{len(held)} jobs stood still for over 30 s, such as {held[0]}; {len(ended)} new ones ended in the fault's last 20 s", fault
+
+
+def the_cluster_comes_back(record, _):
+    """Once every machine is back and in touch, all are ready within a minute, and jobs finish, with no help from an operator."""
+    for entry in record.of("stuck"):
+        troubles = {about and about["etcd"].get("trouble") for about in entry["nodes"]}
+        yield f"the cluster stayed down, with {'a disk' if entry['forgets'] else 'no disk'} harmed: {troubles}", entry
+
+
+def nodes_stay_up(record, _):
+    """A node ends only if it is killed, is retired, meets a poison tile, or was left out of a recovery."""
+    for entry in record.of("death"):
+        if entry["code"] and not entry["superseded"] and not entry["is_poisoned"]:
+            yield f"a node exited with {entry['code']}", entry
+
+
+def a_live_node_answers(record, _):
+    """`GET /v1/node` asks nobody. A node gets 5 s to start."""
+    away, stood_still = spells(record, "down", "thin"), hiccups(record)
+    for entry in record.of("probe"):
+        if entry["status"] != 200 and not overlaps(away[entry["node"]] + stood_still, entry["began"] - 5, entry["ended"]):
+            yield "a node that runs does not answer", entry
+
+
+def poison_takes_two_nodes_at_most(record, _):
+    for entry in record.of("poison"):
+        dead = [death for death in record.of("death") if entry["began"] < death["ended"] <= entry["ended"]]
+        if len(dead) > 2:
+            yield f"a poison tile killed {len(dead)} nodes", entry
+        if entry["last"].get("state") != "failed" or "kills the process" not in entry["last"]["reason"]:
+            yield "a poison tile has not failed its job, or is not named", entry
+
+
+def a_needless_recovery_changes_nothing(record, _):
+    """Promise 61: while a quorum answers, `cluster recover` says that it has changed nothing, and exits with 0."""
+    spans = [(fault["began"], fault["ended"]) for fault in record.of("fault") if fault["fault"] == "needless_recovery"]
+    for entry in record.of("deed"):
+        if entry["deed"] == "recover" and overlaps(spans, entry["began"], entry["began"]):
+            [outcome] = entry["outcomes"]
+            if outcome["code"] or json.loads(outcome["stdout"])["recovered"]:
+                yield "`cluster recover` failed, or replaced a quorum that lived", entry
+
+
+def commands_give_up_in_time(record, _):
+    """A command gives up after a minute. Its last try may just have begun by then, at a node that is silent."""
+    for entry in record.of("fetch"):
+        if "node" not in entry and (seconds := entry["ended"] - entry["began"]) > GIVE_UP_SECONDS + SILENT_NODE_SECONDS + SLACK_SECONDS:
+            yield f"`fetch` waited for {seconds:.0f} s", entry
+
+
+def nodes_keep_to_their_memory(record, _):
+    yield from (("a node has held more than its memory", entry) for entry in record.of("memory") if max(peak or 0 for peak in entry["peaks"]) > entry["limit"])
+
+
+ALWAYS = (
+    the_cluster_comes_back,
+    no_job_stands_still_in_silence,
+    a_minority_costs_only_time,
+    users_change_within_two_seconds,
+    a_line_every_second,
+    nodes_stay_up,
+    a_live_node_answers,
+    poison_takes_two_nodes_at_most,
+    a_needless_recovery_changes_nothing,
+    commands_give_up_in_time,
+    nodes_keep_to_their_memory,
+)

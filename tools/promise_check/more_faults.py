@@ -149,6 +149,12 @@ def disk_outage(draw, everyone):
     return [Step(0, harm, who), Step(2 * LONG, repair, who)]
 
 
+def hung_input(draw, everyone):
+    """The shared folder of models hangs on one or two machines. The others can read it."""
+    who = one_or_two(draw, everyone)
+    return [Step(0, "hang_input", who), Step(LONG, "mend_input", who)]
+
+
 def hung_output(draw, everyone):
     """No write returns on the file system to which jobs publish their maps."""
     return [Step(0, "hang_output", []), Step(LONG, "mend_output", [])]
@@ -175,7 +181,7 @@ POWER = (power_cut_of_one, power_cut_of_all, power_cut_twice, hung_disk_and_powe
 VOTERS = (power_cut_in_a_change_of_voters, rolling_power_cut, rolling_restart, voters_stumble)
 UPLOADS = (holders_die, holders_restart)
 # While one of these lasts, so many machines are well that jobs must go on.
-MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_frozen, firewall, long_dead_links)
+MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_frozen, firewall, long_dead_links, hung_input)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output), "operators": (troubled_drain, needless_recovery)}

@@ -3,18 +3,21 @@ import collections
 import json
 import os
 import shutil
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import file_faults
 import jobs
 import sandbox
 import test_poison
 from history import faults
 from history.clients import Order, Recorder
 from history.record import ENDS
+from history.wire import TAIL
 from history.work import Work
 
 from . import more_faults, strict
@@ -107,23 +110,46 @@ class Clients(Recorder):
         self.stopping.wait(0.3)
 
 
+class SharedFolders:
+    """The folders from which all nodes read models and to which they publish. Either can hang, as a network file system does."""
+
+    DEEDS = ("hang_input", "mend_input", "hang_output", "mend_output")
+
+    def __init__(self, cluster, read_faults):
+        self.cluster, self.read_faults = cluster, read_faults
+        cluster.outputs.rmdir()
+        self.output_disk = sandbox.Disk(cluster.outputs)
+
+    def hang_input(self, who):
+        for node in filter(None, (self.cluster.machines[number].node for number in who)):
+            self.read_faults.add("hang", f"{self.cluster.models}/", group=node.pid)
+
+    def mend_input(self, _):
+        self.read_faults.mend()
+
+    def hang_output(self, _):
+        self.output_disk.hang()
+
+    def mend_output(self, _):
+        self.output_disk.unhang()
+
+
 class Saboteur:
     """Follows a timetable, and writes each deed into the record. Like a service manager, it starts a node that has exited."""
 
-    def __init__(self, cluster, clients, output_disk):
-        self.cluster, self.clients, self.wire, self.output_disk = cluster, clients, clients.wire, output_disk
+    def __init__(self, cluster, clients, shared):
+        self.cluster, self.clients, self.wire, self.shared = cluster, clients, clients.wire, shared
         self.everyone, self.is_over = range(len(cluster.nodes)), threading.Event()
         self.is_poisoned, self.is_hopeless, self.restarts = False, False, True
 
     def do(self, deed, who, *what):
         began = self.wire.now()
-        outcomes = self.cluster.do(deed, who, *what)
+        if deed in SharedFolders.DEEDS:
+            getattr(self.shared, deed)(who)
+            outcomes = [None] * len(who)
+        else:
+            outcomes = self.cluster.do(deed, who, *what)
         self.wire.write("deed", began, deed=deed, who=list(who), what=what, outcomes=outcomes)
-
-    def set_output(self, deed):
-        began = self.wire.now()
-        {"hang_output": self.output_disk.hang, "mend_output": self.output_disk.unhang}[deed]()
-        self.wire.write("deed", began, deed=deed, who=[], what=[], outcomes=[])
 
     def supervise(self):
         while not self.is_over.wait(0.2):
@@ -150,8 +176,6 @@ class Saboteur:
                 what[0] = [line[place] for place in what[0]]
             if step.deed == "poison":
                 self.poison(**step.what)
-            elif step.deed in ("hang_output", "mend_output"):
-                self.set_output(step.deed)
             else:
                 self.do(step.deed, [line[place] for place in step.who], *what)
         is_minor = more_faults.KINDS[fault.kind] in more_faults.MINORITY and len(line) > 3
@@ -187,6 +211,12 @@ class Saboteur:
         before = self.unfinished()
         self.cluster.wait(lambda: time.sleep(1) or not before & self.unfinished(), strict.PAUSE_SECONDS + 10)
 
+    def search_disks(self):
+        """Notes the files on the nodes' disks that hold the end of some token."""
+        tails = "\n".join(token[-TAIL:] for token in list(self.wire.tokens.values()))
+        command = ["grep", "--recursive", "--files-with-matches", "--fixed-strings", "--file=-", *(each.disk for each in self.cluster.machines)]
+        self.wire.write("disk search", files=subprocess.run(command, input=tails, capture_output=True, text=True).stdout.splitlines())
+
     def unfinished(self):
         entry = self.wire.call("list", "operator", self.clients.any_node(), "GET", "jobs")
         return {(job["job"], job["saved_round"]) for job in entry["reply"] if job["state"] not in ENDS} if entry["status"] == 200 else set()
@@ -213,7 +243,7 @@ class Saboteur:
             self.await_comeback(fault)
 
 
-def preloads(options, folder):
+def preloads(options, folder, read_faults):
     """The libraries that the nodes need for some faults, and their environment."""
     libraries, environment = [], {}
     if more_faults.poison in options.faults:
@@ -224,6 +254,9 @@ def preloads(options, folder):
     if faults.clock_jump in options.faults:
         environment = sandbox.false_clocks()
         libraries.append(environment["LD_PRELOAD"])
+    if more_faults.hung_input in options.faults:
+        libraries.append(read_faults.path.with_name("faults.so"))
+        environment["FAULT_RULES"] = read_faults.path
     if options.without_fsync:
         sandbox.run("cc", "-shared", "-fPIC", "-xc", "-", "-o", folder / "nosync.so", input=NO_SYNC)
         libraries.append(folder / "nosync.so")
@@ -233,16 +266,16 @@ def preloads(options, folder):
 def record(options, folder):
     folder.mkdir(parents=True)
     sandbox.isolate()
-    cluster = sandbox.Cluster(folder, options.nodes, jobs.binary(), preloads(options, folder))
-    # The outputs get a disk of their own, so that it can hang.
-    cluster.outputs.rmdir()
-    output_disk = sandbox.Disk(cluster.outputs)
+    with pytest.MonkeyPatch.context() as passing_environment:
+        read_faults = file_faults.Faults(folder / "read-faults", passing_environment)
+    cluster = sandbox.Cluster(folder, options.nodes, jobs.binary(), preloads(options, folder, read_faults))
+    shared = SharedFolders(cluster, read_faults)
     with cluster:
         print("A power cut kept a synced write, and lost two that were not synced.", flush=True)
         if (folder / "venom").exists():
             shutil.move(folder / "venom/poisoned", cluster.models)
         clients = Clients(cluster, options.seed)
-        saboteur = Saboteur(cluster, clients, output_disk)
+        saboteur = Saboteur(cluster, clients, shared)
         supervisor = threading.Thread(target=saboteur.supervise)
         supervisor.start()
         try:
@@ -250,9 +283,10 @@ def record(options, folder):
             time.sleep(12)
             saboteur.follow(options.seed, options.faults, options.seconds, options.patient)
             time.sleep(5)
+            saboteur.search_disks()
             clients.finish(patience=5 if saboteur.is_hopeless else 120)
         finally:
-            output_disk.unhang()
+            shared.output_disk.unhang()
             saboteur.is_over.set()
             supervisor.join()
             cluster.do("mend_disk", saboteur.everyone)

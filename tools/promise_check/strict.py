@@ -196,6 +196,11 @@ def commands_give_up_in_time(record, _):
             yield f"`fetch` waited for {seconds:.0f} s", entry
 
 
+def no_token_is_on_a_disk(record, _):
+    """Promise 76, for the nodes' disks as they are at the end of the run."""
+    yield from (("a node's disk holds a token", entry) for entry in record.of("disk search") if entry["files"])
+
+
 def nodes_keep_to_their_memory(record, _):
     yield from (("a node has held more than its memory", entry) for entry in record.of("memory") if max(peak or 0 for peak in entry["peaks"]) > entry["limit"])
 
@@ -211,5 +216,6 @@ ALWAYS = (
     poison_takes_two_nodes_at_most,
     a_needless_recovery_changes_nothing,
     commands_give_up_in_time,
+    no_token_is_on_a_disk,
     nodes_keep_to_their_memory,
 )

@@ -8,6 +8,7 @@ import check
 import exact
 import jobs
 import scenes
+from small_models import write_grid
 
 TINY = [((1, 1), 5), ((1, 8), 4), ((7, 1), 5), ((2, 2), 17), ((2, 3), 7), ((3, 3), 4), ((3, 4), 3), ((4, 4), 2)]
 
@@ -73,3 +74,18 @@ def test_the_checker_rejects_a_bound_that_is_not_proved(tmp_path):
     job.certificate["right"] = np.zeros_like(job.certificate["right"])
     with pytest.raises(check.Broken, match="proves only"):
         job.check(tmp_path)
+
+
+@pytest.mark.parametrize("labels", [32, 33, 65], ids=["control", "33", "65"])
+def test_a_certificate_proves_the_reported_bound(tmp_path, labels):
+    """M9. The table is "asymmetric, non-metric and non-zero on its diagonal", as CONTRACT.md allows."""
+    failures = []
+    for seed in range(30):
+        rng = np.random.default_rng(seed)
+        scores, penalty = rng.integers(-3000, 3000, (2, 3, labels)).astype(np.int16), rng.integers(0, 40, (labels, labels))
+        model = write_grid(tmp_path / "model", scores, np.full((2, 2), 5), np.full((1, 3), 5), penalty)
+        try:
+            jobs.label(model, certify=True)
+        except check.Broken as broken:
+            failures.append((seed, str(broken)))
+    assert not failures, f"{len(failures)} of 30: {failures[:3]}"

@@ -9,6 +9,8 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | Commit | Seed | Nodes | Kinds of fault | Seconds | Faults | Jobs | Requests | Breaches |
 |---|---|---|---|---|---|---|---|---|
 | 80336a2 | Twelve runs | 3 to 7 | All 54 of that time | 8,400 | 331 | 19,762 | 470,507 | H2, H6, H7, H9 and A4. The end of the list has the result for each promise |
+| 80336a2 | 807597 | 7 | 23 kinds out of `voters`, `uploads`, `crashes`, `cuts`, `disks` and `harder_disks` | 557 | 23 | 2,730 | 49,042 | H6: 24 streams |
+| 80336a2 | 461011 | 5 | 15 kinds out of `minority`, `slow`, `machines` and `power` | 571 | 15 | 2,820 | 45,037 | H2: five jobs stood still for 42 s under `hung_disk`, with no reason. H6: six streams |
 | 80336a2 | 439777 | 5 | `outages`, `operators` | 288 | 6 | 1,156 | 21,944 | H5: two jobs gave no reason while their output hung. H6: five streams |
 | 80336a2 | 261612 | 5 | `hung_input` | 83 | 1 | 271 | 6,265 | H5: all jobs stood still for 38 s, with no reason |
 | 80336a2 | 970942 to 970945 | 5, 7 | `make promises FAULT_SECONDS=20`: `holders_restart`, `firewall`, `poison`, `power_cut_twice` | 249 | 4 | 959 | 15,014 | None |
@@ -16,7 +18,7 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 
 ## What changed in the check
 
-The first row is from before the check joined the project. Since then:
+The first three rows are from before the check joined the project. Since then:
 
 - Five kinds of fault are new: `hung_input`, `hung_output`, `disk_outage`, `troubled_drain` and `needless_recovery`. The first two show H5 in a record, which had needed a staged test.
 - Two checks are new: `a_needless_recovery_changes_nothing` for promise 61, and `no_token_is_on_a_disk` for promise 76.

@@ -4,6 +4,8 @@
 //! dropped without a word. So while a call is out, the member is asked for its status, which needs no disk. The call is
 //! given up once the member is silent, has no leader, or has a new one.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -27,12 +29,19 @@ pub struct Client {
     term: AtomicU64,
     /// Calls that have failed since the last success.
     failures: AtomicU32,
+    damaged: Mutex<BTreeSet<String>>,
 }
 
 impl Client {
     /// A client for the keys under `prefix`. Clients with different values of `first` start at different members.
     pub fn new(http: reqwest::Client, prefix: String, first: u16) -> Client {
-        Client { http, prefix, current_member: AtomicUsize::new(first.into()), term: 0.into(), failures: 0.into() }
+        let current_member = AtomicUsize::new(first.into());
+        Client { http, prefix, current_member, term: 0.into(), failures: 0.into(), damaged: Mutex::default() }
+    }
+
+    /// The URLs of the members that have shown a damaged value since this was last asked.
+    pub fn take_damaged(&self) -> BTreeSet<String> {
+        std::mem::take(&mut self.damaged.lock().unwrap())
     }
 
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
@@ -48,6 +57,9 @@ impl Client {
                     return Ok(reply);
                 }
                 Err(error) => failure = error,
+            }
+            if let CallError::Damaged(url, _) = &failure {
+                self.damaged.lock().unwrap().insert(url.clone());
             }
             self.failures.fetch_add(1, Relaxed);
             self.current_member.store(turn + 1, Relaxed);

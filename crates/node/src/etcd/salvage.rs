@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{EtcdOp, EtcdReply};
+use seamline_protocol::EtcdReply;
 use tokio::time::{sleep, timeout};
 
 use super::directory::client_url;
@@ -21,6 +21,7 @@ const LIMIT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// The keys under `prefix` after every entry in the log of the member whose data is in `data`, which stays untouched.
+/// Damaged values are left out: other survivors have the same.
 pub async fn salvage(
     supervisor: &Supervisor,
     http: &reqwest::Client,
@@ -41,7 +42,7 @@ pub async fn salvage(
     let gateway = Gateway::new(http, &client_url(&address));
     let read = async {
         loop {
-            if let Ok((EtcdReply::Values(values), _)) = gateway.apply(prefix, &EtcdOp::Read(String::new())).await {
+            if let Ok(EtcdReply::Values(values)) = gateway.read_sound(prefix).await {
                 return values;
             }
             sleep(RETRY_AFTER).await;

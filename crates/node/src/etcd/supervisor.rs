@@ -3,6 +3,7 @@
 use std::io;
 use std::process::ExitStatus;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use seamline_protocol::ClusterIdentity;
@@ -82,6 +83,7 @@ pub struct Supervisor {
     address: String,
     certificates: Identity,
     state: Mutex<MemberState>,
+    is_damaged: AtomicBool,
     rest_until: Mutex<Instant>,
     process: tokio::sync::Mutex<Process>,
 }
@@ -114,6 +116,7 @@ impl Supervisor {
             address: node.address.clone(),
             certificates,
             state: Mutex::new(log.map_or(MemberState::Absent, MemberState::Stopped)),
+            is_damaged: AtomicBool::new(false),
             rest_until: Mutex::new(Instant::now()),
             process: tokio::sync::Mutex::new(Process { identity, ..Process::default() }),
         }
@@ -125,6 +128,17 @@ impl Supervisor {
 
     fn set_state(&self, state: MemberState) {
         *self.state.lock().unwrap() = state;
+    }
+
+    /// Whether the member's database has shown a damaged value.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
+    }
+
+    pub fn note_damage(&self) {
+        if !self.is_damaged.swap(true, Relaxed) {
+            tracing::warn!("etcd: the database of this node's member is damaged, so it asks to be replaced");
+        }
     }
 
     /// Whether this node could start a member now.
@@ -162,6 +176,7 @@ impl Supervisor {
         let mut process = self.process_of(identity).await?;
         process.stop().await;
         self.set_state(MemberState::Absent);
+        self.is_damaged.store(false, Relaxed);
         let (folder, wiped) = (self.folder.clone(), identity.clone());
         spawn_blocking(move || folder.wipe_member(&wiped)).await??;
         self.spawn(&mut process, identity, start)

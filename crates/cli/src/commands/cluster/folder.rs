@@ -81,7 +81,7 @@ impl Folder {
 
     /// Refuses a cluster that another version of Seamline made, before anything in its folder is changed.
     pub fn check_format(&self) -> Result<(), Failure> {
-        let check = |node| check_format(&self.data(node)).map_err(|why| unusable(&self.path, why));
+        let check = |node| check_format(&self.data(node)).map_err(|why| unusable(&self.data(node), why));
         self.nodes().iter().try_for_each(check)
     }
 

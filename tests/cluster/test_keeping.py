@@ -43,6 +43,7 @@ def archived(cluster, *arguments):
     client = cluster.follow(*arguments)
     labels = client.job().labels
     rig.until(lambda: cluster.count_in_logs(f"job {client.id()} is archived"), "the job to be archived")
+    assert cluster.status(client.id())["confirmed"], "an answer waits until all that was decided is committed"
     return client.id(), labels
 
 
@@ -152,8 +153,8 @@ def test_an_upload_that_takes_over_an_hour_is_whole(folders, their_etcd, tmp_pat
     rig.until(lambda: cluster.count_in_logs(blobs[-1].name), "the upload to reach its last piece")
     os.kill(client.process.pid, signal.SIGSTOP)
     faults.mend()
-    while blobs[0].exists():
-        clock.let_pass(600)
+    with clock.racing():
+        rig.until(lambda: not blobs[0].exists(), "the first piece to expire")
     assert not client.events
     os.kill(client.process.pid, signal.SIGCONT)
     assert client.job().answer == expected.job().answer

@@ -105,10 +105,10 @@ impl Replica {
         self.results.remove(storage, of);
     }
 
-    /// Where no states are logged, only a replay from round 0 can restore a shard, and a folded log no longer has those
-    /// rounds. Without the log the shard counts as lost, and is made again.
-    pub fn discard_if_folded(&mut self, storage: &mut Storage, of: ShardId) {
-        if self.copies.get(&of).is_some_and(|copy| copy.folded() > 0) && !self.results.holds(of) {
+    /// Where no states are logged, a log cannot restore its shard. Without the log the shard counts as lost, and is made
+    /// again from round 0.
+    pub fn discard_stateless_log(&mut self, storage: &mut Storage, of: ShardId) {
+        if self.copies.contains_key(&of) && !self.results.holds(of) {
             self.discard_log(storage, of);
         }
     }

@@ -18,3 +18,4 @@ A turn is a pure function of what it is given, so keeping it costs one tile's me
 the same one. `staged::lost_input` loses three tiles of a running job, and fails on the code before.
 
 **What remains.** A node forgets the turn when it restarts. The job then really is tried again, and its clients hear `resumed` and `paused` once more.
+[That was mended later](J3-a-false-resumed.md).

@@ -46,3 +46,40 @@ def test_a_job_whose_upload_is_lost_pauses_once_and_resumes_when_the_upload_is_b
         path.write_bytes(content)
     cluster.start(*cluster.pids)
     cluster.finish(client, long_work.expected)
+
+
+def test_a_job_whose_upload_is_lost_does_not_resume_when_nodes_restart(up, long_work):
+    """J3. A node that restarts has forgotten its errors, and the leader is among them."""
+    cluster = up(3)
+    client = cluster.follow(*long_work.arguments, "--upload")
+    client.advance(2)
+    cluster.kill(*cluster.pids)
+    blobs = {path: path.read_bytes() for path in cluster.folder.glob("n*/files/blob-*")}
+    assert blobs
+    for path in blobs:
+        path.unlink()
+    cluster.start(*cluster.pids)
+
+    def waits_for_its_input():
+        status = cluster.status(client.id())
+        assert status["state"] == "paused"
+        return "cannot be read" in status["reason"]
+
+    rig.until(lambda: any("cannot be read" in event["reason"] for event in client.seen("paused")), "a pause for the input")
+    resumptions = len(client.seen("resumed"))
+    for name in list(cluster.pids):
+        cluster.kill(name)
+        rig.until(lambda: not waits_for_its_input(), "a pause for the machine")
+        cluster.start(name)
+        rig.until(waits_for_its_input, "the job to have been tried again")
+    cluster.kill(*cluster.pids)
+    cluster.start(*cluster.pids)
+    rig.until(waits_for_its_input, "the job to have been tried again")
+    assert len(client.seen("resumed")) == resumptions
+
+    cluster.kill(*cluster.pids)
+    for path, content in blobs.items():
+        path.write_bytes(content)
+    cluster.start(*cluster.pids)
+    cluster.finish(client, long_work.expected)
+    assert len(client.seen("resumed")) > resumptions

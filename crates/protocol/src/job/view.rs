@@ -31,6 +31,8 @@ pub struct Standing {
     pub run: RunId,
     /// Queued, running or paused. An ended job runs only to make lost results again.
     pub state: JobState,
+    /// It has paused for its input, and has not [got past that](crate::job::ledger::Fate::paused_until) yet.
+    pub is_on_trial: bool,
     /// The first round of this run that is not saved.
     pub frontier: Round,
     /// The copies are known to hold what was committed.
@@ -51,6 +53,14 @@ const OPENING_SHARE: f32 = 0.1;
 impl Standing {
     pub fn is_running(&self) -> bool {
         self.state == JobState::Running
+    }
+
+    /// The state that clients are told. To be tried again is not to have resumed.
+    pub fn shown_state(&self) -> JobState {
+        if self.is_running() && self.is_on_trial {
+            return JobState::Paused("its input could not be read, and it is being tried again".into());
+        }
+        self.state.clone()
     }
 
     /// How near the next report is, from 0 to 1.

@@ -227,6 +227,8 @@ pub struct Report {
     pub loads: Vec<(RunId, Load)>,
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
+    /// The shards in which it met those errors, as far as it did so in a tile's turn.
+    pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,
     pub disk_used: u64,
     pub leaving: bool,

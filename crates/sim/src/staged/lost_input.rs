@@ -3,7 +3,7 @@
 use seamline_protocol::JobState;
 
 use super::{config, job};
-use crate::agenda::MILLI;
+use crate::agenda::{MILLI, SECOND};
 use crate::referee::Violation;
 use crate::toy::Toy;
 use crate::world::World;
@@ -17,6 +17,28 @@ fn a_job_with_a_lost_chunk_pauses_once_and_resumes_when_it_is_back() -> Result<(
     source.lose_tiles([20, 150, 280]);
     world.run_until(|world| world.known[0].pauses.iter().any(|why| why.contains("is missing")))?;
     world.run_for(120)?;
+    assert_eq!(world.known[0].resumptions, 0);
+
+    source.lose_tiles([]);
+    world.run_until(|world| !world.has_clients())?;
+    assert!(matches!(world.known[0].ending, Some(JobState::Done(_))));
+    world.conclude()
+}
+
+/// J3. A node that has restarted has forgotten its errors, and a new leader has never heard of them.
+#[test]
+fn a_job_with_a_lost_chunk_stays_paused_through_restarts() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 4, vec![job("toy", Toy::in_a_row(300, 6), 100 * MILLI)]);
+    let source = world.scenario.jobs[0].source.clone();
+    world.run_until(|world| world.known[0].round == 1)?;
+    source.lose_tiles([150]);
+    world.run_until(|world| world.known[0].pauses.iter().any(|why| why.contains("is missing")))?;
+    for hosts in [0..4, 0..1, 1..2, 2..3, 3..4, 0..4] {
+        for host in hosts {
+            assert!(world.cut_power(host, SECOND)?);
+        }
+        world.run_for(40)?;
+    }
     assert_eq!(world.known[0].resumptions, 0);
 
     source.lose_tiles([]);

@@ -272,6 +272,7 @@ impl Job {
         Standing {
             run: self.committed.run(),
             state: self.state.clone(),
+            is_on_trial: self.committed.len() < self.committed.fate.paused_until,
             frontier: self.frontier,
             verified: self.verified,
             saved: self.committed.len(),

@@ -12,6 +12,10 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tools"))
 
 
 def pytest_configure(config):
+    # Linux may share the cores evenly between sessions, and each node has one. If all of pytest's workers together had
+    # only one node's share, a test's relay would fall behind for good, and its job would end before its fault.
+    if hasattr(config, "workerinput"):
+        os.setsid()
     config.addinivalue_line(
         "markers",
         "known_bug(*ids, certain=True): the test shows these open bugs, which the README lists under 'Known issues'. "

@@ -30,10 +30,10 @@ def start(*arguments):
 
 
 def kill_after(process, rounds):
-    """Returns every event that it printed."""
-    lines = [process.stdout.readline() for _ in range(rounds)]
+    """Returns every event that it printed, but for those of progress."""
+    events = [jobs.next_round(process) for _ in range(rounds)]
     process.kill()
-    events = jobs.events_of("".join(lines) + process.stdout.read())
+    events += [event for event in jobs.events_of(process.stdout.read()) if event["event"] != "progress"]
     assert process.wait() < 0, "the job was over before the kill"
     return events
 

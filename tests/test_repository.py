@@ -147,6 +147,15 @@ def test_the_release_has_one_version():
     assert re.search(r"^## (\d\S*)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1] == version
 
 
+def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
+    ids = r"\b[A-Z]\d+\b"
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    listed = re.findall(ids, " ".join(re.findall(r"^- \*\*(.*?)\*\*", section, re.MULTILINE)))
+    tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))
+    marked = re.findall(ids, " ".join(re.findall(r"mark\.known_bug\((.*?)\)", tests)))
+    assert set(listed) == set(marked)
+
+
 def test_no_build_is_tied_to_the_processor_that_made_it():
     settings = [path for path in sources() if path.suffix == ".toml" or path.name == "Makefile"]
     assert not [path for path in settings if "target-cpu" in path.read_text()]

@@ -84,7 +84,7 @@ def endless_job(folder, output):
     np.save(folder / "penalty.npy", random.integers(0, 30, (12, 12), dtype=np.int16))
     options = ("--json", "--tolerance", 0, "--tile", 16, "--threads", 1)
     process = start(folder, "-o", output, *options, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-    assert jobs.events_of(process.stdout.readline())[0]["round"] == 1
+    assert jobs.next_round(process)["round"] == 1
     return process
 
 

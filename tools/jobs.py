@@ -55,6 +55,11 @@ def events_of(stdout):
     return [json.loads(line) for line in stdout.splitlines()]
 
 
+def next_round(process):
+    """Reads a running job's events up to its next round. A slow round has `progress` events before it."""
+    return next(event for event in map(json.loads, iter(process.stdout.readline, "")) if event["event"] == "round")
+
+
 def load(output):
     """An array, or the bytes of a weights file as one."""
     return np.fromfile(output, np.uint8) if Path(output).suffix == ".json" else np.load(output)

@@ -143,10 +143,11 @@ class Relayed(ByHand):
 
     def owner(self, far_end, near_end):
         """The node whose process, or whose etcd, made this connection to the relay."""
-        wanted = f"socket:[{inode_of(far_end, near_end)}]"
-        for name, pid in list(self.pids.items()):
-            if wanted in open_files(pid):
-                return name
+        # A socket that has been closed has no inode, and then there is no need to search.
+        if inode := inode_of(far_end, near_end):
+            for name, pid in list(self.pids.items()):
+                if f"socket:[{inode}]" in open_files(pid):
+                    return name
         raise ConnectionError("the caller has gone")
 
     def close(self, quietly=False):

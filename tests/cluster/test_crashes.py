@@ -47,9 +47,9 @@ def test_machines_freeze_in_turn_for_about_as_long_as_it_takes_to_suspect_them(u
     cluster.finish(client, work.expected)
 
 
-def test_machines_are_killed_and_restarted_before_the_last_has_recovered(up, work):
+def test_machines_are_killed_and_restarted_before_the_last_has_recovered(up, long_work):
     cluster, draw = up(5), random.Random(1)
-    client = cluster.follow(*work.arguments, "--rounds-ahead", 4)
+    client = cluster.follow(*long_work.arguments, "--rounds-ahead", 4)
     for _ in range(3):
         client.advance(2)
         first, second = draw.sample(sorted(cluster.pids), 2)
@@ -57,7 +57,7 @@ def test_machines_are_killed_and_restarted_before_the_last_has_recovered(up, wor
         cluster.start(first)
         cluster.kill(second)
         cluster.start(second)
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
 
 
 def test_a_shard_dies_when_half_of_its_neighbours_have_its_record(relayed, work):

@@ -73,16 +73,16 @@ def test_flipped_bytes_on_one_disk_are_made_good_from_the_others(up, work):
     assert not client.seen("recomputed")
 
 
-def test_flipped_bytes_on_every_disk_under_running_nodes_never_reach_the_answer(up, work):
+def test_flipped_bytes_on_every_disk_under_running_nodes_never_reach_the_answer(up, long_work):
     cluster, draw = up(4), random.Random(2)
-    victim, client = cluster.workers()[0], cluster.follow(*work.arguments)
+    victim, client = cluster.workers()[0], cluster.follow(*long_work.arguments)
     client.advance(10)
     with cluster.held():
         for name in cluster.pids:
             flip_bytes(record_files(cluster, name), 50, draw)
         # Somebody has to read those files.
         cluster.kill(victim)
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
 
 
 def test_when_every_copy_is_gone_the_records_are_made_again_and_the_report_says_so(up, work):

@@ -72,10 +72,10 @@ def test_the_leader_is_cut_off_in_one_direction(relayed, long_work, direction):
     cluster.finish(client, long_work.expected)
 
 
-def test_two_clusters_share_the_users_own_etcd_through_its_failures(their_etcd, up, work):
+def test_two_clusters_share_the_users_own_etcd_through_its_failures(their_etcd, up, long_work):
     cluster, other = (up(nodes, "--etcd", ",".join(their_etcd.urls)) for nodes in (4, 1))
     assert all(len(rig.processes_in(pid)) == 1 for pid in cluster.pids.values()), "a node has started an etcd"
-    leader, client = cluster.leader(), cluster.follow(*work.arguments)
+    leader, client = cluster.leader(), cluster.follow(*long_work.arguments)
     client.advance(3)
     their_etcd.kill(0)
     cluster.kill(leader)
@@ -84,7 +84,7 @@ def test_two_clusters_share_the_users_own_etcd_through_its_failures(their_etcd, 
         their_etcd.kill(1)
     assert "etcd" in client.wait_for("paused", len(client.seen("paused")) + 1)["reason"]
     their_etcd.start(0)
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
     assert other.jobs() == []
 
 

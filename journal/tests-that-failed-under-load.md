@@ -1,0 +1,9 @@
+# Tests that failed under load
+
+With six of pytest's workers on three busy cores, about ten tests failed in each run. None of the causes was in the engine. No limit was lengthened, and no test is retried.
+
+| Cause | Fix |
+|---|---|
+| **The relay starved.** Where Linux shares the cores between sessions, each node has a share of its own, and all of pytest's workers had one between them. A relay that was late got more calls, and never caught up. The reference jobs of one process starved in the same way | Each worker is a session of its own (`tests/conftest.py`). The relay also no longer searches the nodes' open files for a caller that has hung up |
+| **The job ended before its fault,** since the nodes outran the starved test | The same. The three tests in which this was seen also run the job of 400 rounds in place of 100, with the same faults and the same demands: `killed_and_restarted_before_the_last_has_recovered`, `flipped_bytes_on_every_disk` and `two_clusters_share_the_users_own_etcd` |
+| **The first line was taken for round 1,** though a slow round has `progress` events before it | `jobs.next_round` reads on until a round |

@@ -22,7 +22,7 @@ pub struct Description {
     pub name: Option<String>,
     /// The key that it was submitted with.
     pub key: String,
-    /// How long after its last round the cluster forgets it, once it has ended.
+    /// How long after it has ended the cluster forgets it.
     #[schema(value_type = Option<u64>)]
     pub forget_after_seconds: Option<NonZero<u64>>,
     /// What is wanted of the model.

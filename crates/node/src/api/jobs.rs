@@ -21,7 +21,7 @@ pub struct JobRequest {
     /// What to call it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// How long after its last round the cluster is to forget it, once it has ended.
+    /// How long after it has ended the cluster is to forget it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub forget_after_seconds: Option<NonZero<u64>>,

@@ -106,7 +106,7 @@ pub struct OnCluster {
     #[arg(long)]
     name: Option<String>,
 
-    /// Have the cluster forget the job and its result this long after its last round, such as 12h or 30d. OUT stays
+    /// Have the cluster forget the job and its result this long after the job ends, such as 12h or 30d. OUT stays
     #[arg(long, value_name = "AGE")]
     #[serde(deserialize_with = "parsed")]
     forget_after: Option<Age>,

@@ -30,17 +30,18 @@ def test_a_failed_read_of_a_spill_changes_no_bit(tmp_path, monkeypatch):
 
 
 def damage_a_folded_log(files):
-    """Flips a bit in every folded entry of one shard. Their keys begin with the shard's name, and end with a 1."""
-    shard = None
+    """Flips a bit in every entry of one shard. An entry's key is a 0, its shard, its round, and a 1 if it is folded."""
+    shard, forms = None, set()
     for path in sorted(files.glob("*.log")):
         data = bytearray(path.read_bytes())
         for start in [found.start() for found in re.finditer(b"sEaM", data)]:
             key_bytes, value_bytes = struct.unpack_from("<II", data, start + 8)
             key = data[start + 24 : start + 24 + key_bytes]
-            if key[:1] + key[-1:] == b"\0\1" and key[:-2] == (shard := shard or key[:-2]):
+            if key[0] == 0 and key[:-2] == (shard := shard or key[:-2]):
                 data[start + 24 + key_bytes + value_bytes // 2] ^= 1
+                forms.add(key[-1])
         path.write_bytes(data)
-    assert shard, "no log has been folded"
+    assert 1 in forms, "the log has not been folded"
 
 
 def test_a_damaged_state_of_a_job_that_has_ended_costs_only_time(tmp_path):

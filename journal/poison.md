@@ -1,5 +1,7 @@
 # Poison
 
+This describes 0.2.0. Tiles now [always run in a child](J2-poison-in-every-tile.md).
+
 **The problem.** A round of a tile is a pure function, so a tile that kills one node kills whichever takes over. With a planted panic
 outside the one wrapper that caught them, seven nodes fell to two in 25 s while the job said `running`. A tile that aborts, overflows
 its stack or is killed for memory does the same, and no wrapper can catch that.

@@ -69,6 +69,16 @@ def processes_in(*groups):
     return found
 
 
+def processes_running(word, group):
+    """The processes of a group that have a word in their command: "etcd" for a node's member, and "quarantine" for its children."""
+    found = []
+    for pid in processes_in(group):
+        with contextlib.suppress(OSError):
+            if word in (os.path.basename(part) for part in Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:4]):
+                found.append(pid)
+    return found
+
+
 class Cluster:
     """What `seamline cluster up` makes. Nodes are known by their names."""
 

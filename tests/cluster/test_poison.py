@@ -1,4 +1,4 @@
-"""A tile that kills its process fails its own job, and ordinary crashes fail none.
+"""Input that kills the process which reads it fails its own job and costs no node, and ordinary crashes fail no job.
 
 The poison is planted from outside. A preloaded library makes the process misbehave when it reads one byte of a model.
 """
@@ -6,12 +6,19 @@ import os
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 
+import jobs
 import rig
+import users
+from staging import ENDLESS
 
 SIDE, TILE, LABELS = 192, 32, 4
+
+# Takes 512 MiB, at a rate that a loaded machine can follow, and keeps them.
+HOARD = "for (int i = 0; i < 128; i++) memset(malloc(1 << 22), 1, 1 << 22), usleep(5000); pause()"
 
 VENOM = r"""
 #define _GNU_SOURCE
@@ -23,6 +30,7 @@ VENOM = r"""
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -53,13 +61,14 @@ __attribute__((constructor)) static void refuse_preadv2(void) {
 """
 
 
-def plant(folder, monkeypatch, misbehave):
-    """Returns a model whose pixel (80, 112), in the middle of a tile, is poison to the processes started from now on."""
+def plant(folder, monkeypatch, misbehave, everywhere=False):
+    """Returns a model whose pixel (80, 112), in the middle of a tile, is poison to the processes started from now on. Or all its pixels are."""
     (model := folder / "poisoned").mkdir()
     rig.write_frustrated(model, SIDE, seed=3)
     header = (model / "scores.npy").stat().st_size - SIDE * SIDE * LABELS * 2
     (folder / "venom.c").write_text(VENOM)
-    defines = {"BYTE": header + (80 * SIDE + 112) * LABELS * 2, "MISBEHAVE": misbehave, "ARMED": f'"{folder}/armed"'}
+    byte = f"(offset<{header}?-1:offset)" if everywhere else header + (80 * SIDE + 112) * LABELS * 2
+    defines = {"BYTE": byte, "MISBEHAVE": misbehave, "ARMED": f'"{folder}/armed"'}
     flags = [f"-D{name}={value}" for name, value in defines.items()]
     subprocess.run(["cc", "-shared", "-fPIC", *flags, "-o", folder / "venom.so", folder / "venom.c"], check=True)
     monkeypatch.setenv("LD_PRELOAD", str(folder / "venom.so"))
@@ -70,31 +79,82 @@ def living(cluster):
     return [name for name, pid in cluster.pids.items() if pid in rig.processes_in(pid)]
 
 
-@pytest.mark.parametrize("misbehave, status", [("abort()", "SIGABRT"), ("raise(SIGKILL)", "SIGKILL")])
-def test_a_tile_that_kills_its_process_fails_its_own_job_and_is_named(up, long_work, tmp_path, monkeypatch, misbehave, status):
-    model = plant(tmp_path, monkeypatch, misbehave)
-    cluster = up(7)
+@pytest.mark.parametrize(
+    "misbehave, everywhere, cause",
+    [("abort()", False, "SIGABRT"), ("raise(SIGKILL)", False, "SIGKILL"), ("abort()", True, "SIGABRT"), (HOARD, False, "memory")],
+    ids=["abort", "kill", "every tile", "memory"],
+)
+def test_a_tile_that_kills_its_process_fails_its_own_job_and_is_named(up, long_work, tmp_path, monkeypatch, misbehave, everywhere, cause):
+    """J2. With poison in every tile, all nodes meet theirs in the same round."""
+    model = plant(tmp_path, monkeypatch, misbehave, everywhere)
+    cluster = up(7, "--memory", "256MiB")
     monkeypatch.delenv("LD_PRELOAD")
     bystander = cluster.follow(*long_work.arguments)
-    victim = cluster.follow(model, "--tile", TILE, "--tolerance", 0, "--max-rounds", 100_000, "--patience", 100_000)
+    victim = cluster.follow(model, "--tile", TILE, *ENDLESS)
     victim.advance(2)
     (tmp_path / "armed").touch()
-    rig.until(lambda: victim.process.poll() is not None or len(living(cluster)) < 5, "the job to fail")
-    assert len(living(cluster)) >= 5, "the tile has killed more than its runner and a borrower"
+    rig.until(lambda: victim.process.poll() is not None or len(living(cluster)) < 7, "the job to fail")
+    assert len(living(cluster)) == 7, "the tile has killed a node"
     code, message = victim.end()
-    assert code != 0 and re.search(rf"tile \d+ kills the process that runs it.*{status}", message), message
+    assert code != 0 and re.search(rf"tile \d+ kills the process that runs it \([^;]*{cause}", message), message
     assert bystander.job().answer == long_work.expected.answer
 
 
+def test_a_tile_that_kills_its_process_on_the_leader_costs_no_node(up, tmp_path, monkeypatch):
+    """H9. The only node leads and runs every tile."""
+    model = plant(tmp_path, monkeypatch, "abort()")
+    cluster = up(1)
+    monkeypatch.delenv("LD_PRELOAD")
+    victim = cluster.follow(model, "--tile", TILE, *ENDLESS)
+    victim.advance(2)
+    (tmp_path / "armed").touch()
+    rig.until(lambda: victim.process.poll() is not None or not living(cluster), "the job to fail")
+    assert living(cluster) and "kills the process" in victim.end()[1]
+    assert users.small_job_ends(cluster, cluster.token(), rig.HANG_SECONDS)
+
+
+def test_input_that_kills_whoever_opens_it_is_refused(up, tmp_path, monkeypatch):
+    """J2. To pin a file is to read a sample of it."""
+    model = plant(tmp_path, monkeypatch, "abort()", everywhere=True)
+    cluster = up(1)
+    monkeypatch.delenv("LD_PRELOAD")
+    (tmp_path / "armed").touch()
+    status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "jobs", {"key": "k", "model": str(model)})
+    assert status == 400 and b"opening the input kills the process" in text
+    assert living(cluster)
+
+
+def test_a_tile_that_kills_its_process_while_the_confidence_is_fetched_costs_no_node(up, tmp_path, monkeypatch):
+    """H4. The poison is armed once the labels are saved."""
+    model = plant(tmp_path, monkeypatch, "abort()")
+    cluster = up(3)
+    monkeypatch.delenv("LD_PRELOAD")
+    client = cluster.follow(model, "--tile", TILE, "--max-rounds", 3)
+    client.job()
+    (tmp_path / "armed").touch()
+    command = jobs.command("fetch", client.id(), "--cluster", cluster.folder, "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif")
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as fetch:
+        rig.until(lambda: fetch.poll() is not None or len(living(cluster)) < 3, "the fetch to fail")
+        fetch.kill()
+        assert len(living(cluster)) == 3
+        assert re.search("confidence.*kills the process", fetch.stderr.read())
+
+
+def test_a_job_that_publishes_such_a_confidence_fails_and_costs_no_node(up, tmp_path, monkeypatch):
+    """H4. The poison spares the solver's threads."""
+    model = plant(tmp_path, monkeypatch, 'char name[16]; prctl(PR_GET_NAME, name); if (strcmp(name, "solver")) abort()')
+    (out := tmp_path / "out").mkdir()
+    cluster = up(3, "--allow-write", out)
+    monkeypatch.delenv("LD_PRELOAD")
+    (tmp_path / "armed").touch()
+    job = cluster.ask("label", model, "--tile", TILE, "--max-rounds", 3, "--detach", "-o", out / "map.tif", "--confidence", out / "sure.tif")[0]["job"]
+    rig.until(lambda: len(living(cluster)) < 3 or users.state(cluster, job) == "failed", "the job to fail")
+    assert len(living(cluster)) == 3
+    assert re.search("not published.*confidence.*kills the process", cluster.status(job)["reason"])
+
+
 def children(cluster):
-    """The processes in which the nodes run suspect tiles."""
-    found = []
-    for pid in rig.processes_in(*cluster.pids.values()):
-        try:
-            found += [pid] * (b"quarantine" in open(f"/proc/{pid}/cmdline", "rb").read().split(b"\0"))
-        except OSError:
-            pass
-    return found
+    return [child for pid in cluster.pids.values() for child in rig.processes_running("quarantine", pid)]
 
 
 def test_crashes_of_nodes_and_of_their_children_fail_no_job_whose_input_was_uploaded(folders, long_work):
@@ -107,4 +167,19 @@ def test_crashes_of_nodes_and_of_their_children_fail_no_job_whose_input_was_uplo
         os.kill(rig.until(lambda: children(cluster), "a child")[0], signal.SIGKILL)
     cluster.finish(client, long_work.expected)
     rig.until(lambda: not children(cluster), "the children to end")
-    assert not any("own process" in log.read_text() for log in cluster.folder.glob("logs/*.log"))
+
+
+def test_a_node_and_its_children_keep_to_its_memory_after_another_dies(up):
+    """K13. There are more jobs than fit at once."""
+    limit = 256 * users.MIB
+    cluster = up(4, "--memory", limit)
+    arguments = ("--labels", 180, "--tile", 64, "--tolerance", 0, "--max-rounds", 1000)
+    clients = [cluster.follow(f"scenes:4x64x64,seed={seed}", *arguments, goal="learn") for seed in range(14)]
+    rig.until(lambda: all(client.round() or client.seen("queued") for client in clients), "the jobs to start")
+    cluster.kill(cluster.workers()[0])
+    most, deadline = 0, time.monotonic() + 25
+    while time.monotonic() < deadline:
+        most = max(most, *map(users.held_by, cluster.pids.values()))
+        time.sleep(0.05)
+    assert most <= limit, f"a node and its children hold {most // users.MIB} MiB"
+    assert not any(client.seen("failed") for client in clients)

@@ -37,7 +37,7 @@ def test_a_voter_that_restarts_beside_a_quorum_is_replaced_and_never_votes_on_it
         cluster.kill(victim)
         cluster.start(victim)
     else:
-        (member,) = rig.processes_in(cluster.pids[victim]).keys() - {cluster.pids[victim]}
+        (member,) = rig.processes_running("etcd", cluster.pids[victim])
         os.kill(member, signal.SIGKILL)
     rig.until(lambda: cluster.count_in_logs(f"promote the learner on {victim}") > promoted, "a new member")
     assert client.job().answer == work.expected.answer
@@ -92,7 +92,7 @@ def test_a_job_gets_past_each_member_that_is_frozen_while_its_node_runs(up, long
     cluster = up(3)
     client = cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
     for name in cluster.voters():
-        (member,) = rig.processes_in(cluster.pids[name]).keys() - {cluster.pids[name]}
+        (member,) = rig.processes_running("etcd", cluster.pids[name])
         os.kill(member, signal.SIGSTOP)
         assert all(cluster.status(client.id(), at=asked)["confirmed"] for asked in cluster.pids)
         os.kill(member, signal.SIGCONT)

@@ -41,7 +41,7 @@ pub fn keep_within(memory_bytes: u64) {
         mimalloc::option_set(PURGE_DELAY, KEEP_MILLISECONDS);
         let margin = (memory_bytes / 4).min(MARGIN_BYTES).max(memory_bytes / 8);
         let mut is_keeping = true;
-        while let Some(bytes) = resident_bytes() {
+        while let Some(bytes) = seamline_node::node_memory_bytes() {
             if is_keeping && bytes > memory_bytes - margin {
                 is_keeping = false;
                 stop_keeping();
@@ -94,27 +94,7 @@ pub fn give_back_if_idle() {
     }
 }
 
-/// Aborts the process as soon as it is seen to hold more than a limit, once there is one.
-pub fn abort_beyond(limit: fn() -> Option<u64>) {
-    std::thread::spawn(move || {
-        while let Some(bytes) = resident_bytes() {
-            match limit() {
-                Some(limit) if bytes > limit => std::process::abort(),
-                Some(limit) if bytes > limit / 4 => stop_keeping(),
-                _ => {}
-            }
-            std::thread::sleep(LOOK_EVERY);
-        }
-    });
-}
-
 fn stop_keeping() {
     mimalloc::option_set(PURGE_DELAY, 0);
     mimalloc::collect(true);
-}
-
-fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let amount = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(amount.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
 }

@@ -15,6 +15,7 @@ pub mod memory;
 mod mosaic;
 mod npy;
 mod output;
+pub mod pulse;
 mod scenes;
 mod size;
 

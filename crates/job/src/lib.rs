@@ -46,7 +46,9 @@ pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
     Window, read_graph_weights, read_weights,
 };
-pub use output::{Block, Canvas, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink};
+pub use output::{
+    Block, Canvas, Conditionals, Confidence, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink,
+};
 pub use seamline_raster::rects;
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};

@@ -122,8 +122,8 @@ impl Observer {
         let resources = ResourcesView {
             address: self.address.clone(),
             up_seconds: self.started.elapsed().as_secs_f64(),
-            cpu_seconds: machine::cpu_time().as_secs_f64(),
-            resident_bytes: machine::resident_memory_bytes(),
+            cpu_seconds: (machine::cpu_time() + crate::quarantine::children_cpu_time()).as_secs_f64(),
+            resident_bytes: crate::node_memory_bytes(),
         };
         Activity { resources, jobs: self.driver.look(|node| node.tile_progress()).await.unwrap_or_default() }
     }

@@ -5,6 +5,7 @@
 //! | Module | Purpose |
 //! |---|---|
 //! | `driver`, `pool`, `disk` | The loop around the state machine, and the threads and files that do what it asks |
+//! | `quarantine` | The child process in which a node of a cluster reads its users' input, and computes on it |
 //! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and etcd |
 //! | [`trust`] | Who is a node and who is a user |
 //! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
@@ -46,5 +47,5 @@ pub use disk::create_private_folder;
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
 pub use pool::{watch_idleness, watch_waiting};
-pub use quarantine::{allow_quarantine, serve_quarantine};
+pub use quarantine::{allow_quarantine, node_memory_bytes, serve_quarantine};
 pub use recent_log::RecentLog;

@@ -26,16 +26,38 @@ pub(crate) fn memory_for_jobs(memory_bytes: u64, own_bytes: u64) -> u64 {
 
 /// The most memory that this process has held.
 pub(crate) fn peak_memory_bytes() -> Option<u64> {
-    bytes_in_status("VmHWM:")
+    bytes_in_status("self", "VmHWM:")
 }
 
 /// The memory that this process holds now.
 pub(crate) fn resident_memory_bytes() -> Option<u64> {
-    bytes_in_status("VmRSS:")
+    bytes_in_status("self", "VmRSS:")
 }
 
-fn bytes_in_status(field: &str) -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+/// The memory that a process holds now, without files such as the program's code.
+pub(crate) fn private_memory_bytes(process: u32) -> Option<u64> {
+    bytes_in_status(&process.to_string(), "RssAnon:")
+}
+
+/// What a process or a thread does with the processors.
+#[derive(Clone, Copy)]
+pub(crate) struct Activity {
+    pub cpu_time: Duration,
+    /// It runs, or waits only for a processor.
+    pub is_runnable: bool,
+}
+
+/// That of the process or thread which has this folder under /proc. See proc_pid_stat(5).
+pub(crate) fn activity(folder: &str) -> Option<Activity> {
+    const TICK_MICROS: u64 = 10_000;
+    let stat = std::fs::read_to_string(format!("/proc/{folder}/stat")).ok()?;
+    let fields: Vec<&str> = stat.rsplit_once(')')?.1.split_whitespace().collect();
+    let time = |field: usize| Some(TICK_MICROS * fields.get(field)?.parse::<u64>().ok()?);
+    Some(Activity { cpu_time: Duration::from_micros(time(11)? + time(12)?), is_runnable: fields[0] == "R" })
+}
+
+fn bytes_in_status(process: &str, field: &str) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
     let amount = status.lines().find_map(|line| line.strip_prefix(field))?;
     Some(amount.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
 }

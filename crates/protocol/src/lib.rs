@@ -84,7 +84,7 @@ pub use api::*;
 pub use codec::{DISK_VERSION, WIRE_VERSION};
 #[cfg(feature = "planted-bugs")]
 pub use compute::replay_check::check_replay;
-pub use compute::task::{Finished, Suspect, Task, panic_message};
+pub use compute::task::{Finished, Task, panic_message};
 pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY};
 pub use job::result::{RESCUED_SHARD, shards_with_reports};
 pub use log::audit::{Holding, audit, audit_decisions, audit_mirror};

@@ -29,7 +29,7 @@ pub enum Venom {
     PanicInAdvance,
     /// In any round.
     PanicInPartialSums,
-    /// It kills the process that runs it.
+    /// It kills the process that runs it, which is a child of the node's.
     Abort,
 }
 
@@ -139,7 +139,6 @@ impl Source {
 pub struct Mount {
     broken: AtomicBool,
     spent: AtomicU64,
-    aborted: AtomicBool,
 }
 
 impl Mount {
@@ -151,11 +150,6 @@ impl Mount {
     /// The cost of what the machine has computed since the last call.
     pub fn take_spent(&self) -> Micros {
         self.spent.swap(0, Relaxed)
-    }
-
-    /// Whether a tile has killed its process since the last call.
-    pub fn take_aborted(&self) -> bool {
-        self.aborted.swap(false, Relaxed)
     }
 
     /// The program that a node on this machine gets.
@@ -191,8 +185,7 @@ impl seamline_model::Wrapper for Opened {
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         assert!(!self.source.bites(Venom::PanicInAdvance, turn.tile, turn.round), "planted poison");
         if self.source.bites(Venom::Abort, turn.tile, turn.round) {
-            // The error is what a node learns from a child. If the tile was run openly, there is no node to learn it.
-            self.mount.aborted.store(true, Relaxed);
+            // This is what a node learns of the death.
             return Err(InputError::Invalid(format!("tile {} kills the process that runs it", turn.tile.0)));
         }
         let Some(mut step) = self.source.program.advance(turn)? else { return Ok(None) };

@@ -62,7 +62,7 @@ pub enum Command {
         /// The shell that is to read it
         shell: clap_complete::Shell,
     },
-    /// Run suspect tiles for a node, which starts this by itself
+    /// Read input and run tiles for a node, which starts this by itself
     #[command(hide = true)]
     Quarantine,
 }

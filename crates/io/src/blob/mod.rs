@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use seamline_model::InputError;
 
-use crate::access;
+use crate::{access, pulse};
 use cache::Runs;
 use writes::Watch;
 
@@ -118,6 +118,7 @@ impl Blob for OpenFile {
     }
 
     fn read_at(&self, offset: u64, into: &mut [u8]) -> Result<(), InputError> {
+        pulse::beat();
         self.file.read_exact_at(into, offset).or_else(|error| {
             self.check_unchanged()?;
             Err(unreadable(&self.name, &error))

@@ -14,9 +14,9 @@ use std::sync::Arc;
 
 use seamline_model::math::Floats;
 use seamline_model::{Grid, InputError, Isa, Label, Patch, Rect};
-use seamline_raster::{NO_CLASS, rects, z_order};
+use seamline_raster::{NO_CLASS, cache, rects, z_order};
 
-use crate::About;
+use crate::{About, Blobs, Spec};
 
 /// A sum over the labels is made of this many partial sums, in the same order on every processor.
 const LANES: usize = 16;
@@ -36,9 +36,19 @@ const DROPPED_BITS: u32 = 12;
 /// If a label leads all others by so many bits, then even 255 of those leave a confidence that rounds to 1.
 const CERTAIN_BITS: f32 = 22.0;
 
+/// Tells how sure a labeling is. [`Conditionals`] does, in this process or in another.
+pub trait Confidence: Send + Sync {
+    /// The memory that reading the model takes on each thread.
+    fn reading_bytes(&self) -> u64;
+
+    /// The confidence in each pixel of `rect`. The labels are those of `reach`, which holds its neighbours too.
+    fn of_labels(&self, rect: Rect, labels: &[Label], reach: Rect) -> Result<Vec<f32>, InputError>;
+}
+
 /// The conditional distributions of a grid's pixels.
-pub(super) struct Conditionals {
+pub struct Conditionals {
     grid: Arc<dyn Grid>,
+    reading_bytes: u64,
     classes: usize,
     /// The bits (nats / ln 2) in one step of the grid's scores.
     step: f32,
@@ -67,27 +77,12 @@ struct Pixel<'a> {
     edges: [(u32, Label); 4],
 }
 
-impl Conditionals {
-    pub fn new(grid: Arc<dyn Grid>, model: &About) -> Result<Conditionals, InputError> {
-        let classes = grid.shape().labels;
-        let tables: Option<[Vec<f32>; 2]> = grid.penalty().map(|table| {
-            let transposed = (0..table.len()).map(|i| table[i % classes * classes + i / classes] as f32);
-            [table.iter().map(|&penalty| penalty as f32).collect(), transposed.collect()]
-        });
-        let margin = |own: usize| {
-            let rows = tables.iter().flatten().map(|table: &Vec<f32>| &table[own * classes..][..classes]);
-            let extras =
-                rows.flat_map(|row| (0..classes).filter(|&other| other != own).map(|other| row[other] - row[own]));
-            extras.reduce(f32::min).unwrap_or(1.0)
-        };
-        let margins = (0..classes).map(margin).collect();
-        let step = std::f32::consts::LOG2_E / (1u64 << model.fraction_bits.unwrap_or(0)) as f32;
-        let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
-        Ok(Conditionals { grid, classes, step, hole, tables, margins, isa: seamline_io::chosen_isa()? })
+impl Confidence for Conditionals {
+    fn reading_bytes(&self) -> u64 {
+        self.reading_bytes
     }
 
-    /// The confidence in each pixel of `rect`. The labels are those of `reach`, which holds its neighbours too.
-    pub fn of_labels(&self, rect: Rect, labels: &[Label], reach: Rect) -> Result<Vec<f32>, InputError> {
+    fn of_labels(&self, rect: Rect, labels: &[Label], reach: Rect) -> Result<Vec<f32>, InputError> {
         let labeling = Labeling { labels, rect: reach };
         let mut squares: Vec<_> = rects::parts(rect, SQUARE, SQUARE).collect();
         squares.sort_by_key(|square| z_order(square.top, square.left));
@@ -106,6 +101,48 @@ impl Conditionals {
         }
         seamline_learn::forget_blocks();
         Ok(confidence)
+    }
+}
+
+impl Conditionals {
+    /// Opens a job's model.
+    pub fn open(spec: &Spec, blobs: Arc<dyn Blobs>) -> Result<Conditionals, InputError> {
+        let model = spec.source.about();
+        let (opened, reading_bytes) = spec.open(blobs)?;
+        let grid = opened.grid().ok_or_else(|| InputError::Invalid(format!("{} is not a grid", model.name)))?;
+        Ok(Conditionals { reading_bytes, ..Conditionals::new(grid.clone(), &model)? })
+    }
+
+    /// Lets one more thread keep the blocks that it reads, for as long as this is held.
+    pub fn reader(&self) -> cache::Reader {
+        cache::Reader::new(self.reading_bytes)
+    }
+
+    fn new(grid: Arc<dyn Grid>, model: &About) -> Result<Conditionals, InputError> {
+        let classes = grid.shape().labels;
+        let tables: Option<[Vec<f32>; 2]> = grid.penalty().map(|table| {
+            let transposed = (0..table.len()).map(|i| table[i % classes * classes + i / classes] as f32);
+            [table.iter().map(|&penalty| penalty as f32).collect(), transposed.collect()]
+        });
+        let margin = |own: usize| {
+            let rows = tables.iter().flatten().map(|table: &Vec<f32>| &table[own * classes..][..classes]);
+            let extras =
+                rows.flat_map(|row| (0..classes).filter(|&other| other != own).map(|other| row[other] - row[own]));
+            extras.reduce(f32::min).unwrap_or(1.0)
+        };
+        let margins = (0..classes).map(margin).collect();
+        let step = std::f32::consts::LOG2_E / (1u64 << model.fraction_bits.unwrap_or(0)) as f32;
+        let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
+        Ok(Conditionals {
+            grid,
+            reading_bytes: 0,
+            classes,
+            step,
+            hole,
+            tables,
+            margins,
+            isa: seamline_io::chosen_isa()?,
+        })
     }
 
     #[inline(always)]

@@ -1,15 +1,13 @@
 //! From the outputs of some tiles to the compressed blocks of one piece of a raster.
 
-use std::sync::Arc;
-
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
 use seamline_raster::{Attempt, Block, Content, Encoder, Output, PieceWriter, cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
-use super::confidence::Conditionals;
+use super::confidence::Confidence;
 use super::{Layer, garbled};
-use crate::{About, Blobs, Spec, Task};
+use crate::{About, Spec, Task};
 
 /// For the confidence of labels, those of a square of this side are gathered, and of a pixel more all round.
 const SQUARE: usize = 1024;
@@ -36,7 +34,7 @@ pub struct Painter {
     model: About,
     tiling: Tiling,
     /// The model, if the pieces are of the confidence in a labeling.
-    conditionals: Option<Conditionals>,
+    conditionals: Option<Box<dyn Confidence>>,
     reading_bytes: u64,
 }
 
@@ -75,18 +73,17 @@ impl Piece {
 }
 
 impl Painter {
-    /// For a job's own result, or for its confidence. Only the confidence in a labeling opens the model.
-    pub fn new(spec: &Spec, is_confidence: bool, blobs: Arc<dyn Blobs>) -> Result<Painter, InputError> {
+    /// For a job's own result, or for its confidence. Only the confidence in a labeling has to `open` the model.
+    pub fn new(
+        spec: &Spec,
+        is_confidence: bool,
+        open: impl FnOnce() -> Result<Box<dyn Confidence>, InputError>,
+    ) -> Result<Painter, InputError> {
         let model = spec.source.about();
         let no_grid = || InputError::Invalid(format!("{} is not a grid, so it has no rasters", model.name));
         let tiling = spec.task.tiling(&model).ok_or_else(no_grid)?;
-        let mut conditionals = None;
-        let mut reading_bytes = 0;
-        if is_confidence && matches!(spec.task, Task::LabelGrid(_)) {
-            let (opened, bytes) = spec.open(blobs)?;
-            conditionals = Some(Conditionals::new(opened.grid().ok_or_else(no_grid)?.clone(), &model)?);
-            reading_bytes = bytes;
-        }
+        let conditionals = (is_confidence && matches!(spec.task, Task::LabelGrid(_))).then(open).transpose()?;
+        let reading_bytes = conditionals.as_ref().map_or(0, |conditionals| conditionals.reading_bytes());
         Ok(Painter { task: spec.task.clone(), model, tiling, conditionals, reading_bytes })
     }
 
@@ -182,7 +179,7 @@ impl Canvas<'_> {
         if let Task::LabelGrid(_) = task {
             let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
             return match conditionals {
-                Some(conditionals) => self.gather(conditionals, rect, &labels, emit),
+                Some(conditionals) => self.gather(&**conditionals, rect, &labels, emit),
                 None => self.encode(rect, &labels, emit),
             };
         }
@@ -198,7 +195,7 @@ impl Canvas<'_> {
     /// Keeps a tile's labels. Once a square and its rim are complete, their confidence is encoded.
     fn gather<E: From<OutputError> + From<InputError>>(
         &mut self,
-        conditionals: &Conditionals,
+        conditionals: &dyn Confidence,
         tile: Rect,
         labels: &[u8],
         emit: &mut impl FnMut(Block) -> Result<(), E>,

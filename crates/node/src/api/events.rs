@@ -48,6 +48,8 @@ pub(crate) struct Narrator {
     /// Whether the job is done, and its last event waits for its output.
     is_publishing: bool,
     percent_published: u8,
+    /// As of the leader's last answer.
+    publisher_waits_for: Option<String>,
     /// Why publishing is paused, as the reader was last told in this stream.
     publishing_pause: Option<String>,
     /// The state that the reader was last told of in this stream.
@@ -64,6 +66,7 @@ impl Narrator {
             paused,
             is_publishing: false,
             percent_published: 0,
+            publisher_waits_for: None,
             publishing_pause: None,
             told: None,
             recovered_at: None,
@@ -76,7 +79,11 @@ impl Narrator {
     }
 
     /// Never empty, so that a reader can tell a quiet job from a frozen node.
-    pub fn tell(&mut self, Update { reports, recomputed, status, cursor }: Update) -> Vec<Value> {
+    pub fn tell(&mut self, Update { reports, recomputed, mut status, cursor }: Update) -> Vec<Value> {
+        let standstill = status.waits_for.clone().filter(|_| status.state == JobState::Running);
+        if let Some(reason) = &standstill {
+            status.state = JobState::Paused(reason.clone());
+        }
         let mut events = Vec::new();
         // Whether publishing has resumed is for `tell_publication` to say.
         let is_publishing = matches!(status.state, JobState::Done(_))
@@ -102,6 +109,9 @@ impl Narrator {
         let is_news = self.told.as_ref() != Some(&status.state);
         events.push(match &status.state {
             JobState::Queued(reason) if is_news => json!({"event": "queued", "reason": reason}),
+            JobState::Paused(reason) if is_news && standstill.is_some() => {
+                json!({"event": "paused", "reason": reason, "standstill": true})
+            }
             JobState::Paused(reason) if is_news => json!({"event": "paused", "reason": reason}),
             JobState::Done(_) => self.tell_ending(&status),
             JobState::Cancelled => json!({"event": "cancelled"}),
@@ -127,7 +137,10 @@ impl Narrator {
             Some(status) => self.tell_ending(status),
             None => publishing(self.percent_published),
         };
-        let pause = stranded.filter(|_| self.is_publishing);
+        if let Some(status) = status {
+            self.publisher_waits_for.clone_from(&status.waits_for);
+        }
+        let pause = stranded.or(self.publisher_waits_for.clone()).filter(|_| self.is_publishing);
         let mut events = Vec::new();
         match &pause {
             Some(reason) if self.publishing_pause != pause => events.push(json!({"event": "paused", "reason": reason})),

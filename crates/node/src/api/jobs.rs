@@ -109,7 +109,7 @@ pub enum State {
     Queued,
     /// It runs.
     Running,
-    /// It cannot go on, and will resume by itself.
+    /// It cannot go on, or has long made no progress. It will resume by itself.
     Paused,
     /// It has its answer, and the cluster is writing that to the job's output.
     Publishing,
@@ -230,11 +230,14 @@ impl From<JobStatus> for JobView {
     fn from(status: JobStatus) -> JobView {
         let (state, reason) = match &status.state {
             JobState::Queued(reason) => (State::Queued, Some(reason.clone())),
+            JobState::Running if status.waits_for.is_some() => (State::Paused, status.waits_for.clone()),
             JobState::Running => (State::Running, None),
             JobState::Paused(reason) => (State::Paused, Some(reason.clone())),
             JobState::Done(_) => match publication(&status) {
                 None | Some(Publication::Published(_)) => (State::Done, None),
-                Some(Publication::Pending(_) | Publication::Abandoning(_)) => (State::Publishing, None),
+                Some(Publication::Pending(_) | Publication::Abandoning(_)) => {
+                    (State::Publishing, status.waits_for.clone())
+                }
                 Some(Publication::Abandoned(None)) => (State::Cancelled, None),
                 Some(Publication::Abandoned(Some(why))) => (State::Failed, Some(unpublished(why))),
             },

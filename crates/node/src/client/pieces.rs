@@ -1,10 +1,11 @@
 //! Deals the pieces of a result to all the threads of all the nodes, and stores the blocks that they send back.
 //!
 //! A piece comes out the same whoever paints it, so it does no harm to ask twice. The piece of a node that has died or
-//! frozen goes to another, and a node that cannot read the model is not asked again.
+//! frozen goes to another, as does one of which nothing is heard. A node that cannot read the model is not asked again.
 
+use std::cell::Cell;
 use std::collections::{HashSet, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{FutureExt, LocalBoxFuture};
 use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
@@ -13,17 +14,21 @@ use seamline_io::OutputError;
 use seamline_job::{Draft, Piece};
 use seamline_model::Round;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Place;
 use super::nodes::{broken, send};
-use super::remote::{RETRY_AFTER_MAX, Remote, UNAVAILABLE_MAX};
+use super::remote::{EXPLAIN_AFTER, RETRY_AFTER_MAX, Remote, UNAVAILABLE_MAX};
 use crate::api::{Error, JobId};
 use crate::machine;
 use crate::painting::Painted;
 
 /// The most pieces that are painted at a time. Each may have a block of 4 MiB on its way to this process.
 const WORKERS_MAX: usize = 256;
+
+/// A node that says nothing of its piece for this long may have a disk that hangs. The time doubles whenever all nodes
+/// have been tried, so that a piece which is merely slow is finished in the end.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 
 /// One thread of one node.
 struct Worker {
@@ -48,6 +53,8 @@ impl From<Error> for Failure {
 enum News {
     /// A worker is back with its piece, and says whether it has stored that.
     Returned(Worker, Piece, Result<bool, Failure>),
+    /// Nothing has been heard of a piece for too long.
+    Silent(Worker, Piece),
     /// A worker whose node was in trouble may be tried again.
     Rested(Worker),
 }
@@ -62,13 +69,24 @@ pub(super) struct Dealer<'a> {
     unable: HashSet<String>,
     last_complaint: Option<Error>,
     last_progress: Instant,
+    silence_max: Duration,
 }
 
 impl<'a> Dealer<'a> {
     pub fn new(place: &'a Place, draft: &'a Draft, job: JobId, round: Round) -> Dealer<'a> {
         let waiting = draft.pieces().into();
         let last_progress = Instant::now();
-        Dealer { place, draft, job, round, waiting, unable: HashSet::new(), last_complaint: None, last_progress }
+        Dealer {
+            place,
+            draft,
+            job,
+            round,
+            waiting,
+            unable: HashSet::new(),
+            last_complaint: None,
+            last_progress,
+            silence_max: SILENCE_MAX,
+        }
     }
 
     /// Has every piece written, and tells `progress` which part of them is. Gives the number that nodes have stored.
@@ -102,6 +120,7 @@ impl<'a> Dealer<'a> {
     async fn employ(&mut self, mut idle: VecDeque<Worker>, count: &mut impl FnMut(bool)) -> Result<(), Failure> {
         let mut expected: FuturesUnordered<LocalBoxFuture<'a, News>> = FuturesUnordered::new();
         let mut at_work = 0;
+        let mut was_any_silent = false;
         loop {
             while !self.waiting.is_empty()
                 && let Some(worker) = idle.pop_front()
@@ -111,10 +130,21 @@ impl<'a> Dealer<'a> {
                 at_work += 1;
             }
             if at_work == 0 {
+                if was_any_silent {
+                    self.silence_max *= 2;
+                }
                 return Ok(());
             }
             let (worker, piece, outcome) = match expected.next().await.expect("some are at work") {
                 News::Returned(worker, piece, outcome) => (worker, piece, outcome),
+                News::Silent(worker, piece) => {
+                    self.explain(format!("{} has said nothing of its piece for a long time", worker.node));
+                    idle.retain(|other| other.node != worker.node);
+                    self.waiting.push_front(piece);
+                    at_work -= 1;
+                    was_any_silent = true;
+                    continue;
+                }
                 News::Rested(worker) => {
                     idle.push_back(worker);
                     continue;
@@ -151,11 +181,24 @@ impl<'a> Dealer<'a> {
             Place::Alone(..) => false,
             Place::Cluster(remote) => remote.is_patient || self.last_progress.elapsed() < UNAVAILABLE_MAX,
         };
-        if is_patient && matches!(error, Error::Unavailable(_)) { Ok(()) } else { Err(Failure::Cluster(error)) }
+        match error {
+            Error::Unavailable(why) if is_patient => self.explain(why),
+            error => return Err(Failure::Cluster(error)),
+        }
+        Ok(())
+    }
+
+    /// Tells the user why no piece is coming, if none has for a while.
+    fn explain(&self, why: String) {
+        if let Place::Cluster(remote) = self.place
+            && self.last_progress.elapsed() > EXPLAIN_AFTER
+        {
+            remote.explain_once(why);
+        }
     }
 
     fn assign(&self, worker: Worker, piece: Piece) -> LocalBoxFuture<'a, News> {
-        let Dealer { place, draft, job, round, .. } = *self;
+        let Dealer { place, draft, job, round, silence_max, .. } = *self;
         Box::pin(async move {
             let mut asked = piece.clone();
             asked.store_if_possible &= worker.stores;
@@ -166,12 +209,26 @@ impl<'a> Dealer<'a> {
                 },
                 Place::Cluster(remote) => {
                     let words = stream::once(remote.paint(&worker.node, job, round, asked)).try_flatten();
-                    receive(draft, &piece, words).await
+                    let is_silent = Cell::new(false);
+                    let outcome = receive(draft, &piece, until_silent(words, silence_max, &is_silent)).await;
+                    if is_silent.get() {
+                        return News::Silent(worker, piece);
+                    }
+                    outcome
                 }
             };
             News::Returned(worker, piece, outcome)
         })
     }
+}
+
+/// A stream that ends early, and says so in `is_silent`, if it has to wait too long for an item.
+fn until_silent<T>(items: impl Stream<Item = T>, limit: Duration, is_silent: &Cell<bool>) -> impl Stream<Item = T> {
+    stream::unfold(Box::pin(items), move |mut items| async move {
+        let next = timeout(limit, items.next()).await;
+        is_silent.set(next.is_err());
+        Some((next.ok()??, items))
+    })
 }
 
 /// Listens to a painter, stores what it sends, and says whether it has stored the piece by itself.

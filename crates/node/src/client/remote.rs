@@ -34,7 +34,7 @@ pub(super) const UNAVAILABLE_MAX: Duration = Duration::from_secs(60);
 const UNCONFIRMED_MAX: Duration = Duration::from_secs(12);
 
 /// How long a request waits before the user is told why, and before any further reason is passed on.
-const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
+pub(super) const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a node has to say whether it can read a model. One that is late is left to find out when the job runs.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -99,7 +99,7 @@ impl Remote {
         }
     }
 
-    fn explain_once(&self, why: String) {
+    pub(super) fn explain_once(&self, why: String) {
         let (reasons, last) = &mut *self.explained.borrow_mut();
         if !reasons.contains(&why) && last.is_none_or(|last| last.elapsed() > EXPLAIN_AFTER) {
             (self.explain)(&why);

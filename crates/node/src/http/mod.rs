@@ -113,7 +113,7 @@ impl Host {
             received_bytes: self.traffic.received_bytes.load(Relaxed),
             queued_bytes: self.links.queued_bytes() as u64,
             dropped_packets: self.traffic.dropped_packets.load(Relaxed),
-            peak_memory_bytes: crate::machine::peak_memory_bytes(),
+            peak_memory_bytes: crate::quarantine::peak_memory_bytes(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The live page: its files, which hold nothing of the cluster's and so need no token, and the map that it shows.
 
 use std::num::NonZero;
+use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
 use axum::http::header;
@@ -18,6 +19,7 @@ use super::openapi::Binary;
 use super::results::{Decoder, garbled};
 use crate::activity::{ProgressView, ResourcesView};
 use crate::api::{Error, JobId};
+use crate::quarantine::Subject;
 use crate::service::Service;
 
 /// The page shows names that users chose, so nothing may run but its own files.
@@ -138,10 +140,17 @@ pub(super) async fn guide(
     Query(WantedOfGuide { top, left, step }): Query<WantedOfGuide>,
 ) -> Result<impl IntoResponse, Error> {
     let best = service.best(job).await?;
-    let backdrop = backdrop(&service, job).await?;
-    let backdrop = backdrop.ok_or_else(|| Error::NotFound(format!("job {job} has no guide that the nodes read")))?;
+    if backdrop(&service, job).await?.is_none() {
+        return Err(Error::NotFound(format!("job {job} has no guide that the nodes read")));
+    }
+    let subject = Subject::new(service.best_as_saved(job).await?.spec, Arc::new(service.driver.clone()));
     let decoder = Decoder::wait(&service, job, best.round, &best).await;
-    let picture = decoder.run(move |_| Ok(backdrop.paint([top, left], step)?)).await?;
+    let turn = decoder.clone();
+    let paint = move |subject: &Arc<Subject>| {
+        let _turn = turn;
+        Ok(subject.backdrop([top, left], step)?)
+    };
+    let picture = subject.attend(paint).await?;
     decoder.answer(picture).await
 }
 

@@ -10,7 +10,6 @@ use seamline_model::{InputError, OwnedTurn, Program, Record, Round, Step, TileId
 
 use super::loan::{Loan, Repayment};
 use super::shard::{self, Activity, Index, Layout, LogState, Restored, Tile};
-use crate::api::JobId;
 use crate::job::entry::Entry;
 use crate::job::plan::{Plan, Shard};
 
@@ -19,17 +18,7 @@ pub struct Task {
     pub(crate) id: u64,
     pub(crate) program: Arc<dyn Program>,
     pub(crate) work: Work,
-    pub(crate) suspect: Option<Suspect>,
     pub(crate) cache_bytes: u64,
-}
-
-/// The job of a task whose tiles may have killed the node that last ran them.
-#[derive(Clone, Debug)]
-pub struct Suspect {
-    /// The job.
-    pub job: JobId,
-    /// Its [spec](crate::Submission::spec), from which another process can make its program.
-    pub spec: Bytes,
 }
 
 /// The result of a [`Task`].
@@ -84,14 +73,6 @@ impl Task {
             Work::Advance { loan, awake_max, .. } => loan.tiles.len().min(*awake_max),
             Work::Retry(..) | Work::Restore { .. } | Work::Seal { .. } => 0,
         }
-    }
-
-    /// If the task is suspect, has `isolate` make a program that is safe to run it with, whatever its tiles do.
-    pub fn isolated(mut self, isolate: impl FnOnce(Suspect, Arc<dyn Program>) -> Arc<dyn Program>) -> Task {
-        if let Some(suspect) = self.suspect.take() {
-            self.program = isolate(suspect, self.program);
-        }
-        self
     }
 
     /// Does the work. It blocks only where the program reads its model.

@@ -21,9 +21,6 @@ pub struct Slot {
     pub replicas: Vec<Place>,
     /// No copy reaches the last saved round, so the runner must make the log again.
     pub lost: bool,
-    /// A node has died while it may have been running the rounds before this one, and a tile may have been the cause.
-    /// So those rounds are [run where they can do no harm](crate::Task::isolated).
-    pub suspect_until: Round,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +40,8 @@ pub struct Standing {
     pub retired: bool,
     /// The thousandths of the frontier round that are done.
     pub progress: u16,
+    /// See [`JobStatus::waits_for`](crate::JobStatus::waits_for).
+    pub waits_for: Option<String>,
 }
 
 /// The part of the way to the first report that round 0, which has none, is taken to be.

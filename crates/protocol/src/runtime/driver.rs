@@ -37,6 +37,8 @@ pub enum Input {
     Identity(ClusterIdentity),
     /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
     Salvaged(Vec<(String, Bytes)>),
+    /// What the driver waits for, if it has long got no further with an [output](crate::Node::unpublished).
+    PublisherWaits(JobId, Option<String>),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
 }
@@ -57,6 +59,8 @@ pub enum Output {
     Reply(u64, Reply),
     /// Make the program of a job from its [spec](crate::Submission::spec), and answer with [`Input::Opened`].
     Open(JobId, Bytes),
+    /// The job's program is no longer needed. Its tasks that are out may be cut short, and an opening needs no answer.
+    Close(JobId),
     /// Call [`Task::run`] on another thread. No more tasks are out at once than the node has threads.
     Run(Task),
     /// Do this on the node's disk, after all earlier operations, and answer with [`Input::Disk`].

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use seamline_model::{Program, Round};
 
 use super::run::Run;
-use super::runner::{NextStep, Runner};
+use super::runner::NextStep;
 use super::spilling::Move;
 use super::{Owner, RunningTask, Worker};
 use crate::api::{JobId, Profile};
-use crate::compute::task::{Suspect, Task, Work};
+use crate::compute::task::{Task, Work};
 use crate::job::plan::{Plan, ShardId, job_memory, queue_bytes};
 use crate::runtime::context::Context;
 use crate::runtime::driver::Output;
@@ -157,12 +157,8 @@ impl Worker {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
         let task = RunningTask { of, owner, started: cx.now, is_replay };
-        let is_suspect = |run: &&Run| run.id == of.run && run.runner(of.shard).is_some_and(Runner::is_suspect);
-        // Every node may come to repeat the same turn, so a poison tile must not get at them in this way.
-        let suspect = task.retried_job().or(self.runs.get(&of.run.job).filter(is_suspect).map(|run| &run.header));
-        let suspect = suspect.map(|header| Suspect { job: of.run.job, spec: header.submission.spec.clone() });
         self.tasks.insert(id, task);
-        cx.outputs.push_back(Output::Run(Task { id, program, work, suspect, cache_bytes: self.cache_bytes }));
+        cx.outputs.push_back(Output::Run(Task { id, program, work, cache_bytes: self.cache_bytes }));
     }
 }
 

@@ -99,8 +99,6 @@ pub enum Deed {
     Answered,
     /// With its last task, half of a job's tiles have used new weights.
     Halfway,
-    /// It has run a tile that kills its process.
-    Aborted,
 }
 
 #[allow(clippy::large_enum_variant, reason = "the agenda boxes every event")]

@@ -24,16 +24,9 @@ impl<A> Cluster<A> {
                 let delay = self.dice.scale(100..=20 * MILLI);
                 self.schedule(host, now + delay, Local::Input(opened));
             }
+            Output::Close(_) => {}
             Output::Run(task) => {
-                let mut is_isolated = false;
-                let task = task.isolated(|_, program| {
-                    is_isolated = true;
-                    program
-                });
                 let finished = task.run();
-                if self.hosts[host].mount.take_aborted() && !is_isolated {
-                    return self.notices.push_back(Notice::Did(host, Deed::Aborted));
-                }
                 if self.sources.values().any(|source| source.take_halfway()) {
                     self.notices.push_back(Notice::Did(host, Deed::Halfway));
                 }

@@ -36,30 +36,17 @@ fn a_tile_that_panics_is_named_and_no_node_dies() -> Result<(), Violation> {
     Ok(())
 }
 
-/// Its runner dies of it, and so may one node that had borrowed it. Some of these tiles are the leader's.
+/// Some of these tiles are the leader's.
 #[test]
-fn a_tile_that_kills_its_process_is_named_after_two_deaths_at_most() -> Result<(), Violation> {
+fn a_tile_that_kills_its_process_is_named() -> Result<(), Violation> {
     for (tile, round) in (0..60).step_by(6).zip([0, 1, 9].into_iter().cycle()) {
         let mut world = poisoned(Venom::Abort, tile, round);
         // The others have time to borrow this one's tiles.
         world.cluster.hosts[3].hardware.slowness_percent = 500;
-        assert!((1..=2).contains(&deaths_until_named(&mut world, tile)?));
+        assert_eq!(deaths_until_named(&mut world, tile)?, 0);
         world.conclude()?;
     }
     Ok(())
-}
-
-/// No node is left that remembers who ran what.
-#[test]
-fn a_tile_that_kills_its_process_is_not_run_openly_again_after_a_power_cut() -> Result<(), Violation> {
-    let mut world = poisoned(Venom::Abort, 41, 5);
-    world.run_until(|world| world.cluster.hosts.iter().any(|host| host.process.is_none()))?;
-    for host in 0..7 {
-        world.cut_power(host, SECOND)?;
-    }
-    world.calm();
-    assert_eq!(deaths_until_named(&mut world, 41)?, 0);
-    world.conclude()
 }
 
 /// One tile takes so long that its node is killed in the middle of it, eight times in a row.

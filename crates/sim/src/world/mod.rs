@@ -304,10 +304,6 @@ impl World {
                 (0..self.known.len()).try_for_each(|job| self.check_durable(job))?;
             }
             Deed::Halfway => self.cut_power_halfway(host)?,
-            Deed::Aborted => {
-                self.cluster.tell(format_args!("n{host} is killed by a tile"));
-                self.cluster.kill(host);
-            }
             Deed::Reconfigured => self.cut_power_in_a_change()?,
             Deed::Sent | Deed::Proposed | Deed::Answered => {}
         }

@@ -83,9 +83,7 @@ pub struct Runner {
     /// The round being worked on.
     pub next: Round,
     pub tasks: u32,
-    /// See [`Slot::suspect_until`](crate::job::view::Slot::suspect_until).
-    suspect_until: Round,
-    /// A loan of this round was never repaid. Its tiles may have killed their borrower, and get no other.
+    /// A loan of this round was never repaid. Its tiles may be slow to read or to solve, and get no other borrower.
     defaulted: Option<Round>,
 
     layout: Option<Arc<Layout>>,
@@ -115,7 +113,6 @@ impl Runner {
             stage: Stage::Waiting,
             next: 0,
             tasks: 0,
-            suspect_until: world.view.slot(id).map_or(0, |slot| slot.suspect_until),
             defaulted: None,
             layout: None,
             tiles: SpillableTiles::default(),
@@ -159,18 +156,12 @@ impl Runner {
         world.view.slot(self.id).is_some_and(|slot| slot.lost)
     }
 
-    /// Whether the round being worked on may have killed an earlier runner.
-    pub fn is_suspect(&self) -> bool {
-        self.next < self.suspect_until
-    }
-
     pub fn may_lend(&self) -> bool {
-        self.tiles.is_here() && !self.is_suspect() && self.defaulted != Some(self.next)
+        self.tiles.is_here() && self.defaulted != Some(self.next)
     }
 
     /// Follows a change in the job's frontier, or in its *slots*, which say who runs and who keeps each shard.
     pub fn reconcile(&mut self, cx: &mut Context, world: &World) {
-        self.suspect_until = world.view.slot(self.id).map_or(0, |slot| slot.suspect_until);
         if self.layout.is_none() {
             return self.load(cx, world, false);
         }

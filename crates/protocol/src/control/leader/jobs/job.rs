@@ -13,6 +13,7 @@ use std::time::Duration;
 use seamline_model::{Decision, InputError, Round};
 
 use super::copies::{Copies, KnownCopy};
+use super::standstill::Standstill;
 use super::sums::Totals;
 use crate::api::{Claim, JobId, JobState, Recomputed};
 use crate::control::leader::nodes::Board;
@@ -65,8 +66,6 @@ pub struct Job {
     pub pins: BTreeMap<Round, Duration>,
     /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
-    /// An earlier leader took it, and may have started it.
-    pub is_inherited: bool,
     /// When it last ran, or was being fetched.
     pub last_active: Duration,
     /// When it was last given runners, having had none.
@@ -77,6 +76,9 @@ pub struct Job {
     /// The job for which it was paused.
     pub yielded_to: Option<JobId>,
     pub progress: u16,
+    pub standstill: Standstill,
+    /// What the leader's driver waits for, if it has long got no further with the job's output.
+    pub publisher_waits_for: Option<String>,
     pub wire_bytes: u64,
 }
 
@@ -97,13 +99,14 @@ impl Job {
             stuck: None,
             pins: BTreeMap::new(),
             retired: false,
-            is_inherited: false,
             last_active: cx.now,
             running_since: cx.now,
             spares_leader: false,
             hold: Hold::None,
             yielded_to: None,
             progress: 0,
+            standstill: Standstill::default(),
+            publisher_waits_for: None,
             wire_bytes: 0,
         }
     }
@@ -146,11 +149,6 @@ impl Job {
         if !ledger.is_rewound() && self.frontier != ledger.len() {
             (self.frontier, self.progress) = (ledger.len(), 0);
         }
-    }
-
-    /// The first round that no runner can have begun.
-    pub fn horizon(&self) -> Round {
-        self.committed.len().saturating_add(self.plan().map_or(0, |plan| plan.window))
     }
 
     /// Drops what only a job with logs needs.
@@ -279,6 +277,15 @@ impl Job {
 
             retired: self.retired,
             progress: self.progress,
+            waits_for: self.waits_for().cloned(),
+        }
+    }
+
+    fn waits_for(&self) -> Option<&String> {
+        if self.committed.has_ended() {
+            self.publisher_waits_for.as_ref().filter(|_| self.committed.is_publishing())
+        } else {
+            self.standstill.reason(self.frontier)
         }
     }
 }

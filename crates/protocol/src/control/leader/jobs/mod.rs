@@ -7,6 +7,7 @@ mod copies;
 mod deciding;
 mod job;
 mod loss;
+mod standstill;
 mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -100,7 +101,6 @@ impl Jobs {
             if ledger.version().adds_to(&job.draft.version()) {
                 let all = ledger.since(&Version::default());
                 job.draft = ledger;
-                job.is_inherited = true;
                 self.note_commit(&all);
             }
         }

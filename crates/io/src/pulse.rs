@@ -1,0 +1,53 @@
+//! Signs that some work is still reading its input. They tell a slow disk or server from one that hangs.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+thread_local! {
+    static CURRENT: RefCell<Option<Pulse>> = const { RefCell::new(None) };
+}
+
+/// The signs of one piece of work, on any number of threads.
+#[derive(Clone, Default)]
+pub struct Pulse(Arc<Signs>);
+
+#[derive(Default)]
+struct Signs {
+    has_beaten: AtomicBool,
+    excused_threads: AtomicUsize,
+}
+
+impl Pulse {
+    /// That of the work on this thread, for any threads that help with it.
+    pub fn current() -> Pulse {
+        CURRENT.with_borrow(Clone::clone).unwrap_or_default()
+    }
+
+    /// Does some work whose [beats](beat) go to this pulse.
+    pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
+        let outer = CURRENT.replace(Some(self.clone()));
+        let outcome = work();
+        CURRENT.set(outer);
+        outcome
+    }
+
+    /// Whether the work has shown a sign of life since the last call.
+    pub fn take(&self) -> bool {
+        self.0.has_beaten.swap(false, Ordering::Relaxed) || self.0.excused_threads.load(Ordering::Relaxed) > 0
+    }
+}
+
+/// Says that this thread is about to ask a disk or a server for something, and so has had what it last asked for.
+pub fn beat() {
+    CURRENT.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.0.has_beaten.store(true, Ordering::Relaxed)));
+}
+
+/// Waits for something that is watched elsewhere. Meanwhile the work counts as alive.
+pub fn excused<T>(wait: impl FnOnce() -> T) -> T {
+    let Pulse(signs) = Pulse::current();
+    signs.excused_threads.fetch_add(1, Ordering::Relaxed);
+    let outcome = wait();
+    signs.excused_threads.fetch_sub(1, Ordering::Relaxed);
+    outcome
+}

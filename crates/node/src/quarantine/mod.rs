@@ -1,0 +1,185 @@
+//! Whatever reads or computes on a user's input runs in a child of the node's process.
+//!
+//! A round of a tile is a pure function. If it aborts, or takes so much memory that it is killed, it does the same to
+//! every node that tries it. And a thread can be neither stopped nor taken out of a read that hangs, but a process can.
+//!
+//! All jobs share one child, so that they share its memory too. When it dies, each call that was under way is repeated
+//! in a child that only its own job uses, and then alone there. A call is *poison* only if it kills several children in
+//! a row, each of which ran nothing else, while their parent lives. So bad luck never fails a job.
+//!
+//! One process alone has nobody to protect, and may hold its model in its own memory. It starts no child.
+//!
+//! | Module | What it is |
+//! |---|---|
+//! | `subject` | One job or request: its calls, and what is done when one dies, stalls or is no longer wanted |
+//! | `child` | The node's end of a child, and the watch on the memory of all of them |
+//! | `serve` | The child's end |
+//! | `messages` | What passes between the two |
+
+mod child;
+mod messages;
+mod serve;
+mod subject;
+
+use std::panic::resume_unwind;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Instant;
+
+use bytes::Bytes;
+use seamline_job::{Conditionals, Confidence, Spec};
+use seamline_model::{InputError, Label, Program, Rect, Round, Step, TileId, Turn, Wrapped};
+use seamline_protocol::{Claim, Submission};
+
+pub use child::allow_quarantine;
+use child::children_memory_bytes;
+pub(crate) use child::{children_cpu_time, peak_memory_bytes};
+use messages::{Answer, Json, Request};
+pub use serve::serve_quarantine;
+pub(crate) use subject::Subject;
+use subject::{PATIENCE, Setback};
+
+use crate::api::{Error, JobRequest};
+use crate::service::submission;
+
+/// The memory that a node holds together with its children. A child leaves the other children out.
+pub fn node_memory_bytes() -> Option<u64> {
+    let others = serve::parent_memory_bytes().unwrap_or_else(children_memory_bytes);
+    Some(crate::machine::resident_memory_bytes()? + others)
+}
+
+impl Subject {
+    /// Opens the job afresh, and gives a program whose tiles advance in a child.
+    ///
+    /// The node opens it too, once a child has survived that. It adds up sums and decides rounds by itself, which reads
+    /// no input, and must never wait for another process.
+    pub fn program(self: &Arc<Self>) -> Result<Arc<dyn Program>, InputError> {
+        let (spec, blobs) = (self.spec.clone(), self.blobs.clone());
+        let open = move || Spec::decode(&spec)?.program(blobs);
+        if !child::is_allowed() {
+            return open();
+        }
+        let began = Instant::now();
+        self.call(|| Request::Open).map_err(|setback| setback.of("opening the input"))?;
+
+        let (sender, opened) = mpsc::channel();
+        std::thread::Builder::new()
+            .name("open".into())
+            .spawn(move || drop(sender.send(open())))
+            .map_err(|error| InputError::Unreadable(format!("cannot start a thread: {error}")))?;
+        let opened = opened.recv_timeout(PATIENCE + 4 * began.elapsed());
+        let program = opened.map_err(|_| Setback::Stall.of("opening the input"))??;
+        let (upcoming, cache_bytes) = Default::default();
+        Ok(Arc::new(Wrapped(Isolated { program, subject: self.clone(), upcoming, cache_bytes })))
+    }
+
+    /// Opens a request's model, and makes a submission of it. The subject needs no spec for this.
+    pub fn check(&self, request: JobRequest, claim: Claim) -> Result<Submission, Error> {
+        if !child::is_allowed() {
+            return submission(request, claim, self.blobs.clone());
+        }
+        match self.call(|| Request::Check(Json(Box::new(request.clone())), claim.clone())) {
+            Ok(Answer::Checked(submission)) => submission.map(|it| *it).map_err(|Json(error)| error),
+            Ok(_) => unreachable!("each request has one kind of answer"),
+            Err(setback) => Err(setback.of("opening the input").into()),
+        }
+    }
+
+    /// Opens the model for the confidence in its labeling.
+    pub fn confidence(self: &Arc<Self>) -> Result<Box<dyn Confidence>, InputError> {
+        if !child::is_allowed() {
+            return Ok(Box::new(Conditionals::open(&Spec::decode(&self.spec)?, self.blobs.clone())?));
+        }
+        match self.call(|| Request::OpenConfidence).map_err(|setback| setback.of("opening the input"))? {
+            Answer::ReadingBytes(reading_bytes) => {
+                Ok(Box::new(IsolatedConfidence { subject: self.clone(), reading_bytes }))
+            }
+            _ => unreachable!("each request has one kind of answer"),
+        }
+    }
+
+    /// Paints a [picture](seamline_job::Backdrop::paint) of the job's guide. Only a node of a cluster is asked for one.
+    pub fn backdrop(&self, corner: [u64; 2], step: u32) -> Result<Vec<u8>, InputError> {
+        match self.call(|| Request::Backdrop(corner, step)).map_err(|setback| setback.of("reading the guide"))? {
+            Answer::Picture(dots) => Ok(dots.into()),
+            _ => unreachable!("each request has one kind of answer"),
+        }
+    }
+
+    /// Does some work with the subject on a thread that may block. To drop the future closes the subject, as when a
+    /// client hangs up.
+    pub async fn attend<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Arc<Subject>) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        struct Closing<'a>(&'a Subject);
+        impl Drop for Closing<'_> {
+            fn drop(&mut self) {
+                self.0.close();
+            }
+        }
+        let (_closing, subject) = (Closing(self), self.clone());
+        let outcome = tokio::task::spawn_blocking(move || work(&subject).map_err(|error| subject.explain(error))).await;
+        outcome.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
+    }
+
+    /// What a client is to make of an error. While this node's input hangs, it should try another node, or later.
+    pub fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Unreadable(why) if self.is_stalled() => Error::Unavailable(why),
+            error => error,
+        }
+    }
+}
+
+struct Isolated {
+    program: Arc<dyn Program>,
+    subject: Arc<Subject>,
+    /// Hints, which go to the child with the next turn.
+    upcoming: Mutex<Option<(TileId, Round)>>,
+    cache_bytes: AtomicU64,
+}
+
+impl seamline_model::Wrapper for Isolated {
+    fn inner(&self) -> &dyn Program {
+        &*self.program
+    }
+
+    fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
+        let upcoming = self.upcoming.lock().unwrap().take();
+        let cache_bytes = self.cache_bytes.load(Ordering::Relaxed);
+        match self.subject.call(|| Request::Advance { turn: turn.into(), upcoming, cache_bytes }) {
+            Ok(Answer::Advanced(step)) => Ok(step),
+            Ok(_) => unreachable!("each request has one kind of answer"),
+            Err(Setback::Panic(message)) => resume_unwind(Box::new(message)),
+            Err(setback) => Err(setback.of(&format!("in round {}, tile {}", turn.round, turn.tile.0))),
+        }
+    }
+
+    fn expect(&self, tile: TileId, round: Round) {
+        *self.upcoming.lock().unwrap() = Some((tile, round));
+    }
+
+    fn allow_cache(&self, bytes: u64) {
+        self.cache_bytes.store(bytes, Ordering::Relaxed);
+    }
+}
+
+struct IsolatedConfidence {
+    subject: Arc<Subject>,
+    reading_bytes: u64,
+}
+
+impl Confidence for IsolatedConfidence {
+    fn reading_bytes(&self) -> u64 {
+        self.reading_bytes
+    }
+
+    fn of_labels(&self, rect: Rect, labels: &[Label], reach: Rect) -> Result<Vec<f32>, InputError> {
+        match self.subject.call(|| Request::Confidence { rect, labels: Bytes::copy_from_slice(labels), reach }) {
+            Ok(Answer::Confidence(values)) => Ok(values),
+            Ok(_) => unreachable!("each request has one kind of answer"),
+            Err(setback) => Err(setback.of(&format!("the confidence from row {}, column {}", rect.top, rect.left))),
+        }
+    }
+}

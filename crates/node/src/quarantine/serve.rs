@@ -1,0 +1,229 @@
+//! The child's end: it answers its parent on standard input and output, until the parent has gone.
+
+use std::collections::{HashMap, VecDeque};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_io::access;
+use seamline_io::pulse::{self, Pulse};
+use seamline_job::{Blobs, Conditionals, Confidence, Source, Spec};
+use seamline_model::{InputError, Program};
+use seamline_protocol::panic_message;
+
+use super::messages::{Answer, Json, News, Request, ToChild, ToNode, inbox, outbox};
+use crate::machine::{self, Activity};
+use crate::pool::Pool;
+use crate::service::submission;
+
+/// How often the threads that serve calls are looked at.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// A thread computes if it has had this much of a processor over so many looks, or has wanted one at each. A read that
+/// hangs may wake now and then, but takes far less.
+const COMPUTING_MIN: Duration = Duration::from_millis(50);
+const LOOKS: usize = 5;
+
+/// The node's process, if this is a child.
+static PARENT: OnceLock<u32> = OnceLock::new();
+
+pub(super) fn parent_memory_bytes() -> Option<u64> {
+    machine::private_memory_bytes(*PARENT.get()?)
+}
+
+/// Serves the node that has started this process. `limit_memory` is told the node's memory, before any input is read.
+pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
+    // If the machine runs out of memory, the kernel is to take this process and not the node.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    PARENT.get_or_init(std::os::unix::process::parent_id);
+    seamline_io::allow_many_files();
+    let outbox = outbox(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
+    let mut messages = inbox(File::from(io::stdin().as_fd().try_clone_to_owned()?));
+    let Some(ToChild::Settings { fence, threads, niceness, is_shared }) = messages.next() else {
+        return Err(io::Error::other("only a node can start this"));
+    };
+    fence.into_iter().for_each(access::confine);
+    access::memory_bytes().into_iter().for_each(limit_memory);
+    let _limit = access::memory_bytes().map(seamline_io::memory::Limit::new);
+
+    let _ = outbox.send(ToNode::Ready);
+    let parent = Arc::new(Parent { outbox, threads, wanted: Mutex::default(), last_wanted: AtomicU64::new(0) });
+    let calls = Arc::new(Calls::default());
+    let (watched, told) = (calls.clone(), parent.clone());
+    std::thread::Builder::new().name("watch".into()).spawn(move || watched.tell_of_progress(&told))?;
+
+    // The node limits how many calls are under way.
+    let (solvers, readers) = (Pool::new("solver", usize::MAX, niceness).watched(), Pool::new("open", usize::MAX, 0));
+    let mut subjects = HashMap::new();
+    for message in messages {
+        match message {
+            ToChild::Admit(subject, spec) => drop(subjects.insert(subject, Input::new(spec, &parent, is_shared))),
+            ToChild::Dismiss(subject) => {
+                // To close a file can hang too.
+                let input = subjects.remove(&subject);
+                readers.spawn(move || drop(input));
+            }
+            ToChild::Call { number, subject, request } => {
+                let pool = if matches!(request, Request::Advance { .. }) { &solvers } else { &readers };
+                let (input, calls) = (subjects[&subject].clone(), calls.clone());
+                pool.spawn(move || input.parent.tell(number, calls.serve(number, || input.answer(request))));
+            }
+            ToChild::Blob(number, blob) => parent.take_blob(number, blob),
+            ToChild::Settings { .. } => unreachable!("they come once"),
+        }
+    }
+    Ok(())
+}
+
+/// A subject's input, which is opened when a call first needs it.
+struct Input {
+    spec: Bytes,
+    parent: Arc<Parent>,
+    may_cache: bool,
+    program: Mutex<Option<Arc<dyn Program>>>,
+    conditionals: Mutex<Option<Arc<Conditionals>>>,
+}
+
+impl Input {
+    fn new(spec: Bytes, parent: &Arc<Parent>, may_cache: bool) -> Arc<Input> {
+        let (program, conditionals) = Default::default();
+        Arc::new(Input { spec, parent: parent.clone(), may_cache, program, conditionals })
+    }
+
+    fn answer(&self, request: Request) -> Result<Answer, InputError> {
+        Ok(match request {
+            Request::Check(Json(request), claim) => {
+                Answer::Checked(submission(*request, claim, self.parent.clone()).map(Box::new).map_err(Json))
+            }
+            Request::Open => {
+                self.program.lock().unwrap_or_else(PoisonError::into_inner).take();
+                self.program()?;
+                Answer::Opened
+            }
+            Request::Advance { turn, upcoming, cache_bytes } => {
+                let program = self.program()?;
+                program.allow_cache(if self.may_cache { cache_bytes } else { 0 });
+                if let Some((tile, round)) = upcoming {
+                    program.expect(tile, round);
+                }
+                Answer::Advanced(program.advance(turn.as_turn())?)
+            }
+            Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
+            Request::Confidence { rect, labels, reach } => {
+                let conditionals = self.conditionals()?;
+                let _reader = conditionals.reader();
+                Answer::Confidence(conditionals.of_labels(rect, &labels, reach)?)
+            }
+            Request::Backdrop(corner, step) => {
+                let backdrop = match Spec::decode(&self.spec)?.source {
+                    Source::Shared(model) => model.backdrop(),
+                    Source::Uploaded(_) => None,
+                };
+                Answer::Picture(backdrop.expect("the node has seen that it has one").paint(corner, step)?.into())
+            }
+        })
+    }
+
+    fn program(&self) -> Result<Arc<dyn Program>, InputError> {
+        opened(&self.program, || Spec::decode(&self.spec)?.program(self.parent.clone()))
+    }
+
+    fn conditionals(&self) -> Result<Arc<Conditionals>, InputError> {
+        opened(&self.conditionals, || Conditionals::open(&Spec::decode(&self.spec)?, self.parent.clone()).map(Arc::new))
+    }
+}
+
+/// What is in a place, or else what `open` gives.
+fn opened<T: Clone>(place: &Mutex<Option<T>>, open: impl FnOnce() -> Result<T, InputError>) -> Result<T, InputError> {
+    let mut place = place.lock().unwrap_or_else(PoisonError::into_inner);
+    match &*place {
+        Some(known) => Ok(known.clone()),
+        None => Ok(place.insert(open()?).clone()),
+    }
+}
+
+struct Parent {
+    outbox: mpsc::Sender<ToNode>,
+    threads: usize,
+    /// Who waits for which blob.
+    wanted: Mutex<HashMap<u64, mpsc::Sender<Result<Bytes, String>>>>,
+    last_wanted: AtomicU64,
+}
+
+impl Parent {
+    fn tell(&self, call: u64, news: News) {
+        let _ = self.outbox.send(ToNode::Call(call, news));
+    }
+
+    fn take_blob(&self, number: u64, blob: Result<Bytes, String>) {
+        if let Some(reader) = self.wanted.lock().unwrap().remove(&number) {
+            let _ = reader.send(blob);
+        }
+    }
+}
+
+impl Blobs for Parent {
+    /// The node answers in the end, if only that the blob is out of reach.
+    fn get(&self, name: &str) -> Result<Bytes, String> {
+        let number = self.last_wanted.fetch_add(1, Ordering::Relaxed);
+        let (sender, blob) = mpsc::channel();
+        self.wanted.lock().unwrap().insert(number, sender);
+        let _ = self.outbox.send(ToNode::WantBlob(number, name.into()));
+        pulse::excused(|| blob.recv()).map_err(|_| "the node has gone")?
+    }
+
+    fn readers(&self) -> usize {
+        self.threads
+    }
+}
+
+/// The calls that are under way, by their numbers.
+#[derive(Default)]
+struct Calls(Mutex<HashMap<u64, Progress>>);
+
+/// The signs by which a slow call is told from one that hangs.
+struct Progress {
+    /// The folder of its thread, under /proc.
+    thread: String,
+    pulse: Pulse,
+    looks: VecDeque<Activity>,
+}
+
+impl Calls {
+    fn serve(&self, number: u64, work: impl FnOnce() -> Result<Answer, InputError>) -> News {
+        let thread = format!("self/task/{}", rustix::thread::gettid().as_raw_nonzero());
+        let pulse = Pulse::default();
+        self.0.lock().unwrap().insert(number, Progress { thread, pulse: pulse.clone(), looks: VecDeque::new() });
+        let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(work)));
+        self.0.lock().unwrap().remove(&number);
+        outcome.map_or_else(|panic| News::Panicked(panic_message(panic)), News::Answered)
+    }
+
+    fn tell_of_progress(&self, parent: &Parent) {
+        loop {
+            std::thread::sleep(LOOK_EVERY);
+            for (&number, progress) in self.0.lock().unwrap().iter_mut() {
+                if progress.pulse.take() || progress.is_computing() {
+                    parent.tell(number, News::Working);
+                }
+            }
+        }
+    }
+}
+
+impl Progress {
+    /// Takes another look at the thread. Where the system does not say, it is taken to compute.
+    fn is_computing(&mut self) -> bool {
+        let Some(now) = machine::activity(&self.thread) else { return true };
+        if self.looks.len() == LOOKS {
+            self.looks.pop_front();
+        }
+        self.looks.push_back(now);
+        now.cpu_time >= self.looks[0].cpu_time + COMPUTING_MIN || self.looks.iter().all(|look| look.is_runnable)
+    }
+}

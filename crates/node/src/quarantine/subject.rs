@@ -1,0 +1,266 @@
+//! The calls of one job or request, and what is done about those that bring no answer.
+
+use std::fmt::Display;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
+use std::sync::{Arc, Mutex, RwLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_job::Blobs;
+use seamline_model::InputError;
+
+use super::child::Child;
+use super::messages::{Answer, News, Request};
+
+/// A call is poison once it has killed so many children that ran it alone.
+const DEATHS_ALONE: usize = 3;
+
+/// A call has stalled if it has neither computed nor read anything for this long, at first.
+pub(super) const PATIENCE: Duration = Duration::from_secs(15);
+
+/// The same while another call on this node has stalled. One mount may hold up many jobs, each of which takes threads
+/// from the rest for as long as it is waited for.
+const PATIENCE_AFTER_A_STALL: Duration = Duration::from_secs(4);
+
+/// How long a call that nobody wants any more may go on. To end it costs the other calls in its child their work so far.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// A caller counts its waits and reads no clock, so that time in which the whole machine was frozen does not count.
+const WAIT: Duration = Duration::from_millis(500);
+
+/// The child that all subjects share. It lives for as long as any of them does.
+static SHARED: Mutex<Weak<Child>> = Mutex::new(Weak::new());
+
+static STALLED_CALLS: AtomicU64 = AtomicU64::new(0);
+static LAST_SUBJECT: AtomicU64 = AtomicU64::new(0);
+
+/// A job, or a client's request, on whose behalf input is read.
+pub(crate) struct Subject {
+    number: u64,
+    pub(super) spec: Bytes,
+    pub(super) blobs: Arc<dyn Blobs>,
+    /// The shared child, as of the last call.
+    shared: Mutex<Option<Arc<Child>>>,
+    /// The child in which calls are repeated after the shared one has died. It lives for as long as any of those does.
+    own: Mutex<Weak<Child>>,
+    /// Calls share that child, except one that is being tried alone.
+    turns: RwLock<()>,
+    /// The calls that have stalled, and have yet to return. Until they do, no other is begun.
+    stalled: Mutex<Vec<Stalled>>,
+    /// How many times [`PATIENCE`] a call is waited for. It doubles whenever stalled calls return after all, so that
+    /// input which is merely slow is read in the end.
+    patience: AtomicU32,
+    is_closed: AtomicBool,
+}
+
+struct Call {
+    child: Arc<Child>,
+    news: Receiver<News>,
+}
+
+/// A call that is no longer waited for. To drop it is to end its child, unless it has returned.
+struct Stalled {
+    call: Call,
+    has_returned: bool,
+}
+
+/// Why a call has no answer.
+pub(super) enum Setback {
+    Input(InputError),
+    Panic(String),
+    /// With its cause.
+    Death(String),
+    Stall,
+    Closed,
+}
+
+impl Setback {
+    /// The error of a piece of work with this name. Input that hangs is unreadable here, so other nodes get its work.
+    pub fn of(self, work: &str) -> InputError {
+        match self {
+            Setback::Input(error) => error,
+            Setback::Panic(message) => InputError::Invalid(format!(
+                "{work} has failed ({message:.200}); unless the job's description was written by hand, that is a bug \
+                 in Seamline: please report it"
+            )),
+            Setback::Death(cause) => InputError::Invalid(format!(
+                "{work} kills the process that runs it ({cause}); if it ran out of memory, try a smaller --tile, and \
+                 otherwise please report this as a bug in Seamline"
+            )),
+            Setback::Stall => InputError::Unreadable("the input does not answer: a read of it hangs".into()),
+            Setback::Closed => InputError::Unreadable(format!("{work} is no longer wanted")),
+        }
+    }
+}
+
+fn cannot_start(why: impl Display) -> Setback {
+    Setback::Input(InputError::Unreadable(format!("cannot start a process to read the input: {why}")))
+}
+
+impl Subject {
+    /// For the job with this spec, whose uploaded input is in `blobs`.
+    pub fn new(spec: Bytes, blobs: Arc<dyn Blobs>) -> Arc<Subject> {
+        Arc::new(Subject {
+            number: LAST_SUBJECT.fetch_add(1, Ordering::Relaxed),
+            spec,
+            blobs,
+            shared: Mutex::default(),
+            own: Mutex::default(),
+            turns: RwLock::default(),
+            stalled: Mutex::default(),
+            patience: AtomicU32::new(1),
+            is_closed: AtomicBool::new(false),
+        })
+    }
+
+    /// Lets its calls wait for their input for as long as they are wanted.
+    pub fn never_stall(&self) {
+        self.patience.store(u32::MAX, Ordering::Relaxed);
+    }
+
+    /// Says that nobody wants its calls any more. Those that are under way end within seconds.
+    pub fn close(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Ordering::Relaxed)
+    }
+
+    /// Whether any call that has stalled has yet to return.
+    pub fn is_stalled(&self) -> bool {
+        let mut stalled = self.stalled.lock().unwrap();
+        if stalled.iter_mut().any(Stalled::is_under_way) {
+            return true;
+        }
+        if stalled.drain(..).any(|call| call.has_returned) {
+            self.patience.store(self.patience.load(Ordering::Relaxed).saturating_mul(2), Ordering::Relaxed);
+        }
+        false
+    }
+
+    /// Has a child answer a request. The first two attempts share their child, and so their deaths prove nothing.
+    pub(super) fn call(&self, request: impl Fn() -> Request) -> Result<Answer, Setback> {
+        let mut outcome = self.attempt(Self::shared_child, &request);
+        if let Err(Setback::Death(_)) = outcome {
+            let _together = self.turns.read().unwrap();
+            outcome = self.attempt(Self::own_child, &request);
+        }
+        if let Err(Setback::Death(_)) = outcome {
+            let _alone = self.turns.write().unwrap();
+            for _ in 0..DEATHS_ALONE {
+                outcome = self.attempt(Self::own_child, &request);
+                if !matches!(outcome, Err(Setback::Death(_))) {
+                    break;
+                }
+            }
+        }
+        outcome
+    }
+
+    fn shared_child(&self) -> Result<Arc<Child>, Setback> {
+        let child = self.living_child(&SHARED, true)?;
+        *self.shared.lock().unwrap() = Some(child.clone());
+        Ok(child)
+    }
+
+    fn own_child(&self) -> Result<Arc<Child>, Setback> {
+        self.living_child(&self.own, false)
+    }
+
+    /// The child in a place, or else a new one there.
+    fn living_child(&self, place: &Mutex<Weak<Child>>, is_shared: bool) -> Result<Arc<Child>, Setback> {
+        let mut place = place.lock().unwrap();
+        if let Some(child) = place.upgrade().filter(|child| child.is_alive()) {
+            return Ok(child);
+        }
+        let child = Arc::new(Child::start(self.blobs.clone(), is_shared).map_err(cannot_start)?);
+        *place = Arc::downgrade(&child);
+        Ok(child)
+    }
+
+    fn attempt(
+        &self,
+        child: fn(&Subject) -> Result<Arc<Child>, Setback>,
+        request: &impl Fn() -> Request,
+    ) -> Result<Answer, Setback> {
+        if self.is_closed() {
+            return Err(Setback::Closed);
+        }
+        if self.is_stalled() {
+            return Err(Setback::Stall);
+        }
+        let child = child(self)?;
+        let news = child.call(self.number, &self.spec, request());
+        self.wait_for(Call { child, news })
+    }
+
+    fn wait_for(&self, call: Call) -> Result<Answer, Setback> {
+        let mut silent_for = Duration::ZERO;
+        let mut unwanted_for = Duration::ZERO;
+        loop {
+            match call.news.recv_timeout(WAIT) {
+                Ok(News::Answered(answer)) => return answer.map_err(Setback::Input),
+                Ok(News::Panicked(message)) => return Err(Setback::Panic(message)),
+                Ok(News::Working) => silent_for = Duration::ZERO,
+                Err(RecvTimeoutError::Timeout) => silent_for += WAIT,
+                Err(RecvTimeoutError::Disconnected) => return Err(call.death()),
+            }
+            if self.is_closed() {
+                unwanted_for += WAIT;
+            }
+            if unwanted_for > GRACE {
+                call.child.end();
+                return Err(Setback::Closed);
+            }
+            let patience = if STALLED_CALLS.load(Ordering::Relaxed) > 0 { PATIENCE_AFTER_A_STALL } else { PATIENCE };
+            if silent_for >= patience * self.patience.load(Ordering::Relaxed) {
+                self.stalled.lock().unwrap().push(Stalled::new(call));
+                return Err(Setback::Stall);
+            }
+        }
+    }
+}
+
+impl Drop for Subject {
+    fn drop(&mut self) {
+        if let Some(child) = self.shared.get_mut().unwrap() {
+            child.dismiss(self.number);
+        }
+    }
+}
+
+impl Stalled {
+    fn new(call: Call) -> Stalled {
+        STALLED_CALLS.fetch_add(1, Ordering::Relaxed);
+        Stalled { call, has_returned: false }
+    }
+
+    fn is_under_way(&mut self) -> bool {
+        loop {
+            match self.call.news.try_recv() {
+                Ok(News::Working) => {}
+                Ok(News::Answered(_) | News::Panicked(_)) => self.has_returned = true,
+                Err(error) => return error == TryRecvError::Empty && !self.has_returned,
+            }
+        }
+    }
+}
+
+impl Drop for Stalled {
+    fn drop(&mut self) {
+        STALLED_CALLS.fetch_sub(1, Ordering::Relaxed);
+        if self.is_under_way() {
+            self.call.child.end();
+        }
+    }
+}
+
+impl Call {
+    /// A child that dies before it is ready is no evidence against any input.
+    fn death(&self) -> Setback {
+        let cause = self.child.cause_of_death();
+        if self.child.was_ready() { Setback::Death(cause) } else { cannot_start(cause) }
+    }
+}

@@ -1,0 +1,101 @@
+//! A job that may run, and yet gets no further, says what it waits for.
+//!
+//! This only informs. A node whose disk or input hangs reports that by itself, and loses its work to the others. What is
+//! left is work that is merely slow, which must be allowed to finish, and whatever nobody has foreseen.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use seamline_model::Round;
+
+use super::copies::Copies;
+use super::job::Job;
+use crate::api::JobState;
+use crate::control::leader::nodes::Nodes;
+use crate::job::view::Place;
+use crate::runtime::context::Context;
+
+/// A job stands still after so many failure timeouts. That is long enough for a hung disk to be reported first.
+const TIMEOUTS: u32 = 6;
+
+/// A reason names no more nodes than this.
+const NAMED_MAX: usize = 3;
+
+#[derive(Default)]
+pub struct Standstill {
+    /// The frontier, and the most tiles that have been seen to have done that round.
+    reached: (Round, u64),
+    /// Since when it has been running without getting further.
+    since: Option<Duration>,
+    reason: Option<String>,
+}
+
+impl Standstill {
+    /// Why the job stands still, unless it has got past that frontier since it was last looked at.
+    pub fn reason(&self, frontier: Round) -> Option<&String> {
+        self.reason.as_ref().filter(|_| self.reached.0 == frontier)
+    }
+}
+
+impl Job {
+    /// Looks whether the job has got further, given how many tiles have done its frontier round.
+    pub fn note_standstill(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies, tiles_done: u64) {
+        let (frontier, most_done) = self.standstill.reached;
+        if self.frontier != frontier || tiles_done > most_done || self.state != JobState::Running {
+            self.standstill = Standstill { reached: (self.frontier, tiles_done), ..Standstill::default() };
+            return;
+        }
+        let limit = TIMEOUTS * cx.config.failure_timeout;
+        if cx.since(*self.standstill.since.get_or_insert(cx.now)) > limit {
+            let awaited = self.awaited(cx, nodes, copies);
+            self.standstill.reason =
+                Some(format!("it has made no progress for {} s, and waits for {awaited}", limit.as_secs()));
+        }
+    }
+
+    fn awaited(&self, cx: &Context, nodes: &Nodes, copies: &Copies) -> String {
+        let (run, round) = (self.committed.run(), self.frontier);
+        let slots = nodes.view().slots(run);
+        let lost = (0..).zip(slots).filter(|&(shard, _)| copies.reach(shard) < round).count();
+        if lost > 0 {
+            return format!("the lost copies of {lost} shards to come back, or to be recomputed");
+        }
+
+        let mut tiles_to_do: BTreeMap<Place, usize> = BTreeMap::new();
+        for (shard, slot) in (0..).zip(slots) {
+            if let Some((runner, plan)) = slot.runner.zip(self.plan()) {
+                *tiles_to_do.entry(runner).or_default() += plan.tiles(shard).len();
+            }
+        }
+        tiles_to_do.retain(|place, tiles| {
+            let load = nodes.up.get(place).and_then(|peer| peer.loads.get(&run));
+            load.is_none_or(|load| load.frontier != round || (load.tiles_done as usize) < *tiles)
+        });
+        if !tiles_to_do.is_empty() {
+            return format!(
+                "{} to read and solve tiles in round {round}",
+                names(nodes, tiles_to_do.into_keys().collect())
+            );
+        }
+
+        let mut lagging = Vec::new();
+        for (shard, slot) in (0..).zip(slots) {
+            let has_round = |place: Place| copies.of(shard).iter().any(|copy| copy.place == place && copy.next > round);
+            lagging.extend(slot.replicas.iter().filter(|&&place| !has_round(place)));
+        }
+        if lagging.is_empty() || cx.config.is_alone() {
+            return format!("round {round} to be decided and saved");
+        }
+        format!("{} to get round {round} and write it to disk", names(nodes, lagging))
+    }
+}
+
+fn names(nodes: &Nodes, mut places: Vec<Place>) -> String {
+    places.sort_unstable();
+    places.dedup();
+    let named: Vec<&str> = places.iter().take(NAMED_MAX).map(|&place| nodes.profile(place).name.as_str()).collect();
+    match places.len() - named.len() {
+        0 => named.join(", "),
+        more => format!("{} and {more} more", named.join(", ")),
+    }
+}

@@ -48,9 +48,10 @@ def test_a_damaged_state_of_a_job_that_has_ended_costs_only_time(tmp_path):
     """K5."""
     arguments = ("mosaic:96x96", "--tile", 32, "--tolerance", 0, "--max-rounds", 40, "--state", tmp_path / "state")
     expected = jobs.marginals(*arguments, timeout=rig.HANG_SECONDS)
-    damage_a_folded_log(tmp_path / "state/files")
+    damage_a_folded_log(files := tmp_path / "state/files")
+    damaged = set(files.iterdir())
     assert jobs.marginals(*arguments, timeout=rig.HANG_SECONDS).answer == expected.answer
-    assert any(event["event"] == "recomputed" for event in jobs.marginals(*arguments).events), "no damage was found"
+    assert sum(path.stat().st_size for path in set(files.iterdir()) - damaged) > 1 << 20, "nothing had to be made again"
 
 
 def test_a_state_folder_keeps_the_files_that_it_had(tmp_path):

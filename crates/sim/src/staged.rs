@@ -108,6 +108,7 @@ impl World {
             halfway_percent: 0,
             etcd,
             has_drift: false,
+            hardship: None,
         };
         let detail = if std::env::var_os("STORY").is_some() { Detail::Story } else { Detail::Silent };
         let mut world = World::of(scenario, Cluster::new(Dice::new(0), detail), Dice::new(1));

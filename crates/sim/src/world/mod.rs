@@ -6,7 +6,9 @@ mod operator;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, audit, shards_with_reports};
+use seamline_protocol::{
+    BlobId, JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, audit, shards_with_reports,
+};
 
 use self::drift::Drift;
 use self::faults::Plots;
@@ -19,6 +21,7 @@ use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
 use crate::etcd::{ROUND_EVERY, Registry};
+use crate::hardship::Hardship;
 use crate::host::Host;
 use crate::referee::{Known, Promise, Referee, Violation, require};
 use crate::scenario::{EtcdKind, Scenario};
@@ -59,6 +62,8 @@ pub struct World {
     pub storming: bool,
     /// When the last storm ended. While one lasts, this is the end of time.
     pub last_storm: Micros,
+    /// When the files of all uploads were last removed.
+    pub uploads_lost_at: Micros,
     questions: BTreeMap<u64, Question>,
     tickets: u64,
     /// The events before the present period.
@@ -147,6 +152,7 @@ impl World {
             owners,
             storming,
             last_storm: Micros::MAX,
+            uploads_lost_at: 0,
             questions,
             tickets,
             earlier_events: 0,
@@ -238,7 +244,12 @@ impl World {
             Alarm::Drift(stage) if self.storming => self.drift(stage)?,
             Alarm::Visitor if self.storming => {
                 let number = self.dice.below(self.known.len());
+                let has_ended = self.known[number].ending.is_some();
+                let forgets = self.suffers(Hardship::Forgetting) && has_ended && self.dice.percent(5);
                 let client = match (&self.scenario.jobs[number], self.dice.percent(10)) {
+                    (job, _) if forgets => {
+                        Client { job: number, request: Request::Forget(job.id()), role: Role::Visitor }
+                    }
                     (job, true) => Client::vandal(number, job, &mut self.dice),
                     (job, false) => Client::visitor(number, job, &self.known[number], &mut self.dice),
                 };
@@ -325,6 +336,17 @@ impl World {
         Ok(())
     }
 
+    /// A blob that has been confirmed is on most of its replicas, unless a fault may have struck since it was asked for.
+    fn check_stored(&self, blob: BlobId, asked: Micros) -> Result<(), Violation> {
+        let keepers = self.cluster.hosts.iter().filter(|host| host.disk.has_blob(blob));
+        let machines: BTreeSet<_> = keepers.map(Host::machine).collect();
+        let is_excused =
+            asked < self.last_storm.max(self.uploads_lost_at) || self.cluster.hosts.iter().any(|it| it.leaving);
+        let enough = machines.len() >= self.scenario.config.quorum();
+        require!(enough || is_excused, Durability, "blob {blob} is confirmed, and only on {machines:?}");
+        Ok(())
+    }
+
     /// A client has been told that outputs or reports are lost. Etcd must lack the report that it wanted. And unless a
     /// fault may have hidden some node from the leader, no node that is up may have what was asked for.
     fn check_lost(&mut self, client: &Client, asked: Micros) -> Result<(), Violation> {
@@ -408,8 +430,11 @@ impl World {
         if self.known[client.job].round > shown {
             self.check_durable(client.job)?;
         }
-        if matches!(reply, Reply::Refused(Refusal::Lost(_))) {
+        if matches!(reply, Reply::Refused(Refusal::Lost(_))) && !matches!(client.request, Request::RenewBlob(_)) {
             self.check_lost(&client, asked)?;
+        }
+        if let Reply::Stored(blob) = *reply {
+            self.check_stored(blob, asked)?;
         }
         self.count(reply, must_pause);
         if awaited {

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use seamline_model::Round;
 use seamline_protocol::{Holding, JobId, audit};
 
-use crate::disk::Ailment;
 use crate::host::Host;
 use crate::scenario::Job;
 
@@ -76,7 +75,7 @@ impl Copies {
 /// For each shard of a job, the machines whose disks could resume it from a round now. Nothing is excused.
 pub fn present(hosts: &[Host], job: JobId, shards: u32, round: Round) -> Vec<BTreeSet<&str>> {
     let on_disk = |host: usize| audit(hosts[host].disk.durable()).into_iter().map(move |held| (host, held));
-    let readable = (0..hosts.len()).filter(|&host| hosts[host].disk.ailment != Some(Ailment::Dead));
+    let readable = (0..hosts.len()).filter(|&host| hosts[host].disk.can_be_read());
     machines(hosts, readable.flat_map(on_disk), job, shards, round)
 }
 

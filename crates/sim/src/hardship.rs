@@ -19,7 +19,7 @@ use crate::world::{Alarm, World};
 pub enum Hardship {
     /// Faults last for minutes.
     LongFaults,
-    /// So they do, and disks fail every operation meanwhile.
+    /// So they do, and disks fail every operation meanwhile, or hang.
     LongOutages,
     /// Nodes leave often.
     Departures,
@@ -41,6 +41,8 @@ pub enum Hardship {
     FlakyDisk,
     /// After the storm one disk fails every operation for good.
     DeadDisk,
+    /// After the storm one disk hangs for good.
+    HungDisk,
     /// After the storm every link takes 0.3 s.
     LongLinks,
     /// After the storm every link loses a tenth of its packets.
@@ -55,7 +57,7 @@ impl Hardship {
         Hardship::value_variants().iter().copied()
     }
 
-    /// That of a seed. It is drawn with dice of its own, so the seeds without one take the course that they always took.
+    /// That of a seed. It is drawn with dice of its own, so it shifts no other throw of a seed that has none.
     pub(crate) fn of(seed: u64, mode: Mode) -> Option<Hardship> {
         let mut dice = Dice::new(!seed);
         if let Ok(name) = std::env::var("HARDSHIP") {
@@ -106,6 +108,7 @@ impl World {
             (Hardship::FullDisk, Some(victim)) => hosts[victim].disk.ailment = Some(Ailment::Full),
             (Hardship::FlakyDisk, Some(victim)) => hosts[victim].disk.ailment = Some(Ailment::Flaky),
             (Hardship::DeadDisk, Some(victim)) => hosts[victim].disk.ailment = Some(Ailment::Dead),
+            (Hardship::HungDisk, Some(victim)) => hosts[victim].disk.ailment = Some(Ailment::Hung),
             (Hardship::LongLinks, _) => weather.latency = 300 * MILLI,
             (Hardship::LossyLinks, _) => weather.loss_percent = 10,
             (Hardship::ThinLinks, _) => weather.bytes_per_second = 200_000,
@@ -115,7 +118,7 @@ impl World {
             _ => return,
         }
         self.cluster.tell(format_args!("SCAR {hardship:?}, with the leader at {leader:?}"));
-        self.cluster.chronicle.reach(format!("scar: {hardship:?}"));
+        self.cluster.chronicle.reach("a fault outlasts the storm");
     }
 
     /// Removes the files of all uploads, and has each blob put again, and renewed before or after that.

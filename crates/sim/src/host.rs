@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::{Config, Input, Node};
+use seamline_protocol::{Config, DiskOp, Input, Node};
 
 use crate::agenda::{Micros, SECOND};
 use crate::disk::Disk;
@@ -98,6 +98,8 @@ pub struct Process {
     pub stolen: Micros,
     /// When the disk will have done all that it was asked.
     pub disk_free_at: Micros,
+    /// The operations that wait for a disk that hangs.
+    pub hung_ops: Vec<(u64, DiskOp)>,
     /// Tasks under way.
     pub tasks: u32,
     /// Its member of etcd, if that runs.
@@ -172,6 +174,7 @@ impl Process {
             awake_since: now,
             stolen: 0,
             disk_free_at: now,
+            hung_ops: Vec::new(),
             tasks: 0,
             member: None,
             tickets: BTreeSet::new(),

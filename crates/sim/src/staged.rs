@@ -9,6 +9,7 @@ mod decisions;
 mod lost_input;
 mod old_seeds;
 mod poison;
+mod refusals;
 mod replay;
 mod reports;
 mod results;

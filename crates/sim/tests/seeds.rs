@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use seamline_protocol::Bug;
 use seamline_sim::{
-    CROWDED_SEEDS, Detail, Fault, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, Tamper, VOTER_SEEDS, Violation, run,
+    CROWDED_SEEDS, Detail, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, Tamper, VOTER_SEEDS,
+    Violation, run,
 };
 
 const SEEDS: u64 = 2_000;
@@ -20,6 +21,7 @@ const PATHS: &[&str] = &[
     "a disk is damaged after the jobs have ended",
     "a disk operation fails",
     "a disk recovers",
+    "a fault outlasts the storm",
     "a garbled packet is refused",
     "a job ends in the storm",
     "a job has paused for want of machines",
@@ -43,6 +45,7 @@ const PATHS: &[&str] = &[
     "a status tells of a recovery",
     "an etcd that has gone backwards is halted",
     "an archived job is rewound",
+    "an upload vanishes, and is repeated",
     "lost records are recomputed",
     "outputs are fetched in the storm",
     "the best round is not the last",
@@ -59,7 +62,8 @@ fn every_seed_keeps_every_promise_and_every_path_is_reached() {
     assert!(sweep.failures.is_empty(), "some seeds failed: see above");
 
     let faults = Fault::all().map(|fault| format!("fault: {fault:?}"));
-    let wanted = faults.chain(PATHS.iter().map(|path| path.to_string()));
+    let hardships = Hardship::all().map(|hardship| format!("hardship: {hardship:?}"));
+    let wanted = faults.chain(hardships).chain(PATHS.iter().map(|path| path.to_string()));
     let missed: Vec<_> = wanted.filter(|path| !sweep.reached.contains_key(path)).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
@@ -115,7 +119,8 @@ fn the_clusters_own_etcd_takes_nothing_back_through_cuts_and_old_disks() {
 }
 
 /// Three that overflowed a disk with snapshots from beyond the frontier, one that kept part of a lost message, and
-/// one that wrote a ledger's rounds for ever.
+/// one that wrote a ledger's rounds for ever. In the last two a refused submission took effect later (R16), and a link's
+/// queue kept the room of its largest burst (R23).
 #[test]
 fn seeds_that_once_failed_pass() {
     for seed in [
@@ -129,6 +134,8 @@ fn seeds_that_once_failed_pass() {
         7899,
         11_640,
         627_680,
+        4_009_104_399,
+        1_011_046_164,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
@@ -196,6 +203,30 @@ fn taking_over_by_a_stale_read_is_caught() {
 #[test]
 fn recovering_without_all_survivors_is_caught() {
     is_caught(Bug::RecoverWithoutWaiting, Promise::Durability, 0);
+}
+
+/// R1.
+#[test]
+fn deleting_a_file_that_cannot_be_read_is_caught() {
+    is_caught(Bug::DeleteUnreadableFiles, Promise::Durability, 0);
+}
+
+/// R2.
+#[test]
+fn counting_a_replica_whose_disk_fails_is_caught() {
+    is_caught(Bug::CountSickReplica, Promise::Repair, 0);
+}
+
+/// R8.
+#[test]
+fn confirming_an_upload_without_reading_it_is_caught() {
+    is_caught(Bug::ConfirmUnreadBlob, Promise::Durability, 0);
+}
+
+/// R14.
+#[test]
+fn restoring_a_shard_without_its_states_is_caught() {
+    is_caught(Bug::RestoreWithoutStates, Promise::SameBits, 0);
 }
 
 #[test]

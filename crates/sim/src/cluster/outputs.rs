@@ -5,6 +5,7 @@ use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet};
 
 use super::{Cluster, Deed, Event, Local, Notice};
 use crate::agenda::{MILLI, Micros};
+use crate::disk::Ailment;
 use crate::host::Host;
 
 impl<A> Cluster<A> {
@@ -115,7 +116,19 @@ impl<A> Cluster<A> {
         }
     }
 
+    /// Has a disk work again, beginning with the operations that have waited for it.
+    pub fn mend_disk(&mut self, host: usize) {
+        self.hosts[host].disk.ailment = None;
+        let hung = self.hosts[host].process.as_mut().map(|process| std::mem::take(&mut process.hung_ops));
+        for (number, op) in hung.into_iter().flatten() {
+            self.use_disk(host, number, op);
+        }
+    }
+
     pub(super) fn use_disk(&mut self, host: usize, number: u64, op: DiskOp) {
+        if self.hosts[host].disk.ailment == Some(Ailment::Hung) || !self.process(host).hung_ops.is_empty() {
+            return self.process(host).hung_ops.push((number, op));
+        }
         let deed = match &op {
             DiskOp::Append(file, _) => Some((Deed::Appended, file)),
             DiskOp::Sync(file) => Some((Deed::Synced, file)),

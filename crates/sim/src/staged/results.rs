@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use seamline_protocol::{Config, JobId, Request};
 
-use super::{config, job};
+use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
+use crate::copies::present;
 use crate::fault::Fault;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::Violation;
@@ -68,6 +69,28 @@ fn a_recomputation_that_fails_takes_nothing_that_was_left() -> Result<(), Violat
 
     // From here on the job has no excuse.
     world.scenario.jobs[0].source.restore_history();
+    world.conclude()
+}
+
+/// R9. The machines with every copy of a shard are down just after the job's end, so it is rewound. Then the input is
+/// removed, and they return.
+#[test]
+fn a_result_whose_copies_are_back_can_be_fetched_although_its_job_was_rewound() -> Result<(), Violation> {
+    let config = Config { replay_rounds: 2, ..config(3) };
+    let mut world = World::staged(config, 7, vec![job("toy", Toy::in_a_row(14, 30), 500 * MILLI)]);
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    let (id, shards) = (world.scenario.jobs[0].id(), world.known[0].shards.unwrap());
+    let machines = present(&world.cluster.hosts, id, shards, 0).swap_remove(0);
+    let keepers: Vec<usize> = (0..7).filter(|&host| machines.contains(world.cluster.hosts[host].machine())).collect();
+    for &host in &keepers {
+        world.kill(host, FOR_GOOD)?;
+    }
+    world.run_until(|world| world.has_reached("a job is rewound"))?;
+
+    world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+    keepers.into_iter().for_each(|host| world.cluster.start(host));
+    world.employ(0, Client { job: 0, request: Request::Fetch(id), role: Role::Owner });
+    world.run_until(|world| !world.has_clients())?;
     world.conclude()
 }
 

@@ -113,6 +113,9 @@ impl World {
         let mut cluster = Cluster::new(dice.fork(), detail);
         cluster.tamper = tamper;
         cluster.tell(format_args!("seed {seed}: {scenario}"));
+        if let Some(hardship) = scenario.hardship {
+            cluster.chronicle.reach(format!("hardship: {hardship:?}"));
+        }
         (0..scenario.hosts).for_each(|number| cluster.join(scenario.host(&mut dice, number)));
         match scenario.etcd {
             _ if !matches!(scenario.config.mode, Mode::Cluster { .. }) => {}

@@ -3,6 +3,7 @@ import json
 from pathlib import Path
 
 import numpy as np
+import rasterio
 
 
 class Graph:
@@ -74,6 +75,14 @@ def write_grid(folder, scores, right, down, penalty=None):
         if array is not None:
             np.save(folder / f"{name}.npy", array)
     return folder
+
+
+def write_tif(path, values):
+    """One row of pixels, given as (pixels, bands)."""
+    size = {"count": values.shape[1], "height": 1, "width": len(values)}
+    with rasterio.open(path, "w", driver="GTiff", dtype=values.dtype, transform=rasterio.Affine(1, 0, 5, 0, -1, 5), **size) as file:
+        file.write(values.T[:, None])
+    return path
 
 
 def grid_score(scores, right, down, labels, penalty=None):

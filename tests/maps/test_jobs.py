@@ -49,10 +49,11 @@ def test_a_border_without_data_changes_nothing_inside(tmp_path):
     assert (plain.done["score"], plain.done["bound"]) == (holed.done["score"], holed.done["bound"])
     assert (holed.labels[2:3, 4:54] == plain.labels).all()
     chosen = np.take_along_axis(scores, plain.labels[None], 0).sum() - 1.5 * (np.diff(plain.labels) != 0).sum()
-    assert plain.done["score"] == pytest.approx(chosen, abs=0.05)
+    raised = np.ceil(256 * scores) / 256
+    assert plain.done["score"] == np.take_along_axis(raised, plain.labels[None], 0).sum() - 1.5 * (np.diff(plain.labels) != 0).sum() >= chosen
     # Each hole would add ln 3 if it were a free pixel.
     bound = lambda model: rasters.run("marginals", model, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy")["log_z_bound"]
-    assert bound(models[1]) == pytest.approx(np.log(np.exp(scores).sum(0)).sum(), abs=0.1)
+    assert bound(models[1]) == pytest.approx(np.log(np.exp(raised).sum(0)).sum(), abs=0.01)
 
 
 def test_learning_on_rasters_and_labeling_a_mosaic(tmp_path):

@@ -30,7 +30,7 @@ def grid(tmp_path, model, *flags, env=None):
 
 
 def steps(nats):
-    return np.rint(nats.astype(np.float32) * 256)
+    return np.ceil(nats.astype(np.float32) * 256)
 
 
 def assert_holes(found, holes, scores=SCORES):
@@ -83,9 +83,9 @@ def test_a_scale_and_an_offset_are_applied(tmp_path):
 def test_probabilities_become_their_logarithms(tmp_path):
     odds = rasters.softmax(SCORES)
     found = grid(tmp_path, rasters.write(tmp_path / "a.tif", odds), "--scores", "probabilities")[0]
-    assert abs(found - 256 * np.log(odds)).max() < 0.51
+    assert abs(found - 0.5 - 256 * np.log(odds)).max() < 0.51
     found = grid(tmp_path, rasters.write(tmp_path / "a.tif", np.uint8(odds * 255)), "--scores", "probabilities")[0]
-    assert abs(found - 256 * np.log(np.maximum(np.uint8(odds * 255), 0.25))).max() < 0.51
+    assert abs(found - 0.5 - 256 * np.log(np.maximum(np.uint8(odds * 255), 0.25))).max() < 0.51
 
 
 def test_whole_numbers_give_the_same_bits_as_a_folder(tmp_path):

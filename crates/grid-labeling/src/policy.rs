@@ -23,6 +23,9 @@ const IDLE_ROUNDS: Round = 2;
 /// The tolerance of the tiles is halved at most this many times.
 const HALVINGS_MAX: usize = 3;
 
+const ROUNDING_HINT: &str = "the model's fractions cannot be rounded finely enough to prove this tolerance; \
+                             give a larger one, or a model of whole numbers";
+
 /// The sums of some tiles for one round. Energies are in the job's fixed-point units, which are `2^-shift` of the
 /// model's.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -32,6 +35,8 @@ pub struct PartialSums {
     pub energy: i128,
     /// A lower bound on the energy.
     pub bound: i128,
+    /// The part of the energy that allows for the rounding of the model.
+    pub remainder: i128,
     /// The tiles that have stopped making progress, and their part of the gap.
     pub retired_tiles: u64,
     pub retired_gap: i128,
@@ -73,6 +78,7 @@ impl Sum for PartialSums {
             ceiling: self.ceiling + other.ceiling,
             energy: self.energy + other.energy,
             bound: self.bound + other.bound,
+            remainder: self.remainder + other.remainder,
             retired_tiles: self.retired_tiles + other.retired_tiles,
             retired_gap: self.retired_gap + other.retired_gap,
             is_attempt_owed: self.is_attempt_owed || other.is_attempt_owed,
@@ -130,6 +136,8 @@ pub struct LabelPolicy {
     pub config: LabelConfig,
     pub tiling: Tiling,
     pub shift: u32,
+    /// See [`Remainders::unseen`](seamline_model::Remainders::unseen).
+    pub unseen: i128,
 }
 
 impl Policy for LabelPolicy {
@@ -160,7 +168,7 @@ impl Policy for LabelPolicy {
             (state.best, state.best_round) = (*sums, round);
         }
         // This is the absolute duality gap. The assertion's message speaks of scores, as clients do.
-        let excess = (state.best.energy >> self.shift) - state.bound;
+        let excess = self.energy(state) - state.bound;
         assert!(excess >= 0, "a bound is below a score");
         let is_within = self.gap(state).is_some_and(|gap| gap <= self.config.tolerance);
 
@@ -172,6 +180,8 @@ impl Policy for LabelPolicy {
         }
         state.direct(round, sums, self.config.tolerance);
         let stalls_at = match self.config.patience {
+            // The rounded model has been solved exactly.
+            _ if excess > 0 && excess == self.remainder(state) => round,
             Some(patience) => state.progress_round.saturating_add(patience),
             None => state.busy_round + IDLE_ROUNDS,
         };
@@ -192,17 +202,19 @@ impl Policy for LabelPolicy {
         let Rect { top, left, .. } = self.tiling.rect(worst.tile);
         Report {
             bound: (best.ceiling - state.bound) as i64,
-            score: (best.ceiling - (best.energy >> self.shift)) as i64,
+            score: (best.ceiling - self.energy(state)) as i64,
             gap: self.gap(state),
             worst_tile: WorstTile { top, left, gap: (worst.local_gap == 0 || worst.bound > 0).then(|| worst.ratio()) },
             digest: best.digest,
         }
     }
 
-    fn summarise(&self, _: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
+    fn summarise(&self, status: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
         let sweeps = sums.pixel_sweeps as f64 / self.tiling.shape().pixels() as f64;
+        let is_too_coarse = self.remainder(state) as f64 > self.config.tolerance * state.bound as f64;
         Summary {
             report: self.report(sums, state),
+            hint: (status != Some(Status::Converged) && is_too_coarse).then_some(ROUNDING_HINT),
             best_round: state.best_round,
             bound_round: state.bound_round,
             tile: self.tiling.edge(),
@@ -218,7 +230,17 @@ impl Policy for LabelPolicy {
 impl LabelPolicy {
     /// `(bound - score) / (ceiling - bound)` for the best labeling against the best bound.
     fn gap(&self, state: &State) -> Option<f64> {
-        report::gap((state.best.energy >> self.shift) - state.bound, state.bound)
+        report::gap(self.energy(state) - state.bound, state.bound)
+    }
+
+    /// The most that the best labeling's energy can be in the model as it was given, in whole units of the grid.
+    fn energy(&self, state: &State) -> i128 {
+        (state.best.energy >> self.shift) + self.unseen
+    }
+
+    /// The part of that which allows for the rounding of the model.
+    fn remainder(&self, state: &State) -> i128 {
+        (state.best.remainder >> self.shift) + self.unseen
     }
 }
 
@@ -242,6 +264,8 @@ struct WorstTile {
 pub struct Summary {
     #[serde(flatten)]
     report: Report,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hint: Option<&'static str>,
     best_round: Round,
     bound_round: Round,
     tile: u64,

@@ -24,7 +24,7 @@ use seamline_model::{Grid, InputError, Isa};
 
 pub use blob::full_path;
 pub use blob::{Blob, Directory, Files, allow_many_files, changed};
-pub use folder::{Fingerprint, Folder};
+pub use folder::{Fingerprint, Folder, Purpose, Scale};
 pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
@@ -44,7 +44,7 @@ pub fn open(model: &str) -> Result<Arc<dyn Grid>, InputError> {
     if model.starts_with("mosaic:") {
         return model.parse::<Mosaic>()?.open();
     }
-    let folder = Folder::find(model)?;
+    let folder = Folder::find(model, Purpose::default())?;
     folder.open(&Directory::new(&folder.path))
 }
 

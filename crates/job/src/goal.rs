@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use seamline_grid_marginals::MarginalsConfig;
 use seamline_model::InputError;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,14 @@ pub type Settings = serde_json::Map<String, serde_json::Value>;
 pub(crate) fn complete<Config: DeserializeOwned>(settings: &Settings, purpose: &str) -> Result<Config, InputError> {
     serde_json::from_value(settings.clone().into())
         .map_err(|error| InputError::Invalid(format!("these settings will not do to {purpose}: {error}")))
+}
+
+impl Goal {
+    /// The temperature at which a grid is solved, which is 0 but for marginals. One that will not do is refused later.
+    pub(crate) fn temperature(self, settings: &Settings) -> f64 {
+        let given = settings.get("temperature").and_then(serde_json::Value::as_f64).filter(|&given| given > 0.0);
+        if self == Goal::Marginals { given.unwrap_or(MarginalsConfig::default().temperature) } else { 0.0 }
+    }
 }
 
 impl fmt::Display for Goal {

@@ -2,31 +2,61 @@
 
 use seamline_model::{Decision, InputError, Needs, Program, Round, Step, Turn};
 use seamline_raster::cache::{self, Visit};
-use serde_json::Value;
+use serde_json::{Value, json};
+
+use crate::{About, Task};
 
 pub(crate) struct Sourced {
     pub program: Box<dyn Program>,
-    /// `Some(k)` if the model has fractions, and the solver sees it multiplied by 2^k. Reports go back into the user's
-    /// units before they are saved, so that no client needs to know.
-    pub fraction_bits: Option<u32>,
+    /// `None` if the solver's are the user's. Reports go back into the user's units before they are saved, so that no
+    /// client needs to know.
+    pub units: Option<Units>,
     /// The memory that reading the model takes on each thread.
     pub reading_bytes: u64,
     /// What a node could use besides, for decoded blocks.
     pub cache_bytes: u64,
 }
 
+/// How the solver's numbers differ from those of a grid with fractions.
+pub(crate) struct Units {
+    /// What 1 stands for.
+    quantum: f64,
+    /// See [`About::score_offset`] and [`About::is_rounded`].
+    score_offset: f64,
+    is_rounded: bool,
+    temperature: f64,
+}
+
+impl Units {
+    pub fn of(about: &About, task: &Task) -> Option<Units> {
+        let About { fraction_bits, score_offset, is_rounded, .. } = *about;
+        let quantum = 1.0 / (1u64 << fraction_bits?.min(63)) as f64;
+        Some(Units { quantum, score_offset, is_rounded, temperature: task.temperature() })
+    }
+
+    fn restore(&self, event: &mut Value) {
+        for key in ["bound", "score"] {
+            if let Some(steps) = event[key].as_f64() {
+                event[key] = (steps * self.quantum + self.score_offset).into();
+            }
+        }
+        if let Some(bound) = event["log_z_bound"].as_f64() {
+            let offset = self.score_offset / self.temperature;
+            event["log_z_bound"] = (bound + offset + 4.0 * f64::EPSILON * (bound.abs() + offset.abs())).into();
+        }
+        event["quantum"] = self.quantum.into();
+        if self.is_rounded {
+            event["rounded_within"] = json!([i16::MIN, i16::MAX].map(|end| f64::from(end) * self.quantum));
+        }
+    }
+}
+
 impl Sourced {
     /// Puts a report in the user's units, and names the engine. A result's provenance is taken from its report.
     fn complete(&self, report: String) -> String {
         let mut event: Value = serde_json::from_str(&report).expect("the controller writes JSON");
-        if let Some(bits) = self.fraction_bits {
-            let quantum = 1.0 / (1u64 << bits.min(63)) as f64;
-            for key in ["bound", "score"] {
-                if let Some(value) = event[key].as_f64() {
-                    event[key] = (value * quantum).into();
-                    event["quantum"] = quantum.into();
-                }
-            }
+        if let Some(units) = &self.units {
+            units.restore(&mut event);
         }
         event["engine"] = crate::engine().into();
         event.to_string()

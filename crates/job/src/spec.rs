@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::contained::{Contained, attempt};
 use crate::masked::Masked;
-use crate::sourced::Sourced;
+use crate::sourced::{Sourced, Units};
 use crate::{About, Blobs, Goal, Model, Opened, Settings, Task, Upload, engine};
 
 /// A model and a task.
@@ -108,7 +108,8 @@ impl Spec {
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Wrapped(Masked { program, grid, tiling }));
         }
-        let program = Wrapped(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes, cache_bytes });
+        let units = Units::of(&about, &self.task);
+        let program = Wrapped(Sourced { program, units, reading_bytes, cache_bytes });
         Ok(Arc::new(Wrapped(Contained(program))))
     }
 }

@@ -76,6 +76,11 @@ impl Task {
         }
     }
 
+    /// What a grid's scores are divided by in the bound that it reports.
+    pub(crate) fn temperature(&self) -> f64 {
+        if let Task::GridMarginals(config) = self { config.temperature } else { 1.0 }
+    }
+
     /// Its tiles, if the model is a grid.
     pub fn tiling(&self, model: &About) -> Option<Tiling> {
         Tiling::new(model.shape()?, self.tile())
@@ -91,7 +96,9 @@ impl Task {
                 Box::new(Learning::new(scenes, about.survey()?.plan(), config, isa)?)
             }
             (Task::GridMarginals(config), Opened::Grid(grid)) => {
-                Box::new(Marginals::new(grid, config.in_units(about.fraction_bits)?, isa)?)
+                let in_units = config.in_units(about.fraction_bits)?;
+                about.check_temperature(&*grid, config.temperature)?;
+                Box::new(Marginals::new(grid, in_units, isa)?)
             }
             (Task::LabelGraph(config), Opened::Graph(graph)) => Box::new(regions::Labeling::new(graph, *config)?),
             (Task::GraphMarginals(config), Opened::Graph(graph)) => Box::new(regions::Marginals::new(graph, *config)?),

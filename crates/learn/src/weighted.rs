@@ -61,6 +61,8 @@ impl Weights {
     }
 
     /// The model of an image. Each pixel's best score is 0, and none is more than 32,767 units below that.
+    ///
+    /// Scores are rounded up, and strengths and penalties down, so that a bound holds for the weights as they are.
     pub fn grid(&self, image: Arc<dyn Image>, isa: Isa) -> Result<Arc<dyn Grid>, InputError> {
         let invalid = |why| InputError::Invalid(format!("{} {why}", image.name()));
         if !self.is_sound() {
@@ -70,8 +72,7 @@ impl Weights {
         let Rect { height, width, .. } = image.extent();
         let shape = Shape { height: height as u64, width: width as u64, labels: self.classes.len() };
         let blocks = Tiling::new(shape, self.block()).ok_or_else(|| invalid("is too large; cut it into parts"))?;
-        let whole =
-            |values: &[f32], steps: f32| values.iter().map(|it| (it * steps).round_ties_even() as u32).collect();
+        let whole = |values: &[f32], steps: f32| values.iter().map(|it| (it * steps) as u32).collect();
         let units = (1 << self.fraction_bits()) as f32;
         let steps = units / self.penalty.as_ref().map_or(1.0, |_| PENALTY_STEPS);
         let mut matrix: Vec<f32> = self.layout().matrix(&self.vector()).iter().map(|weight| weight * units).collect();
@@ -145,14 +146,14 @@ impl Weighted {
     }
 }
 
-/// Takes each pixel's best score from all of its own, and rounds them. Rows of the product are padded, and scores not.
+/// Takes each pixel's best score from all of its own, and rounds them up. Only the product's rows are padded.
 fn round(isa: Isa, product: &[f32], labels: usize, scores: &mut [i16]) {
     let pixels = product.chunks_exact(padded(labels)).zip(scores.chunks_exact_mut(labels));
     if isa.level() == Level::Plain {
         for (row, scores) in pixels {
             let best = row.iter().copied().fold(f32::MIN, f32::max);
             for (score, value) in scores.iter_mut().zip(row) {
-                *score = (value - best).max(SCORE_MIN).round_ties_even() as i16;
+                *score = (value - best).max(SCORE_MIN).ceil() as i16;
             }
         }
         return;
@@ -177,7 +178,11 @@ fn round_in_lanes(row: &[f32], scores: &mut [i16]) {
     let greater = |a: f32, b: f32| if a > b { a } else { b };
     let best = row.iter().fold(i32::MIN, |best, &value| best.max(ordered(greater(value, f32::MIN).to_bits() as i32)));
     let best = f32::from_bits(ordered(best) as u32);
-    let whole = |value: f32| (greater(value - best, SCORE_MIN) + ROUNDER).to_bits() as i16;
+    let whole = |value: f32| {
+        let score = greater(value - best, SCORE_MIN);
+        let nearest = score + ROUNDER;
+        (nearest.to_bits() + u32::from(nearest - ROUNDER < score)) as i16
+    };
     let Some(last) = scores.len().checked_sub(LANES) else {
         return scores.iter_mut().zip(row).for_each(|(score, &value)| *score = whole(value));
     };

@@ -32,7 +32,7 @@ mod tiling;
 mod wrapper;
 
 pub use dense::DenseGrid;
-pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
+pub use grid::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Remainders, Shape, out_of_reach};
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use lockstep::{Lockstep, inbox};
 pub use program::{Decision, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};

@@ -35,7 +35,8 @@ impl Labeling {
         }
         let tiling = Tiling::of(&*grid, config.tile)?;
         let solver = solver(&grid, tiling, config, Isa::best());
-        Ok(Labeling { policy: LabelPolicy { config, tiling, shift: solver.shift() }, grid, solver })
+        let policy = LabelPolicy { config, tiling, shift: solver.shift(), unseen: grid.remainders().unseen.into() };
+        Ok(Labeling { policy, grid, solver })
     }
 
     /// The same job on other instructions.

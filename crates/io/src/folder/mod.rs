@@ -5,6 +5,7 @@
 mod arrays;
 mod fingerprint;
 mod grid;
+mod scale;
 mod survey;
 
 use std::sync::Arc;
@@ -17,9 +18,10 @@ use crate::{Directory, Files};
 use arrays::Arrays;
 pub use fingerprint::Fingerprint;
 use grid::FolderGrid;
+pub use scale::{Purpose, Scale};
 
 /// A model folder that has been checked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Folder {
     /// Where it is.
     pub path: String,
@@ -27,30 +29,35 @@ pub struct Folder {
     pub shape: Shape,
     /// The greatest strength, after scaling.
     pub strength_max: u32,
-    /// `Some(k)` if scores or strengths have fractions. Both are then multiplied by 2^k and rounded.
-    pub fraction_bits: Option<u32>,
+    /// `None` if all its numbers are whole.
+    pub scale: Option<Scale>,
     /// The files that make up the model, as they were.
     pub files: Vec<Fingerprint>,
 }
 
 impl Folder {
     /// Describes the folder of this machine that a user named.
-    pub fn find(model: &str) -> Result<Folder, InputError> {
+    pub fn find(model: &str, purpose: Purpose) -> Result<Folder, InputError> {
         let fix =
             "give a folder with scores.npy, right.npy and down.npy, a .tif, .vrt, .zarr or .uai, or mosaic:HxW,seed=S";
         let path = full_path(model, fix)?;
-        Folder::describe(&path, &Directory::new(&path))
+        Folder::describe(&path, &Directory::new(&path), purpose)
     }
 
     /// Checks all that the contract asks of a folder. Reads every strength, and every score unless they are int16.
-    pub fn describe(path: &str, files: &dyn Files) -> Result<Folder, InputError> {
+    /// A model with fractions is read twice more, for its scale.
+    pub fn describe(path: &str, files: &dyn Files, purpose: Purpose) -> Result<Folder, InputError> {
         let arrays = Arrays::open(path, |name| files.open(name))?;
-        let survey = survey::survey(&arrays);
+        let survey = survey::survey(&arrays).and_then(|survey| {
+            let scale = survey.has_fractions.then(|| Scale::fit(&arrays, &survey, purpose)).transpose()?;
+            Ok((survey.strength_max, scale))
+        });
         let files =
             arrays.iter().map(|(name, array)| Fingerprint::take(name, array.blob())).collect::<Result<_, _>>()?;
         arrays.check_unchanged()?;
-        let survey::Survey { strength_max, fraction_bits } = survey?;
-        Ok(Folder { path: path.to_owned(), shape: arrays.shape, strength_max, fraction_bits, files })
+        let (strength_max, scale) = survey?;
+        let strength_max = (strength_max * scale.map_or(1.0, |scale| scale::steps(scale.fraction_bits))) as u32;
+        Ok(Folder { path: path.to_owned(), shape: arrays.shape, strength_max, scale, files })
     }
 
     /// Opens the model from `files`, which must still be those that were described.

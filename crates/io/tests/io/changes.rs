@@ -34,7 +34,7 @@ fn folder(seed: u64) -> TempDir {
 }
 
 fn describe(folder: &TempDir) -> Folder {
-    Folder::find(folder.path().to_str().unwrap()).unwrap()
+    Folder::find(folder.path().to_str().unwrap(), Default::default()).unwrap()
 }
 
 /// One byte, between the pages that a fingerprint samples.

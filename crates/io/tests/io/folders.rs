@@ -48,12 +48,14 @@ fn fractions_are_rounded_once_at_a_stated_scale() {
         ("right.npy", npy("<f8", false, &[1, 1], &[1.5])),
         ("down.npy", npy::<i32>("<i2", false, &[0, 2], &[])),
     ]);
-    let model = Folder::find(folder.path().to_str().unwrap()).unwrap();
-    assert_eq!(model.fraction_bits, Some(8));
+    let model = Folder::find(folder.path().to_str().unwrap(), Default::default()).unwrap();
+    let scale = model.scale.unwrap();
+    assert_eq!((scale.fraction_bits, scale.remainders.in_costs, scale.remainders.in_strengths), (13, true, false));
+    assert!((scale.offset - (11.001 - 2.0 * 32767.0 / 8192.0)).abs() < 1e-6);
     let grid = model.open(&Directory::new(&model.path)).unwrap();
     let all = patch(&*grid, grid.shape().rect());
-    assert_eq!((all.scores, all.across), (vec![-1869, 0, 640, 2816], vec![0, 384, 0]));
-    assert_eq!(grid.strength_max(), 384);
+    assert_eq!((all.scores, all.across), (vec![32767 - 59809, 32767, -32767, 32767], vec![0, 12288, 0]));
+    assert_eq!(grid.strength_max(), 12288);
 }
 
 #[test]

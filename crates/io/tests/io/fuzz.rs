@@ -112,7 +112,7 @@ fn damaged_folders() {
         let victim = rng.usize(..files.len());
         (0..rng.u8(1..4)).for_each(|_| damage(rng, &mut files[victim].1));
         let files = Memory(files);
-        match Folder::describe("model", &files) {
+        match Folder::describe("model", &files, Default::default()) {
             Ok(folder) => {
                 let grid = folder.open(&files).unwrap();
                 assert_keeps_the_contract(&*grid, folder.shape.rect());

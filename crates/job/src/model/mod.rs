@@ -10,7 +10,7 @@ mod window;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use seamline_io::{Directory, Fingerprint, Folder, Mosaic, access};
+use seamline_io::{Directory, Fingerprint, Folder, Mosaic, Purpose, access};
 use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,12 @@ pub struct About {
     pub form: Form,
     /// `Some(k)` if the files hold fractions, which the solver gets as whole multiples of 2^-k.
     pub fraction_bits: Option<u32>,
+    /// What has been taken off the score of every labeling, in the user's units.
+    #[serde(default)]
+    pub score_offset: f64,
+    /// Whether the model is defined by rounding each pixel's scores up, and fitting them into 16 bits.
+    #[serde(default)]
+    pub is_rounded: bool,
     /// Where a grid lies, and what its classes are.
     #[serde(default)]
     pub map: Map,
@@ -107,8 +113,9 @@ impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
         reading.map.check()?;
+        let temperature = goal.temperature(settings);
         if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
-            return reading.map.scored(model);
+            return reading.map.scored(model, temperature);
         }
         let plain = Model::describe_plain(model, reading, goal, settings)?;
         // Scenes have used the legend, and an image with weights the guide.
@@ -118,7 +125,7 @@ impl Model {
             Model::Weighted(_) => rest.guide = None,
             _ => {}
         }
-        rest.dress(plain)
+        rest.dress(plain, temperature)
     }
 
     fn describe_plain(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
@@ -134,15 +141,23 @@ impl Model {
         if model.starts_with("mosaic:") {
             return model.parse().map(Model::Mosaic);
         }
-        Folder::find(model).map(Model::Folder)
+        let purpose = Purpose {
+            temperature: goal.temperature(settings),
+            has_pins: reading.map.pins.is_some(),
+            window: reading.map.window.map(|Window(rect)| rect),
+        };
+        Folder::find(model, purpose).map(Model::Folder)
     }
 
     /// What is known of it.
     pub fn about(&self) -> About {
-        let grid = |name, shape, fraction_bits| About { fraction_bits, ..About::new(name, Form::Grid(shape)) };
         match self {
-            Model::Mosaic(mosaic) => grid(mosaic.to_string(), mosaic.shape(), None),
-            Model::Folder(folder) => grid(folder.path.clone(), folder.shape, folder.fraction_bits),
+            Model::Mosaic(mosaic) => About::new(mosaic.to_string(), Form::Grid(mosaic.shape())),
+            Model::Folder(folder) => About {
+                fraction_bits: folder.scale.map(|scale| scale.fraction_bits),
+                score_offset: folder.scale.map_or(0.0, |scale| scale.offset),
+                ..About::new(folder.path.clone(), Form::Grid(folder.shape))
+            },
             Model::Map(map) => map.about(),
             Model::Graph(graph) => graph.about(),
             Model::Weighted(weighted) => weighted.about(),
@@ -250,7 +265,24 @@ impl Opened {
 impl About {
     /// A model of whole numbers, of which nothing more is known.
     pub(crate) fn new(name: String, form: Form) -> About {
-        About { name, form, fraction_bits: None, map: Map::default() }
+        About { name, form, fraction_bits: None, score_offset: 0.0, is_rounded: false, map: Map::default() }
+    }
+
+    /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.
+    pub(crate) fn check_temperature(&self, grid: &dyn Grid, temperature: f64) -> Result<(), InputError> {
+        /// With so many steps in the temperature, rounding moves a belief by less than about 0.01.
+        const STEPS_MIN: f64 = 32.0;
+        let is_exact = !self.is_rounded && grid.remainders().is_exact();
+        let steps = (1u64 << self.fraction_bits.unwrap_or(0).min(63)) as f64;
+        if is_exact || temperature * steps >= STEPS_MIN {
+            return Ok(());
+        }
+        Err(InputError::Invalid(format!(
+            "{} cannot be rounded more finely than to 1/{steps}, which is too coarse for a temperature of \
+             {temperature}; give one of {} or more, or a model of whole numbers",
+            self.name,
+            STEPS_MIN / steps
+        )))
     }
 
     /// The size of the grid, if the model is one.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Patch, Rect, Shape, TileId, Tiling};
+use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Patch, Rect, Remainders, Shape, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 
 use super::{BLOB_BYTES_MAX, PIECES_MAX, Shelf};
@@ -12,6 +12,8 @@ use crate::Opened;
 pub(super) struct GridCut {
     penalty: Option<Vec<u32>>,
     strength_max: u32,
+    #[serde(default)]
+    remainders: Remainders,
     /// The height and width of a block.
     block: u64,
 }
@@ -23,7 +25,9 @@ impl GridCut {
         let allowed = sizes.filter(|&blocks| largest_bytes(blocks) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX);
         let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
         let penalty = grid.penalty().map(<[u32]>::to_vec);
-        Some((GridCut { penalty, strength_max: grid.strength_max(), block: blocks.edge() }, blocks.tiles()))
+        let cut =
+            GridCut { penalty, strength_max: grid.strength_max(), remainders: grid.remainders(), block: blocks.edge() };
+        Some((cut, blocks.tiles()))
     }
 
     pub fn encode(&self, grid: &dyn Grid, piece: u32) -> Result<Vec<u8>, InputError> {
@@ -85,6 +89,10 @@ impl Grid for UploadedGrid {
 
     fn strength_max(&self) -> u32 {
         self.cut.strength_max
+    }
+
+    fn remainders(&self) -> Remainders {
+        self.cut.remainders
     }
 
     /// The blobs cannot change, but the files that they came from could, and a job's records must not tell them apart.
@@ -158,7 +166,7 @@ mod tests {
             Upload { about: About { form, ..good.about.clone() }, ..good.clone() }
         };
         let cut = |penalty, strength_max, block| Upload {
-            cut: Cut::Grid(GridCut { penalty, strength_max, block }),
+            cut: Cut::Grid(GridCut { penalty, strength_max, remainders: Remainders::default(), block }),
             ..good.clone()
         };
         let read = |upload: &Upload| {

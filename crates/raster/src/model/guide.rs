@@ -10,11 +10,9 @@ use seamline_model::{Image, InputError, Patch, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use super::fill_edges;
-use crate::{Raster, rects, side_by_side};
+use super::scale::{WINDOW, sample_of};
+use crate::{Raster, side_by_side};
 
-/// The mean is taken over so many windows along each side, each so many pixels wide. A small image is covered whole.
-const WINDOWS_ALONG: usize = 8;
-const WINDOW: usize = 64;
 const READERS_MAX: u64 = 4;
 
 /// Adding this leaves a whole number in a float's low bits. Unlike a cast, that is vectorised.
@@ -37,15 +35,7 @@ impl Guide {
         let raster = Raster::describe(name)?;
         scores.check_same_grid(&raster)?;
         let image = raster.open()?;
-        let extent = raster.header.extent();
-        let [height, width] = [extent.height, extent.width].map(|side| side.div_ceil(WINDOWS_ALONG).max(WINDOW));
-        let middle = |cell: Rect| {
-            let (height, width) = (cell.height.min(WINDOW), cell.width.min(WINDOW));
-            let (top, left) =
-                (cell.top + (cell.height - height) as u64 / 2, cell.left + (cell.width - width) as u64 / 2);
-            Rect { top, left, height, width }
-        };
-        let windows: Vec<_> = rects::parts(extent, height, width).map(middle).collect();
+        let windows = sample_of(raster.header.extent());
         // The sample is read before any job is admitted.
         let reader_bytes = raster.reading_bytes.saturating_add(raster.header.pixels_bytes(WINDOW * WINDOW));
         let readers = (memory::allowance() / 2 / reader_bytes).clamp(1, READERS_MAX);
@@ -107,7 +97,7 @@ impl Guide {
         let mut strengths = vec![0; count];
         for i in 0..count {
             let unlikeness = 1.0 + if firsts[i] & seconds[i] { squares[i] } else { 0.0 } * self.sharpness;
-            let rounded = (f64::from(strength) / (unlikeness * unlikeness) + 0.5).floor();
+            let rounded = (f64::from(strength) / (unlikeness * unlikeness)).floor();
             strengths[i] = (rounded + NO_ROOM_FOR_FRACTIONS).to_bits() as u32;
         }
         strengths

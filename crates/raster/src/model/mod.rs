@@ -11,6 +11,7 @@ mod guide;
 mod holes;
 mod pins;
 mod quantise;
+mod scale;
 mod scores;
 mod sparse;
 mod window;
@@ -18,7 +19,7 @@ mod window;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Shape};
+use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Remainders, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::read::{STRIPE_BYTES, TILE_SIDE};
@@ -29,12 +30,6 @@ pub use pins::Pins;
 use quantise::Quantiser;
 use scores::Scores;
 pub use window::{Bounds, windowed};
-
-/// A nat has at most 2^this steps, which leaves room for scores from -128 to 128.
-const FRACTION_BITS_MAX: u32 = 8;
-
-/// Steps are made coarser until an edge costs at most so many. The solver then works in 16 bits.
-const EDGE_STEPS_WANTED: f64 = 1800.0;
 
 /// The solvers ask for no more pixels at a time than about this.
 const PATCH_PIXELS: usize = 1 << 14;
@@ -60,6 +55,8 @@ pub struct Scored {
     /// The classes.
     pub legend: Legend,
     guide: Option<Guide>,
+    /// A nat has 2^this steps, unless all is whole.
+    bits: u32,
 }
 
 struct ScoredGrid {
@@ -73,6 +70,7 @@ struct ScoredGrid {
 
 impl Scored {
     /// Checks that the parts fit each other, and takes a sample of the guide, which comes with its sharpness.
+    /// The result has yet to be [scaled](Self::scaled_for).
     pub fn describe(
         raster: Raster,
         kind: ScoreKind,
@@ -81,7 +79,7 @@ impl Scored {
         guide: Option<(&str, f64)>,
     ) -> Result<Scored, InputError> {
         let guide = guide.map(|(name, sharpness)| Guide::describe(name, sharpness, &raster)).transpose()?;
-        let scored = Scored { raster, kind, smoothing, legend, guide };
+        let scored = Scored { raster, kind, smoothing, legend, guide, bits: 0 };
         scored.check().map(|()| scored)
     }
 
@@ -141,16 +139,6 @@ impl Scored {
         self.guide.as_ref().map(|guide| &guide.raster)
     }
 
-    /// `Some(k)` if the grid is in steps of 2^-k nats. Whole numbers are used as they are, just as a folder's are.
-    pub fn fraction_bits(&self) -> Option<u32> {
-        let is_whole = self.raster.header.is_whole && self.kind == ScoreKind::Logits && self.smoothing.fract() == 0.0;
-        if is_whole && self.guide.is_none() && self.legend.penalty().is_none() {
-            return None;
-        }
-        let fits = |bits: &u32| self.smoothing * f64::from(1 << bits) <= EDGE_STEPS_WANTED;
-        (1..=FRACTION_BITS_MAX).rev().find(fits)
-    }
-
     /// The memory that reading takes on each thread: a block, its cells and two more, and a patch of the guide.
     pub fn reading_bytes(&self) -> u64 {
         let guide = self.guide.as_ref().map_or(0, |guide| guide.raster.header.pixels_bytes(PATCH_PIXELS));
@@ -179,9 +167,10 @@ impl Scored {
         // A description may come over the network.
         self.check()?;
         let penalty = self.legend.penalty();
-        let steps = 1 << self.fraction_bits().unwrap_or(0);
+        let steps = (1u64 << self.fraction_bits().unwrap_or(0)) as f64;
         let farthest = penalty.iter().flatten().copied().max().unwrap_or(1);
-        let strength = (self.smoothing * f64::from(steps) / f64::from(farthest)).round_ties_even() as u32;
+        // Scores are rounded up, so strengths are rounded down.
+        let strength = ((self.smoothing * steps).min(EDGE_COST_MAX.into()) / f64::from(farthest)) as u32;
         let (is_whole, has_holes) = (self.raster.header.is_whole, self.raster.header.has_holes);
         let quantiser = Quantiser {
             kind: self.kind,
@@ -290,6 +279,10 @@ impl<F: Fn(Rect, &mut Patch) -> Result<(), InputError> + Send + Sync> Grid for A
 
     fn strength_max(&self) -> u32 {
         self.grid.strength_max()
+    }
+
+    fn remainders(&self) -> Remainders {
+        self.grid.remainders()
     }
 
     fn can_change(&self) -> bool {

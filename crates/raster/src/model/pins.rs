@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use seamline_io::CodeTable;
-use seamline_model::{Grid, InputError, Patch, Pixels, Rect, UNLABELED};
+use seamline_model::{Grid, InputError, Patch, Pixels, Rect, UNLABELED, out_of_reach};
 use serde::{Deserialize, Serialize};
 
-use super::quantise::{FLOOR, above_floor};
+use super::quantise::FLOOR;
 use super::{Amended, holes};
 use crate::{Header, Legend, Raster};
 
@@ -21,8 +21,15 @@ impl Pins {
         grid.check_same_grid(model, &raster.header, name).map(|()| Pins(raster))
     }
 
-    /// The grid in which a pinned pixel's other classes are ruled out. A hole stays a hole.
-    pub fn hold(&self, grid: Arc<dyn Grid>, has_holes: bool, legend: &Legend) -> Result<Arc<dyn Grid>, InputError> {
+    /// The grid in which a pinned pixel's other classes are ruled out. A hole stays a hole. The temperature is in
+    /// the grid's units.
+    pub fn hold(
+        &self,
+        grid: Arc<dyn Grid>,
+        has_holes: bool,
+        legend: &Legend,
+        temperature: f64,
+    ) -> Result<Arc<dyn Grid>, InputError> {
         let image = self.0.open()?;
         let labels = grid.shape().labels;
         let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", image.name())));
@@ -30,8 +37,11 @@ impl Pins {
             return invalid("does not fit the model; give one band of classes, with 255 where a pixel is free");
         }
         let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
-        let Ok(least) = i16::try_from(above_floor(grid.strength_max() * penalty_max)) else {
-            return invalid("cannot hold pixels against edges as strong as this model's; scale the model down");
+        let reach = out_of_reach((grid.strength_max() * penalty_max).into(), temperature);
+        let Ok(least) = i16::try_from((f64::from(FLOOR) + reach).ceil() as i64) else {
+            return invalid(
+                "cannot hold pixels against edges so strong, or at so high a temperature; scale the model down",
+            );
         };
         let classes = legend.classes_by_code(labels);
         let is_255_free = !matches!(classes.get(usize::from(UNLABELED)), Some(Some(_))) || labels > UNLABELED.into();

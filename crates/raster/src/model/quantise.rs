@@ -1,5 +1,7 @@
 //! Floats to 16-bit scores, by one rule that looks at nothing but the pixel itself.
 //!
+//! Scores are rounded up, so that a bound holds for the scores as they were given.
+//!
 //! The scale is fixed beforehand, since to survey a huge raster would take as long as to label it. A pixel that does
 //! not fit is moved as a whole until its best class does, and what still lies below the range is raised to its floor.
 //! That changes a labeling's score by a constant at most, and no choice: a class at the floor is out of reach.
@@ -29,7 +31,7 @@ pub(super) struct Quantiser {
 }
 
 /// The least score that four neighbours cannot outweigh against the floor, even in marginals.
-pub(super) fn above_floor(edge_cost_max: u32) -> i32 {
+fn above_floor(edge_cost_max: u32) -> i32 {
     const MARGIN: i32 = 8192;
     i32::from(FLOOR) + 4 * edge_cost_max as i32 + MARGIN
 }
@@ -98,7 +100,7 @@ impl Quantiser {
             let raised = if steps > floor { steps } else { floor };
             let clamped = if raised < i16::MAX.into() { raised } else { i16::MAX.into() };
             changed |= clamped.to_bits() ^ steps.to_bits();
-            *score = round(clamped);
+            *score = round_up(clamped);
         };
         let pairs = scores.iter_mut().zip(values);
         match self.kind {
@@ -120,16 +122,17 @@ impl Quantiser {
         let (floor, ceiling) = (f64::from(self.floor()), f64::from(i16::MAX));
         let moved = if least < floor { best.max(above_floor(self.edge_cost_max).into()) } else { best }.min(ceiling);
         for (score, steps) in scores.iter_mut().zip(values.iter().map(steps)) {
-            *score = round(if moved == best { steps } else { steps - best + moved }.max(floor) as f32);
+            *score = round_up(if moved == best { steps } else { steps - best + moved }.max(floor) as f32);
         }
     }
 }
 
-/// To the nearest integer, ties to even, for what fits. Unlike a cast, a loop over it is vectorised.
+/// For what fits. Unlike a cast, a loop over it is vectorised.
 #[inline(always)]
-fn round(value: f32) -> i16 {
+fn round_up(value: f32) -> i16 {
     const NO_ROOM_FOR_FRACTIONS: f32 = (3 << 22) as f32;
-    (value + NO_ROOM_FOR_FRACTIONS).to_bits() as i16
+    let nearest = value + NO_ROOM_FOR_FRACTIONS;
+    (nearest.to_bits() + u32::from(nearest - NO_ROOM_FOR_FRACTIONS < value)) as i16
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use seamline_model::{Grid, InputError, Patch, Rect, Shape};
+use seamline_model::{Grid, InputError, Patch, Rect, Remainders, Shape};
 use serde::{Deserialize, Serialize};
 
 use super::fill_edges;
@@ -66,6 +66,10 @@ impl Grid for Windowed {
 
     fn strength_max(&self) -> u32 {
         self.grid.strength_max()
+    }
+
+    fn remainders(&self) -> Remainders {
+        self.grid.remainders()
     }
 
     fn can_change(&self) -> bool {

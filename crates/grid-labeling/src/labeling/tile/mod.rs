@@ -58,6 +58,8 @@ pub struct Note {
     bound: i64,
     /// Inside the tile, without its seams.
     inside: Balance,
+    /// The part of that energy and gap which allows for the rounding of the model.
+    remainder: i64,
     /// Sums over all rounds so far.
     border_bytes: u64,
     pixel_sweeps: u64,
@@ -147,18 +149,22 @@ impl<W: Word> Solver for TileSolver<W> {
         }
         let mut energy = note.inside.energy;
         let mut bound = note.bound;
+        let mut remainder = note.remainder;
         let mut seams = Balance::default();
         let mut neighbours = Balance::default();
         let mut progress_round = 0;
         let mut countdown = None;
         for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
-            let sums = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels)).sums();
+            let seam = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels));
+            let (sums, seam_remainder) = (seam.sums(), self.remainder_on(&seam));
             // Both tiles evaluate the seam, but only the left or upper one adds it to the job's energy and bound.
             if side.is_first() {
-                energy += sums.energy;
+                energy += sums.energy + seam_remainder;
                 bound += sums.bound;
+                remainder += seam_remainder;
             }
-            seams = seams + Balance { gap: sums.local_gap, energy: sums.energy, flat_pixels: 0 };
+            let (gap, energy) = (sums.local_gap + seam_remainder, sums.energy + seam_remainder);
+            seams = seams + Balance { gap, energy, flat_pixels: 0 };
             neighbours = neighbours + other.balance;
             progress_round = progress_round.max(other.progress_round);
             countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
@@ -175,6 +181,7 @@ impl<W: Word> Solver for TileSolver<W> {
             ceiling: note.ceiling.into(),
             energy: energy.into(),
             bound: bound.into(),
+            remainder: remainder.into(),
             retired_tiles: has_retired.into(),
             retired_gap: if has_retired { own.gap.into() } else { 0 },
             is_attempt_owed: situation.is_owed_attempt(),
@@ -203,6 +210,19 @@ impl<W: Word> TileSolver<W> {
 
     fn situation(&self, standing: Standing, surroundings: Surroundings) -> Situation<'_> {
         Situation { schedule: &self.schedule, tolerance: self.config.tolerance, standing, surroundings }
+    }
+
+    /// The most that a seam's edges charge beyond their rounded strengths.
+    fn remainder_on(&self, seam: &Seam<'_, W>) -> i64 {
+        let of_edge = self.grid.remainders().of_edges(&*self.grid);
+        let (first, second) = if seam.side.is_first() { (&seam.own, &seam.other) } else { (&seam.other, &seam.own) };
+        let edges = seam.strengths.iter().zip(first.labels.iter().zip(&second.labels));
+        self.in_units(edges.map(|(&strength, (&first, &second))| of_edge(strength, first, second)).sum())
+    }
+
+    /// A remainder in the job's units. One that is cut short still leaves a gap beyond any tolerance.
+    fn in_units(&self, remainder: u64) -> i64 {
+        (remainder.min(1 << 44) as i64) << self.units.shift
     }
 
     fn neighbours(&self, tile: TileId, record: &Record, inbox: &[Border]) -> Vec<Neighbour> {

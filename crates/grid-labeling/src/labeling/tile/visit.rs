@@ -105,7 +105,7 @@ impl<W: Word> Task<'_, W> {
             countdown: starts_attempt.then(|| schedule.attempt_rounds()),
             ..self.standing_after(visit)
         };
-        let record = self.record(&subproblem, &solved, &flats, standing, keeps_messages || visit == Visit::Lift);
+        let record = self.record(&subproblem, &solved, &flats, standing, keeps_messages || visit == Visit::Lift)?;
 
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
@@ -228,8 +228,10 @@ impl<W: Word> Task<'_, W> {
         flats: &Flats,
         standing: Standing,
         is_exact: bool,
-    ) -> super::Record {
-        let energy = solved.local_gap.energy();
+    ) -> Result<super::Record, InputError> {
+        let grid = &*self.solver.grid;
+        let remainder = self.solver.in_units(grid.remainders().within(grid, self.rect, &solved.labels)?);
+        let energy = solved.local_gap.energy() + remainder;
         let flat_pixels = if standing.has_pyramid { self.rect.area() as i64 } else { 0 };
         let mut inside = Balance { gap: energy - subproblem.bound(), energy, flat_pixels };
         let mut ends = Vec::new();
@@ -256,12 +258,13 @@ impl<W: Word> Task<'_, W> {
             ceiling: subproblem.ceiling(),
             bound: subproblem.bound(),
             inside,
+            remainder,
             border_bytes: self.note.border_bytes + borders.iter().map(seamline_model::codec::size).sum::<u64>(),
             pixel_sweeps: self.note.pixel_sweeps + solved.pixel_sweeps,
             digest: Digest::of(&codec::encode(&self.rect), &solved.labels),
         };
         let gap = solved.local_gap.total() as f32 / (energy - solved.local_gap.total()).max(1) as f32;
-        output::record(self.turn.round, &self.turn.directive, borders, note, gap, &solved.labels)
+        Ok(output::record(self.turn.round, &self.turn.directive, borders, note, gap, &solved.labels))
     }
 
     /// The tile's end of a seam, and the sum of its messages at its labels.

@@ -6,7 +6,11 @@
 //!
 //! where `first` is the left or upper pixel. A model is never held whole: it is read a [`Patch`] at a time.
 
+mod rounding;
+
 use serde::{Deserialize, Serialize};
+
+pub use rounding::{Remainders, out_of_reach};
 
 /// A pixel's class.
 pub type Label = u8;
@@ -164,6 +168,11 @@ pub trait Grid: Send + Sync {
 
     /// Fills `patch` with the part of the model that touches `rect`, which lies inside the grid.
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError>;
+
+    /// What it lacks of the model that the user gave.
+    fn remainders(&self) -> Remainders {
+        Remainders::default()
+    }
 
     /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read.
     fn expect(&self, _rect: Rect) {}

@@ -1,0 +1,194 @@
+//! The fixed point for a folder with fractions, and what rounding to it leaves out.
+//!
+//! A label's *cost* is its pixel's best score less its own. Only costs and strengths decide a labeling or a belief, so
+//! only they are rounded, and always down: a bound then holds for the model as it was given. The best scores are added
+//! up apart, so that a constant costs no precision. A cost so high that its label has no chance is clipped, so that an
+//! outlier costs none either.
+
+use seamline_model::{EDGE_COST_MAX, InputError, Rect, Remainders, out_of_reach};
+use serde::{Deserialize, Serialize};
+
+use super::Arrays;
+use super::survey::Survey;
+use crate::npy::Array;
+
+/// The most steps in a cost. A pixel's best label scores [`BEST`], so this leaves the least `i16` but one.
+const COST_STEPS_MAX: f64 = 65534.0;
+const BEST: i32 = i16::MAX as i32;
+const FRACTION_BITS_MAX: u32 = 40;
+
+/// With fewer steps than this in its greatest cost or strength, nothing is left of a model.
+const STEPS_MIN: f64 = 16.0;
+/// A strength so many times the median is an outlier. It may not leave the median with fewer than so many steps.
+const OUTLIER: f64 = 64.0;
+const MEDIAN_STEPS_MIN: f64 = 1024.0;
+
+/// The values of one row that are read at a time.
+const ROW_VALUES: usize = 1 << 14;
+/// Best scores are added up in units of 2^-64.
+const SUM_UNITS: f64 = (1u128 << 64) as f64;
+
+/// What a model is read for. That decides how finely its fractions can be kept.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Purpose {
+    /// 0 for a labeling.
+    pub temperature: f64,
+    /// Whether the scores must leave room to hold some pixels at a given label.
+    pub has_pins: bool,
+    /// The only pixels that will be solved.
+    pub window: Option<Rect>,
+}
+
+/// How a model with fractions is rounded.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scale {
+    /// A step is 2^-this.
+    pub fraction_bits: u32,
+    /// What has been taken off the score of every labeling, in the model's own units.
+    pub offset: f64,
+    /// What rounding has taken off the costs and the strengths.
+    pub remainders: Remainders,
+}
+
+/// So many steps make 1.
+pub fn steps(fraction_bits: u32) -> f64 {
+    (1u64 << fraction_bits) as f64
+}
+
+/// Rounds the scores of one pixel.
+pub fn round_scores(given: &[f64], steps: f64, rounded: &mut [i16]) {
+    for (rounded, cost) in rounded.iter_mut().zip(costs(given)) {
+        *rounded = (BEST - (cost * steps).min(COST_STEPS_MAX) as i32) as i16;
+    }
+}
+
+fn best(scores: &[f64]) -> f64 {
+    scores.iter().copied().fold(f64::MIN, f64::max)
+}
+
+fn costs(scores: &[f64]) -> impl Iterator<Item = f64> {
+    let best = best(scores);
+    scores.iter().map(move |score| best - score)
+}
+
+impl Scale {
+    /// The finest that fits. This takes two passes over the model.
+    pub(super) fn fit(arrays: &Arrays, survey: &Survey, purpose: Purpose) -> Result<Scale, InputError> {
+        let whole = arrays.shape.rect();
+        let rect = purpose.window.and_then(|window| within(window, whole)).unwrap_or(whole);
+        let mut cost_max = 0.0;
+        each_pixel(arrays, rect, |scores| cost_max = costs(scores).fold(cost_max, f64::max))?;
+
+        let [least_penalty, greatest_penalty] = survey.penalties;
+        let edge_cost_max = survey.strength_max * greatest_penalty.max(1.0);
+        let scores_fit = |bits| {
+            let reach = out_of_reach(edge_cost_max * steps(bits), purpose.temperature * steps(bits));
+            (cost_max * steps(bits)).min(reach) + if purpose.has_pins { reach } else { 0.0 } <= COST_STEPS_MAX
+        };
+        let fits = |&bits: &u32| scores_fit(bits) && edge_cost_max * steps(bits) <= EDGE_COST_MAX.into();
+        let fraction_bits = (0..=FRACTION_BITS_MAX).rev().find(fits).unwrap_or(0);
+        let steps = steps(fraction_bits);
+
+        let mut tally = Tally { steps, ..Tally::default() };
+        each_pixel(arrays, rect, |scores| tally.add_pixel(scores))?;
+        let mut exponents = vec![0u64; 1 << 11];
+        each_edge(arrays, rect, |strength| {
+            tally.add_edge(strength, least_penalty, greatest_penalty);
+            exponents[(strength.abs().to_bits() >> 52) as usize] += u64::from(strength > 0.0);
+        })?;
+        let remainders = Remainders { unseen: tally.unseen.ceil() as u64, ..tally.remainders };
+
+        let median = median(&exponents);
+        let has_outlier = scores_fit(fraction_bits + 1) && survey.strength_max > OUTLIER * median;
+        let is_coarse = has_outlier && median * steps < MEDIAN_STEPS_MIN;
+        let is_lost = |greatest: f64| greatest > 0.0 && greatest * steps < STEPS_MIN;
+        // For marginals, what counts is the steps in the temperature.
+        let is_labeling = purpose.temperature == 0.0;
+        if is_labeling && !remainders.is_exact() && (is_coarse || is_lost(cost_max) || is_lost(survey.strength_max)) {
+            return Err(arrays.scores.invalid(format_args!(
+                "differs by up to {cost_max:.3e} within a pixel, and the strengths reach {:.3e}, \
+                 with a median of about {median:.3e}: no scale keeps the fractions of all; \
+                 clip the extremes, or round the model to integers yourself",
+                survey.strength_max
+            )));
+        }
+        Ok(Scale { fraction_bits, offset: tally.offset as f64 / SUM_UNITS, remainders })
+    }
+}
+
+/// What rounding takes off the pixels and the edges so far.
+#[derive(Default)]
+struct Tally {
+    steps: f64,
+    /// In [`SUM_UNITS`], rounded up.
+    offset: i128,
+    remainders: Remainders,
+    /// [`Remainders::unseen`], before it is rounded up.
+    unseen: f64,
+}
+
+impl Tally {
+    fn add_pixel(&mut self, scores: &[f64]) {
+        self.offset += (best(scores) * SUM_UNITS).ceil() as i128 - (f64::from(BEST) / self.steps * SUM_UNITS) as i128;
+        let mut unseen = 0.0;
+        for cost in costs(scores).map(|cost| cost * self.steps) {
+            if cost < 1.0 {
+                unseen = cost.max(unseen);
+            } else if cost > COST_STEPS_MAX {
+                self.remainders.clipped = self.remainders.clipped.max((cost - COST_STEPS_MAX).ceil() as u64);
+            } else {
+                self.remainders.in_costs |= cost != f64::from(cost as u32);
+            }
+        }
+        self.unseen += unseen;
+    }
+
+    /// An edge charges its least penalty whatever the labels are, so that part of its remainder is a constant.
+    fn add_edge(&mut self, strength: f64, least_penalty: f64, greatest_penalty: f64) {
+        let remainder = (strength * self.steps).fract();
+        self.offset -= (remainder * least_penalty / self.steps * SUM_UNITS) as i128;
+        if strength * self.steps < 1.0 {
+            self.unseen += remainder * (greatest_penalty - least_penalty);
+        } else {
+            self.remainders.in_strengths |= remainder > 0.0;
+        }
+    }
+}
+
+/// The power of two at or below the median of some doubles, from how many have each exponent.
+fn median(exponents: &[u64]) -> f64 {
+    let mut left = exponents.iter().sum::<u64>().div_ceil(2);
+    let exponent = exponents.iter().position(|&count| {
+        left = left.saturating_sub(count);
+        left == 0
+    });
+    f64::from_bits((exponent.unwrap_or(0) as u64) << 52)
+}
+
+/// A window that does not lie inside the grid is refused later.
+fn within(window: Rect, whole: Rect) -> Option<Rect> {
+    let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
+    (fits(window.top, window.height, whole.bottom()) && fits(window.left, window.width, whole.right()))
+        .then_some(window)
+}
+
+fn each_pixel(arrays: &Arrays, rect: Rect, mut take: impl FnMut(&[f64])) -> Result<(), InputError> {
+    let labels = arrays.shape.labels;
+    each_row(&arrays.scores, rect, ROW_VALUES / labels, |row| row.chunks_exact(labels).for_each(&mut take))
+}
+
+/// The strengths of the edges that have both ends in `rect`.
+fn each_edge(arrays: &Arrays, rect: Rect, mut take: impl FnMut(f64)) -> Result<(), InputError> {
+    let across = Rect { width: rect.width.saturating_sub(1), ..rect };
+    let along = Rect { height: rect.height.saturating_sub(1), ..rect };
+    each_row(&arrays.right, across, ROW_VALUES, |row| row.iter().copied().for_each(&mut take))?;
+    each_row(&arrays.down, along, ROW_VALUES, |row| row.iter().copied().for_each(&mut take))
+}
+
+/// The rows of `rect`, cut into columns of some `width`.
+fn each_row(array: &Array, rect: Rect, width: usize, mut take: impl FnMut(&[f64])) -> Result<(), InputError> {
+    (rect.left..rect.right()).step_by(width).try_for_each(|left| {
+        let column = Rect { left, width: width.min((rect.right() - left) as usize), ..rect };
+        array.read_double_rows(column, |_, row| take(row))
+    })
+}

@@ -1,0 +1,123 @@
+"""A fuzzer: float grids, rasters and graphs at any temperature, against exact answers for the model as it was given.
+
+It looks for a false bound, gap, belief or status. For a longer hunt set SEAMLINE_TEST_BATCHES, and for other cases
+SEAMLINE_TEST_SEED.
+"""
+import os
+
+import numpy as np
+import pytest
+
+import check
+import jobs
+from small_models import Graph, chain_truth, grid_as_graph, grid_score, write_grid, write_tif
+
+BATCHES, CASES_IN_BATCH = int(os.environ.get("SEAMLINE_TEST_BATCHES", 2)), 25
+SEED = int(os.environ.get("SEAMLINE_TEST_SEED", 0))
+
+
+def cases(batch):
+    return (np.random.default_rng([SEED, batch, case]) for case in range(CASES_IN_BATCH))
+
+
+def solve(goal, model, folder, *options):
+    """The job, or None if its model cannot be rounded finely enough and is refused for that."""
+    output, proof = folder / "answer.npy", folder / "proof.npz" if goal == "label" and (model / "scores.npy").exists() else None
+    process = jobs.run(goal, model, "-o", output, "--json", "--threads", 1, *options, *(("--certificate", proof) if proof else ()))
+    if process.returncode == 2 and ("no scale" in process.stderr or "cannot be rounded" in process.stderr):
+        return None
+    return jobs.Job.read(process, output, proof)
+
+
+def assert_bounds(bound, truth):
+    assert bound >= truth - 1e-11 * (1 + abs(truth))
+
+
+def random_grid(rng):
+    """A row, or a grid that is small enough to enumerate. It may have outliers, an offset and ties."""
+    is_row, unit = rng.random() < 0.6, rng.choice([0.001, 1, 1, 40])
+    (height, width), labels = ((1, rng.integers(2, 200)), rng.integers(2, 20)) if is_row else (rng.integers(2, 4, 2), rng.integers(2, 4))
+    scores = unit * rng.normal(size=(height, width, labels)) * rng.choice([0.1, 1, 5])
+    right, down = (unit * rng.random(shape) ** rng.choice([0, 1, 8]) * 0.7 for shape in ((height, width - 1), (height - 1, width)))
+    if rng.random() < 0.3:
+        scores[rng.random(scores.shape) < 0.1] = -rng.choice([87, 10_000])
+    if rng.random() < 0.2:
+        scores[:, : width // 2] *= rng.choice([0, 1e-6])
+    if rng.random() < 0.1:
+        right[0, 0] = rng.choice([0, 30, 1000])
+    penalty = rng.integers(0, 5, (labels, labels)) if rng.random() < 0.3 else None
+    kind = rng.choice(["float32", "float64"])
+    return [array.astype(kind) for array in (scores + rng.choice([0, 0, -500, 3000]), right, down)], penalty, unit
+
+
+@pytest.mark.parametrize("batch", range(BATCHES))
+def test_float_folders(tmp_path, batch):
+    for rng in cases(batch):
+        (scores, right, down), penalty, unit = random_grid(rng)
+        model, is_row = write_grid(tmp_path / "model", scores, right, down, penalty), len(scores) == 1
+        temperature, tolerance, tile = unit * rng.choice([0.05, 1, 1, 30]), rng.choice([0, 0.001, 0.02]), rng.choice([1, 16, 256])
+        tile = max(tile, 16 * is_row)
+        if is_row:
+            best, log_z, beliefs = chain_truth(scores[0], right[0], penalty, temperature)
+        else:
+            best, log_z, beliefs = grid_as_graph(scores, right, down, penalty).truth(temperature)
+        if job := solve("label", model, tmp_path, "--tile", tile, "--tolerance", tolerance):
+            done, ceiling = job.check(model).done, check.Grid(model).ceiling()
+            assert_bounds(done["bound"], best)
+            if done["gap"] is not None:
+                assert_bounds(grid_score(scores, right.astype(float), down.astype(float), job.labels, penalty) + done["gap"] * (ceiling - best), best)
+            assert (done["status"] == "converged") == (done["gap"] is not None and done["gap"] <= tolerance)
+        if job := solve("marginals", model, tmp_path, "--tile", tile, "--temperature", temperature):
+            assert_bounds(job.done["log_z_bound"], log_z)
+            assert not is_row or np.abs(job.labels[0] - beliefs).max() <= 0.02
+
+
+@pytest.mark.parametrize("batch", range(BATCHES))
+def test_rasters(tmp_path, batch):
+    for rng in cases(batch):
+        unit, pixels = rng.choice([0.001, 0.1, 1, 1, 8, 50]), rng.integers(2, 64)
+        logits = (unit * 2 * rng.normal(size=(pixels, rng.integers(2, 6)))).astype("int16" if unit > 1 and rng.random() < 0.5 else "float32")
+        smoothing, temperature = unit * rng.choice([0.3, 1, 1.7, 5]), unit * rng.choice([0.25, 1, 10])
+        model, options = write_tif(tmp_path / "logits.tif", logits), ("--scores", "logits", "--smoothing", smoothing)
+        best, log_z, beliefs = chain_truth(logits, np.full(pixels - 1, smoothing), None, temperature)
+        for goal, key, truth, more in (("label", "bound", best, ()), ("marginals", "log_z_bound", log_z, ("--temperature", temperature))):
+            job = solve(goal, model, tmp_path, *options, *more)
+            # A pixel whose best score lies beyond this range is moved into it, which is M15.
+            if logits.max() <= job.done.get("rounded_within", [np.inf])[-1]:
+                assert_bounds(job.done[key], truth)
+        assert np.abs(job.labels[0] - beliefs).max() <= 0.02
+
+
+def random_graph(rng):
+    """A tree or a graph with loops, of every kind of region, perhaps with forbidden entries."""
+    sizes, unit, forbidden = rng.integers(2, 4, rng.integers(2, 9)), rng.choice([0.01, 1, 1, 300, 1e5]), rng.choice([0, 0.2])
+
+    def table(shape):
+        return np.where(rng.random(shape) < forbidden, -np.inf, unit * rng.normal(size=shape))
+
+    scopes = [(int(rng.integers(0, variable)), variable) for variable in range(1, len(sizes))]
+    is_tree = rng.random() < 0.5
+    scopes += [tuple(rng.permutation(len(sizes))[: rng.integers(2, 4)]) for _ in range(0 if is_tree else rng.integers(1, 5))]
+    regions = []
+    for scope in scopes:
+        kind = rng.choice(["dense", "robust", "potts"][: 3 if len(scope) == 2 else 2])
+        regions.append((kind, scope, {"dense": table(sizes[list(scope)]), "robust": unit * rng.random(2), "potts": unit * rng.random()}[kind]))
+    return Graph([unit * rng.normal(size=size) for size in sizes], regions), is_tree
+
+
+@pytest.mark.parametrize("batch", range(BATCHES))
+def test_graphs(tmp_path, batch):
+    for rng in cases(batch):
+        (graph, is_tree), tile, temperature = random_graph(rng), rng.choice([1, 3, 8192]), rng.choice([0.1, 1, 20])
+        model, (best, log_z, beliefs) = graph.write(tmp_path / "model"), graph.truth(temperature)
+        if best == -np.inf:
+            assert all(jobs.run(goal, model, "-o", tmp_path / "none.npy", "--tile", tile).returncode == 1 for goal in ("label", "marginals"))
+            continue
+        job = solve("label", model, tmp_path, "--tile", tile, "--max-rounds", 60)
+        assert_bounds(job.done["bound"], best)
+        assert graph.score(job.labels) == pytest.approx(job.done["score"], rel=1e-9, abs=1e-4)
+        job = solve("marginals", model, tmp_path, "--tile", tile, "--temperature", temperature, "--max-rounds", 200)
+        assert_bounds(job.done["log_z_bound"], log_z)
+        if is_tree:
+            assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.002
+            assert job.done["log_z_bound"] == pytest.approx(log_z, abs=0.01)

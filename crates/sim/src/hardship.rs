@@ -117,6 +117,9 @@ impl World {
             }
             _ => return,
         }
+        if let Some(victim) = leader.filter(|&victim| !self.cluster.hosts[victim].disk.can_be_read()) {
+            self.copies.condemn(&self.cluster.hosts, victim);
+        }
         self.cluster.tell(format_args!("SCAR {hardship:?}, with the leader at {leader:?}"));
         self.cluster.chronicle.reach("a fault outlasts the storm");
     }

@@ -59,8 +59,9 @@ impl Replica {
         self.copies.keys().copied()
     }
 
+    /// Whether it has nothing of use. A log that lacks its beginning is of none.
     pub fn is_empty(&self) -> bool {
-        self.copies.is_empty() && self.results.is_empty()
+        self.copies.values().all(|copy| copy.next == 0) && self.results.is_empty()
     }
 
     /// The first round that is not on disk.

@@ -12,8 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
 
 use crate::activity::Observer;
-use crate::api::JobView;
-use crate::disk::{Disk, capacity_bytes, replace_file};
+use crate::disk::{Disk, capacity_bytes};
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
@@ -54,9 +53,6 @@ impl Node {
         let no_thread = |error| format!("cannot start a thread: {error}");
         let etcd_thread = EtcdThread::start().map_err(no_thread)?;
         let etcd = Arc::new(Etcd::open(&config, etcd, &identity, etcd_thread.runtime.clone()).map_err(unusable)?);
-        if let Ok(report) = std::fs::read_to_string(etcd.last_report()) {
-            return Err(report);
-        }
         let operator_token = credentials.operator_token();
 
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;
@@ -107,34 +103,6 @@ impl Node {
     pub async fn leave(&self) {
         self.driver.leave().await;
         self.etcd.leave(HANDOVER_LIMIT).await;
-    }
-
-    /// Waits until the cluster turns out to have been recovered without this node, which must then stop. Gives a report
-    /// of what the node had seen confirmed, and leaves it on the disk, where it keeps the node from starting again.
-    pub async fn superseded(&self) -> String {
-        let successor = self.etcd.superseded().await;
-        while self.driver.look(|node| node.has_started()).await == Some(false) {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        let mut report = String::new();
-        for status in self.driver.look(|node| node.confirmed()).await.unwrap_or_default() {
-            let job = JobView::from(status);
-            let state = serde_json::json!(job.state);
-            let state = state.as_str().unwrap_or_default();
-            report +=
-                &format!("\n  job {} of {}: {state}, round {}, {}", job.job, job.user, job.saved_round, job.model);
-        }
-        let file = self.etcd.last_report();
-        let report = format!(
-            "this node must stop. These are the jobs that it had seen confirmed:{report}\n\
-             The cluster was recovered without this node, as {successor}. Its disk is kept, and {} lists what it had \
-             confirmed. To let it join again, start it on an empty folder",
-            file.display()
-        );
-        if let Err(error) = replace_file(&file, &report) {
-            tracing::warn!(%error, "cannot write {}", file.display());
-        }
-        report
     }
 
     /// The cluster, as this node last heard of it.
@@ -222,9 +190,5 @@ impl Surroundings for Cluster {
     fn met(&mut self, identity: ClusterIdentity) {
         let etcd = self.etcd.clone();
         self.runtime.spawn(async move { etcd.meet(&identity).await });
-    }
-
-    fn superseded(&mut self, identity: ClusterIdentity) {
-        self.etcd.supersede(identity);
     }
 }

@@ -15,7 +15,7 @@ impl fmt::Display for Exchange<'_> {
             Request::Status(job) => write!(f, "status {job}"),
             Request::Jobs => write!(f, "jobs"),
             Request::Users => write!(f, "users"),
-            Request::SetUsers(users) => write!(f, "set users {}", users.version),
+            Request::SetUsers(users) => write!(f, "set users {}", users.version().rows),
             Request::Recovery => write!(f, "recovery"),
             Request::Usage => write!(f, "usage"),
             Request::Cancel(job) => write!(f, "cancel {job}"),

@@ -70,8 +70,7 @@ impl Data {
 
     /// The voters of each membership that it may count by.
     pub fn memberships(&self) -> Vec<BTreeSet<MemberId>> {
-        let Log { voters, former, pending, .. } = self.log();
-        former.into_iter().chain([voters]).chain(pending).collect()
+        self.log().memberships().cloned().collect()
     }
 }
 
@@ -86,6 +85,8 @@ pub struct Directory {
 #[derive(Clone, Debug, Default)]
 pub struct Running {
     pub leads: bool,
+    /// See [`Report::Steady`](seamline_protocol::voters::Report::Steady).
+    pub is_steady: bool,
     /// When it last heard a leader.
     pub heard: Option<Micros>,
     /// While it leads, since when each member's node has not answered.

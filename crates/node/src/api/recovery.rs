@@ -26,7 +26,7 @@ pub struct RecoverView {
 pub struct RecoveryView {
     /// Every job that a survivor knew. Those with a `recovered_at` may have been further on.
     pub jobs: Vec<JobView>,
-    /// How often the users had been changed, by the newest table that a survivor had.
+    /// How many changes of the users the survivors knew of.
     pub users_version: u64,
     /// The old data of etcd that a survivor has, and could not read. It may hold more than the cluster has kept.
     pub unread: Vec<String>,

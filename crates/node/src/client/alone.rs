@@ -120,6 +120,4 @@ impl Surroundings for Solitude {
     }
 
     fn met(&mut self, _: ClusterIdentity) {}
-
-    fn superseded(&mut self, _: ClusterIdentity) {}
 }

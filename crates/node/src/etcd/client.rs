@@ -44,6 +44,12 @@ impl Client {
         std::mem::take(&mut self.damaged.lock().unwrap())
     }
 
+    /// The members at `urls`, beginning with the one that is in use.
+    pub fn members(&self, urls: &[String]) -> Vec<Gateway> {
+        let first = self.current_member.load(Relaxed);
+        (first..first + urls.len()).map(|turn| Gateway::new(&self.http, &urls[turn % urls.len()])).collect()
+    }
+
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
     pub async fn apply(&self, urls: &[String], op: &EtcdOp) -> Result<EtcdReply, CallError> {
         let mut failure = CallError::NotSent("any address".into());

@@ -6,8 +6,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use seamline_protocol::ClusterIdentity;
 use seamline_protocol::voters::{Log, MemberId};
+use seamline_protocol::{ClusterIdentity, EtcdOp};
 use serde::{Deserialize, Serialize};
 use tokio::process::Child;
 use tokio::sync::Notify;
@@ -84,6 +84,7 @@ pub struct Supervisor {
     certificates: Identity,
     state: Mutex<MemberState>,
     is_damaged: AtomicBool,
+    is_steady: AtomicBool,
     rest_until: Mutex<Instant>,
     process: tokio::sync::Mutex<Process>,
 }
@@ -117,6 +118,7 @@ impl Supervisor {
             certificates,
             state: Mutex::new(log.map_or(MemberState::Absent, MemberState::Stopped)),
             is_damaged: AtomicBool::new(false),
+            is_steady: AtomicBool::new(false),
             rest_until: Mutex::new(Instant::now()),
             process: tokio::sync::Mutex::new(Process { identity, ..Process::default() }),
         }
@@ -128,6 +130,11 @@ impl Supervisor {
 
     fn set_state(&self, state: MemberState) {
         *self.state.lock().unwrap() = state;
+    }
+
+    /// Whether the member that runs is [steady](seamline_protocol::voters::Report::Steady).
+    pub fn is_steady(&self) -> bool {
+        self.is_steady.load(Relaxed)
     }
 
     /// Whether the member's database has shown a damaged value.
@@ -202,6 +209,7 @@ impl Supervisor {
     }
 
     fn spawn(&self, process: &mut Process, identity: &ClusterIdentity, start: Start) -> io::Result<()> {
+        self.is_steady.store(!matches!(start, Start::Restart), Relaxed);
         let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
             let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
             self.program()?
@@ -226,14 +234,21 @@ impl Supervisor {
             };
             let asked = Instant::now();
             let status = timeout(STATUS_LIMIT, self.gateway.status()).await.ok().and_then(Result::ok);
+            let has_caught_up = !self.is_steady() && status.is_some_and(|it| it.leader != 0) && self.can_read().await;
             let mut process = self.process.lock().await;
             if process.pid() == Some(pid) {
+                self.is_steady.fetch_or(has_caught_up, Relaxed);
                 process.silence += asked.elapsed().min(STATUS_LIMIT) + LOOK_EVERY;
                 self.examine(&mut process, status).await;
             }
             drop(process);
             sleep(if self.state().has_leader() { LOOK_CALMLY_EVERY } else { LOOK_EVERY }).await;
         }
+    }
+
+    /// etcd answers a read only once the member has all that was committed before it.
+    async fn can_read(&self) -> bool {
+        matches!(timeout(LOOK_CALMLY_EVERY, self.gateway.apply("", &EtcdOp::Read("never set".into()))).await, Ok(Ok(_)))
     }
 
     async fn examine(&self, process: &mut Process, status: Option<Status>) {

@@ -1,6 +1,6 @@
-//! The table of users. A row is only ever added or revoked.
+//! The table of users, and the rows that make it. A token is only ever given or revoked, so rows may come in any order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -13,7 +13,7 @@ use crate::error::Error;
 const NAME_BYTES_MAX: usize = 64;
 
 /// The table is one value in etcd, which must stay well under a megabyte.
-const ROWS_MAX: usize = 3000;
+const TOKENS_MAX: usize = 3000;
 
 /// What a user may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
@@ -64,18 +64,53 @@ impl User {
     }
 }
 
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Table(pub BTreeMap<TokenHash, User>);
+/// One change of the users.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(super) enum Row {
+    Given(TokenHash, String, Role, Priority),
+    Revoked(TokenHash),
+}
+
+#[derive(Default)]
+pub(super) struct Table(BTreeMap<TokenHash, User>);
+
+impl FromIterator<Row> for Table {
+    /// If two sides of a recovery gave one token with different rights, it has the lesser.
+    fn from_iter<Rows: IntoIterator<Item = Row>>(rows: Rows) -> Table {
+        let mut users = BTreeMap::new();
+        let mut revoked = BTreeSet::new();
+        for row in rows {
+            match row {
+                Row::Given(hash, name, role, priority) => {
+                    let user = users.entry(hash).or_insert(User { name, role, priority, revoked: false });
+                    user.role = user.role.min(role);
+                    user.priority = user.priority.min(priority);
+                }
+                Row::Revoked(hash) => _ = revoked.insert(hash),
+            }
+        }
+        for (hash, user) in &mut users {
+            user.revoked = revoked.contains(hash);
+        }
+        Table(users)
+    }
+}
 
 impl Table {
-    pub fn add(&mut self, hash: &TokenHash, user: &User) -> Result<(), Error> {
+    pub fn get(&self, hash: &TokenHash) -> Option<&User> {
+        self.0.get(hash)
+    }
+
+    /// The rows that give a token to a user.
+    pub fn add(&self, hash: &TokenHash, user: &User) -> Result<Vec<Row>, Error> {
         let name = &user.name;
         let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
         if !is_plain || !(1..=NAME_BYTES_MAX).contains(&name.len()) {
             return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} letters, digits, and - _ . @")));
         }
         if self.0.get(hash) == Some(user) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         if self.0.contains_key(hash) {
             return Err(Error::Invalid(format!("that key has been used for {name} before; choose another")));
@@ -83,19 +118,23 @@ impl Table {
         if *name == User::first_operator().name || self.0.values().any(|it| it.name == *name && !it.revoked) {
             return Err(Error::Invalid(format!("{name} has a token already; revoke it first, or choose another name")));
         }
-        if self.0.len() >= ROWS_MAX {
-            return Err(Error::Invalid(format!("{ROWS_MAX} tokens have been given out; make new credentials")));
+        if self.0.len() >= TOKENS_MAX {
+            return Err(Error::Invalid(format!("{TOKENS_MAX} tokens have been given out; make new credentials")));
         }
-        self.0.insert(hash.clone(), user.clone());
-        Ok(())
+        let given = Row::Given(hash.clone(), name.clone(), user.role, user.priority);
+        Ok([given].into_iter().chain(user.revoked.then(|| Row::Revoked(hash.clone()))).collect())
     }
 
-    pub fn revoke(&mut self, name: &str) -> Result<(), Error> {
+    /// The rows that revoke every token of a name.
+    pub fn revoke(&self, name: &str) -> Result<Vec<Row>, Error> {
         if name == User::first_operator().name {
             return Err(Error::Invalid(format!("the token of {name} ends only with the cluster's credentials")));
         }
-        let revoked = self.0.values_mut().filter(|user| user.name == name).map(|user| user.revoked = true).count();
-        (revoked > 0).then_some(()).ok_or_else(|| Error::NotFound("there is no user of that name".into()))
+        if self.0.values().all(|user| user.name != name) {
+            return Err(Error::NotFound("there is no user of that name".into()));
+        }
+        let in_force = self.0.iter().filter(|(_, user)| user.name == name && !user.revoked);
+        Ok(in_force.map(|(hash, _)| Row::Revoked(hash.clone())).collect())
     }
 
     /// Each name once, with its token that is in force if it has one.

@@ -34,9 +34,9 @@ pub enum Mode {
     Scratch,
     /// One process that can be started again on the same disk. That disk takes the place of etcd.
     Alone,
-    /// One of many. All must name the same number of replicas.
+    /// One of many.
     Cluster {
-        /// How many machines hold each shard. A majority of them saves a round.
+        /// How many machines should hold each shard. A majority of them saves a round.
         replicas: u32,
     },
 }
@@ -48,6 +48,8 @@ pub struct Config {
     pub profile: Profile,
     /// Whether it has peers.
     pub mode: Mode,
+    /// The number of replicas that the cluster goes by, once a leader has said so. It overrules the mode's.
+    pub agreed_replicas: Option<u32>,
     /// A random number, new at every start. What a node said in one life counts for nothing in the next.
     pub incarnation: u64,
     /// The longest that a node and the leader stay silent. Retries and housekeeping are paced by it too.
@@ -78,6 +80,7 @@ impl Config {
         Config {
             profile,
             mode,
+            agreed_replicas: None,
             incarnation,
             heartbeat: Duration::from_millis(500),
             failure_timeout: Duration::from_secs(4),
@@ -94,9 +97,14 @@ impl Config {
 
     /// How many machines hold each shard.
     pub fn replicas(&self) -> usize {
+        self.agreed_replicas.unwrap_or(self.own_replicas()) as usize
+    }
+
+    /// How many this node was told.
+    pub(crate) fn own_replicas(&self) -> u32 {
         match self.mode {
             Mode::Scratch | Mode::Alone => 1,
-            Mode::Cluster { replicas } => replicas.max(1) as usize,
+            Mode::Cluster { replicas } => replicas.max(1),
         }
     }
 

@@ -5,9 +5,11 @@ mod identity;
 mod publication;
 mod requests;
 mod share;
+mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
 pub use publication::Publication;
 pub use requests::*;
 pub use share::{Claim, Priority};
+pub use users::{Users, UsersVersion};

@@ -37,6 +37,8 @@ pub enum Input {
     Identity(ClusterIdentity),
     /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
     Salvaged(Vec<(String, Bytes)>),
+    /// The nodes that run the voters of the cluster's own etcd, as far as this node knows.
+    Voters(Vec<Address>),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
 }
@@ -65,8 +67,6 @@ pub enum Output {
     Etcd(u64, EtcdOp),
     /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
     Met(ClusterIdentity),
-    /// The disk is from before the recovery that made this identity, and holds what that lost. As [`Meeting::Stop`](crate::Meeting::Stop).
-    Superseded(ClusterIdentity),
     /// Something that an operator would want in the log.
     Log(String),
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_model::Round;
 
-use crate::api::{JobId, Users};
+use crate::api::{ClusterIdentity, JobId, Users};
 use crate::codec::{decode, encode};
 use crate::job::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version};
 use crate::runtime::storage::{Key, Storage};
@@ -21,8 +21,10 @@ pub struct Mirror {
     pub users: Users,
     /// Whether a leader has said, in this life of the node, that these users are the latest.
     pub has_checked_users: bool,
-    /// How often the cluster had been recovered when a leader last took this mirror for its own.
-    pub recoveries: u32,
+    /// The [rank](ClusterIdentity::rank) of the identity whose leader last found that etcd has all that this mirror has.
+    pub checked_under: Option<(u32, u64)>,
+    /// Whether it has been brought up to date in this life of the node, and under the node's present identity.
+    pub has_caught_up: bool,
     /// Ledgers that are not all on disk.
     unsaved: BTreeSet<JobId>,
     /// Ledgers of which the leader has to be told.
@@ -57,36 +59,48 @@ impl Mirror {
         }
     }
 
-    pub fn merge_users(&mut self, storage: &mut Storage, users: Users) {
-        if users.version > self.users.version {
-            self.users = users;
+    pub fn merge_users(&mut self, storage: &mut Storage, users: &Users) {
+        if self.users.merge(users) {
             self.save_users(storage);
         }
     }
 
     /// Writes the users if the disk lacks them, and else drops their earlier versions.
     pub fn save_users(&self, storage: &mut Storage) {
-        let Some(earlier) = self.users.version.checked_sub(1) else { return };
-        let key = Key::Users(self.users.version);
+        let Some(earlier) = self.users.version().rows.checked_sub(1) else { return };
+        let key = Key::Users(earlier + 1);
         if storage.is_durable(&key) {
             storage.remove_all(Key::Users(0), Key::Users(earlier));
-        } else {
-            storage.put(key, self.users.table.clone());
+        } else if !storage.is_known(&key) {
+            storage.put(key, encode(&self.users));
         }
     }
 
-    /// A leader has found that the mirror holds nothing which the cluster lost in one of so many recoveries.
-    pub fn note_recoveries(&mut self, storage: &mut Storage, recoveries: u32) {
-        self.recoveries = recoveries;
-        if recoveries > 0 && !storage.is_known(&Key::Recoveries(recoveries)) {
-            storage.remove_all(Key::Recoveries(0), Key::Recoveries(recoveries - 1));
-            storage.put(Key::Recoveries(recoveries), bytes::Bytes::new());
+    /// A leader has found that the etcd of this identity has all that the mirror has.
+    pub fn note_check(&mut self, storage: &mut Storage, identity: &ClusterIdentity) {
+        let (recoveries, nonce) = identity.rank();
+        self.checked_under = Some((recoveries, nonce));
+        self.has_caught_up = true;
+        if !storage.is_known(&Key::Checked(recoveries, nonce)) {
+            storage.remove_all(Key::Checked(0, 0), Key::Checked(recoveries, nonce));
+            storage.put(Key::Checked(recoveries, nonce), bytes::Bytes::new());
         }
+    }
+
+    /// Whether a leader of this identity has ever checked it.
+    pub fn is_checked_under(&self, identity: Option<&ClusterIdentity>) -> bool {
+        identity.is_some_and(|identity| self.checked_under == Some(identity.rank()))
+    }
+
+    /// Whether it may hold what the last recovery has not seen.
+    pub fn predates(&self, identity: Option<&ClusterIdentity>) -> bool {
+        identity.is_some_and(|identity| identity.recoveries > 0) && !self.is_checked_under(identity)
     }
 
     /// Whether all of it is on disk.
     pub fn is_saved(&self, storage: &Storage) -> bool {
-        self.unsaved.is_empty() && (self.users.version == 0 || storage.is_durable(&Key::Users(self.users.version)))
+        let rows = self.users.version().rows;
+        self.unsaved.is_empty() && (rows == 0 || storage.is_durable(&Key::Users(rows)))
     }
 
     /// How much of a ledger is on disk.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users};
+use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users, UsersVersion};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
 use crate::job::ledger::{DecisionBody, Delta, Version};
@@ -35,16 +35,19 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
-    /// The leader refuses this ticket's node, whose mirror holds what a recovery has lost.
-    Superseded(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
     Parcel(u64, Delta),
-    /// The users, for a node that has an earlier version, and the session's ticket.
+    /// The users, for a node that has another version, and the session's ticket.
     Users(u64, Users),
-    /// In a recovery, a survivor's users, for a leader that has an earlier version.
+    /// In a recovery, a survivor's users, for a leader that lacks some of their rows.
     OfferUsers(Users),
+    /// A node that has started and finds no leader asks a voter for what its mirror has beyond these versions. The
+    /// number is the asker's incarnation.
+    WantMirror(u64, Vec<(JobId, Version)>),
+    /// Some of that, or nothing once the asker has it all.
+    Mirror(u64, Vec<Delta>),
     /// A client's request that only the leader can answer, and a number for it.
     Ask(u64, Box<Request>),
     Answer(u64, Box<Reply>),
@@ -214,9 +217,11 @@ pub struct Report {
     pub profile: Option<Profile>,
     pub view: Option<u64>,
     pub ledgers: Vec<(JobId, Version)>,
-    pub users_version: u64,
-    /// See [`Mirror::recoveries`](crate::runtime::mirror::Mirror::recoveries).
-    pub recoveries: u32,
+    pub users_version: UsersVersion,
+    /// See [`Mirror::predates`](crate::runtime::mirror::Mirror::predates).
+    pub predates_recovery: bool,
+    /// The number of replicas that the node was started with.
+    pub replicas: u32,
     /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
@@ -304,7 +309,9 @@ pub struct News {
     pub serial: u64,
     /// Whether the leader still takes what survivors hold.
     pub is_recovering: bool,
-    pub users_version: u64,
+    pub users_version: UsersVersion,
+    /// See [`Leadership::replicas`](crate::control::leadership::Leadership::replicas).
+    pub replicas: Option<u32>,
     pub ledgers: Vec<Delta>,
     /// The leader's versions of ledgers of which the node has more.
     pub lacking: Vec<(JobId, Option<Version>)>,
@@ -343,6 +350,8 @@ pub enum Subject {
     News,
     Parcel(JobId),
     Users,
+    WantMirror,
+    Mirror,
     Sums(RunId, Round, Option<Shard>),
     Subtotal(RunId, Round),
     Decision(RunId, Round),
@@ -362,9 +371,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         use Message::*;
         match self {
-            Hello | Join(_) | Welcome(..) | Expired(_) | Superseded(_) | Report(_) | News(_) | Ask(..) | Answer(..) => {
-                Lane::Control
-            }
+            Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
             Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
             _ => Lane::Bulk,
         }
@@ -393,6 +400,8 @@ impl Message {
             Message::News(_) => Subject::News,
             Message::Parcel(_, delta) => Subject::Parcel(delta.job),
             Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
+            Message::WantMirror(..) => Subject::WantMirror,
+            Message::Mirror(..) => Subject::Mirror,
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Subtotal(sums) => Subject::Subtotal(sums.run, sums.round),
             Message::Decision(body, _) => Subject::Decision(body.run, body.round),

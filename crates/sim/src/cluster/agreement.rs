@@ -47,10 +47,8 @@ impl<A> Cluster<A> {
 
     /// A node learns of an identity, from etcd or from another node.
     pub(super) fn meet(&mut self, host: usize, other: &ClusterIdentity) {
-        let (disk, address) = (&self.hosts[host].disk, &self.hosts[host].config.profile.address);
-        match ClusterIdentity::meet(disk.identity.as_ref(), other, address) {
+        match ClusterIdentity::meet(self.hosts[host].disk.identity.as_ref(), other) {
             Meeting::Same | Meeting::Ignore => {}
-            Meeting::Stop => self.notices.push_back(Notice::Superseded(host)),
             Meeting::Adopt => {
                 self.tell(format_args!("n{host} adopts the identity {other}"));
                 self.process(host).member = None;
@@ -76,8 +74,10 @@ impl<A> Cluster<A> {
         })
     }
 
-    /// Lets each node greet another, and look after its member of the cluster's own etcd.
-    pub fn tend_etcd(&mut self) {
+    /// Lets each node greet another, and look after its member of the cluster's own etcd. Gives a host that would now
+    /// recover the cluster by itself.
+    pub fn tend_etcd(&mut self) -> Option<usize> {
+        let mut stuck = None;
         for host in 0..self.hosts.len() {
             let other = self.dice.below(self.hosts.len());
             if let Some(identity) = self.hosts[other].disk.identity.clone().filter(|_| self.can_call(host, other)) {
@@ -92,8 +92,24 @@ impl<A> Cluster<A> {
                 }
                 Happening::ColdStart(_) => self.chronicle.reach("a cold start"),
                 Happening::Elected(_host) => {}
+                Happening::Stuck(host) => stuck = Some(host),
                 Happening::Proposed(host, _change) => self.notices.push_back(Notice::Did(host, Deed::Reconfigured)),
                 Happening::LostACommit(host) => self.notices.push_back(Notice::LostACommit(host)),
+            }
+        }
+        self.tell_of_voters();
+        stuck
+    }
+
+    /// A node needs to know the voters only while it has no leader.
+    fn tell_of_voters(&mut self) {
+        let (Some(members), Some(identity)) = (&self.store.members, &self.identity) else { return };
+        let address = |(host, _): (usize, _)| self.hosts[host].config.profile.address.clone();
+        let voters: Vec<_> = members.voters(identity.nonce).into_iter().map(address).collect();
+        for host in 0..self.hosts.len() {
+            let is_stranded = self.hosts[host].process.as_ref().is_some_and(|it| it.node.stranded().is_some());
+            if is_stranded && self.can_call(host, host) {
+                self.give(host, Input::Voters(voters.clone()));
             }
         }
     }

@@ -72,8 +72,8 @@ pub enum Notice<A> {
     Hangup(u64),
     /// A host has done something.
     Did(usize, Deed),
-    /// The cluster was recovered without this host, whose node has to stop.
-    Superseded(usize),
+    /// A leader has met a node that the last recovery missed, and that has something new.
+    Latecomer,
     /// This host's member leads etcd, and lacks an entry that was committed.
     LostACommit(usize),
     /// A node broke its contract with the driver.

@@ -61,9 +61,9 @@ impl<A> Cluster<A> {
             }
             Output::Etcd(number, op) => self.use_etcd(host, number, op),
             Output::Met(identity) => self.meet(host, &identity),
-            Output::Superseded(_) => self.notices.push_back(Notice::Superseded(host)),
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
+                self.notices.extend(line.contains("the last recovery has missed").then_some(Notice::Latecomer));
                 self.tell(format_args!("n{host}: {line}"));
             }
         }

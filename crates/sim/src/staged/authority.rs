@@ -108,7 +108,7 @@ fn a_recovery_rebuilds_what_the_replicas_hold_before_it_answers() -> Result<(), 
 
 /// Every disk is emptied, the cluster is recovered without the job, and then one survivor gets its old disk back.
 #[test]
-fn a_survivor_whose_old_disk_holds_what_the_recovery_lost_stops() -> Result<(), Violation> {
+fn what_a_recovery_lost_is_merged_in_from_a_survivors_old_disk() -> Result<(), Violation> {
     let mut world = under_way()?;
     let old_disk = world.cluster.hosts[0].disk.clone();
     world.put_in_etcd(MemoryEtcd::default());
@@ -120,7 +120,8 @@ fn a_survivor_whose_old_disk_holds_what_the_recovery_lost_stops() -> Result<(), 
     world.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
     world.replace_disk(Fault::OldDisk, 0, old_disk, 0)?;
     world.run_for(10)?;
-    assert!(world.has_reached("a node of an old identity stops"));
+    assert!(world.has_reached("a node that a recovery has missed is merged in"));
+    assert!(world.has_reached("a job is restored from a survivor"));
     assert_eq!(world.cluster.etcd_health(), EtcdHealth::Serving);
     world.conclude()
 }

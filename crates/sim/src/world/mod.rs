@@ -181,7 +181,7 @@ impl World {
                     self.questions.remove(&ticket);
                 }
                 Notice::Did(host, deed) => self.watch(host, deed)?,
-                Notice::Superseded(host) => self.replace_superseded(host)?,
+                Notice::Latecomer => self.expect_latecomer()?,
                 Notice::LostACommit(host) => {
                     return Err(Violation {
                         promise: Promise::Durability,
@@ -230,7 +230,9 @@ impl World {
                 }
             }
             Alarm::Greetings => {
-                self.cluster.tend_etcd();
+                if let Some(host) = self.cluster.tend_etcd() {
+                    self.recover_unaided(host);
+                }
                 self.note_service();
                 self.cluster.alarm(ROUND_EVERY, Alarm::Greetings);
             }
@@ -449,7 +451,7 @@ impl World {
                 _ => return,
             },
             Reply::Status(status) if status.recovered_at.is_some() => "a status tells of a recovery",
-            Reply::Users(users) if users.version > 1 => "the users are changed",
+            Reply::Users(users) if users.version().rows > 1 => "the users are changed",
             Reply::Status(status) if !status.confirmed => "a node answers without etcd",
             Reply::Best(best) if ["grid ", "graph "].iter().any(|kind| best.status.title.starts_with(kind)) => {
                 return self.cluster.chronicle.reach(format!("the result of {} is fetched", best.status.title));

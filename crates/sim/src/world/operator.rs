@@ -3,11 +3,9 @@
 //! A recovery may lose what no survivor had on disk, and nothing else. So at that moment the checks read the survivors'
 //! disks, and hold every later answer to what they find there, even where no client had seen as much.
 
-use seamline_protocol::voters::needed_for_cold_start;
 use seamline_protocol::{EtcdHealth, JobState, JobStatus, Mode, audit_mirror};
 
 use crate::agenda::{Micros, SECOND};
-use crate::fault::Fault;
 use crate::member::Data;
 use crate::referee::{Known, Violation, require};
 use crate::world::World;
@@ -78,26 +76,29 @@ impl World {
         }
     }
 
-    /// Whether a cold start is not owed. It is if no voter has forgotten. It also is if few have, and the others agree on
-    /// who the voters are. Otherwise the rule may be in doubt, and then it has to pause.
+    /// Whether etcd does not owe it to come back by itself. It does if every voter still has a log, however old.
     fn has_lost_its_voters(&self) -> bool {
         let (Some(members), Some(identity)) = (&self.cluster.store.members, &self.cluster.identity) else {
             return false;
         };
         let hosts = &self.cluster.hosts;
-        let memberships = members.memberships(hosts, identity.nonce);
-        if memberships.iter().all(|voters| members.forgetful(hosts, voters).is_empty()) {
-            return false;
+        let is_current = |data: &Data| members.is_up_to_date(identity.nonce, data);
+        let has_every_commit = hosts.iter().filter_map(|host| host.disk.member.as_ref()).any(is_current);
+        !has_every_commit || members.memberships(hosts, identity.nonce).iter().any(|it| members.lacks_a_log(hosts, it))
+    }
+
+    /// A node recovers the cluster by itself. That may lose nothing, unless a survivor loses its disk before it is over.
+    pub(crate) fn recover_unaided(&mut self, at: usize) {
+        let cluster = &mut self.cluster;
+        if cluster.hosts[at].disk.identity != cluster.identity {
+            return;
         }
-        let voters = &memberships[0];
-        let data = hosts.iter().filter_map(|host| host.disk.member.as_ref());
-        let logs = data.filter(|data| !data.is_old).map(Data::log).filter(|log| voters.contains(&log.member));
-        let is_settled =
-            logs.flat_map(|log| log.former.into_iter().chain([log.voters]).chain(log.pending)).all(|it| it == *voters);
-        let forgetful = members.forgetful(hosts, voters);
-        let is_one_of_three = voters.len() == 3 && matches!(forgetful[..], [host] if !hosts[host].retired);
-        let are_few = voters.len() - forgetful.len() >= needed_for_cold_start(voters.len()) || is_one_of_three;
-        !(is_settled && are_few)
+        let belongs = |host: usize| [&None, &cluster.identity].contains(&&cluster.hosts[host].disk.identity);
+        let survivors: Vec<usize> =
+            (0..cluster.hosts.len()).filter(|&it| cluster.can_call(at, it) && belongs(it)).collect();
+        cluster.chronicle.reach("the nodes recover the cluster by themselves");
+        self.begin_recovery(survivors);
+        self.known.iter_mut().for_each(|known| known.was_recovered = true);
     }
 
     /// Runs `cluster recover` on some node, and says whether that made a new identity.
@@ -119,13 +120,17 @@ impl World {
             return false;
         }
         cluster.chronicle.reach("the cluster is recovered");
-        cluster.recover(&survivors);
-        self.operator.survivors = survivors;
-        self.operator.with_another_disk.clear();
-        self.operator.last_turmoil = cluster.now();
-        self.operator.etcd_was_harmed = false;
+        self.begin_recovery(survivors);
         self.expect_what_survivors_hold();
         true
+    }
+
+    fn begin_recovery(&mut self, survivors: Vec<usize>) {
+        self.cluster.recover(&survivors);
+        self.operator.survivors = survivors;
+        self.operator.with_another_disk.clear();
+        self.operator.last_turmoil = self.cluster.now();
+        self.operator.etcd_was_harmed = false;
     }
 
     /// Whether a recovery has begun and is not over.
@@ -163,19 +168,12 @@ impl World {
         self.lower_open_questions();
     }
 
-    /// A node has stopped, since the cluster was recovered without it. The operator reads its report, and wipes it.
-    pub(crate) fn replace_superseded(&mut self, host: usize) -> Result<(), Violation> {
-        let Some(process) = &self.cluster.hosts[host].process else { return Ok(()) };
+    /// A node has brought what the last recovery had lost, and the next leader will merge it in.
+    pub(crate) fn expect_latecomer(&mut self) -> Result<(), Violation> {
         let has_recovered = self.cluster.identity.as_ref().is_some_and(|identity| identity.recoveries > 0);
-        require!(has_recovered, Contract, "n{host} stops, though the cluster was never recovered");
-        for status in process.node.confirmed() {
-            let job = self.scenario.jobs.iter().find(|job| job.id() == status.job);
-            let truth = job.and_then(|job| job.truth.decision(status.saved_round));
-            require!(truth.is_some_and(|it| it.report == status.report), SameBits, "n{host} reports {status:?}");
-        }
-        self.cluster.tell(format_args!("n{host} is superseded"));
-        self.cluster.chronicle.reach("a node of an old identity stops");
-        let length = self.dice.scale(1..=5 * SECOND);
-        self.replace_disk(Fault::Wipe, host, Default::default(), length)
+        require!(has_recovered, Contract, "a node is merged in, though the cluster was never recovered");
+        self.cluster.chronicle.reach("a node that a recovery has missed is merged in");
+        self.known.iter_mut().for_each(|known| known.has_met_latecomer = true);
+        Ok(())
     }
 }

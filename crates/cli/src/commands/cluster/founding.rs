@@ -13,12 +13,11 @@ use crate::report::listing;
 use crate::terminal::{note, print};
 
 const NOT_FENCED: &str = "Machines that were only cut off cannot be stopped from here, and may still be serving \
-    clients. Each stops when it meets this cluster, keeps its disk, and lists what it had confirmed. To let such a \
-    machine join again, start it on an empty folder.";
+    clients. Each joins this cluster when it meets it, and what it had confirmed is merged in.";
 
-const NOT_VOUCHED_FOR: &str = "What only the missing machines knew is lost. That can be a job that was submitted, \
-    cancelled or forgotten, or a user who was added or revoked, in the last moments before they went. Check the list \
-    of jobs, and `seamline user list`.";
+const NOT_VOUCHED_FOR: &str = "What only the missing machines knew is lost, unless they come back. That can be a job \
+    that was submitted, cancelled or forgotten, or a user who was added or revoked, in the last moments before they \
+    went. Check the list of jobs, and `seamline user list`.";
 
 #[derive(clap::Args)]
 pub struct Create {

@@ -143,15 +143,16 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     peer.has_lender = lender.is_some();
     let lacking = super::recovery::lacking(peer, jobs);
     let ledgers = ledger_news(cx, peer, to, jobs, &lacking);
-    if peer.users_version < jobs.users.version {
+    if peer.users_version != jobs.users.version() && jobs.users.version().rows > 0 {
         cx.send(to, Message::Users(peer.ticket, jobs.users.clone()));
     }
     let news = News {
         ticket: peer.ticket,
         report: peer.report,
         serial: committer.confirmed_serial,
-        is_recovering: committer.leadership.recovering,
-        users_version: jobs.users.version,
+        is_recovering: committer.leadership.is_merging(),
+        users_version: jobs.users.version(),
+        replicas: committer.leadership.replicas,
         ledgers,
         lacking,
         view,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::api::{Bug, JobId, Users};
-use crate::codec::{decode, encode};
+use crate::codec::{decode, encode, encoded_len};
 use crate::control::leadership::{LEADER_KEY, Leadership};
 use crate::job::ledger::{Delta, Ledger, Part, assemble};
 use crate::job::result::{report_key, reports_prefix};
@@ -135,7 +135,7 @@ impl Committer {
         let leadership = encode(&self.leadership);
         let mut put = vec![(LEADER_KEY.to_owned(), leadership.clone())];
         put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
-        let mut bytes = users.as_ref().map_or(0, |users| users.table.len());
+        let mut bytes = users.as_ref().map_or(0, encoded_len);
         bytes += reports.iter().map(|(_, report)| report.len()).sum::<usize>();
         put.extend(reports);
         let changes = Changes { deltas: Vec::new(), users };

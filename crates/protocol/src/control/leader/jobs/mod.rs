@@ -124,7 +124,7 @@ impl Jobs {
     /// Whether etcd has every draft.
     pub fn is_committed(&mut self) -> bool {
         self.to_commit.retain(|id| !self.jobs[id].is_committed());
-        self.to_commit.is_empty() && self.users.version == self.drafted_users.version
+        self.to_commit.is_empty() && self.users.version() == self.drafted_users.version()
     }
 
     /// The jobs whose drafts etcd may lack.
@@ -133,7 +133,7 @@ impl Jobs {
     }
 
     pub fn uncommitted_users(&self) -> Option<Users> {
-        (self.drafted_users.version > self.users.version).then(|| self.drafted_users.clone())
+        (self.drafted_users.version() != self.users.version()).then(|| self.drafted_users.clone())
     }
 
     /// Etcd has committed some parts of a ledger.

@@ -1,0 +1,70 @@
+//! Notices that the user's own etcd was restored from a snapshot, even if no node that is up remembers better.
+//!
+//! Each revision of etcd's keys takes an entry of its Raft log, and some entries make no revision. So the log's lead
+//! over the revision never falls. But `snapshot restore` keeps the revision and begins a new log. The lead is noted in
+//! etcd when it is given an identity, and whoever finds a smaller one halts it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seamline_protocol::{EtcdHealth, EtcdOp, EtcdReply, LEADER_KEY};
+use serde::{Deserialize, Serialize};
+
+use super::client::Client;
+use super::gateway::Status;
+
+/// It begins like [`LEADER_KEY`], so that whoever reads that gets this too.
+const MARK_KEY: &str = "leader-log";
+
+const STATUS_LIMIT: Duration = Duration::from_secs(2);
+
+/// The log's lead was at least this much, by the time of this revision.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    lead: i64,
+    revision: u64,
+}
+
+/// The key and the value that note the present lead.
+pub async fn mark(client: &Client, urls: &[String]) -> Result<(String, Bytes), String> {
+    // A status is no snapshot of one moment. The index is read first, so that the lead can only come out too small.
+    let index = status(client, urls).await?.raft_applied_index;
+    let revision = status(client, urls).await?.header.revision;
+    let mark = Mark { lead: index as i64 - revision as i64, revision };
+    Ok((MARK_KEY.into(), serde_json::to_vec(&mark).expect("a mark is plain data").into()))
+}
+
+/// Reads the keys that begin with [`LEADER_KEY`], having halted etcd first if it was restored.
+pub async fn read_leader(client: &Client, urls: &[String]) -> Result<EtcdReply, String> {
+    let apply = async |op: &EtcdOp| client.apply(urls, op).await.map_err(|error| error.to_string());
+    let read = EtcdOp::Read(LEADER_KEY.into());
+    loop {
+        let reply = apply(&read).await?;
+        let EtcdReply::Values(values) = &reply else { return Ok(reply) };
+        let value_of = |wanted| values.iter().find(|(key, _)| key == wanted).map(|(_, value)| value);
+        let mark = value_of(MARK_KEY).and_then(|value| serde_json::from_slice::<Mark>(value).ok());
+        let halting =
+            value_of(LEADER_KEY).and_then(|it| EtcdHealth::halting(it, "it was restored from a snapshot".into()));
+        let (Some(mark), Some(halting)) = (mark, halting) else { return Ok(reply) };
+        let Status { header, raft_index, .. } = status(client, urls).await?;
+        if header.revision <= mark.revision {
+            return Err("a member of etcd lags behind the others".into());
+        }
+        if raft_index as i64 - header.revision as i64 >= mark.lead {
+            return Ok(reply);
+        }
+        apply(&halting).await?;
+    }
+}
+
+/// The status of a member that has a leader.
+async fn status(client: &Client, urls: &[String]) -> Result<Status, String> {
+    for member in client.members(urls) {
+        if let Ok(Ok(status)) = tokio::time::timeout(STATUS_LIMIT, member.status()).await
+            && status.leader != 0
+        {
+            return Ok(status);
+        }
+    }
+    Err("no member of etcd answers that has a leader".into())
+}

@@ -1,0 +1,48 @@
+//! What one round of greetings tells a node whose member is stopped, and finds no leader.
+
+use seamline_protocol::voters::{self, Log, Report};
+
+use super::peers::{Greeting, Peers};
+use super::supervisor::MemberState;
+
+/// The members' logs, of which one is known to have every commit.
+#[derive(Debug)]
+pub struct Survey {
+    pub own: Log,
+    pub others: Vec<Report>,
+    /// The node that has that log.
+    pub witness: String,
+    /// Whether a majority of that log's voters run, so that they may well elect a leader without this one.
+    pub has_running_majority: bool,
+}
+
+impl Survey {
+    /// There is none while some commit could be in a log that is not among the `answers`.
+    pub fn of(peers: &Peers, answers: &[Greeting]) -> Option<Survey> {
+        let MemberState::Stopped(own) = peers.supervisor.state() else { return None };
+        if answers.iter().any(|answer| answer.member.has_leader()) {
+            return None;
+        }
+        let others: Vec<Report> =
+            answers.iter().filter(|answer| answer.address != peers.address).filter_map(report).collect();
+        let newest = voters::complete_log(&own, &others).ok()?;
+        // A node without a vote may remember better than all these logs.
+        let is_outdated = peers.directory().index > newest.position.last_index;
+        let is_lone = newest.memberships().any(|voters| voters.len() == 1);
+        if is_outdated || (is_lone && !peers.has_company(answers)) {
+            return None;
+        }
+        let witness = answers.iter().find(|answer| report(answer).is_some_and(|it| it.log() == newest))?;
+        let runs =
+            |report: &&Report| !matches!(report, Report::Stopped(_)) && newest.voters.contains(&report.log().member);
+        let has_running_majority = 2 * others.iter().filter(runs).count() > newest.voters.len();
+        Some(Survey { own, others, witness: witness.address.clone(), has_running_majority })
+    }
+}
+
+fn report(answer: &Greeting) -> Option<Report> {
+    match &answer.member {
+        MemberState::Stopped(log) => Some(Report::Stopped(log.clone())),
+        _ => answer.running_log.clone(),
+    }
+}

@@ -73,7 +73,7 @@ Three more runs of 100,352 seeds followed the rebuilt log, the tree and the quic
 | 9df1392 | 2 | 8011144204 | A recovery never ended. Mended, and no run of this size has followed |
 | | | 1011046164 | A node holds 0.3 MB after its jobs are forgotten. Not examined. **Not mended** |
 
-**8007155237** is the case of [seed 7701478](voters-in-doubt.md#a-seed-that-still-fails), but no fault had taken a disk. A voter had missed that a removal was committed, and the removed member's data was gone, so the voter waits for a report
+**8007155237** is the case of [seed 7701478](voters-in-doubt.md#a-seed-that-still-fails). We first wrote that no fault had taken a disk, which was wrong: the replay says "n0 loses its disk" at 22.6 s. A voter had missed that a removal was committed, and the removed member's data was gone, so the voter waits for a report
 that cannot come. The operator's guide allows that pause, and `cluster recover` ends it. A removed member could keep its log for reports until it is added again. We did not touch the rule without the time to run its larger models.
 
 **8009154787** was real. A recovery lost a job, whose key was then submitted again and cancelled. An old disk brought the first submission back, and in the next recovery the two were ranked by their rounds and

@@ -1,5 +1,7 @@
 # The cold start: restarting etcd when one disk may be old
 
+*Release 0.3.0 replaced this rule by [a stricter one](A3-A4-every-voters-log.md).*
+
 **The problem.** With etcd as [the one authority](one-authority.md), nothing behind it can make good a rollback. Raft
 assumes that a voter never forgets, and etcd cannot tell a restored disk from a restart. While a quorum lives that is
 easy: a voter that stops is removed, and joins again as a learner. After a power cut there is nobody to ask. Then one

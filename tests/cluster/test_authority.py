@@ -336,32 +336,34 @@ def test_a_quorum_that_is_gone_for_good_pauses_the_job_until_it_is_recovered(rel
         assert len(recovery["survivors"]) == 3 and [it["job"] for it in recovery["uncertain"]] == [client.id()]
         assert cluster.voters() == survivors and len(cluster.identities() - before) == 1
 
-        files = {path: path.stat().st_size for path in (cluster.disk(gone[0]) / "files").iterdir()}
-        for _ in range(2):
-            cluster.start(gone[0])
-            assert cluster.children[-1].wait(rig.HANG_SECONDS) == 1
-        assert f"job {job} of operator: done" in (cluster.disk(gone[0]) / "superseded").read_text()
-        assert all(path.stat().st_size >= size for path, size in files.items())
-        cluster.wipe(gone[0])
+        identities = cluster.identities()
         cluster.start(gone[0])
-        assert clerk.vouches_for_all(gone[0])
+        assert clerk.vouches_for_all(gone[0]) and cluster.identities() == identities
+        assert not cluster.count_in_logs("a cold start") and cluster.children[-1].poll() is None
         cluster.finish(client, long_work.expected)
         assert cluster.fetch(job).tobytes() == labels.tobytes()
 
 
-def test_a_whole_quorum_that_comes_back_after_a_recovery_stops(relayed):
-    """The four could make a cold start among themselves."""
+def test_a_whole_quorum_that_comes_back_after_a_recovery_joins_it_with_all_that_it_had(relayed):
+    """The four are a majority of the old etcd. They alone have a job, with every copy of its result."""
     cluster = relayed("abcdefg")
     gone = cluster.voters()[:4]
     survivors = [name for name in cluster.pids if name not in gone]
+    cluster.partition(*gone)
     with Clerk(cluster) as clerk:
-        clerk.finish(gone[0], "precious")
-        cluster.kill(*gone)
-        assert cluster.recover(at=survivors[-1])["recovered"]
-        clerk.finish(survivors[0], "after")
+        theirs = clerk.finish(gone[0], "precious")
+    labels = cluster.fetch(theirs)
+    cluster.kill(*gone)
+    cluster.heal()
+    assert cluster.recover(at=survivors[-1])["recovered"]
+    identities = cluster.identities()
+    with Clerk(cluster) as clerk:
+        ours = clerk.finish(survivors[0], "after")
         cluster.start(*gone)
-        assert [child.wait(rig.HANG_SECONDS) for child in cluster.children[-4:]] == [1] * 4
-        assert all(map(clerk.vouches_for_all, survivors))
+        for name in cluster.pids:
+            rig.until(lambda: clerk.listed(name) == {theirs, ours}, f"{name} to vouch for both jobs")
+    assert cluster.identities() == identities and not cluster.count_in_logs("a cold start")
+    assert cluster.fetch(theirs).tobytes() == labels.tobytes()
 
 
 @pytest.mark.parametrize("lost", ["etcd/*/data", "etcd", "files"])

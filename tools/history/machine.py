@@ -85,15 +85,12 @@ class Machine:
         self.wait_until(float("inf"))
 
     def wait_until(self, unix_time):
-        """Meanwhile it does what a service manager and an operator would for a node that has exited by itself."""
+        """Meanwhile it does what a service manager would for a node that has exited by itself."""
         while (left := unix_time - time.time()) > 0:
             time.sleep(min(left, 0.2))
             if self.node and (code := self.node.poll()) not in (None, 0):
-                superseded = self.disk / "superseded"
-                self.note("exit", code=code, superseded=superseded.exists() and superseded.read_text()[:2000])
+                self.note("exit", code=code)
                 self.kill()
-                if superseded.exists():
-                    self.wipe()
                 self.start()
 
     def peak_bytes(self):

@@ -1,0 +1,19 @@
+# A3, A4. Old disks undid a commit
+
+**How it showed.** After a power cut, one old disk and one empty disk of three (A3, seed 8002005949), or two old disks of five (A4), elected a leader that lacked a confirmed job.
+
+**The cause.** [The first rule](the-cold-start.md) counted an empty disk as a report, and did without one voter of five.
+
+**The fix.** Nobody starts until every voter of the newest log has shown a log, unless the *steady* voters meet every majority. Those have run ever since they were last up to date, which a linearizable read proves.
+A voter with less than the newest log starts only if it cannot complete a majority of such voters. If that leaves too few for 15 to 20 s, a node recovers the cluster by itself. The identity then names the node with the newest log as its `witness`,
+and if that log cannot be salvaged the recovery waits for the operator. A node also waits if anybody knows a list of members that is newer than every log.
+
+**Tests.** `tests/cluster/test_cold_start.py`, in which two swapped disks force the automatic recovery. The model check now has several damaged disks, steady members, and disks that lag their member's memory, and it checks that an automatic recovery starts from every commit.
+The simulator draws old and empty disks together, as long as the old ones are no majority, and owes a cold start whenever every voter has a log.
+
+| Replaced | Why, and by what |
+|---|---|
+| The model's "resumes though a disk is old or empty" | With an empty disk it must now pause, since that is A3. The case of an old disk stays |
+| In the simulator's `staged/voters.rs`, "needs no recovery" where a power cut also takes a disk | The same. Those scenarios now demand that the operator's recovery loses nothing that was shown |
+
+**The cost.** A power cut that also takes a voter or its disk needs `cluster recover`. Before, 4 of 5, 3 of 4, or 3 of 3 with one empty disk would do. What remains is [A18](A18-a-majority-goes-back.md).

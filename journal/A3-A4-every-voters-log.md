@@ -14,6 +14,6 @@ The simulator draws old and empty disks together, as long as the old ones are no
 | Replaced | Why, and by what |
 |---|---|
 | The model's "resumes though a disk is old or empty" | With an empty disk it must now pause, since that is A3. The case of an old disk stays |
-| In the simulator's `staged/voters.rs`, "needs no recovery" where a power cut also takes a disk | The same. Those scenarios now demand that the operator's recovery loses nothing that was shown |
+| In the simulator's `staged/voters.rs`, "needs no recovery" where a power cut also takes a disk | The same. Those scenarios now demand that the operator's recovery loses nothing that was shown, and each has a new twin with no lost disk, which must need no operator |
 
 **The cost.** A power cut that also takes a voter or its disk needs `cluster recover`. Before, 4 of 5, 3 of 4, or 3 of 3 with one empty disk would do. What remains is [A18](A18-a-majority-goes-back.md).

@@ -110,6 +110,8 @@ fn a_recovery_rebuilds_what_the_replicas_hold_before_it_answers() -> Result<(), 
 #[test]
 fn what_a_recovery_lost_is_merged_in_from_a_survivors_old_disk() -> Result<(), Violation> {
     let mut world = under_way()?;
+    // Its owner has gone by then, and so does not submit it again.
+    world.run_until(|world| !world.has_clients())?;
     let old_disk = world.cluster.hosts[0].disk.clone();
     world.put_in_etcd(MemoryEtcd::default());
     for host in 0..3 {

@@ -50,20 +50,27 @@ impl World {
         panic!("the scenario waits in vain");
     }
 
-    /// Ends the scenario, which must need no recovery.
-    fn conclude_unaided(&mut self) -> Result<(), Violation> {
+    /// Cuts the power everywhere, lets a fault take a host's disk, and ends the scenario. Nothing may be lost, and the
+    /// operator is needed only after such a fault.
+    fn conclude_after_power_cut(&mut self, loss: Option<Fault>, host: usize) -> Result<(), Violation> {
+        self.black_out(0, SECOND)?;
+        if let Some(loss) = loss {
+            assert!(self.damage(loss, host, SECOND)?);
+        }
         self.conclude()?;
-        assert!(!self.has_reached("the cluster is recovered"));
+        assert!(loss.is_some() || !self.has_reached("the cluster is recovered"));
+        assert!(!self.has_reached("a recovery loses rounds that were shown"));
         Ok(())
     }
 }
 
 /// Seeds 612687, 8000600520, 8000603838 and 8000606743. The power fails when only etcd's leader and a learner know of a
-/// change of voters, and the leader loses its disk. The learner's log was taken for the newest, and everybody waited for
-/// a membership that had never been in force.
+/// change of voters, and the leader may lose its disk.
 #[test]
-fn a_change_that_only_a_learner_has_heard_of_holds_up_no_cold_start() -> Result<(), Violation> {
-    for (voters, loss) in [(3, Fault::Wipe), (4, Fault::Wipe), (4, Fault::Scrap)] {
+fn a_change_that_only_a_learner_has_heard_of_loses_nothing_in_a_power_cut() -> Result<(), Violation> {
+    for (voters, loss) in
+        [(3, None), (4, None), (3, Some(Fault::Wipe)), (4, Some(Fault::Wipe)), (4, Some(Fault::Scrap))]
+    {
         let mut world = with_voters(voters)?;
         let (leader, _) = world.etcd_roles();
         let learner = voters;
@@ -71,9 +78,7 @@ fn a_change_that_only_a_learner_has_heard_of_holds_up_no_cold_start() -> Result<
         world.add_host();
         world.tend_until(|world| world.log_of(learner).is_some_and(|log| !log.pending.is_empty()));
         world.members().first_to_hear = None;
-        world.black_out(0, SECOND)?;
-        assert!(world.damage(loss, leader, SECOND)?);
-        world.conclude_unaided()?;
+        world.conclude_after_power_cut(loss, leader)?;
     }
     Ok(())
 }
@@ -82,6 +87,10 @@ fn a_change_that_only_a_learner_has_heard_of_holds_up_no_cold_start() -> Result<
 /// fails and a third loses its disk. The first had missed two changes, so it could not start, and it was needed.
 #[test]
 fn a_voter_that_is_briefly_silent_misses_no_two_changes() -> Result<(), Violation> {
+    [None, Some(Fault::Wipe)].into_iter().try_for_each(with_a_briefly_silent_voter)
+}
+
+fn with_a_briefly_silent_voter(loss: Option<Fault>) -> Result<(), Violation> {
     let mut world = with_voters(4)?;
     let (leader, followers) = world.etcd_roles();
     let (silent, wiped, newcomer) = (followers[0], followers[1], 4);
@@ -97,9 +106,25 @@ fn a_voter_that_is_briefly_silent_misses_no_two_changes() -> Result<(), Violatio
     world.cluster.hosts[newcomer].leaving = true;
     world.run_for(2)?;
     world.cluster.hosts[newcomer].leaving = false;
-    world.black_out(0, SECOND)?;
-    assert!(world.damage(Fault::Wipe, wiped, SECOND)?);
-    world.conclude_unaided()
+    let horizon = world.log_of(leader).map(|log| log.horizon);
+    assert!(world.log_of(silent).map(|log| (log.position.last_term, log.position.last_index)) >= horizon);
+    world.conclude_after_power_cut(loss, wiped)
+}
+
+/// Seeds 7701478 and 8007155237. The power fails when only etcd's leader knows that a removal is committed, and the
+/// removed voter may lose its disk.
+#[test]
+fn a_power_cut_just_after_a_removal_loses_nothing() -> Result<(), Violation> {
+    for loss in [None, Some(Fault::Wipe), Some(Fault::Scrap)] {
+        let mut world = with_voters(4)?;
+        let (leader, followers) = world.etcd_roles();
+        world.kill(followers[0], FOR_GOOD)?;
+        world.cluster.hosts[followers[0]].refuses = true;
+        world.tend_until(|world| world.log_of(leader).is_some_and(|log| log.voters.len() == 3));
+        world.apply(Remedy::Start(followers[0]));
+        world.conclude_after_power_cut(loss, followers[0])?;
+    }
+    Ok(())
 }
 
 /// Seed 2000600135. The leader is frozen while etcd loses its quorum. When it wakes the nodes join it again, and they

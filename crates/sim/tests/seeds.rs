@@ -35,7 +35,7 @@ const PATHS: &[&str] = &[
     "a node answers without etcd",
     "a node hands over and leaves",
     "a node is found to stutter",
-    "a node that a recovery has missed is merged in",
+    "a node that a recovery has missed joins",
     "a power cut tears a write",
     "a read is stale",
     "a recomputation exposes a changed input",

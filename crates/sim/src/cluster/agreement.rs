@@ -6,6 +6,7 @@ use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
 use crate::agenda::MILLI;
 use crate::chronicle::Detail;
 use crate::etcd::{Etcd, Happening};
+use crate::host::Host;
 use crate::store::{Health, pairs, value_of};
 
 impl<A> Cluster<A> {
@@ -51,6 +52,10 @@ impl<A> Cluster<A> {
             Meeting::Same | Meeting::Ignore => {}
             Meeting::Adopt => {
                 self.tell(format_args!("n{host} adopts the identity {other}"));
+                let Host { disk, config, .. } = &self.hosts[host];
+                if disk.identity.is_some() && !other.survivors.contains(&config.profile.address) {
+                    self.chronicle.reach("a node that a recovery has missed joins");
+                }
                 self.process(host).member = None;
                 self.hosts[host].disk.directory = Default::default();
                 self.hosts[host].disk.identity = Some(other.clone());

@@ -83,7 +83,8 @@ impl World {
         };
         let hosts = &self.cluster.hosts;
         let is_current = |data: &Data| members.is_up_to_date(identity.nonce, data);
-        let has_every_commit = hosts.iter().filter_map(|host| host.disk.member.as_ref()).any(is_current);
+        let has_every_commit =
+            hosts.iter().filter(|host| !host.retired).flat_map(|host| &host.disk.member).any(is_current);
         !has_every_commit || members.memberships(hosts, identity.nonce).iter().any(|it| members.lacks_a_log(hosts, it))
     }
 

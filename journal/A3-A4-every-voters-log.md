@@ -4,7 +4,8 @@
 
 **The cause.** [The first rule](the-cold-start.md) counted an empty disk as a report, and did without one voter of five.
 
-**The fix.** Nobody starts until every voter of the newest log has shown a log, unless the *steady* voters meet every majority. Those have run ever since they were last up to date, which a linearizable read proves.
+**The fix.** Nobody starts until every voter of the newest log has shown a log, unless half of an even number of voters are *steady*, and no change of voters is under way. Steady voters have run ever since they were last up to date, which a linearizable read proves.
+We first allowed any steady voters that meet every majority. The model check refuted that for five voters and during a change: a leader that is silent but alive may still count an acknowledgement that an old disk has forgotten.
 A voter with less than the newest log starts only if it cannot complete a majority of such voters. If that leaves too few for 15 to 20 s, a node recovers the cluster by itself. The identity then names the node with the newest log as its `witness`,
 and if that log cannot be salvaged the recovery waits for the operator. A node also waits if anybody knows a list of members that is newer than every log.
 

@@ -39,6 +39,8 @@ pub enum Input {
     Salvaged(Vec<(String, Bytes)>),
     /// The nodes that run the voters of the cluster's own etcd, as far as this node knows.
     Voters(Vec<Address>),
+    /// What the driver waits for, if it has long got no further with an [output](crate::Node::unpublished).
+    PublisherWaits(JobId, Option<String>),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
 }
@@ -59,6 +61,8 @@ pub enum Output {
     Reply(u64, Reply),
     /// Make the program of a job from its [spec](crate::Submission::spec), and answer with [`Input::Opened`].
     Open(JobId, Bytes),
+    /// The job's program is no longer needed. Its tasks that are out may be cut short, and an opening needs no answer.
+    Close(JobId),
     /// Call [`Task::run`] on another thread. No more tasks are out at once than the node has threads.
     Run(Task),
     /// Do this on the node's disk, after all earlier operations, and answer with [`Input::Disk`].
@@ -86,7 +90,7 @@ pub enum DiskOp {
     Append(String, Vec<Bytes>),
     /// Makes a file's content, and its name in the folder, survive a power cut.
     Sync(String),
-    /// Reads part of a file, or less if the file ends first: [`DiskReply::Data`].
+    /// Reads part of a file, or less if the file ends first: [`DiskReply::Data`], or [`DiskReply::Missing`].
     Read {
         /// The file.
         file: String,
@@ -108,6 +112,8 @@ pub enum DiskReply {
     Files(Vec<(String, u64)>),
     /// The bytes read.
     Data(Bytes),
+    /// The folder is there, and has no such file.
+    Missing,
 }
 
 /// An operation on etcd, as a map whose swaps are linearizable. No leases, watches or revisions are needed.

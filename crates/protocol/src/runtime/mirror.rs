@@ -61,8 +61,8 @@ impl Mirror {
                     PartName::Fate(fate) => fate == ledger.version().fate,
                 })
             }
-            Key::Users(version) => version == self.users.version,
-            Key::Recoveries(count) => count == self.recoveries,
+            Key::Users(rows) => rows == self.users.version().rows,
+            Key::Checked(recoveries, nonce) => self.checked_under == Some((recoveries, nonce)),
             Key::Entry { .. } | Key::Result(_) | Key::Decision { .. } => false,
         }
     }

@@ -28,6 +28,8 @@ const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
 /// Whether the node has nothing to solve.
 static IS_IDLE: AtomicBool = AtomicBool::new(false);
 
+static HAS_ROOM_FOR_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
+
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
 /// or far worse, so under a wide limit that lasts only while the process is near it.
 pub fn keep_within(memory_bytes: u64) {
@@ -56,6 +58,12 @@ pub fn keep_within(memory_bytes: u64) {
     });
 }
 
+/// The same for the child of a node with so much memory.
+pub fn suit_child_to(memory_bytes: u64) {
+    HAS_ROOM_FOR_HUGE_PAGES.store(memory_bytes >= TIGHT_BYTES, Ordering::Relaxed);
+    keep_within(memory_bytes);
+}
+
 /// The same for a job in another program's process, such as Python's. That process's size says nothing about the job, so
 /// only the limit counts.
 pub fn keep_hosted_job_within(memory_bytes: u64) {
@@ -67,16 +75,19 @@ pub fn keep_hosted_job_within(memory_bytes: u64) {
     }
 }
 
-/// Keeps a node from staying as large as it was at its busiest.
+/// Keeps a node, or its child, from staying as large as it was at its busiest.
 ///
 /// Huge pages make the solver up to a quarter faster. But one small object that lives on keeps a whole huge page, and
-/// the kernel fills in again whatever is given back of one. So they are used only while there is something to solve.
+/// the kernel fills in again whatever is given back of one. So they are used only [in a child](suit_child_to), and only
+/// while there is something to solve.
 pub fn give_back_when_idle() {
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     // In KiB. By default nothing less than a whole huge page is given back.
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     seamline_node::watch_idleness(|is_idle| {
         IS_IDLE.store(is_idle, Ordering::Relaxed);
-        let _ = rustix::thread::disable_transparent_huge_pages(is_idle);
+        let _ =
+            rustix::thread::disable_transparent_huge_pages(is_idle || !HAS_ROOM_FOR_HUGE_PAGES.load(Ordering::Relaxed));
     });
     seamline_node::watch_waiting(give_back_if_idle);
 }

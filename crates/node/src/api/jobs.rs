@@ -21,7 +21,7 @@ pub struct JobRequest {
     /// What to call it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// How long after its last round the cluster is to forget it, once it has ended.
+    /// How long after it has ended the cluster is to forget it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub forget_after_seconds: Option<NonZero<u64>>,
@@ -173,14 +173,6 @@ pub struct JobView {
     /// The output that the cluster writes for it, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub output: Option<OutputView>,
-}
-
-impl JobView {
-    /// When it is to be forgotten, in seconds since 1970, if it has ended and was given a lifetime.
-    pub fn expires(&self) -> Option<f64> {
-        let lifetime = self.description.forget_after_seconds.filter(|_| self.state.has_ended())?;
-        Some(self.submitted + self.seconds + lifetime.get() as f64)
-    }
 }
 
 /// What a node has logged about a job.

@@ -9,4 +9,5 @@ The node measures its children every 20 ms. If together they pass `--memory`, a 
 
 **The tests.** `test_poison.py`: a node and its children keep to its memory; a tile that hoards memory.
 
-**The cost** is that of J2.
+**The cost.** A node sets a tenth of its memory aside for the child, up to 16 MiB, so it admits a little less. Huge pages are used only in the child, and only with 512 MiB or more.
+Without these two, `test_limits.py` saw 155 MiB on a node of 128.

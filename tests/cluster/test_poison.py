@@ -85,7 +85,7 @@ def living(cluster):
     ids=["abort", "kill", "every tile", "memory"],
 )
 def test_a_tile_that_kills_its_process_fails_its_own_job_and_is_named(up, long_work, tmp_path, monkeypatch, misbehave, everywhere, cause):
-    """J2. With poison in every tile, all nodes meet theirs in the same round."""
+    """J2. With poison in every tile, all nodes meet theirs in the same round, and so does one that only then opens the file."""
     model = plant(tmp_path, monkeypatch, misbehave, everywhere)
     cluster = up(7, "--memory", "256MiB")
     monkeypatch.delenv("LD_PRELOAD")
@@ -96,7 +96,8 @@ def test_a_tile_that_kills_its_process_fails_its_own_job_and_is_named(up, long_w
     rig.until(lambda: victim.process.poll() is not None or len(living(cluster)) < 7, "the job to fail")
     assert len(living(cluster)) == 7, "the tile has killed a node"
     code, message = victim.end()
-    assert code != 0 and re.search(rf"tile \d+ kills the process that runs it \([^;]*{cause}", message), message
+    culprit = r"(tile \d+|opening the input)" if everywhere else r"tile \d+"
+    assert code != 0 and re.search(rf"{culprit} kills the process that runs it \([^;]*{cause}", message), message
     assert bystander.job().answer == long_work.expected.answer
 
 

@@ -24,6 +24,10 @@ use crate::{NodeConfig, expiry, http, machine, publisher};
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
 
+/// What its child needs besides the tiles' workspaces: its own heaps, and the turns that cross the pipe. A small node
+/// has small tiles, and sets a tenth of its memory aside.
+const CHILD_MEMORY_BYTES_MAX: u64 = 16 << 20;
+
 /// When a leader changes, every node connects to the new one at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -184,13 +188,14 @@ fn listen(config: &NodeConfig) -> std::io::Result<tokio::net::TcpListener> {
 }
 
 fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
+    let child_bytes = (config.memory_bytes / 10).min(CHILD_MEMORY_BYTES_MAX);
     let profile = Profile {
         name: config.name.clone(),
         machine: config.machine.clone(),
         address: config.address.as_str().into(),
         engine: seamline_job::engine().into(),
         threads: config.threads.max(1) as u32,
-        memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES),
+        memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES + child_bytes),
         disk: disk_bytes,
     };
     Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random())

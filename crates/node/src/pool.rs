@@ -68,6 +68,11 @@ impl Pool {
         self
     }
 
+    /// No thread starts from now on while there are so many.
+    pub fn limit_threads(&mut self, threads_max: usize) {
+        self.threads_max = threads_max.max(1);
+    }
+
     pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock().unwrap();
         state.queue.push_back(Box::new(work));

@@ -162,7 +162,8 @@ impl Child {
 
     /// Has the child close whatever it has opened for a subject.
     pub fn dismiss(&self, subject: u64) {
-        self.admitted.lock().unwrap().remove(&subject);
+        let mut admitted = self.admitted.lock().unwrap();
+        admitted.remove(&subject);
         let _ = self.outbox.send(ToChild::Dismiss(subject));
     }
 

@@ -23,7 +23,7 @@ pub(super) enum ToChild {
     },
     /// A subject's number and its spec, before its first call.
     Admit(u64, Bytes),
-    /// That subject will make no more calls.
+    /// That subject's input is to be closed. It is admitted again before any further call.
     Dismiss(u64),
     Call {
         number: u64,

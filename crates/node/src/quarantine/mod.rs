@@ -69,6 +69,7 @@ impl Subject {
             .map_err(|error| InputError::Unreadable(format!("cannot start a thread: {error}")))?;
         let opened = opened.recv_timeout(PATIENCE + 4 * began.elapsed());
         let program = opened.map_err(|_| Setback::Stall.of("opening the input"))??;
+        self.programs.fetch_add(1, Ordering::Relaxed);
         let (upcoming, cache_bytes) = Default::default();
         Ok(Arc::new(Wrapped(Isolated { program, subject: self.clone(), upcoming, cache_bytes })))
     }
@@ -138,6 +139,14 @@ struct Isolated {
     /// Hints, which go to the child with the next turn.
     upcoming: Mutex<Option<(TileId, Round)>>,
     cache_bytes: AtomicU64,
+}
+
+impl Drop for Isolated {
+    fn drop(&mut self) {
+        if self.subject.programs.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.subject.leave_shared_child();
+        }
+    }
 }
 
 impl seamline_model::Wrapper for Isolated {

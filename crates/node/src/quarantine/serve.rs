@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
 
@@ -58,7 +58,8 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
     std::thread::Builder::new().name("watch".into()).spawn(move || watched.tell_of_progress(&told))?;
 
     // The node limits how many calls are under way.
-    let (solvers, readers) = (Pool::new("solver", usize::MAX, niceness).watched(), Pool::new("open", usize::MAX, 0));
+    let mut solvers = Pool::new("solver", 1, niceness).watched();
+    let readers = Pool::new("open", usize::MAX, 0);
     let mut subjects = HashMap::new();
     for message in messages {
         match message {
@@ -69,6 +70,8 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
                 readers.spawn(move || drop(input));
             }
             ToChild::Call { number, subject, request } => {
+                // Each thread keeps some memory, so none is started in the place of one that is just returning.
+                solvers.limit_threads(calls.begin());
                 let pool = if matches!(request, Request::Advance { .. }) { &solvers } else { &readers };
                 let (input, calls) = (subjects[&subject].clone(), calls.clone());
                 pool.spawn(move || input.parent.tell(number, calls.serve(number, || input.answer(request))));
@@ -182,9 +185,12 @@ impl Blobs for Parent {
     }
 }
 
-/// The calls that are under way, by their numbers.
 #[derive(Default)]
-struct Calls(Mutex<HashMap<u64, Progress>>);
+struct Calls {
+    unanswered: AtomicUsize,
+    /// Those that have a thread, by their numbers.
+    served: Mutex<HashMap<u64, Progress>>,
+}
 
 /// The signs by which a slow call is told from one that hangs.
 struct Progress {
@@ -195,19 +201,25 @@ struct Progress {
 }
 
 impl Calls {
+    /// Counts a new call, and gives the number that are unanswered.
+    fn begin(&self) -> usize {
+        self.unanswered.fetch_add(1, Ordering::SeqCst) + 1
+    }
+
     fn serve(&self, number: u64, work: impl FnOnce() -> Result<Answer, InputError>) -> News {
         let thread = format!("self/task/{}", rustix::thread::gettid().as_raw_nonzero());
         let pulse = Pulse::default();
-        self.0.lock().unwrap().insert(number, Progress { thread, pulse: pulse.clone(), looks: VecDeque::new() });
+        self.served.lock().unwrap().insert(number, Progress { thread, pulse: pulse.clone(), looks: VecDeque::new() });
         let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(work)));
-        self.0.lock().unwrap().remove(&number);
+        self.served.lock().unwrap().remove(&number);
+        self.unanswered.fetch_sub(1, Ordering::SeqCst);
         outcome.map_or_else(|panic| News::Panicked(panic_message(panic)), News::Answered)
     }
 
     fn tell_of_progress(&self, parent: &Parent) {
         loop {
             std::thread::sleep(LOOK_EVERY);
-            for (&number, progress) in self.0.lock().unwrap().iter_mut() {
+            for (&number, progress) in self.served.lock().unwrap().iter_mut() {
                 if progress.pulse.take() || progress.is_computing() {
                     parent.tell(number, News::Working);
                 }

@@ -52,6 +52,8 @@ pub(crate) struct Subject {
     /// input which is merely slow is read in the end.
     patience: AtomicU32,
     is_closed: AtomicBool,
+    /// How many of the programs that were made for it are still in use.
+    pub(super) programs: AtomicU32,
 }
 
 struct Call {
@@ -111,6 +113,7 @@ impl Subject {
             stalled: Mutex::default(),
             patience: AtomicU32::new(1),
             is_closed: AtomicBool::new(false),
+            programs: AtomicU32::new(0),
         })
     }
 
@@ -157,6 +160,13 @@ impl Subject {
             }
         }
         outcome
+    }
+
+    /// Gives back what the subject holds in the shared child, until its next call.
+    pub(super) fn leave_shared_child(&self) {
+        if let Some(child) = self.shared.lock().unwrap().take() {
+            child.dismiss(self.number);
+        }
     }
 
     fn shared_child(&self) -> Result<Arc<Child>, Setback> {
@@ -225,9 +235,7 @@ impl Subject {
 
 impl Drop for Subject {
     fn drop(&mut self) {
-        if let Some(child) = self.shared.get_mut().unwrap() {
-            child.dismiss(self.number);
-        }
+        self.leave_shared_child();
     }
 }
 

@@ -94,6 +94,25 @@ fn a_result_whose_copies_are_back_can_be_fetched_although_its_job_was_rewound() 
     world.conclude()
 }
 
+/// R24. All disks go back to an early round, and the input has changed, so no copy of any shard is ever complete again.
+#[test]
+fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 4, vec![job("toy", Toy::in_a_row(4, 60), 500 * MILLI)]);
+    world.run_until(|world| world.known[0].round >= 3)?;
+    let old_disks: Vec<_> = world.cluster.hosts.iter().map(|host| host.disk.clone()).collect();
+    world.run_until(|world| world.known[0].round >= 25)?;
+    world.scenario.jobs[0].source.change();
+    for (host, disk) in old_disks.into_iter().enumerate() {
+        world.replace_disk(Fault::OldDisk, host, disk, SECOND)?;
+    }
+    world.run_until(|world| world.known[0].ending.is_some())?;
+
+    let fullest = (0..4).max_by_key(|&host| world.cluster.hosts[host].disk.used()).unwrap();
+    world.cluster.ask_to_leave(fullest);
+    world.run_until(|world| world.cluster.hosts[fullest].retired)?;
+    world.conclude()
+}
+
 /// The leader holds copies too, as one of three nodes. Before jobs were archived it kept 2 KB for each shard.
 #[test]
 fn ended_jobs_cost_little_memory_and_a_new_leader_reads_none_of_their_rounds() -> Result<(), Violation> {

@@ -1,0 +1,60 @@
+# What may be deleted, and why
+
+Two rules hold for all of the code.
+
+1. **Delete only what is proven to be ours, and proven to be unneeded or safe elsewhere.** An error, a silence or the time of day is no proof.
+2. **Confirm or count only a copy that can be read now.**
+
+This page lists every place that removes a file or a key, with the proof that it relies on. Add to it when you add such a place.
+
+## A node's `files` folder
+
+The folder is ours because its data folder has our format marker. A folder without one is refused if anything is in it (`node::disk::check_format`).
+
+| What | Where, under `protocol` | The proof |
+|---|---|---|
+| A segment | `runtime/storage/sweep.rs` | It has been written or read whole in this life, and each of its values has been removed by a rule below, or is durable in a later segment. One that cannot be read is set aside, and stays |
+| A damaged value | `Storage::damaged`, `Replica::open_result` | A read succeeded, and gave bytes that fail their checksum |
+| Entries under a fold or a result | `LogCopy::insert` | The entry that replaces them is durable on this disk |
+| A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left |
+| A copy that the leader rejects | `Jobs::take_copy` | It contradicts the digest that etcd has committed |
+| A surplus result | `control/leader/archive.rs` | As many machines as there are replicas hold it, on disks that work, and no earlier order is still open |
+| The logs of an archived job | `Replica::reconcile` | Etcd has committed the summary, which needs every result on all its replicas |
+| The logs and results of an earlier run | the same | Etcd has committed that a later run has caught up, or that this one was given up |
+| All of a forgotten job | the same, and `Mirror::apply` | Etcd has committed that it is forgotten |
+| A log without states | `Replica::discard_stateless_log` | Only in one process without `--state`, where such a log cannot restore its shard |
+| Rescued reports | `control/leader/reports.rs` | The leader has read them back from etcd, or committed them |
+| A ledger's rounds in the mirror | `Mirror::save` | The summary is durable on this disk |
+| Earlier users, and earlier checks of the mirror | `Mirror` | The later users are durable. An earlier check only ever makes the node wait for a leader |
+| Parts of a ledger without its header | `Mirror::start` | Every segment has been read, and none has the header. Or a rival submission has won |
+| Parts of the mirror in a segment that returns | `take_storage_events` | A leader has filled the mirror since, and it does not have them |
+| A decision's body | `runtime/decisions.rs` | The frontier has passed it. It can also be decided again |
+| A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the leader has said that this node knows every job |
+| A blob that was handed over | `Blobs::flush` | A majority of its replicas, on other machines, have just written it or read it |
+| A damaged blob | `Blobs::was_read` | A read succeeded, and gave bytes with another hash |
+| A blob that is overwritten, or whose write failed | `Blobs::keep` | The node has the content in hand. The old file is missing, or has failed for 20 s on a disk that takes writes |
+| Spills and the probe | `worker/tiles.rs`, `node/routing.rs` | They are of no use to another life of the node, and this one has dropped them |
+
+## Etcd
+
+| What | Where | The proof |
+|---|---|---|
+| A job's rounds | `control/leader/commit.rs` | The same transaction commits its summary |
+| All keys of a job | the same | The same transaction commits that it is forgotten. Its owner or an operator asked for that, or its lifetime is over by [the cluster's own clock](R12-H7-the-time-of-day.md) |
+| A member's data | `node::etcd::Folder::wipe_member` | [The rules for voters](the-cold-start.md): a running quorum of this identity has taken the node in as a new member |
+| The data of a former identity | `clear_away`, in `node/src/etcd/mod.rs` | The present etcd has all that it held. What could not be read is [moved aside](A5-A6-A7-nobody-is-left-out.md), and stays |
+| The torn end of a member's log | `Wal::commit_all` | It works on a copy, for a recovery |
+| The files `create` and `founding` | `node::etcd::Folder` | The cluster's identity is durable |
+| The file `handed-over` | `node::disk` | The node starts again |
+
+## Commands and outputs
+
+| What | Where | The proof |
+|---|---|---|
+| A node's folder | `cluster leave` | The node has [written that it has handed over](K3-leave-without-a-handover.md) all that it held |
+| Hidden files beside OUT | `io::output::leftovers` | Their names are ours and say which output they are for, and they were listed before this writer was confirmed as the latest. A published folder that was only moved aside is put back first, and if it cannot be told whether there is one, nothing is removed |
+| The old OUT | the same, and `raster::write` | The user named it, it is of the kind that is being written, and its successor is whole |
+| An attempt's folder, marker and chunks | `raster::write` | Its name is ours. The published index or metadata has been read, and does not name it |
+| A GeoTIFF's sidecars | `raster::write::cog` | They describe the file that is being replaced |
+| Probes, and empty folders | `raster::write`, `seamline export` | This process made them, or the system removes the folder only if it is empty |
+| Temporary folders | `python/seamline` | This process made them |

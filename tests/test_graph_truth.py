@@ -5,6 +5,8 @@ import pytest
 import jobs
 from small_models import Graph, chain_scopes, write_chunk
 
+EQUAL = np.array([[0, -np.inf], [-np.inf, 0]])
+
 
 @pytest.mark.parametrize(("variables", "labels", "cost"), [(200, 100, 3), (2000, 100, 3), (3000, 50, 10)], ids=["control", "2000x100", "3000x50"])
 def test_a_potts_chain_with_many_labels_gets_its_optimum(tmp_path, variables, labels, cost):
@@ -59,3 +61,96 @@ def test_a_tree_that_has_converged_has_its_exact_log_z(tmp_path, tile):
         done, log_z = jobs.marginals(graph.write(tmp_path / "model"), "--tile", tile).done, float(graph.truth()[1])
         misses += [(seed, done["status"], done["round"], done["log_z_bound"], log_z)] * (done["log_z_bound"] > log_z + 0.01)
     assert not misses, f"{len(misses)} of 45: {misses[:3]}"
+
+
+@pytest.mark.parametrize("goal", ["label", "marginals"])
+@pytest.mark.parametrize(("variables", "score"), [(100, 300.5), (100, 3000.5), (8000, 20.5), (100, 3000), (100, 10**8)], ids=["control", "100", "8000", "whole", "huge"])
+def test_a_chain_of_hard_constraints_is_solved_whatever_its_evidence_adds_up_to(tmp_path, goal, variables, score):
+    """M6. All variables must be equal. The first half wants label 0, and the second half wants label 1 by a fifth more."""
+    scores = np.zeros((variables, 2))
+    scores[: variables // 2, 0], scores[variables // 2 :, 1] = score, 1.2 * score
+    model = write_chunk(tmp_path / "model", scores=scores, same_scopes=chain_scopes(variables), same_tables=[EQUAL])
+    job = jobs.solve(goal, model, "--max-rounds", 60)
+    if goal == "marginals":
+        assert job.labels[:, 1].min() > 0.999, f"label 1 is certain everywhere, but {(job.labels[:, 1] < 0.5).sum()} variables believe in label 0"
+    assert job.done["status"] == "converged", job.done
+
+
+@pytest.mark.parametrize("score", [40.5, 4000.5], ids=["control", "4000"])
+def test_no_sum_of_scores_outweighs_a_forbidden_entry(tmp_path, score):
+    """M6. A star. Its hub must equal a variable that is observed as 1, and 198 leaves pull it towards 0."""
+    scores = np.zeros((200, 2))
+    scores[1, 0], scores[2:, 0] = -np.inf, score
+    spokes = np.c_[np.arange(2, 200), np.zeros(198, int)]
+    model = write_chunk(tmp_path / "model", scores=scores, spokes_scopes=spokes, spokes_cost=score, same_scopes=[[0, 1]], same_tables=[EQUAL])
+    assert jobs.label(model, "--max-rounds", 60).labels[0] == 1
+
+
+@pytest.mark.parametrize(("variables", "options"), [(8191, ()), (8193, ()), (3, ("--tile", 2))], ids=["control", "8193", "3 in tiles of 2"])
+def test_a_graph_that_allows_no_labeling_has_no_marginals(tmp_path, variables, options):
+    """M7. An odd ring in which neighbours must differ, with two labels."""
+    ring = np.c_[np.arange(variables), np.roll(np.arange(variables), -1)]
+    model = write_chunk(tmp_path / "model", labels=np.full(variables, 2), differ_scopes=ring, differ_tables=[EQUAL[::-1]])
+    output = tmp_path / "beliefs.npy"
+    process = jobs.run("marginals", model, "-o", output, "--json", "--max-rounds", 60, *options)
+    assert process.returncode == 1 and not output.exists(), process.stdout.splitlines()[-1]
+
+
+@pytest.mark.parametrize(("variables", "options"), [(8194, ()), (4, ("--tile", 2))])
+def test_an_even_ring_has_marginals(tmp_path, variables, options):
+    """The control of M7."""
+    ring = np.c_[np.arange(variables), np.roll(np.arange(variables), -1)]
+    model = write_chunk(tmp_path, labels=np.full(variables, 2), differ_scopes=ring, differ_tables=[EQUAL[::-1]])
+    assert np.abs(jobs.marginals(model, "--max-rounds", 60, *options).labels - 0.5).max() < 1e-4
+
+
+@pytest.mark.parametrize(("variables", "labels"), [(3, 4), (2, 70), (3, 17)], ids=["control", "2x70", "3x17"])
+def test_the_marginals_of_a_tree_with_a_large_robust_region_are_exact(tmp_path, variables, labels):
+    """M10. One region. All its variables but the last are sure of label 0, and the last is torn between 0 and 1."""
+    scores = np.full((variables, labels), -10.0)
+    scores[:-1, 0], scores[-1, :2] = 10, 0
+    graph = Graph(scores, [("robust", tuple(range(variables)), (2, 2))])
+    job, (_, log_z, beliefs) = jobs.marginals(graph.write(tmp_path)), graph.truth()
+    assert np.abs(job.labels - beliefs).max() < 1e-4 and log_z <= job.done["log_z_bound"] < log_z + 1e-4
+
+
+def summed_region():
+    return Graph(np.random.default_rng(0).normal(size=(3, 17)), [("robust", (0, 1, 2), (1.5, 2.5))])
+
+
+def test_a_robust_region_that_has_no_exact_form_draws_a_warning(tmp_path):
+    """M10."""
+    done = jobs.marginals(summed_region().write(tmp_path)).done
+    assert "robust" in done["warning"] and 0 < done["log_z_bound"] - summed_region().truth()[1] <= 3 * done["looseness"]
+
+
+@pytest.mark.known_bug("M16")
+def test_the_marginals_of_any_large_robust_region_are_exact(tmp_path):
+    """M16."""
+    assert np.abs(jobs.marginals(summed_region().write(tmp_path)).labels - summed_region().truth()[2]).max() < 1e-4
+
+
+@pytest.mark.parametrize("tile", [8192, 2], ids=["control", "tiles of 2"])
+def test_a_chain_with_hard_constraints_gets_a_labeling_in_any_tiles(tmp_path, tile):
+    """M11. Neighbours must differ, so there are two allowed labelings. Tiles of 2 make several districts of it."""
+    scores = np.random.default_rng(0).normal(size=(1200, 2))
+    model = write_chunk(tmp_path / "model", scores=scores, differ_scopes=chain_scopes(1200), differ_tables=[EQUAL[::-1]])
+    labels = jobs.label(model, "--tile", tile).labels
+    assert (labels[1:] != labels[:-1]).all()
+
+
+@pytest.mark.parametrize("padding", [0, np.nan, np.inf, 1e9, 0.1])
+def test_columns_beyond_a_variables_labels_are_ignored(tmp_path, padding):
+    """M13."""
+    table = [[0, -1, -1], [-1, 0, -1], [padding] * 3]
+    model = write_chunk(tmp_path, scores=[[0, 4, padding], [0, 0, 4]], labels=[2, 3], sides_scopes=[[0, 1]], sides_tables=[table])
+    job = jobs.label(model)
+    assert job.labels.tolist() == [1, 2] and repr(job.done["score"]) == "7"
+
+
+@pytest.mark.known_bug("M17")
+def test_a_chain_with_hard_constraints_gets_a_labeling_in_several_districts(tmp_path):
+    """M17. A job that tightens is searched a district at a time, as a very large one is."""
+    scores = np.random.default_rng(0).normal(size=(1200, 2))
+    model = write_chunk(tmp_path, scores=scores, differ_scopes=chain_scopes(1200), differ_tables=[EQUAL[::-1]])
+    jobs.label(model, "--tile", 2, "--tighten", "--max-rounds", 20)

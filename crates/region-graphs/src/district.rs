@@ -16,6 +16,9 @@ pub(crate) const VARIABLES_MAX: u64 = 8192;
 const TILES_MAX: u64 = 256;
 const BYTES_MAX: u64 = 256 << 20;
 
+/// The most in a graph that is searched as a whole.
+const SEARCHED_BYTES_MAX: u64 = 48 << 20;
+
 /// The memory for districts that are kept at hand, beyond the last.
 const RECENT_BYTES: u64 = 32 << 20;
 
@@ -38,6 +41,13 @@ impl Districts {
         let by_bytes = header.largest.bytes().saturating_mul(tiles).div_ceil(BYTES_MAX);
         let fewest = by_variables.max(by_bytes).max(tiles.div_ceil(TILES_MAX));
         Districts::of_tiles(header, (tiles / fewest).max(1) as u32)
+    }
+
+    /// One district, if the graph has forbidden entries and is small enough. No part of it alone can tell which of its
+    /// labelings the rest allows.
+    pub fn for_search(header: &Header) -> Option<Districts> {
+        let is_small = header.largest.bytes().saturating_mul(header.tiles.into()) <= SEARCHED_BYTES_MAX;
+        (header.hard_span.is_some() && is_small).then(|| Districts::of_tiles(header, header.tiles))
     }
 
     /// Districts of at most so many tiles.

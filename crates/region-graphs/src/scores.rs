@@ -6,7 +6,7 @@
 //!
 //! At temperature 0 everything here is exact. Above it, results are rounded up to a whole unit.
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use seamline_model::graph::{FORBIDDEN, Header, SPAN_MAX, Score};
 use seamline_model::math::{exp, ln};
 
 /// A term this many temperatures below the largest is left out of the sum.
@@ -21,6 +21,13 @@ const FRACTION_BITS_MIN: u32 = 12;
 /// The bits that the solver adds to a model's own.
 pub(crate) fn extra_bits(fraction_bits: u32) -> u32 {
     FRACTION_BITS_MIN.saturating_sub(fraction_bits)
+}
+
+/// The most bits that it can add, if its messages are to carry all that adds up along a graph's forbidden entries.
+/// `None` if even the model's own are too many.
+pub(crate) fn spare_bits(header: &Header) -> Option<u32> {
+    let Some(span) = header.hard_span else { return Some(u32::MAX) };
+    (SPAN_MAX as u128 / (u128::from(span) << header.fraction_bits).max(1)).checked_ilog2()
 }
 
 /// A model's score in the solver's units.

@@ -16,7 +16,7 @@ use crate::factor_graph::{FactorGraph, Kernel};
 use crate::lanes::REST;
 use crate::projection::{each_labeling, entries};
 use crate::ragged::Ragged;
-use crate::scores::{max, widen};
+use crate::scores::{Heat, max, widen};
 use crate::ties::{Cycle, Joint};
 
 /// One end of a link.
@@ -32,6 +32,12 @@ pub(crate) enum Source<'a> {
     Variable(&'a [Score]),
     Centre {
         cap: Score,
+    },
+    /// The centre of a [plain P^n region](Subproblem::add_exact_star): its scores for giving up and for each label, in
+    /// the solver's units.
+    ExactCentre {
+        given_up: Score,
+        agreed: Score,
     },
     /// None, and no entropy either.
     Separator,
@@ -142,9 +148,25 @@ impl<'a> Subproblem<'a> {
 
     /// Adds a centre, which it gives, and a spoke for each variable of the region.
     pub fn add_star(&mut self, region: &Region, cost: Score, cap: Score) -> u32 {
-        let centre = self.add_node(self.piece.sizes(region).max().unwrap_or(1) + 1, Source::Centre { cap });
+        self.add_spokes(region, cost << self.extra_bits, Source::Centre { cap })
+    }
+
+    /// The same for marginals, if one stray member already costs the cap. The region's weight is then `exp(-cap)`, and
+    /// `1 - exp(-cap)` more if all agree. So a centre with those weights, whose spokes all but forbid straying, gives
+    /// exactly that when it is summed over.
+    pub fn add_exact_star(&mut self, region: &Region, cap: Score, heat: Heat) -> u32 {
+        /// A stray's weight is so many nats below that of giving up.
+        const STRAY_NATS: f64 = 48.0;
+        let cap = cap << self.extra_bits;
+        let agreed = if cap == 0 { FORBIDDEN } else { heat.score(1.0 - heat.weight(cap)) };
+        let cost = cap + (STRAY_NATS * heat.temperature).ceil() as Score;
+        self.add_spokes(region, cost, Source::ExactCentre { given_up: -cap, agreed })
+    }
+
+    fn add_spokes(&mut self, region: &Region, cost: Score, centre: Source<'a>) -> u32 {
+        let centre = self.add_node(self.piece.sizes(region).max().unwrap_or(1) + 1, centre);
         for &member in &region.scope {
-            self.graph.add_factor(Kernel::Spoke(cost << self.extra_bits));
+            self.graph.add_factor(Kernel::Spoke(cost));
             self.graph.add_port(member);
             self.graph.add_port(centre);
         }
@@ -218,13 +240,15 @@ impl<'a> Subproblem<'a> {
                 scores.extend(&self.own_scores[self.graph.lanes.range(node)]);
                 continue;
             }
-            let score = |&label: &u32| match source {
-                Source::Variable(scores) if label == REST => best_outside(scores, &lanes[..lanes.len() - 1]),
-                Source::Variable(scores) => scores[label as usize],
-                Source::Centre { cap } if label == 0 => -cap,
+            let widened = |score| widen(score, self.extra_bits);
+            scores.extend(lanes.iter().map(|&label| match source {
+                Source::Variable(scores) if label == REST => widened(best_outside(scores, &lanes[..lanes.len() - 1])),
+                Source::Variable(scores) => widened(scores[label as usize]),
+                Source::Centre { cap } if label == 0 => widened(-cap),
+                Source::ExactCentre { given_up, .. } if label == 0 => given_up,
+                Source::ExactCentre { agreed, .. } => agreed,
                 Source::Centre { .. } | Source::Separator | Source::Nothing => 0,
-            };
-            scores.extend(lanes.iter().map(|label| widen(score(label), self.extra_bits)));
+            }));
         }
         scores
     }

@@ -1,9 +1,10 @@
 //! From floats to fixed point, always upwards.
 //!
 //! Each entry rises by less than one unit, so a bound on the fixed-point model is a bound on the submitted one, and a
-//! labeling's score is too high by less than one unit for each factor. The unit is 2^-32 unless the entries are large.
+//! labeling's score is too high by less than one unit for each factor. The unit is 2^-32 unless the entries are large,
+//! or add up to much along forbidden entries.
 
-use seamline_model::graph::{FORBIDDEN, SCORE_MAX, Score};
+use seamline_model::graph::{FORBIDDEN, SCORE_MAX, SPAN_MAX, Score};
 
 /// The solver needs some bits below the unit, so a model that leaves fewer is refused: its scores exceed 2^32.
 const FRACTION_BITS: std::ops::RangeInclusive<u32> = 12..=32;
@@ -11,6 +12,17 @@ const FRACTION_BITS: std::ops::RangeInclusive<u32> = 12..=32;
 /// The finest scale at which `magnitude` stays within [`SCORE_MAX`], or `None` if it exceeds 2^32.
 pub fn fraction_bits(magnitude: f64) -> Option<u32> {
     FRACTION_BITS.rev().find(|&bits| magnitude * (1u64 << bits) as f64 <= SCORE_MAX as f64)
+}
+
+/// The finest scale that leaves room for a [`hard_span`](seamline_model::graph::Header::hard_span), or else the coarsest.
+pub fn bits_for_span(span: f64) -> u32 {
+    FRACTION_BITS.rev().find(|&bits| span * (1u64 << bits) as f64 <= SPAN_MAX as f64).unwrap_or(*FRACTION_BITS.start())
+}
+
+/// The difference between the greatest and the least of the finite `scores`.
+pub fn span(scores: &[f64]) -> f64 {
+    let finite = || scores.iter().copied().filter(|score| score.is_finite());
+    finite().reduce(f64::max).zip(finite().reduce(f64::min)).map_or(0.0, |(greatest, least)| greatest - least)
 }
 
 /// The least multiple of 2^-`bits` that is not below `score`. Minus infinity forbids.

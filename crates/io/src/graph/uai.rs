@@ -42,6 +42,7 @@ pub fn read_uai(model: &Path, evidence: Option<&Path>, memory_bytes: u64) -> Res
     let fraction_bits = fixed::fraction_bits(network.magnitude()).ok_or_else(|| {
         InputError::Invalid(format!("{name}: the logs of one variable's factors add up to more than 2^32; scale them"))
     })?;
+    let fraction_bits = fraction_bits.min(fixed::bits_for_span(network.hard_span()));
     Ok(Whole { name, graph: network.into_graph(&observed, fraction_bits), fraction_bits })
 }
 
@@ -100,6 +101,13 @@ impl Network {
         let sum = |group: &Vec<usize>| group.iter().map(|&factor| fixed::magnitude(&self.tables[factor])).sum();
         // Each term of a sum is rounded up on its own.
         fixed::magnitude(&self.groups().iter().map(sum).collect::<Vec<f64>>()) * 1.001
+    }
+
+    /// See [`Header::hard_span`](seamline_model::graph::Header::hard_span). 0 if no region forbids anything.
+    fn hard_span(&self) -> f64 {
+        let forbids = |(scope, table): (&Vec<u32>, &Vec<f64>)| scope.len() > 1 && table.contains(&f64::NEG_INFINITY);
+        let is_hard = self.scopes.iter().zip(&self.tables).any(forbids);
+        if is_hard { self.tables.iter().map(|table| fixed::span(table)).sum() } else { 0.0 }
     }
 
     /// Where an entry of a table over `scope` is in one over `other`, which has the same variables or none.

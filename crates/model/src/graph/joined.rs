@@ -36,6 +36,7 @@ impl Joined {
             header.tiles = header.tiles.checked_add(part.tiles).ok_or_else(too_many)?;
             header.variables += part.variables;
             header.labels_max = header.labels_max.max(part.labels_max);
+            header.hard_span = header.hard_span.max(part.hard_span);
             header.has_counts |= part.has_counts;
             header.largest = header.largest.max(part.largest);
             if part.fraction_bits != header.fraction_bits {

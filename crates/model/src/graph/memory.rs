@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::table::top;
-use super::{Extent, Features, Graph, Header, Piece, Region, Score, Table, Variable, decode_labels};
+use super::{Extent, FORBIDDEN, Features, Graph, Header, Piece, Region, Score, Table, Variable, decode_labels};
 use crate::{InputError, TileId};
 
 /// A graph whose pieces are all in memory.
@@ -57,6 +57,7 @@ impl MemoryGraph {
             labels_max: whole.variables.iter().map(|variable| variable.labels).max().unwrap_or(1),
             tiles: pieces.len() as u32,
             fraction_bits,
+            hard_span: hard_span(whole, fraction_bits),
             has_counts: whole.has_counts(),
             variable_features: width(&whole.features.variables, whole.own) as u32,
             region_features: width(&whole.features.regions, whole.regions.len()) as u32,
@@ -107,6 +108,24 @@ impl Graph for MemoryGraph {
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
         Ok(self.pieces[tile.0 as usize].clone())
     }
+}
+
+/// See [`Header::hard_span`].
+fn hard_span(whole: &Piece, fraction_bits: u32) -> Option<u64> {
+    let span = |entries: &[Score]| {
+        let least = entries.iter().copied().filter(|&entry| entry != FORBIDDEN).min();
+        least.map_or(0, |least| top(entries) - least)
+    };
+    whole.tables.iter().any(|table| table.contains(&FORBIDDEN)).then(|| {
+        let of_tables: Vec<Score> = whole.tables.iter().map(|table| span(table)).collect();
+        let of_regions = whole.regions.iter().map(|region| match region.table {
+            Table::Dense(table) => of_tables[table as usize],
+            Table::Potts { cost } => cost,
+            Table::Robust { cost, cap } => cap.min(cost.saturating_mul(region.scope.len() as Score)),
+        });
+        let sum: u128 = whole.own_scores().map(span).chain(of_regions).map(|span| span as u128).sum();
+        u64::try_from(sum >> fraction_bits).unwrap_or(u64::MAX)
+    })
 }
 
 /// A whole graph, indexed by tile.

@@ -24,7 +24,7 @@ pub use memory::MemoryGraph;
 pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
 pub use piece::{Extent, Features, Piece, Region, UNLABELED, Variable};
 pub use seams::Seams;
-pub use table::{FORBIDDEN, SCORE_MAX, Score, Table, top};
+pub use table::{FORBIDDEN, SCORE_MAX, SPAN_MAX, Score, Table, top};
 
 use crate::{InputError, TileId};
 
@@ -40,6 +40,10 @@ pub struct Header {
     /// A [`Score`] counts units of 2^-this. 0 for a model of integers, whose reports are exact integers.
     /// Below 12, no score is further from 0 than 2^32.
     pub fraction_bits: u32,
+    /// If a region forbids some entry: the most by which two allowed labelings' scores can differ, in the model's own
+    /// units. Evidence adds up along such regions, so a message can be as large as this.
+    #[serde(default)]
+    pub hard_span: Option<u64>,
     /// Whether any variable or region has a counting number.
     pub has_counts: bool,
     /// The features of each variable, for learning.

@@ -8,6 +8,9 @@ pub type Score = i64;
 /// No allowed entry, cost or cap is further from 0, which leaves 16 bits for the sums at a hub.
 pub const SCORE_MAX: Score = 1 << 44;
 
+/// The most [`hard_span`](super::Header::hard_span), as a [`Score`], that the solver's messages can carry.
+pub const SPAN_MAX: Score = 1 << 47;
+
 /// The entry of a combination that may not occur. Adding a few of them does not overflow.
 pub const FORBIDDEN: Score = -(1 << 60);
 

@@ -24,7 +24,7 @@ use self::record::{Border, Note};
 use self::solve::Kept;
 use crate::cycles;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
-use crate::scores::extra_bits;
+use crate::scores::{extra_bits, spare_bits};
 use crate::ties::Ties;
 
 /// The rounds that a change of temperature takes to reach the tiles.
@@ -80,12 +80,13 @@ impl Labeling {
         let header = graph.header();
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
         let ties = whole.map(|whole| Survey::new(whole, config).ties);
-        let districts = Districts::new(header);
+        // What tightening may add grows with the district.
+        let districts = Districts::for_search(header).filter(|_| !config.tighten).unwrap_or(Districts::new(header));
         let policy = LabelPolicy {
             config,
             variables: header.variables,
             fraction_bits: header.fraction_bits,
-            extra_bits: extra_bits(header.fraction_bits),
+            extra_bits: extra_bits(header.fraction_bits).min(spare_bits(header).unwrap_or(0)),
             lag: if header.tiles == 1 { 1 } else { LAG },
         };
         let limits = Limits::new(header, config.tighten, districts, ties.as_ref());

@@ -15,6 +15,7 @@
 //! A graph with counting numbers of its own gets the [convex relaxation](crate::relaxation) instead.
 
 mod buckets;
+mod feasibility;
 mod order;
 mod pace;
 mod packing;
@@ -25,17 +26,18 @@ use std::sync::Arc;
 
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
-use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, encode_marginals};
+use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, SPAN_MAX, encode_marginals};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Record, TileId, codec};
 use serde::{Deserialize, Serialize};
 
+use self::feasibility::Finding;
 use self::packing::{Cost, Plan};
 use self::policy::{MarginalsPolicy, PartialSums};
 use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::relaxation::{Visit, relax_finely, relax_needs};
-use crate::scores::extra_bits;
+use crate::scores::{extra_bits, spare_bits};
 use crate::vectors::LANE_BYTES;
 
 /// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
@@ -81,7 +83,14 @@ impl Scale {
         }
         let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
         let spare = (SCORE_MAX as u64 / header.largest.magnitude.max(1)).max(1).ilog2();
-        let extra_bits = spare.min(wanted).max(least);
+        let Some(for_span) = spare_bits(header).filter(|&bits| bits >= least) else {
+            return Err(InputError::Invalid(format!(
+                "the graph has forbidden entries, and its scores add up to more than {}, which is too much for \
+                 marginals; scale them down",
+                SPAN_MAX >> (fraction_bits + least)
+            )));
+        };
+        let extra_bits = spare.min(wanted).min(for_span).max(least);
         Ok(Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 })
     }
 }
@@ -108,7 +117,12 @@ impl Marginals {
         Ok(Marginals {
             districts: Districts::new(header),
             plans: RecentDistricts::default(),
-            policy: MarginalsPolicy { config, temperature: scale.temperature, tiles: header.tiles },
+            policy: MarginalsPolicy {
+                config,
+                temperature: scale.temperature,
+                tiles: header.tiles,
+                has_counts: header.has_counts,
+            },
             graph,
             scale,
             cost,
@@ -164,27 +178,8 @@ impl Marginals {
             transient_sums: Default::default(),
         }
     }
-}
 
-impl Algorithm for Marginals {
-    type Border = Border;
-    type Note = Note;
-    type State = Kept;
-    type Policy = MarginalsPolicy;
-
-    fn policy(&self) -> &MarginalsPolicy {
-        &self.policy
-    }
-
-    fn tiles(&self) -> u32 {
-        self.graph.header().tiles
-    }
-
-    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        self.graph.neighbours(tile)
-    }
-
-    fn needs(&self) -> Needs {
+    fn needs_for_messages(&self) -> Needs {
         let (piece, labels) = (self.graph.header().largest, u64::from(self.graph.header().labels_max));
         if self.graph.header().has_counts {
             let needs = relax_needs(self.graph.header());
@@ -220,12 +215,41 @@ impl Algorithm for Marginals {
             ..Needs::default()
         }
     }
+}
+
+impl Algorithm for Marginals {
+    type Border = Border;
+    type Note = Note;
+    type State = Kept;
+    type Policy = MarginalsPolicy;
+
+    fn policy(&self) -> &MarginalsPolicy {
+        &self.policy
+    }
+
+    fn tiles(&self) -> u32 {
+        self.graph.header().tiles
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.graph.neighbours(tile)
+    }
+
+    fn needs(&self) -> Needs {
+        let (header, needs) = (self.graph.header(), self.needs_for_messages());
+        let search_bytes = header.hard_span.map_or(0, |_| feasibility::districts(&*self.graph).workspace_bytes(header));
+        Needs { workspace_bytes: needs.workspace_bytes.max(header.piece_bytes() + 2 * search_bytes), ..needs }
+    }
 
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         let before = turn.partial_sums;
         if before.exact_tiles > 0 {
             return Ok(None);
         }
+        let finding = match turn.round {
+            0 => feasibility::search(&*self.graph, turn.tile)?,
+            _ => Finding { is_infeasible: before.is_infeasible, is_in_doubt: before.may_be_infeasible },
+        };
         let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
         let mut step = if self.graph.header().has_counts {
             self.relax(turn, &piece, &neighbours)
@@ -233,6 +257,8 @@ impl Algorithm for Marginals {
             self.eliminate(turn, &piece, &neighbours)?
         };
         let Record { borders, note, output } = &mut step.record;
+        note.sums.is_infeasible |= finding.is_infeasible;
+        note.sums.may_be_infeasible = finding.is_in_doubt;
         note.sums.cut_regions = piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64;
         note.sums.border_bytes = before.border_bytes + borders.iter().map(codec::size).sum::<u64>();
         note.sums.digest = Digest::of(&piece.tile.0.to_le_bytes(), output);

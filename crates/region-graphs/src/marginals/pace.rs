@@ -37,6 +37,11 @@ impl Pace {
         }
     }
 
+    /// Whether steps still have their full length.
+    pub fn is_early(self) -> bool {
+        self.sweep_parts == 1
+    }
+
     /// The messages that a round starts from, given those after the last two, and what to keep of the last.
     pub fn start(self, earlier: &[Score], mut last: Vec<Score>) -> (Vec<Score>, Vec<Score>) {
         let Some(momentum) = self.momentum else { return (last, Vec::new()) };

@@ -20,6 +20,11 @@ const LOOSENESS_MAX: f64 = 0.02;
 const LOOSE_WARNING: &str = "the couplings are too strong for the relaxation, so these marginals may be far from the \
                              true ones; the bound on log Z still holds";
 
+const SUMMED_WARNING: &str = "some robust regions are too large to write out, and count for less than they should, so \
+                              these marginals may be far from the true ones; the bound on log Z still holds";
+const INFEASIBLE_WARNING: &str = "no labeling is known that the forbidden entries allow; if there is none, these \
+                                  marginals mean nothing";
+
 const SEAMS_HINT: &str = "strong couplings agree only slowly across seams; a larger --tile is quicker and more exact";
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -29,9 +34,13 @@ pub struct PartialSums {
     /// How many exponentials went into it.
     pub terms: u64,
     pub is_infeasible: bool,
+    /// Whether the search for an allowed labeling left that open.
+    pub may_be_infeasible: bool,
     pub disagreement: f64,
     /// The worst tile's [looseness](super::tile::Tile::looseness).
     pub looseness: f64,
+    /// The worst region's part of that, if it is a robust one that is summed over its common label.
+    pub summed_looseness: f64,
     /// The tiles that have their exact answer, and sleep.
     pub exact_tiles: u64,
     pub links: u64,
@@ -54,8 +63,10 @@ impl Sum for PartialSums {
             dual: self.dual + other.dual,
             terms: self.terms + other.terms,
             is_infeasible: self.is_infeasible || other.is_infeasible,
+            may_be_infeasible: self.may_be_infeasible || other.may_be_infeasible,
             disagreement: self.disagreement.max(other.disagreement),
             looseness: self.looseness.max(other.looseness),
+            summed_looseness: self.summed_looseness.max(other.summed_looseness),
             exact_tiles: self.exact_tiles + other.exact_tiles,
             links: self.links + other.links,
             cut_regions: self.cut_regions + other.cut_regions,
@@ -81,6 +92,8 @@ pub struct MarginalsPolicy {
     /// In the solver's units.
     pub temperature: f64,
     pub tiles: u32,
+    /// With counting numbers the looseness is not estimated.
+    pub has_counts: bool,
 }
 
 impl Policy for MarginalsPolicy {
@@ -136,11 +149,16 @@ impl Policy for MarginalsPolicy {
 
     fn summarise(&self, status: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
         let is_slow = status.is_some_and(|status| status != Status::Converged);
+        let warnings = [
+            (sums.may_be_infeasible && !sums.is_infeasible, INFEASIBLE_WARNING),
+            (sums.summed_looseness > LOOSENESS_MAX, SUMMED_WARNING),
+            (sums.looseness > LOOSENESS_MAX, LOOSE_WARNING),
+        ];
         Summary {
             report: self.report(sums, state),
             hint: (is_slow && sums.links > 0).then_some(SEAMS_HINT),
-            looseness: sums.looseness,
-            warning: (sums.looseness > LOOSENESS_MAX).then_some(LOOSE_WARNING),
+            looseness: (!self.has_counts).then_some(sums.looseness),
+            warning: warnings.into_iter().find(|&(applies, _)| applies).map(|(_, warning)| warning),
             stats: Stats { cut_edges: sums.cut_regions, border_bytes: sums.border_bytes, links: sums.links },
         }
     }
@@ -159,7 +177,8 @@ pub struct Summary {
     report: Report,
     #[serde(skip_serializing_if = "Option::is_none")]
     hint: Option<&'static str>,
-    looseness: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    looseness: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     warning: Option<&'static str>,
     stats: Stats,

@@ -49,6 +49,8 @@ impl Search<'_> {
         if domains.live.contains(&0) || !domains.propagate((0..self.piece.variables.len()).collect()) {
             return Outcome::Impossible;
         }
+        // The budget is for choices, however large the piece is.
+        domains.spent = 0;
         let (mut hints, mut failures_max) = (self.labels.clone(), 32);
         while domains.spent < budget {
             match domains.dive(&mut hints, rng, failures_max, budget) {

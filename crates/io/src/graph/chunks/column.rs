@@ -66,16 +66,41 @@ impl Column {
 
     /// The values of some rows, end to end. Runs of consecutive rows are read at once.
     pub fn read(&self, rows: &[usize]) -> Result<Vec<f64>, InputError> {
-        let values = match self.array.shape() {
-            [] => self.array.read_doubles(&[0])?.repeat(rows.len()),
-            _ => self.array.read_doubles(rows)?,
-        };
-        match values.iter().position(|&value| !self.rule.allows(value)) {
-            Some(at) => {
-                Err(self.invalid(rows[at / self.width()], format_args!("holds {}; {}", values[at], self.rule.fix())))
-            }
-            None => Ok(values),
+        let values = self.read_padded(rows)?;
+        rows.iter().zip(values.chunks_exact(self.width().max(1))).try_for_each(|(&row, all)| self.check(row, all))?;
+        Ok(values)
+    }
+
+    /// The same for rows that may hold anything beyond the labels in use. The caller must check what it uses.
+    pub fn read_padded(&self, rows: &[usize]) -> Result<Vec<f64>, InputError> {
+        match self.array.shape() {
+            [] => Ok(self.array.read_doubles(&[0])?.repeat(rows.len())),
+            _ => self.array.read_doubles(rows),
         }
+    }
+
+    /// Holds some of a row's values to the rule.
+    pub fn check(&self, row: usize, values: &[f64]) -> Result<(), InputError> {
+        match values.iter().find(|&&value| !self.rule.allows(value)) {
+            Some(value) => Err(self.invalid(row, format_args!("holds {value}; {}", self.rule.fix()))),
+            None => Ok(()),
+        }
+    }
+
+    /// The entries in use of one of a column's dense tables, for variables with so many labels. They lie in the first
+    /// corner of the table's `values`.
+    pub fn corner(&self, row: usize, values: &[f64], sizes: &[u64], region: usize) -> Result<Vec<f64>, InputError> {
+        let room = &self.array.shape()[1..];
+        if sizes.len() != room.len() || sizes.iter().zip(room).any(|(size, room)| size > room) {
+            let why = format_args!("has shape {room:?}, but region {region} has label counts {sizes:?}");
+            return Err(self.invalid(row, why));
+        }
+        let widen = |places: Vec<u64>, (&size, &room): (&u64, &u64)| -> Vec<u64> {
+            places.into_iter().flat_map(|place| place * room..place * room + size).collect()
+        };
+        let places = sizes.iter().zip(room).fold(vec![0], widen);
+        let entries: Vec<f64> = places.into_iter().map(|place| values[place as usize]).collect();
+        self.check(row, &entries).map(|()| entries)
     }
 
     pub fn read_all(&self) -> Result<Vec<f64>, InputError> {

@@ -113,12 +113,15 @@ impl Gathering<'_> {
         self.piece.features.variables = vec![0.0; self.piece.own * width];
         for chunk in chunks {
             let rows: Vec<usize> = (0..chunk.numbers.len()).collect();
-            let scores = read_optional(&chunk.scores, &rows)?.unwrap_or_default();
+            let scores = chunk.scores.as_ref().map_or(Ok(Vec::new()), |scores| scores.read_padded(&rows))?;
             let (features, room) = (features(&chunk.features, &rows, width as u32)?, scores.len() / rows.len());
             for (row, &number) in chunk.numbers.iter().enumerate() {
                 let place = self.place(number).expect("it is an own variable");
-                let into = self.piece.scores[starts[place]..starts[place + 1]].iter_mut();
-                into.zip(&scores[row * room..])
+                let into = &mut self.piece.scores[starts[place]..starts[place + 1]];
+                let given = &scores[row * room..][..into.len().min(room)];
+                chunk.scores.iter().try_for_each(|column| column.check(row, given))?;
+                into.iter_mut()
+                    .zip(given)
                     .for_each(|(into, &score)| *into = round_up(score, self.header.fraction_bits));
                 self.piece.features.variables[place * width..][..width]
                     .copy_from_slice(&features[row * width..][..width]);
@@ -168,33 +171,26 @@ impl Gathering<'_> {
         rows: &[usize],
         scopes: &[Vec<u32>],
     ) -> Result<Vec<(Table, Score)>, InputError> {
-        let (index, room) = (read_optional(index, rows)?, &tables.array.shape()[1..]);
+        let index = read_optional(index, rows)?;
         let (mut made, mut chosen) = (BTreeMap::new(), Vec::new());
         let which = |at: usize| index.as_ref().map_or(rows[at] % tables.len(), |index| index[at] as usize);
         let wanted = sorted((0..rows.len()).map(|at| which(at) as u32));
         if let Some(&last) = wanted.last().filter(|&&last| last as usize >= tables.len()) {
             return Err(tables.invalid(last as usize, "is named by a region, but is not there"));
         }
-        let values = tables.read(&wanted.iter().map(|&table| table as usize).collect::<Vec<_>>())?;
+        let values = tables.read_padded(&wanted.iter().map(|&table| table as usize).collect::<Vec<_>>())?;
         for (at, scope) in scopes.iter().enumerate() {
             let sizes: Vec<u64> = scope.iter().map(|&it| self.piece.variables[it as usize].labels.into()).collect();
-            if sizes.len() != room.len() || sizes.iter().zip(room).any(|(size, room)| size > room) {
-                let why = format_args!("has shape {room:?}, but region {} has label counts {sizes:?}", rows[at]);
-                return Err(tables.invalid(which(at), why));
-            }
             let key = (which(at), sizes);
             if !made.contains_key(&key) {
-                self.budget
-                    .take(key.1.iter().product(), size_of::<Score>(), || tables.array.blob().name().to_owned())?;
-            }
-            let table = made.entry(key).or_insert_with_key(|(which, sizes)| {
-                let values = &values[wanted.partition_point(|&it| (it as usize) < *which) * tables.width()..];
-                let entries: Vec<Score> =
-                    corner(sizes, room).map(|at| round_up(values[at], self.header.fraction_bits)).collect();
+                let values = &values[wanted.partition_point(|&it| (it as usize) < key.0) * tables.width()..];
+                let given = tables.corner(key.0, values, &key.1, rows[at])?;
+                self.budget.take(given.len() as u64, size_of::<Score>(), || tables.array.blob().name().to_owned())?;
+                let entries: Vec<Score> = given.iter().map(|&it| round_up(it, self.header.fraction_bits)).collect();
                 let top = top(&entries);
-                (self.piece.add_table(entries), top)
-            });
-            chosen.push(*table);
+                made.insert(key.clone(), (self.piece.add_table(entries), top));
+            }
+            chosen.push(made[&key]);
         }
         Ok(chosen)
     }
@@ -224,12 +220,4 @@ impl Gathering<'_> {
         }
         Ok(())
     }
-}
-
-/// The places of the entries of a table of `sizes`, which lies in the first corner of one of `room`.
-fn corner(sizes: &[u64], room: &[u64]) -> impl Iterator<Item = usize> {
-    let widen = |places: Vec<u64>, (&size, &room): (&u64, &u64)| -> Vec<u64> {
-        places.into_iter().flat_map(|place| place * room..place * room + size).collect()
-    };
-    sizes.iter().zip(room).fold(vec![0], widen).into_iter().map(|place| place as usize)
 }

@@ -1,11 +1,13 @@
-//! What one pass over the chunks finds, a chunk at a time. It holds 4 bytes for each variable of the graph.
+//! What a few passes over the chunks find, a chunk at a time. They hold 8 bytes for each variable of the graph.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_model::InputError;
 use seamline_model::graph::{Header, Region, Score, Seams, Variable};
 
-use super::chunk::{Chunk, unpadded};
+use super::chunk::{Chunk, Group, Tables, unpadded};
+use super::column::read_optional;
 use crate::graph::{Budget, fixed};
 
 const NO_CHUNK: u32 = u32::MAX;
@@ -18,7 +20,6 @@ pub fn survey(
     is_whole: bool,
 ) -> Result<(Header, Seams), InputError> {
     let mut header = Header { tiles: chunks, ..Header::default() };
-    let (mut magnitude, mut has_fractions) = (0.0f64, false);
     for chunk in (0..chunks).map(&open) {
         let chunk = chunk?;
         if is_whole {
@@ -26,17 +27,17 @@ pub fn survey(
         } else {
             measure(&chunk, &mut header, &mut budget.clone())?;
         }
-        for column in chunk.score_columns() {
-            let values = column.read_all()?;
-            magnitude = magnitude.max(fixed::magnitude(&values));
-            has_fractions |= values.iter().any(|&value| value.is_finite() && value != value as i64 as f64);
-        }
     }
-    header.fraction_bits = fixed::fraction_bits(magnitude).filter(|_| has_fractions).unwrap_or(0);
 
-    budget.take(header.variables.div_ceil(Budget::COPIES as u64), 4, || "the index of the variables".to_owned())?;
+    budget.take(header.variables.div_ceil(Budget::COPIES as u64), 8, || "the index of the variables".to_owned())?;
     let mut chunk_of = vec![NO_CHUNK; header.variables as usize];
-    (0..chunks).try_for_each(|index| claim_variables(&open(index)?, &mut chunk_of))?;
+    let mut labels_of = vec![0; header.variables as usize];
+    let mut scores = Scores::default();
+    for chunk in (0..chunks).map(&open) {
+        let chunk = chunk?;
+        claim_variables(&chunk, &mut chunk_of)?;
+        scores.add_variables(&chunk, &mut labels_of)?;
+    }
     let mut pairs = BTreeSet::new();
     for index in 0..chunks {
         let chunk = open(index)?;
@@ -47,8 +48,87 @@ pub fn survey(
                 }
             }
         }
+        chunk.groups.iter().try_for_each(|group| scores.add_regions(group, &labels_of))?;
+    }
+    header.hard_span = scores.is_hard.then_some(scores.span as u64);
+    if scores.has_fractions {
+        let for_span = fixed::bits_for_span(if scores.is_hard { scores.span } else { 0.0 });
+        header.fraction_bits = fixed::fraction_bits(scores.magnitude).map_or(0, |bits| bits.min(for_span));
     }
     Ok((header, Seams::new(chunks, Vec::from_iter(pairs))))
+}
+
+/// What decides the fixed point, from the scores and costs that are in use.
+#[derive(Default)]
+struct Scores {
+    magnitude: f64,
+    has_fractions: bool,
+    /// Whether a region forbids some entry, and the sum of all factors' spans.
+    is_hard: bool,
+    span: f64,
+}
+
+impl Scores {
+    fn add(&mut self, values: &[f64]) {
+        self.magnitude = self.magnitude.max(fixed::magnitude(values));
+        self.has_fractions |= values.iter().any(|&value| value.is_finite() && value != value as i64 as f64);
+    }
+
+    /// Notes each variable's label count too.
+    fn add_variables(&mut self, chunk: &Chunk, labels_of: &mut [u32]) -> Result<(), InputError> {
+        let rows: Vec<usize> = (0..chunk.numbers.len()).collect();
+        let sizes = chunk.sizes(&rows)?;
+        chunk.numbers.iter().zip(&sizes).for_each(|(&number, &size)| labels_of[number as usize] = size);
+        let Some(column) = &chunk.scores else { return Ok(()) };
+        for (row, values) in column.read_padded(&rows)?.chunks_exact(column.width()).enumerate() {
+            let used = &values[..sizes[row] as usize];
+            column.check(row, used)?;
+            self.add(used);
+            self.span += fixed::span(used);
+        }
+        Ok(())
+    }
+
+    /// The group's scopes must have been checked.
+    fn add_regions(&mut self, group: &Group, labels_of: &[u32]) -> Result<(), InputError> {
+        let rows: Vec<usize> = (0..group.scopes.len()).collect();
+        let (tables, index) = match &group.tables {
+            Tables::Dense { tables, index } => (tables, read_optional(index, &rows)?),
+            Tables::Potts { cost } => {
+                self.add_costs(&cost.read(&rows)?);
+                return Ok(());
+            }
+            Tables::Robust { cost, cap } => {
+                self.add(&cost.read(&rows)?);
+                self.add_costs(&cap.read(&rows)?);
+                return Ok(());
+            }
+        };
+        let (values, mut spans) = (tables.read_padded(&(0..tables.len()).collect::<Vec<_>>())?, BTreeMap::new());
+        for (region, scope) in group.scopes.read_all()?.chunks_exact(group.scopes.width()).enumerate() {
+            let table = index.as_ref().map_or(region % tables.len(), |index| index[region] as usize);
+            if table >= tables.len() {
+                return Err(tables.invalid(table, "is named by a region, but is not there"));
+            }
+            let sizes: Vec<u64> = unpadded(scope).map(|number| labels_of[number as usize].into()).collect();
+            self.span += match spans.entry((table, sizes)) {
+                Entry::Occupied(known) => *known.get(),
+                Entry::Vacant(new) => {
+                    let used = tables.corner(table, &values[table * tables.width()..], &new.key().1, region)?;
+                    self.add(&used);
+                    self.is_hard |= used.contains(&f64::NEG_INFINITY);
+                    *new.insert(fixed::span(&used))
+                }
+            };
+        }
+        Ok(())
+    }
+
+    /// Each is the most that some region charges.
+    fn add_costs(&mut self, costs: &[f64]) {
+        self.add(costs);
+        self.span += costs.iter().sum::<f64>();
+    }
 }
 
 fn measure(chunk: &Chunk, header: &mut Header, budget: &mut Budget) -> Result<(), InputError> {

@@ -18,6 +18,9 @@ const CHECK_LIMIT: Duration = Duration::from_millis(750);
 /// The longest wait for a member that keeps saying that all is well.
 const CALL_LIMIT: Duration = Duration::from_secs(8);
 
+/// The same for a page of a new leader's, which on a thin link takes its time.
+const PAGE_LIMIT: Duration = Duration::from_secs(64);
+
 /// A client that stays with one member until it fails.
 #[derive(Debug)]
 pub struct Client {
@@ -35,13 +38,19 @@ impl Client {
         Client { http, prefix, current_member: AtomicUsize::new(first.into()), term: 0.into(), failures: 0.into() }
     }
 
+    /// The member at a URL.
+    pub fn member(&self, url: &str) -> Gateway {
+        Gateway::new(&self.http, url)
+    }
+
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
     pub async fn apply(&self, urls: &[String], op: &EtcdOp) -> Result<EtcdReply, CallError> {
         let mut failure = CallError::NotSent("any address".into());
+        let limit = if matches!(op, EtcdOp::ReadIf { .. }) { PAGE_LIMIT } else { CALL_LIMIT };
         let first = self.current_member.load(Relaxed);
         for turn in first..first + urls.len() {
-            let member = Gateway::new(&self.http, &urls[turn % urls.len()]);
-            match self.wait_for(&member, member.apply(&self.prefix, op)).await {
+            let member = self.member(&urls[turn % urls.len()]);
+            match self.wait_for(&member, limit, member.apply(&self.prefix, op)).await {
                 Ok((reply, term)) => {
                     self.term.store(term, Relaxed);
                     self.failures.store(0, Relaxed);
@@ -62,12 +71,13 @@ impl Client {
     async fn wait_for<T>(
         &self,
         member: &Gateway,
+        limit: Duration,
         call: impl Future<Output = Result<T, CallError>>,
     ) -> Result<T, CallError> {
         tokio::select! {
             result = call => result,
             trouble = self.watch(member) => Err(member.unknown(trouble)),
-            () = sleep(CALL_LIMIT) => Err(member.unknown("no answer in time")),
+            () = sleep(limit) => Err(member.unknown("no answer in time")),
         }
     }
 

@@ -102,10 +102,10 @@ async fn etcd_does_what_the_plain_map_does() {
     let large = "x".repeat(1 << 20);
     let read = |prefix: &str| EtcdOp::Read(prefix.into());
     let read_if =
-        |expect: &'static str| EtcdOp::ReadIf { key: "lead".into(), expect: expect.into(), prefix: "".into() };
+        |expect: &'static str, after: Option<&str>, limit| EtcdOp::ReadIf { key: "lead".into(), expect: expect.into(), prefix: "".into(), after: after.map(String::from), limit };
     let mut ops = vec![
         read(""),
-        read_if(""),
+        read_if("", None, 9),
         swap("lead", Some(""), &[("lead", "no")], &[]),
         swap("lead", None, &[("lead", ""), ("job/1/a", "é"), ("job/10/a", &large), ("job0", "z")], &[]),
         swap("lead", None, &[("lead", "no")], &["job"]),
@@ -119,7 +119,7 @@ async fn etcd_does_what_the_plain_map_does() {
     for some in keys.chunks(100) {
         ops.push(swap("lead", Some("2"), &some.iter().map(|key| (key.as_str(), "")).collect::<Vec<_>>(), &[]));
     }
-    ops.extend([read("many/"), read_if("2"), read_if("3")]);
+    ops.extend([read("many/"), read_if("2", None, 3000), read_if("2", Some("many/7"), 5), read_if("3", None, 9)]);
 
     let mut map = MemoryEtcd::default();
     for op in ops {

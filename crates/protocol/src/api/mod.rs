@@ -3,11 +3,14 @@
 mod config;
 mod identity;
 mod publication;
+mod reason;
 mod requests;
 mod share;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
 pub use publication::Publication;
+pub use reason::shortened;
+pub(crate) use reason::with_short_reason;
 pub use requests::*;
 pub use share::{Claim, Priority};

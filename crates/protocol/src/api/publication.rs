@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::shortened;
+
 /// It only ever moves down this list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Publication {
@@ -28,6 +30,15 @@ impl Publication {
     /// Whether nothing is left to do.
     pub fn has_ended(&self) -> bool {
         matches!(self, Publication::Abandoned(_) | Publication::Published(_))
+    }
+
+    /// The same, with a reason that is [short](shortened).
+    pub(crate) fn shortened(&self) -> Publication {
+        match self {
+            Publication::Abandoning(why) => Publication::Abandoning(why.as_deref().map(shortened)),
+            Publication::Abandoned(why) => Publication::Abandoned(why.as_deref().map(shortened)),
+            Publication::Pending(_) | Publication::Published(_) => self.clone(),
+        }
     }
 
     pub(crate) fn rank(&self) -> u8 {

@@ -6,10 +6,12 @@
 //! | [`entry`], [`patch`] | What one shard made in one round |
 //! | [`result`] | What is left of a shard once the job has ended |
 //! | [`ledger`] | All that etcd has committed about it |
+//! | [`footprint`] | What it costs to remember that |
 //! | [`view`] | Which nodes are up, and which run and keep each shard |
 //! | [`tree`] | The way by which its sums reach the leader, and its decisions the nodes |
 
 pub mod entry;
+pub mod footprint;
 pub mod ledger;
 pub mod patch;
 pub mod plan;

@@ -39,6 +39,8 @@ pub enum Input {
     Salvaged(Vec<(String, Bytes)>),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
+    /// Etcd takes no writes once it holds so many bytes.
+    EtcdQuota(u64),
 }
 
 /// Something for the driver to do. None of it may block the node.
@@ -115,8 +117,7 @@ pub enum DiskReply {
 pub enum EtcdOp {
     /// Every key with this prefix, and its value: [`EtcdReply::Values`]. The answer may be stale.
     Read(String),
-    /// The same, but from a state in which `key` has the value `expect`, or else `Swapped(false)`. A long answer may be
-    /// read in pages, each under the same comparison.
+    /// One page of the same, but from a state in which `key` has the value `expect`, or else `Swapped(false)`.
     ReadIf {
         /// The key to compare.
         key: String,
@@ -124,6 +125,10 @@ pub enum EtcdOp {
         expect: Bytes,
         /// The prefix to read.
         prefix: String,
+        /// The last key of the page before, if there was one.
+        after: Option<String>,
+        /// The most keys to give. Only the last page has fewer.
+        limit: usize,
     },
     /// Makes all these changes at once if `key` has the value `expect`, and none otherwise. It stays within etcd's
     /// default limits, and names no key twice among its changes.
@@ -170,12 +175,13 @@ impl MemoryEtcd {
 
     /// Does an operation that only reads. A swap fails.
     pub fn read(&self, op: EtcdOp) -> EtcdReply {
-        let prefix = match op {
-            EtcdOp::Read(prefix) => prefix,
-            EtcdOp::ReadIf { key, expect, prefix } if self.0.get(&key) == Some(&expect) => prefix,
+        let (prefix, after, limit) = match op {
+            EtcdOp::Read(prefix) => (prefix, None, usize::MAX),
+            EtcdOp::ReadIf { key, expect, prefix, after, limit } if self.0.get(&key) == Some(&expect) => (prefix, after, limit),
             EtcdOp::ReadIf { .. } | EtcdOp::Swap { .. } => return EtcdReply::Swapped(false),
         };
-        let found = self.0.range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix));
+        let first = after.map_or_else(|| prefix.clone(), |last| last + "\0");
+        let found = self.0.range(first..).take_while(|(key, _)| key.starts_with(&prefix)).take(limit);
         EtcdReply::Values(found.map(|(key, value)| (key.clone(), value.clone())).collect())
     }
 }

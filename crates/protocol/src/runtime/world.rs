@@ -4,6 +4,7 @@ use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::api::{BlobId, JobId};
+use crate::job::footprint::Footprint;
 use crate::job::ledger::Ledger;
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
@@ -61,6 +62,12 @@ impl World {
             Some(copies.chain(spills).fold(plan.ledger_bytes(), u64::saturating_add))
         });
         needs.fold(0, u64::saturating_add)
+    }
+
+    /// What the records of all jobs take.
+    pub fn footprint(&self) -> Footprint {
+        let nodes = self.view.members.iter().filter(|member| member.up).count();
+        self.mirror.ledgers.values().map(|ledger| Footprint::of(ledger, nodes)).sum()
     }
 
     /// The blobs that jobs name.

@@ -10,7 +10,7 @@ use super::{Owner, Worker};
 use crate::api::Address;
 use crate::compute::loan::{Loan, Repayment};
 use crate::compute::task::Work;
-use crate::job::plan::{RunId, Shard, job_memory};
+use crate::job::plan::{RunId, Shard};
 use crate::runtime::context::Context;
 use crate::runtime::programs::Programs;
 use crate::runtime::world::World;
@@ -53,7 +53,7 @@ impl Worker {
     /// Takes the leader's hint of whom to help, if we are free and have the memory.
     pub fn help(&mut self, cx: &Context, world: &World, run: RunId, lender: &Address) {
         let header = world.ledger(run.job).and_then(|ledger| ledger.header.clone());
-        let free = job_memory(cx.config.profile.memory).saturating_sub(self.bytes());
+        let free = cx.job_memory().saturating_sub(self.bytes());
         if let Some(header) = header.filter(|header| header.plan.task_memory() <= free && lender != cx.address()) {
             self.helper.serve(run, header, lender.clone());
         }

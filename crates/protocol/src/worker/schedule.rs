@@ -11,7 +11,7 @@ use super::spilling::Move;
 use super::{Owner, RunningTask, Worker};
 use crate::api::{JobId, Profile};
 use crate::compute::task::{Suspect, Task, Work};
-use crate::job::plan::{Plan, ShardId, job_memory, queue_bytes};
+use crate::job::plan::{Plan, ShardId, queue_bytes};
 use crate::runtime::context::Context;
 use crate::runtime::driver::Output;
 use crate::runtime::programs::Programs;
@@ -36,14 +36,14 @@ pub(super) struct Budget {
 
 impl Worker {
     pub(super) fn budget(&self, cx: &Context) -> Budget {
-        let Profile { memory, disk, threads, .. } = cx.config.profile;
+        let Profile { disk, threads, .. } = cx.config.profile;
         let borrowed = || self.helper.lender.iter().map(|lender| &lender.header);
         let retried = || self.tasks.values().filter_map(RunningTask::retried_job);
         let headers = || self.runs.values().map(|run| &run.header).chain(borrowed()).chain(retried());
         let plans = || headers().map(|header| &header.plan);
         let most = |need: fn(&Plan) -> u64| plans().map(need).max().unwrap_or(0);
 
-        let memory = job_memory(memory).saturating_sub(most(Plan::node_memory));
+        let memory = cx.job_memory().saturating_sub(most(Plan::node_memory));
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
         let wanted = most(|plan| plan.outline.needs.cache_bytes);
@@ -97,7 +97,7 @@ impl Worker {
 
     /// Repeats a turn that could not read its input, if there is a thread and memory for it as for a loan.
     fn retry_failed_turn(&mut self, cx: &mut Context, world: &World, programs: &mut Programs) -> Option<()> {
-        let free = job_memory(cx.config.profile.memory).saturating_sub(self.bytes());
+        let free = cx.job_memory().saturating_sub(self.bytes());
         let mut headers = programs.untried().filter_map(|job| Some((job, world.ledger(job)?.header.clone()?)));
         let (job, header) = headers.find(|(_, header)| header.plan.task_memory() <= free)?;
         drop(headers);

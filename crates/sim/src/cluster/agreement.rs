@@ -154,8 +154,8 @@ impl<A> Cluster<A> {
             let put: Vec<_> = put.iter().map(|(key, _)| key).collect();
             self.trace(format_args!("etcd weighs n{host}'s put {put:?}, delete {delete:?}"));
         }
-        // A claim to the lead, or the leader's sign of life, changes one key.
-        let commits = matches!(&op, EtcdOp::Swap { put, .. } if put.len() > 1);
+        // A claim to the lead, or the leader's sign of life, changes no job or user.
+        let commits = matches!(&op, EtcdOp::Swap { put, .. } if put.iter().any(|(key, _)| key.contains('/')));
         let outcome = if self.store.health == Health::Down { None } else { self.apply(host, op) };
         if outcome == Some(EtcdReply::Swapped(true)) {
             self.last_commit = (host, self.now());

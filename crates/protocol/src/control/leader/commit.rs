@@ -9,16 +9,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::api::{Bug, JobId, Users};
-use crate::codec::{decode, encode};
+use crate::api::{JobId, Users};
+use crate::codec::{decode, encode, encoded_len};
 use crate::control::leadership::{LEADER_KEY, Leadership};
 use crate::job::ledger::{Delta, Ledger, Part, assemble};
 use crate::job::result::{report_key, reports_prefix};
 use crate::runtime::context::Context;
 use crate::runtime::driver::{EtcdOp, EtcdReply};
 
-/// All that a new leader reads. The [reports](crate::job::result) of jobs lie outside it.
-const STATE_PREFIX: &str = "state/";
+/// A new leader reads these two. The [reports](crate::job::result) of jobs lie outside them.
+pub const STATE_PREFIX: &str = "state/";
+/// Headers of more than [`SMALL_BYTES_MAX`] lie apart, so that a number of keys bounds the bytes of a page.
+pub const LARGE_PREFIX: &str = "large/";
+const SMALL_BYTES_MAX: usize = 16 << 10;
 const JOBS_PREFIX: &str = "state/job";
 const USERS_KEY: &str = "state/users";
 const CHANGES_MAX: usize = 100;
@@ -33,7 +36,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn decode(values: &[(String, Bytes)]) -> Snapshot {
-        let parts = values.iter().filter(|(key, _)| key.starts_with(JOBS_PREFIX));
+        let parts = values.iter().filter(|(key, _)| key.starts_with(JOBS_PREFIX) || key.starts_with(LARGE_PREFIX));
         let users = values.iter().find(|(key, _)| key == USERS_KEY).and_then(|(_, value)| decode(value));
         Snapshot { ledgers: assemble(parts.filter_map(|(_, value)| decode(value))), users: users.unwrap_or_default() }
     }
@@ -47,7 +50,6 @@ pub struct Changes {
 }
 
 pub enum Event {
-    Loaded(Snapshot),
     Committed(Changes),
     /// The leadership is no longer what we made it.
     Deposed,
@@ -62,8 +64,6 @@ struct Transaction {
 }
 
 enum Step {
-    /// A new leader reads all jobs and users.
-    Load,
     Swap(Transaction),
     /// The comparison failed. If the leadership is the one that we meant to write, an earlier try had succeeded unheard.
     Check(Transaction),
@@ -89,19 +89,17 @@ pub struct Committer {
 }
 
 impl Committer {
-    pub fn new(cx: &mut Context, leadership: Leadership) -> Committer {
-        let mut committer = Committer {
+    pub fn new(cx: &Context, leadership: Leadership) -> Committer {
+        Committer {
             confirmed_serial: leadership.serial,
             stored: encode(&leadership),
             leadership,
-            step: (!cx.config.is_alone()).then_some(Step::Load),
+            step: None,
             op: None,
             sent: cx.now,
             began: (cx.now, cx.wall),
             error: None,
-        };
-        committer.send(cx);
-        committer
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -144,7 +142,7 @@ impl Committer {
             for part in parts {
                 let key = key(job, nonce, &part);
                 let dropped = match &part {
-                    Part::Fate(_, fate) if fate.forgotten => vec![format!("{JOBS_PREFIX}/{job}/"), reports_prefix(job)],
+                    Part::Fate(_, fate) if fate.forgotten => vec![format!("{JOBS_PREFIX}/{job}/"), format!("{LARGE_PREFIX}{job}/"), reports_prefix(job)],
                     Part::Fate(_, fate) if fate.summary.is_some() => {
                         vec![format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/")]
                     }
@@ -176,11 +174,6 @@ impl Committer {
     fn send(&mut self, cx: &mut Context) {
         let op = match &self.step {
             None | Some(Step::Save { .. }) => return,
-            Some(Step::Load) if cx.has_bug(Bug::TrustAStaleRead) => EtcdOp::Read(STATE_PREFIX.into()),
-            // Only a state with our own claim in it is sure to have all that earlier leaders committed.
-            Some(Step::Load) => {
-                EtcdOp::ReadIf { key: LEADER_KEY.into(), expect: self.stored.clone(), prefix: STATE_PREFIX.into() }
-            }
             Some(Step::Check(_)) => EtcdOp::Read(LEADER_KEY.into()),
             Some(Step::Swap(transaction)) => {
                 let Transaction { put, delete, .. } = transaction.clone();
@@ -203,7 +196,6 @@ impl Committer {
         self.op.take_if(|op| *op == id)?;
         self.error = outcome.as_ref().err().cloned();
         let transaction = match (outcome.as_ref().ok()?, self.step.take()?) {
-            (EtcdReply::Values(values), Step::Load) => return Some(Event::Loaded(Snapshot::decode(values))),
             (EtcdReply::Swapped(true), Step::Swap(transaction)) => transaction,
             (EtcdReply::Swapped(false), Step::Swap(transaction)) => {
                 self.step = Some(Step::Check(transaction));
@@ -244,6 +236,7 @@ impl Committer {
 /// Keys sort in the order in which their parts apply.
 fn key(job: JobId, nonce: u32, part: &Part) -> String {
     match part {
+        Part::Header(_) if encoded_len(part) > SMALL_BYTES_MAX => format!("{LARGE_PREFIX}{job}/{nonce:08x}"),
         Part::Header(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/header"),
         Part::Round(round, _) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/{round:010}"),
         Part::Fate(_, fate) if fate.forgotten => format!("{JOBS_PREFIX}-forgotten/{job}"),

@@ -14,7 +14,7 @@ use seamline_model::{Decision, InputError, Round};
 
 use super::copies::{Copies, KnownCopy};
 use super::sums::Totals;
-use crate::api::{Claim, JobId, JobState, Recomputed};
+use crate::api::{Claim, JobId, JobState, Recomputed, with_short_reason};
 use crate::control::leader::nodes::Board;
 use crate::job::ledger::{DecisionBody, Delta, Ledger};
 use crate::job::plan::{Plan, RunId, Shard};
@@ -166,6 +166,7 @@ impl Job {
 
     pub fn fail(&mut self, cx: &mut Context, error: InputError) {
         if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
+            let error = with_short_reason(error);
             cx.log(format!("job {} fails: {error}", self.draft.job));
             self.draft.fate.failure = Some(error);
         }

@@ -16,6 +16,7 @@ pub use copies::Copies;
 pub use job::{Hold, Job};
 use seamline_model::Round;
 
+use super::budget::Budget;
 use super::nodes::Nodes;
 use crate::api::{JobId, JobState, Users};
 use crate::job::ledger::{Delta, Ledger, Version};
@@ -36,6 +37,8 @@ pub struct Jobs {
     /// The users as they are committed, and as they are to be.
     pub users: Users,
     pub drafted_users: Users,
+    /// As of the last [count](Jobs::recount).
+    pub budget: Budget,
 }
 
 impl Index<JobId> for Jobs {
@@ -62,6 +65,11 @@ impl Jobs {
 
     pub fn copies(&self, run: RunId) -> Option<&Copies> {
         self.copies.get(&run)
+    }
+
+    /// Brings the budget up to date with the drafts.
+    pub fn recount(&mut self, cx: &Context, nodes: &Nodes) {
+        self.budget = Budget::count(cx, nodes, self.jobs.values().map(|job| &job.draft));
     }
 
     /// Has a job advanced, and its draft committed.

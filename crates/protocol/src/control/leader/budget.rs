@@ -1,0 +1,112 @@
+//! The one budget for the [records](crate::job::footprint) of all jobs, in the nodes' memory and in etcd.
+//!
+//! | The records have reached | What happens |
+//! |---|---|
+//! | Seven eighths of the room | New jobs are refused |
+//! | All of it | Jobs pause, since each round adds to their records |
+//!
+//! One user's records have half of each limit. Nothing is dropped to make room, and no other request is ever refused
+//! for want of it. Whatever memory the records take is not given to shards.
+
+use std::collections::BTreeMap;
+
+use super::nodes::Nodes;
+use crate::api::Profile;
+use crate::job::footprint::{Footprint, UNCOUNTED_MEMORY_BYTES};
+use crate::job::ledger::Ledger;
+use crate::job::plan::show_bytes;
+use crate::runtime::context::Context;
+
+/// Records may take one part in so many of the smallest node's memory, of a typical node's disk, and of etcd's quota.
+/// etcd needs the rest for old revisions and for half-empty pages.
+const MEMORY_PART: u64 = 2;
+const DISK_PART: u64 = 4;
+const ETCD_PART: u64 = 4;
+/// However small the nodes' disks are and however large etcd's is, the room there is within these bounds.
+const STORED_BYTES_MIN: u64 = 4 << 20;
+const STORED_BYTES_MAX: u64 = 256 << 20;
+
+const ADVICE: &str = "remove some jobs with `seamline forget`, and give new ones a lifetime with --forget-after";
+
+/// What the records take, as last counted.
+#[derive(Default)]
+pub struct Budget {
+    room: Footprint,
+    all: Footprint,
+    by_user: BTreeMap<String, Footprint>,
+}
+
+impl Budget {
+    pub fn count<'a>(cx: &Context, nodes: &Nodes, ledgers: impl Iterator<Item = &'a Ledger>) -> Budget {
+        let mut all = Footprint::default();
+        let mut by_user: BTreeMap<&str, Footprint> = BTreeMap::new();
+        for ledger in ledgers {
+            let footprint = Footprint::of(ledger, nodes.up.len());
+            all = all + footprint;
+            if let Some(header) = &ledger.header {
+                let own = by_user.entry(&header.submission.claim.user).or_default();
+                *own = *own + footprint;
+            }
+        }
+        let by_user = by_user.into_iter().map(|(user, own)| (user.to_owned(), own)).collect();
+        Budget { room: room(cx, &nodes.profiles()), all, by_user }
+    }
+
+    /// Why there is no room for a new job of this user, if there is none. `idle_memory` is the least that any node's
+    /// shards leave.
+    pub fn refusal(&self, user: &str, new: Footprint, idle_memory: u64) -> Option<String> {
+        let room = self.room.part(7, 8);
+        let beside_shards = self.all.memory.max(UNCOUNTED_MEMORY_BYTES).saturating_add(idle_memory);
+        let room_for_all = Footprint { memory: room.memory.min(beside_shards), ..room };
+        let shortage = self.shortage(user, new, room_for_all, room.part(1, 2))?;
+        Some(format!("the cluster has no room to remember this job: {shortage}; {ADVICE}"))
+    }
+
+    /// Why this user's jobs may save no further round, if they may not.
+    pub fn pause(&self, user: &str) -> Option<String> {
+        let shortage = self.shortage(user, Footprint::default(), self.room, self.room.part(1, 2))?;
+        Some(format!("the cluster has no room to remember further rounds: {shortage}; cancel it, or {ADVICE}"))
+    }
+
+    fn shortage(&self, user: &str, new: Footprint, room_for_all: Footprint, room_for_one: Footprint) -> Option<String> {
+        let own = self.by_user.get(user).copied().unwrap_or_default();
+        excess(own + new, room_for_one)
+            .map(|excess| format!("the jobs of {user} need {excess} to one user"))
+            .or_else(|| excess(self.all + new, room_for_all).map(|excess| format!("all jobs need {excess}")))
+    }
+
+    /// A node as a job that is placed finds it: without the memory that the records take.
+    pub fn memory_left(&self, node: &Profile) -> u64 {
+        node.memory.saturating_sub(self.all.memory.saturating_sub(UNCOUNTED_MEMORY_BYTES))
+    }
+
+    /// The same for a job that is to be admitted. It has a margin, so that it still fits once it has records itself.
+    pub fn memory_to_offer(&self, node: &Profile, new: Footprint) -> u64 {
+        node.memory.saturating_sub((self.all + new).memory.saturating_sub(UNCOUNTED_MEMORY_BYTES / 2))
+    }
+}
+
+fn room(cx: &Context, nodes: &[&Profile]) -> Footprint {
+    // One process has one job, and neither etcd nor anybody to leave room for.
+    if cx.config.is_alone() {
+        return Footprint { memory: u64::MAX, stored: u64::MAX };
+    }
+    let memory = nodes.iter().map(|node| node.memory).min().unwrap_or(u64::MAX);
+    // A node dies of too little memory, but can do without a disk. So one full disk does not count for all.
+    let mut disks: Vec<u64> = nodes.iter().map(|node| node.disk).collect();
+    disks.sort_unstable();
+    let disk = disks.get(disks.len() / 2).copied().unwrap_or(u64::MAX);
+    Footprint {
+        memory: (memory / MEMORY_PART).max(UNCOUNTED_MEMORY_BYTES),
+        stored: (disk / DISK_PART).clamp(STORED_BYTES_MIN, STORED_BYTES_MAX).min(cx.etcd_quota / ETCD_PART),
+    }
+}
+
+fn excess(needed: Footprint, room: Footprint) -> Option<String> {
+    let (needed, room, place) = if needed.memory > room.memory {
+        (needed.memory, room.memory, "in each node's memory")
+    } else {
+        (needed.stored, room.stored, "in etcd and on each node's disk")
+    };
+    (needed > room).then(|| format!("{} {place}, and {} are available", show_bytes(needed), show_bytes(room)))
+}

@@ -1,0 +1,100 @@
+//! A new leader reads all jobs and users from etcd, in pages of a bounded size.
+//!
+//! That may take any time, since the [`Committer`](super::commit::Committer) gives signs of life meanwhile. Each page
+//! is read from a state in which [`TERM_KEY`] names this leader's term. Only such a state is sure to have all that
+//! earlier leaders committed, and nothing in it changes before this leader has loaded it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::commit::{LARGE_PREFIX, STATE_PREFIX, Snapshot};
+use crate::api::Bug;
+use crate::codec::encode;
+use crate::control::leadership::TERM_KEY;
+use crate::runtime::context::Context;
+use crate::runtime::driver::{EtcdOp, EtcdReply};
+
+/// What is read, and how many keys at a time. etcd limits an answer only by its keys, and these make at most 2 MiB.
+const SECTIONS: [(&str, usize); 2] = [(LARGE_PREFIX, 2), (STATE_PREFIX, 128)];
+
+/// After so many failure timeouts without a page, another node may well do better.
+const PATIENCE_MAX: u32 = 32;
+
+pub enum Event {
+    Loaded(Snapshot),
+    /// etcd names another term.
+    Deposed,
+}
+
+pub struct Loader {
+    term: u64,
+    values: Vec<(String, Bytes)>,
+    /// The section that is being read, and the last key that it gave.
+    section: usize,
+    after: Option<String>,
+    /// How often pages have failed or come too late. Each time halves them, and doubles the wait for one.
+    setbacks: u32,
+    /// The read that is out, and when it was sent.
+    op: Option<u64>,
+    sent: Duration,
+    last_page: Duration,
+}
+
+impl Loader {
+    pub fn new(cx: &mut Context, term: u64) -> Loader {
+        let (sent, last_page) = (cx.now, cx.now);
+        let mut loader =
+            Loader { term, values: Vec::new(), section: 0, after: None, setbacks: 0, op: None, sent, last_page };
+        loader.send(cx);
+        loader
+    }
+
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        cx.since(self.last_page) > PATIENCE_MAX * cx.config.failure_timeout
+    }
+
+    fn limit(&self) -> usize {
+        (SECTIONS[self.section].1 >> self.setbacks).max(1)
+    }
+
+    fn send(&mut self, cx: &mut Context) {
+        let (prefix, after, limit) = (SECTIONS[self.section].0.into(), self.after.clone(), self.limit());
+        let op = if cx.has_bug(Bug::TrustAStaleRead) {
+            EtcdOp::Read(prefix)
+        } else {
+            EtcdOp::ReadIf { key: TERM_KEY.into(), expect: encode(&self.term), prefix, after, limit }
+        };
+        self.op = Some(cx.etcd(op));
+        self.sent = cx.now;
+    }
+
+    /// Repeats a read that failed or was never answered.
+    pub fn tick(&mut self, cx: &mut Context) {
+        let timeout = cx.config.failure_timeout * (1 << self.setbacks);
+        if cx.since(self.sent) >= if self.op.is_some() { timeout } else { cx.config.heartbeat / 2 } {
+            if self.op.is_some() {
+                self.setbacks = (self.setbacks + 1).min(PATIENCE_MAX.ilog2() - 1);
+            }
+            self.send(cx);
+        }
+    }
+
+    pub fn etcd_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<EtcdReply, String>) -> Option<Event> {
+        self.op.take_if(|op| *op == id)?;
+        let EtcdReply::Values(page) = outcome.as_ref().ok()? else { return Some(Event::Deposed) };
+        self.last_page = cx.now;
+        self.values.extend_from_slice(page);
+        if page.len() < self.limit() || cx.has_bug(Bug::TrustAStaleRead) {
+            self.section += 1;
+            self.after = None;
+        } else {
+            self.after = page.last().map(|(key, _)| key.clone());
+        }
+        if self.section == SECTIONS.len() {
+            return Some(Event::Loaded(Snapshot::decode(&std::mem::take(&mut self.values))));
+        }
+        self.send(cx);
+        None
+    }
+}

@@ -1,0 +1,83 @@
+//! What it costs the cluster to remember a job. Every node holds every ledger, and so does etcd.
+//!
+//! These are the figures behind the leader's budget for all jobs' *records*: their descriptions, rounds, reasons and
+//! reports, and the marks of forgotten jobs.
+
+use std::iter::Sum;
+use std::ops::Add;
+
+use crate::codec::encoded_len;
+use crate::job::ledger::{Header, Ledger, SavedRound};
+
+/// A node may hold a ledger so many times: in its mirror, as the leader, and on the way to or from a disk or etcd.
+const COPIES_IN_MEMORY: u64 = 3;
+/// The memory of all the tables in which a node and a leader list a job, a round, a shard's result, and a forgotten job.
+const JOB_MEMORY_BYTES: u64 = 4 << 10;
+const ROUND_MEMORY_BYTES: u64 = 256;
+const RESULT_MEMORY_BYTES: u64 = 256;
+const MARK_MEMORY_BYTES: u64 = 2 << 10;
+/// What a key adds to its value in etcd, with etcd's own bookkeeping.
+const KEY_BYTES: u64 = 128;
+/// What a header and a fate have besides their texts.
+const FIXED_BYTES: u64 = 256;
+
+/// So much of the records' memory is part of what the driver keeps back for the process itself.
+pub const UNCOUNTED_MEMORY_BYTES: u64 = 4 << 20;
+
+/// The bytes that some records take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// Of each node's memory.
+    pub memory: u64,
+    /// In etcd. No node's disk has more of them.
+    pub stored: u64,
+}
+
+impl Footprint {
+    /// That of one job, in a cluster of so many nodes. Each of its rounds is taken to be as large as the last.
+    pub fn of(ledger: &Ledger, nodes: usize) -> Footprint {
+        let Some(header) = &ledger.header else { return Footprint { memory: MARK_MEMORY_BYTES, stored: KEY_BYTES } };
+        let last = ledger.last_round();
+        let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);
+        let reasons = encoded_len(&ledger.fate.failure) + encoded_len(&ledger.fate.publication);
+        // The summary of an archived job takes the place of its rounds. It has the last one, and the best one's report.
+        let rounds = if ledger.is_archived() { 1 } else { u64::from(ledger.len()) };
+        let bytes = header_bytes(header) + reasons as u64 + rounds * round_bytes + last.map_or(0, report_bytes);
+        let reports = u64::from(ledger.len()) * (KEY_BYTES + last.map_or(0, report_bytes));
+
+        let (shards, replicas) = (u64::from(header.plan.shards), u64::from(header.plan.replicas));
+        let results = (shards * replicas).div_ceil(nodes.max(1) as u64).min(shards);
+        let tables = JOB_MEMORY_BYTES + rounds * ROUND_MEMORY_BYTES + results * RESULT_MEMORY_BYTES;
+        Footprint { memory: COPIES_IN_MEMORY * bytes + tables, stored: bytes + (rounds + 2) * KEY_BYTES + reports }
+    }
+
+    /// So many parts of a whole.
+    pub fn part(self, parts: u64, whole: u64) -> Footprint {
+        Footprint { memory: self.memory / whole * parts, stored: self.stored / whole * parts }
+    }
+}
+
+fn header_bytes(header: &Header) -> u64 {
+    let it = &header.submission;
+    let texts = it.key.len() + it.claim.user.len() + it.title.len() + it.description.len() + it.spec.len();
+    let output = it.output.as_ref().map_or(0, |output| output.len());
+    FIXED_BYTES + (texts + output + size_of_val(&it.blobs[..])) as u64
+}
+
+fn report_bytes(round: &SavedRound) -> u64 {
+    round.decision.report.as_ref().map_or(0, |report| report.len() as u64)
+}
+
+impl Add for Footprint {
+    type Output = Footprint;
+
+    fn add(self, other: Footprint) -> Footprint {
+        Footprint { memory: self.memory.saturating_add(other.memory), stored: self.stored.saturating_add(other.stored) }
+    }
+}
+
+impl Sum for Footprint {
+    fn sum<I: Iterator<Item = Footprint>>(parts: I) -> Footprint {
+        parts.fold(Footprint::default(), Add::add)
+    }
+}

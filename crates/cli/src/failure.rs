@@ -75,7 +75,7 @@ impl From<OutputError> for Failure {
     fn from(error: OutputError) -> Failure {
         match error {
             OutputError::Unusable(why) => Failure::BadInput(why),
-            OutputError::NoRoom { .. } => Failure::Refused(error.to_string()),
+            OutputError::NoRoom { .. } | OutputError::NoMemory(_) => Failure::Refused(error.to_string()),
             OutputError::Failed { .. } => Failure::Failed(error.to_string()),
         }
     }

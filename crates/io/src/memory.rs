@@ -4,7 +4,11 @@
 //! it needs, and a few kilobytes can ask a parser for gigabytes. So the whole process has one allowance for such work,
 //! a quarter of its memory. Whatever an input gives a size to is [reserved](reserve) before it is allocated, and stays
 //! reserved for as long as it is held. That bounds any number of files, threads and users together.
+//!
+//! What a job's program still holds once it is open is one of its needs, which admission does cover. So that is
+//! [taken off](Admitted) the allowance, and jobs that run for long cannot keep others from being opened.
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
@@ -16,13 +20,20 @@ use crate::Size;
 /// How long a reservation waits for others to end. They may be waiting too, so it cannot wait for ever.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
-static POOL: Mutex<Pool> = Mutex::new(Pool { allowed: 0, reserved: 0 });
+static POOL: Mutex<Pool> = Mutex::new(Pool { allowed: 0, reserved: 0, admitted: 0 });
 static RELEASED: Condvar = Condvar::new();
+
+thread_local! {
+    /// What this thread has reserved, less what it has released.
+    static BALANCE: Cell<i128> = const { Cell::new(0) };
+}
 
 struct Pool {
     /// The sum of all [`Limit`]s, or 0 if there is none.
     allowed: u128,
     reserved: u128,
+    /// The sum of all [`Admitted`].
+    admitted: u128,
 }
 
 /// The `--memory` of a running command. Those of several commands in one process, as in Python, add up.
@@ -31,6 +42,9 @@ pub struct Limit(u64);
 /// A part of the allowance, until it is dropped.
 #[derive(Debug, Default)]
 pub struct Reservation(u64);
+
+/// So many reserved bytes count as a job's, and not against the allowance, until this is dropped.
+pub struct Admitted(u64);
 
 impl Pool {
     fn allowance(&self) -> u64 {
@@ -41,8 +55,12 @@ impl Pool {
         system.totalram * u64::from(system.mem_unit) / 4
     }
 
+    fn in_use(&self) -> u128 {
+        self.reserved.saturating_sub(self.admitted)
+    }
+
     fn has_room_for(&self, bytes: u64) -> bool {
-        self.reserved + u128::from(bytes) <= u128::from(self.allowance())
+        self.in_use() + u128::from(bytes) <= u128::from(self.allowance())
     }
 }
 
@@ -57,6 +75,29 @@ impl Limit {
 impl Drop for Limit {
     fn drop(&mut self) {
         POOL.lock().unwrap().allowed -= u128::from(self.0);
+    }
+}
+
+impl Admitted {
+    /// Opens something on this thread, and takes over the reservations that it is left with.
+    pub fn open<T, E>(open: impl FnOnce() -> Result<T, E>) -> Result<(T, Admitted), E> {
+        let before = BALANCE.get();
+        let opened = open()?;
+        let bytes = u64::try_from(BALANCE.get() - before).unwrap_or(0);
+        POOL.lock().unwrap().admitted += u128::from(bytes);
+        RELEASED.notify_all();
+        Ok((opened, Admitted(bytes)))
+    }
+
+    /// How many they are.
+    pub fn bytes(&self) -> u64 {
+        self.0
+    }
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        POOL.lock().unwrap().admitted -= u128::from(self.0);
     }
 }
 
@@ -95,7 +136,7 @@ impl Reservation {
                 let why = "the memory that this node has for opening files is taken just now; try again";
                 return Err(InputError::Unreadable(format!("{name} cannot be opened: {why}")));
             }
-            let needed = Size(u64::try_from(pool.reserved + u128::from(bytes)).unwrap_or(u64::MAX));
+            let needed = Size(u64::try_from(pool.in_use() + u128::from(bytes)).unwrap_or(u64::MAX));
             return Err(InputError::TooLarge(format!(
                 "memory: {name} is larger than can be opened here: it needs at least {needed}, and {} are available \
                  for that, a quarter of --memory; allow more, or write it in smaller files or tiles",
@@ -103,6 +144,7 @@ impl Reservation {
             )));
         }
         pool.reserved += u128::from(bytes);
+        BALANCE.set(BALANCE.get() + i128::from(bytes));
         self.0 = total;
         Ok(())
     }
@@ -116,6 +158,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         POOL.lock().unwrap().reserved -= u128::from(self.0);
+        BALANCE.set(BALANCE.get() - i128::from(self.0));
         RELEASED.notify_all();
     }
 }

@@ -41,6 +41,9 @@ pub fn evaluate(pairs: &[[String; 2]], legend: Option<&str>, threads: usize) -> 
 
 fn count_map(map: &ClassMap, truth: &ClassMap, threads: usize, counts: &mut Counts) -> Result<(), InputError> {
     let extent = map.image.extent();
+    // A strip with its margins, and the runs of two rows.
+    let column_bytes = 2 * STRIP_ROWS as u64 + 64;
+    let _room = seamline_io::memory::reserve((extent.width as u64).saturating_mul(column_bytes), map.image.name())?;
     let mut patches = PatchCounter::default();
     for top in (0..extent.height).step_by(STRIP_ROWS) {
         let height = STRIP_ROWS.min(extent.height - top);

@@ -1,5 +1,6 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
+use seamline_io::memory::Admitted;
 use seamline_model::{Decision, InputError, Needs, Program, Round, Step, Turn};
 use seamline_raster::cache::{self, Visit};
 use serde_json::Value;
@@ -13,6 +14,10 @@ pub(crate) struct Sourced {
     pub reading_bytes: u64,
     /// What a node could use besides, for decoded blocks.
     pub cache_bytes: u64,
+    /// The memory of a model that is held whole.
+    pub held_bytes: u64,
+    /// That of the headers and the lists of files which the model keeps.
+    pub admitted: Admitted,
 }
 
 impl Sourced {
@@ -59,6 +64,14 @@ impl seamline_model::Wrapper for Sourced {
 
     fn needs(&self) -> Needs {
         let needs = self.program.needs();
-        Needs { workspace_bytes: needs.workspace_bytes + self.reading_bytes, cache_bytes: self.cache_bytes, ..needs }
+        // A node of a cluster opens the model itself, and again in the child that runs its tiles.
+        let processes = if seamline_io::access::memory_bytes().is_some() { 2 } else { 1 };
+        let open_bytes = needs.open_bytes.saturating_add((self.held_bytes + self.admitted.bytes()) * processes);
+        Needs {
+            workspace_bytes: needs.workspace_bytes + self.reading_bytes,
+            open_bytes,
+            cache_bytes: self.cache_bytes,
+            ..needs
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use seamline_io::memory::{self, Admitted};
 use seamline_model::{InputError, Program, Wrapped};
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +101,15 @@ impl Spec {
     }
 
     fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
-        let (opened, reading_bytes) = self.open(blobs)?;
+        let ((opened, reading_bytes), admitted) = Admitted::open(|| self.open(blobs))?;
+        let graph_bytes =
+            opened.graph().map_or(0, |it| it.header().piece_bytes().saturating_mul(it.header().tiles.into()));
+        let is_held = matches!(&self.source, Source::Shared(model) if model.is_held());
+        let held_bytes = if is_held { graph_bytes } else { 0 };
+        // No admission has seen it yet: its pieces, the joined one, and as much again for what is made of them.
+        let is_fetched_now = matches!(self.source, Source::Uploaded(_)) && opened.is_read_at_once();
+        let _room =
+            memory::reserve(if is_fetched_now { graph_bytes.saturating_mul(3) } else { 0 }, "the uploaded graph")?;
         let cache_bytes = if let Source::Shared(model) = &self.source { model.cache_bytes() } else { 0 };
         let about = self.source.about();
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
@@ -108,7 +117,14 @@ impl Spec {
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Wrapped(Masked { program, grid, tiling }));
         }
-        let program = Wrapped(Sourced { program, fraction_bits: about.fraction_bits, reading_bytes, cache_bytes });
+        let program = Wrapped(Sourced {
+            program,
+            fraction_bits: about.fraction_bits,
+            reading_bytes,
+            cache_bytes,
+            held_bytes,
+            admitted,
+        });
         Ok(Arc::new(Wrapped(Contained(program))))
     }
 }

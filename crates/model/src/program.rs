@@ -126,6 +126,9 @@ pub struct Needs {
     /// Memory that a node could use, once, to keep input that it has decoded. The job runs without it, only slower, so
     /// admission does not count it. See [`Program::allow_cache`].
     pub cache_bytes: u64,
+    /// Memory that the program holds for as long as it is open, whether or not it is called. It may differ a little
+    /// from one node to the next.
+    pub open_bytes: u64,
     /// The most state that a tile keeps.
     pub state_bytes: u64,
     /// The most bytes in all the borders of one record.

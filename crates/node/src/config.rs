@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub memory_bytes: u64,
     /// The disk space that its jobs may count on, if not what is free under `data`.
     pub disk_bytes: Option<u64>,
+    /// How many nodes share what is free there, this one included.
+    pub nodes_on_disk: NonZero<u64>,
     /// The lifetime of the jobs that are submitted to it without one.
     pub forget_after_seconds: Option<NonZero<u64>>,
 }

@@ -13,9 +13,9 @@ use tokio::task::JoinSet;
 
 use crate::activity::Observer;
 use crate::api::JobView;
-use crate::disk::{Disk, capacity_bytes, replace_file};
+use crate::disk::{Disk, Neighbours, capacity_bytes, replace_file};
 use crate::driver::{Driver, Surroundings};
-use crate::etcd::{Etcd, EtcdConfig};
+use crate::etcd::{Etcd, EtcdConfig, VOTERS_MAX};
 use crate::net::{self, Links, Traffic};
 use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry, User};
@@ -47,7 +47,10 @@ impl Node {
         seamline_io::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
         let disk = Disk::durable(&config.data).map_err(unusable)?;
-        let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(unusable)?;
+        let nodes = config.nodes_on_disk.get();
+        let voters = if matches!(etcd, EtcdConfig::Ours { .. }) { nodes.min(VOTERS_MAX as u64) } else { 0 };
+        let neighbours = Neighbours { nodes, voters };
+        let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(neighbours), Ok).map_err(unusable)?;
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
         let host = config.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
         let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
@@ -76,7 +79,7 @@ impl Node {
         let mut tasks = JoinSet::new();
         etcd.start(&driver, &mut tasks);
         if config.disk_bytes.is_none() {
-            tasks.spawn(notice_freed_disk(files, disk_bytes, driver.clone()));
+            tasks.spawn(notice_freed_disk(files, neighbours, disk_bytes, driver.clone()));
         }
         let quotas = Arc::new(Quotas::new(config.memory_bytes, config.threads));
         let asked_to_drain = Arc::new(Notify::new());
@@ -151,11 +154,11 @@ impl Drop for Node {
 
 /// A node that started on a full disk must not count on so little for life. To tell the leader takes a new session, so
 /// only a clear gain is passed on.
-async fn notice_freed_disk(files: PathBuf, mut bytes: u64, driver: Driver) {
+async fn notice_freed_disk(files: PathBuf, neighbours: Neighbours, mut bytes: u64, driver: Driver) {
     loop {
         tokio::time::sleep(MEASURE_DISK_EVERY).await;
         let files = files.clone();
-        if let Ok(Ok(now)) = tokio::task::spawn_blocking(move || capacity_bytes(&files)).await
+        if let Ok(Ok(now)) = tokio::task::spawn_blocking(move || capacity_bytes(&files, neighbours)).await
             && now > bytes + bytes / 4
         {
             bytes = now;

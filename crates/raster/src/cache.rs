@@ -28,7 +28,9 @@ const SPENT_BYTES_MAX: u64 = 64 << 20;
 
 const SMALL_BYTES: u64 = 1 << 10;
 const SMALL_SHARE: u64 = 16;
-const ENTRY_OVERHEAD_BYTES: u64 = 256;
+
+/// What an entry counts for besides its value.
+pub const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
 static CACHE: Mutex<Cache> = Mutex::new(Cache::new());
 
@@ -43,8 +45,13 @@ pub(crate) trait Value: Any + Send + Sync {
     fn spill(&self) {}
 }
 
-/// One opened raster's entries, which go when it does.
-pub(crate) struct Owner(u64);
+/// One opened input's entries, which go when it does.
+pub struct Owner(u64);
+
+/// A value that is cheap to read again.
+struct Plain<T>(Arc<T>);
+
+impl<T: Send + Sync + 'static> Value for Plain<T> {}
 
 /// An owner, one of its kinds of entry, and a rectangle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,12 +119,32 @@ pub fn grant(bytes: u64) {
 }
 
 impl Owner {
+    /// One that has no entries yet.
+    #[expect(clippy::new_without_default, reason = "no two are alike")]
     pub fn new() -> Owner {
         static OWNERS: AtomicU64 = AtomicU64::new(0);
         Owner(OWNERS.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub fn key(&self, kind: u64, Rect { top, left, height, width }: Rect) -> Key {
+    /// The entry with this number, or else what `read` gives, which is kept as one of so many bytes.
+    pub fn get_or_read<T: Send + Sync + 'static, E>(
+        &self,
+        number: u64,
+        bytes: u64,
+        read: impl FnOnce() -> Result<T, E>,
+    ) -> Result<Arc<T>, E> {
+        let key = Key(self.0, number, [0; 4]);
+        let entry = key.get_or_make(key, || {
+            let room = Room::make(bytes);
+            let entry = Arc::new(Plain(Arc::new(read()?)));
+            drop(room);
+            key.put(entry.clone(), bytes);
+            Ok(entry)
+        })?;
+        Ok(entry.0.clone())
+    }
+
+    pub(crate) fn key(&self, kind: u64, Rect { top, left, height, width }: Rect) -> Key {
         Key(self.0, kind, [top, left, height as u64, width as u64])
     }
 }

@@ -50,18 +50,18 @@ impl Districts {
         self.tiles.div_ceil(self.count)
     }
 
-    /// The memory for working on one district, and for the [recent](RecentDistricts) ones.
-    pub fn workspace_bytes(self, header: &Header) -> u64 {
+    /// The memory for the [recent](RecentDistricts) districts.
+    pub fn recent_bytes(self, header: &Header) -> u64 {
         let recent = if self.tiles_max() > 1 { self.recent_max(header) } else { 0 };
-        (1 + recent).saturating_mul(self.bytes(header))
+        recent.saturating_mul(self.bytes(header))
     }
 
     fn recent_max(self, header: &Header) -> u64 {
         (RECENT_BYTES / self.bytes(header).max(1)).clamp(1, self.count)
     }
 
-    /// A district's pieces, the joined one, and as much again for what is made of them.
-    fn bytes(self, header: &Header) -> u64 {
+    /// The memory for one district: its pieces, the joined one, and as much again for what is made of them.
+    pub fn bytes(self, header: &Header) -> u64 {
         header.largest.bytes().saturating_mul(3 * self.tiles_max())
     }
 

@@ -38,6 +38,9 @@ pub enum OutputError {
         /// The room on its file system.
         available: Size,
     },
+    /// It has to be held whole until it is written, and there is too little memory for that.
+    #[error("{0}")]
+    NoMemory(String),
     /// A write failed part of the way.
     #[error("{path} could not be written: {cause}")]
     Failed {

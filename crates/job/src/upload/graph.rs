@@ -6,12 +6,14 @@ use seamline_model::graph::{Graph, Header, Piece, Seams};
 use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
-use super::shelf::Cache;
 use super::{PIECES_MAX, Shelf};
 use crate::Opened;
 
 /// Small tiles are bundled up to about this much memory, since each blob costs a sync on three machines.
 const BUNDLE_BYTES: u64 = 4 << 20;
+
+/// The encoding of a piece is at most twice its memory, and this much for the lengths of its parts.
+const PIECE_FRAME_BYTES: u64 = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct GraphCut {
@@ -46,7 +48,7 @@ impl GraphCut {
         if !is_sound || header.fraction_bits > 32 || bytes > 1 << 48 {
             return Err(shelf.invalid("its description breaks the limits of a model"));
         }
-        let graph = UploadedGraph { cut: self.clone(), header: header.clone(), bundles: shelf.cache(), shelf };
+        let graph = UploadedGraph { cut: self.clone(), header: header.clone(), bundle_bytes: bytes, shelf };
         Ok((Opened::Graph(Arc::new(graph)), bytes))
     }
 
@@ -59,18 +61,27 @@ struct UploadedGraph {
     cut: GraphCut,
     header: Header,
     shelf: Shelf,
-    bundles: Cache<Arc<[Arc<Piece>]>>,
+    /// The most memory that a bundle holds.
+    bundle_bytes: u64,
 }
 
 impl UploadedGraph {
-    fn decode(&self, bundle: u32) -> Result<Arc<[Arc<Piece>]>, InputError> {
-        let pieces = postcard::from_bytes::<Vec<Piece>>(&self.shelf.fetch(bundle)?).ok();
-        let pieces = pieces.filter(|pieces| pieces.len() == self.cut.tiles(bundle).len());
-        let pieces = pieces.ok_or_else(|| self.shelf.invalid("a bundle does not hold its tiles"))?;
-        for (piece, tile) in pieces.iter().zip(self.cut.tiles(bundle)) {
-            piece.check(&self.header, tile, self.cut.seams.of(tile)).map_err(|why| self.shelf.invalid(why))?;
+    fn decode(&self, bundle: u32) -> Result<Vec<Arc<Piece>>, InputError> {
+        let tiles = self.cut.tiles(bundle);
+        let content = self.shelf.fetch(bundle, 2 * self.bundle_bytes + PIECE_FRAME_BYTES * tiles.len() as u64)?;
+        let broken = || self.shelf.invalid("a bundle does not hold its tiles");
+        let (count, mut rest) = postcard::take_from_bytes::<usize>(&content).map_err(|_| broken())?;
+        if count != tiles.len() {
+            return Err(broken());
         }
-        Ok(pieces.into_iter().map(Arc::new).collect())
+        let mut pieces = Vec::new();
+        for tile in tiles {
+            let piece: Piece;
+            (piece, rest) = postcard::take_from_bytes(rest).map_err(|_| broken())?;
+            piece.check(&self.header, tile, self.cut.seams.of(tile)).map_err(|why| self.shelf.invalid(why))?;
+            pieces.push(Arc::new(piece));
+        }
+        Ok(pieces)
     }
 }
 
@@ -89,7 +100,7 @@ impl Graph for UploadedGraph {
 
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
         let (bundle, place) = (tile.0 / self.cut.bundle, tile.0 % self.cut.bundle);
-        Ok(self.bundles.get(bundle, || self.decode(bundle))?[place as usize].clone())
+        Ok(self.shelf.cached(bundle, self.bundle_bytes, || self.decode(bundle))?[place as usize].clone())
     }
 }
 

@@ -98,10 +98,8 @@ impl Grid for UploadedGrid {
         let wider = |rect: Rect| Rect { width: rect.width + 1, ..rect };
         let taller = |rect: Rect| Rect { height: rect.height + 1, ..rect };
         for id in self.blocks.covering(rect) {
-            let (block, content) = (self.blocks.rect(id), self.shelf.piece(id.0)?);
-            if content.len() != block_bytes(block, labels) {
-                return Err(self.shelf.invalid("a block has the wrong size"));
-            }
+            let block = self.blocks.rect(id);
+            let content = self.shelf.block(id.0, block_bytes(block, labels))?;
             let (scores, strengths) = content.split_at(block.area() * labels * size_of::<i16>());
             let (across, along) = strengths.split_at(wider(block).area() * size_of::<u32>());
             copy((scores, block), (&mut patch.scores, rect), labels, i16::from_le_bytes);

@@ -91,10 +91,8 @@ impl Uploaded {
         let ((cut, shelf), covering) = (&*self.shared, || self.blocks.covering(rect));
         let only = covering().find(|&block| cut.framed(self.blocks, block).intersection(rect) == Some(rect));
         for block in covering().filter(|&block| only.is_none_or(|only| only == block)) {
-            let (framed, content) = (cut.framed(self.blocks, block), shelf.piece(self.first + block.0)?);
-            if Some(content.len()) != framed.area().checked_mul(cut.pixel_bytes()) {
-                return Err(shelf.invalid("a block has the wrong size"));
-            }
+            let framed = cut.framed(self.blocks, block);
+            let content = shelf.block(self.first + block.0, framed.area().saturating_mul(cut.pixel_bytes()))?;
             let (features, labels) = content.split_at(content.len() - framed.area());
             take(framed, features, labels);
         }

@@ -1,71 +1,72 @@
 //! The pieces of an uploaded model, as a node reads them.
+//!
+//! They wait in the process's one [cache](seamline_raster::cache), so any number of jobs keep no more of them than
+//! admission has counted for the threads that are reading.
 
-use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::InputError;
+use seamline_raster::cache::{self, Owner};
 
-use super::Blobs;
+use super::{BLOB_BYTES_MAX, Blobs};
 
-/// How many pieces a node keeps for each of its threads: those of one tile of the usual size.
-pub(super) const CACHED_PER_READER: usize = 4;
+/// How many pieces a node keeps for each thread that reads: those of one tile of the usual size.
+const CACHED_PER_READER: u64 = 4;
 
 pub(super) struct Shelf {
     /// The model's name.
     pub name: String,
     pieces: Vec<Vec<String>>,
     blobs: Arc<dyn Blobs>,
-    cache: Cache<Bytes>,
+    cached: Owner,
 }
 
-/// The pieces read last, oldest first, as bytes or decoded.
-pub(super) struct Cache<T> {
-    room: usize,
-    entries: Mutex<VecDeque<(u32, T)>>,
-}
-
-impl<T: Clone> Cache<T> {
-    fn new(blobs: &dyn Blobs) -> Cache<T> {
-        Cache { room: blobs.readers() * CACHED_PER_READER, entries: Mutex::default() }
-    }
-
-    pub fn get(&self, piece: u32, read: impl FnOnce() -> Result<T, InputError>) -> Result<T, InputError> {
-        if let Some((_, content)) = self.entries.lock().unwrap().iter().find(|(cached, _)| *cached == piece) {
-            return Ok(content.clone());
-        }
-        let content = read()?;
-        let mut entries = self.entries.lock().unwrap();
-        if entries.len() >= self.room {
-            entries.pop_front();
-        }
-        entries.push_back((piece, content.clone()));
-        Ok(content)
-    }
+/// The memory that a thread takes to read pieces of this size.
+pub(super) fn reading_bytes(piece_bytes: u64) -> u64 {
+    CACHED_PER_READER * (piece_bytes + cache::ENTRY_OVERHEAD_BYTES)
 }
 
 impl Shelf {
     pub fn new(name: String, pieces: Vec<Vec<String>>, blobs: Arc<dyn Blobs>) -> Shelf {
-        Shelf { name, pieces, cache: Cache::new(&*blobs), blobs }
+        Shelf { name, pieces, blobs, cached: Owner::new() }
     }
 
     pub fn pieces(&self) -> usize {
         self.pieces.len()
     }
 
-    pub fn piece(&self, piece: u32) -> Result<Bytes, InputError> {
-        self.cache.get(piece, || self.fetch(piece))
+    /// A piece that must have so many bytes.
+    pub fn block(&self, piece: u32, bytes: usize) -> Result<Arc<Bytes>, InputError> {
+        self.cached(piece, bytes as u64, || {
+            let content = Some(self.fetch(piece, bytes as u64)?).filter(|content| content.len() == bytes);
+            content.ok_or_else(|| self.invalid("a block has the wrong size"))
+        })
     }
 
-    /// A cache of the usual size, for a reader that keeps what it has [fetched](Self::fetch) in another form.
-    pub fn cache<T: Clone>(&self) -> Cache<T> {
-        Cache::new(&*self.blobs)
+    /// A piece in the form that `read` gives it, in which it takes at most so many bytes.
+    pub fn cached<T: Send + Sync + 'static>(
+        &self,
+        piece: u32,
+        bytes: u64,
+        read: impl FnOnce() -> Result<T, InputError>,
+    ) -> Result<Arc<T>, InputError> {
+        self.cached.get_or_read(piece.into(), bytes, read)
     }
 
-    pub fn fetch(&self, piece: u32) -> Result<Bytes, InputError> {
-        let blobs: Result<Vec<_>, _> = self.pieces[piece as usize].iter().map(|blob| self.blobs.get(blob)).collect();
+    /// Joins a piece's blobs. A description can name any number of them, so this stops beyond `bytes_max`.
+    pub fn fetch(&self, piece: u32, bytes_max: u64) -> Result<Bytes, InputError> {
         let unreadable = |why| InputError::Unreadable(format!("{}, as uploaded, cannot be read: {why}", self.name));
-        Ok(match &blobs.map_err(unreadable)?[..] {
+        let too_large = || self.invalid("a piece is larger than its description says");
+        let names = &self.pieces[piece as usize];
+        if names.len() as u64 > bytes_max.div_ceil(BLOB_BYTES_MAX as u64) {
+            return Err(too_large());
+        }
+        let blobs = names.iter().map(|name| self.blobs.get(name)).collect::<Result<Vec<_>, _>>().map_err(unreadable)?;
+        if blobs.iter().map(|blob| blob.len() as u64).sum::<u64>() > bytes_max {
+            return Err(too_large());
+        }
+        Ok(match &blobs[..] {
             [only] => only.clone(),
             several => several.concat().into(),
         })

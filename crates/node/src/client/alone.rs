@@ -9,7 +9,7 @@ use seamline_io::Size;
 use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Lane, Mode, Profile};
 
 use crate::api::{Error, JobRequest};
-use crate::disk::{Disk, replace_file};
+use crate::disk::{Disk, Neighbours, replace_file};
 use crate::driver::{Driver, Surroundings};
 use crate::machine;
 
@@ -53,7 +53,10 @@ impl Alone {
             engine: seamline_job::engine().into(),
             threads: self.threads.clamp(1, 4096) as u32,
             memory: machine::memory_for_jobs(self.memory_bytes(), OWN_MEMORY_BYTES),
-            disk: self.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(|error| self.unusable(&error))?,
+            disk: self
+                .disk_bytes
+                .map_or_else(|| disk.capacity_bytes(Neighbours::NONE), Ok)
+                .map_err(|error| self.unusable(&error))?,
         };
         let mut config = Config::new(profile, mode, machine::random());
         if self.memory_bytes.is_none() {

@@ -101,8 +101,13 @@ async fn etcd_does_what_the_plain_map_does() {
 
     let large = "x".repeat(1 << 20);
     let read = |prefix: &str| EtcdOp::Read(prefix.into());
-    let read_if =
-        |expect: &'static str, after: Option<&str>, limit| EtcdOp::ReadIf { key: "lead".into(), expect: expect.into(), prefix: "".into(), after: after.map(String::from), limit };
+    let read_if = |expect: &'static str, after: Option<&str>, limit| EtcdOp::ReadIf {
+        key: "lead".into(),
+        expect: expect.into(),
+        prefix: "".into(),
+        after: after.map(String::from),
+        limit,
+    };
     let mut ops = vec![
         read(""),
         read_if("", None, 9),

@@ -31,7 +31,7 @@ pub(super) async fn scrape(State(host): Hosted, Looking(service): Looking) -> im
     add_node(&mut registry, &node);
     if node.leader
         && let Ok((Ok(jobs), Ok(usage))) =
-            timeout(STORE_WAIT, async { tokio::join!(service.jobs(), service.usage()) }).await
+            timeout(STORE_WAIT, async { tokio::join!(service.jobs(JobFigures::from), service.usage()) }).await
     {
         add_jobs(&mut registry, &jobs);
         add_usage(&mut registry, &usage);
@@ -60,7 +60,23 @@ fn add_node(registry: &mut Registry, node: &NodeView) {
     }
 }
 
-fn add_jobs(registry: &mut Registry, jobs: &[JobView]) {
+/// All that is shown of a job.
+struct JobFigures {
+    job: String,
+    user: String,
+    state: JobState,
+    saved_round: u32,
+    gap: Option<f64>,
+}
+
+impl From<JobView> for JobFigures {
+    fn from(view: JobView) -> JobFigures {
+        let gap = view.report.and_then(|report| report["gap"].as_f64());
+        JobFigures { job: view.job, user: view.user, state: view.state, saved_round: view.saved_round, gap }
+    }
+}
+
+fn add_jobs(registry: &mut Registry, jobs: &[JobFigures]) {
     use JobState::*;
     let counts = [Queued, Running, Paused, Done, Cancelled, Failed].map(|state| {
         let count = jobs.iter().filter(|job| job.state == state).count();
@@ -70,8 +86,8 @@ fn add_jobs(registry: &mut Registry, jobs: &[JobView]) {
 
     // Jobs that have ended are left out, or the series would grow without end.
     let live = || jobs.iter().filter(|job| matches!(job.state, Running | Paused));
-    let labels = |job: &JobView| vec![("id", job.job.clone()), ("user", job.user.clone())];
-    let gap = |job: &JobView| Some((labels(job), job.report.as_ref()?["gap"].as_f64()?));
+    let labels = |job: &JobFigures| vec![("id", job.job.clone()), ("user", job.user.clone())];
+    let gap = |job: &JobFigures| Some((labels(job), job.gap?));
     add(
         registry,
         "job_saved_round",

@@ -177,7 +177,9 @@ impl MemoryEtcd {
     pub fn read(&self, op: EtcdOp) -> EtcdReply {
         let (prefix, after, limit) = match op {
             EtcdOp::Read(prefix) => (prefix, None, usize::MAX),
-            EtcdOp::ReadIf { key, expect, prefix, after, limit } if self.0.get(&key) == Some(&expect) => (prefix, after, limit),
+            EtcdOp::ReadIf { key, expect, prefix, after, limit } if self.0.get(&key) == Some(&expect) => {
+                (prefix, after, limit)
+            }
             EtcdOp::ReadIf { .. } | EtcdOp::Swap { .. } => return EtcdReply::Swapped(false),
         };
         let first = after.map_or_else(|| prefix.clone(), |last| last + "\0");

@@ -52,16 +52,18 @@ impl World {
         self.ledger(job).filter(|ledger| ledger.has_ended()).map(Ledger::len)
     }
 
-    /// The disk that the jobs which have not ended may need on this node, for the worst data.
+    /// The disk that the jobs which have not ended are expected to take on this node.
     pub fn promised_disk(&self) -> u64 {
-        let running = self.view.jobs.iter().filter(|&(&job, _)| self.end(job).is_none());
-        let needs = running.filter_map(|(&job, view)| {
-            let plan = self.plan(job)?;
-            let copies = view.slots.iter().filter(|slot| self.is_replica(slot)).map(|_| plan.copy_disk());
-            let spills = view.slots.iter().filter(|slot| self.is_runner(slot)).map(|_| plan.spill_disk());
-            Some(copies.chain(spills).fold(plan.ledger_bytes(), u64::saturating_add))
-        });
-        needs.fold(0, u64::saturating_add)
+        self.view.jobs.keys().map(|&job| self.expected_disk(job)).fold(0, u64::saturating_add)
+    }
+
+    /// The same for one job.
+    pub fn expected_disk(&self, job: JobId) -> u64 {
+        let view = self.view.jobs.get(&job).filter(|_| self.end(job).is_none());
+        let Some((view, plan)) = view.zip(self.plan(job)) else { return 0 };
+        let copies = view.slots.iter().filter(|slot| self.is_replica(slot)).map(|_| plan.copy_disk());
+        let spills = view.slots.iter().filter(|slot| self.is_runner(slot)).map(|_| plan.spill_disk());
+        copies.chain(spills).fold(plan.ledger_bytes(), u64::saturating_add)
     }
 
     /// What the records of all jobs take.

@@ -228,6 +228,8 @@ pub struct Report {
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
+    /// The jobs for which its disk has no more room, each with the amounts.
+    pub overflows: Vec<(JobId, String)>,
     pub disk_used: u64,
     pub leaving: bool,
     /// How much the node has lately been stopped against its will.

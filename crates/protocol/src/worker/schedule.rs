@@ -43,7 +43,8 @@ impl Worker {
         let plans = || headers().map(|header| &header.plan);
         let most = |need: fn(&Plan) -> u64| plans().map(need).max().unwrap_or(0);
 
-        let memory = cx.job_memory().saturating_sub(most(Plan::node_memory));
+        let open = plans().map(Plan::open_memory).fold(0, u64::saturating_add);
+        let memory = cx.job_memory().saturating_sub(most(Plan::node_memory)).saturating_sub(open);
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
         let wanted = most(|plan| plan.outline.needs.cache_bytes);

@@ -200,7 +200,7 @@ impl Algorithm for Marginals {
         // A tile without neighbours keeps the messages of two rounds, for its momentum.
         let message_bytes = if is_exact { 0 } else { LANE_BYTES * lanes_with(kept_entries) };
         let state_bytes = 2 * message_bytes + 5 * (piece.own + piece.ghosts) + 64;
-        let planning_bytes = self.districts.workspace_bytes(self.graph.header());
+        let planning_bytes = self.districts.bytes(self.graph.header());
         let border_bytes = 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024;
         let output_bytes = OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + border_bytes;
         Needs {
@@ -213,6 +213,7 @@ impl Algorithm for Marginals {
                 + 2 * message_bytes
                 + planning_bytes
                 + 4 * output_bytes,
+            open_bytes: self.districts.recent_bytes(self.graph.header()),
             state_bytes,
             border_bytes,
             output_bytes,

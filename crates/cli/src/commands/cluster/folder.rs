@@ -143,6 +143,7 @@ impl Folder {
             if self.plan.options.etcd.is_empty() {
                 command.args(self.nodes().iter().take(SEEDS_MAX).map(|seed| format!("--join={}", seed.address)));
             }
+            command.arg(format!("--nodes-on-disk={}", self.nodes().len()));
             let in_a_crowd = self.nodes().len() > FEW_NODES;
             // Every round waits for every solver, and on a full host one that gives way hardly runs at all.
             command.args(in_a_crowd.then_some("--niceness=0"));

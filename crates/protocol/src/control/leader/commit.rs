@@ -142,7 +142,9 @@ impl Committer {
             for part in parts {
                 let key = key(job, nonce, &part);
                 let dropped = match &part {
-                    Part::Fate(_, fate) if fate.forgotten => vec![format!("{JOBS_PREFIX}/{job}/"), format!("{LARGE_PREFIX}{job}/"), reports_prefix(job)],
+                    Part::Fate(_, fate) if fate.forgotten => {
+                        vec![format!("{JOBS_PREFIX}/{job}/"), format!("{LARGE_PREFIX}{job}/"), reports_prefix(job)]
+                    }
                     Part::Fate(_, fate) if fate.summary.is_some() => {
                         vec![format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/")]
                     }

@@ -178,7 +178,7 @@ impl Replica {
             }
             let key = key(of, &head);
             if !storage.is_known(&key) {
-                storage.put_entry(cx, key, bytes);
+                storage.put_entry(cx, of.run.job, key, bytes);
                 if head.covers(wanted) {
                     wanted = head.round.saturating_add(1);
                     duty.last_taken = Some(head.round);

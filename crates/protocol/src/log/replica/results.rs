@@ -140,7 +140,7 @@ impl Results {
         self.last_bytes = Some(entry.bytes.len() as u64);
         let has_room = !storage.is_known(&Key::Result(of)) && !storage.is_congested(cx);
         if has_room && ShardResult::open(of, &entry).is_some() {
-            storage.put_entry(cx, Key::Result(of), entry.bytes);
+            storage.put_entry(cx, of.run.job, Key::Result(of), entry.bytes);
         }
     }
 }

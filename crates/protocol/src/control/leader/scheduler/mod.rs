@@ -217,7 +217,9 @@ fn has_memory(nodes: &Nodes, jobs: &Jobs, id: JobId, is_gone: impl Fn(&Job) -> b
     let job = &jobs[id];
     let Some(plan) = job.plan().map(|plan| plan.as_placed(has_started(nodes, job))) else { return false };
     let able: Vec<Place> = nodes.up.iter().filter(|(_, peer)| peer.can_run(id)).map(|(&place, _)| place).collect();
-    Pool::without(nodes, jobs, is_gone).has_room(&plan, &able, plan.shards as usize)
+    let mut pool = Pool::without(nodes, jobs, is_gone);
+    pool.turn_to(nodes, id);
+    pool.has_room(&plan, &able, plan.shards as usize)
 }
 
 fn slots<'a>(nodes: &'a Nodes, job: &Job) -> &'a [Slot] {

@@ -1,0 +1,115 @@
+//! How a node's disk is shared among jobs. Admission only estimates it, so any job may run out, and does so alone.
+//!
+//! | Up to this much of the disk | May be filled by |
+//! |---|---|
+//! | 13/16, less what other jobs have yet to take of their estimates | The entries of a job that is beyond its estimate |
+//! | 14/16 | Those of a job within it, and results |
+//! | 15/16 | Spilling and folding |
+//! | All | Ledgers, and the emptying of a segment |
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Key, Storage};
+use crate::api::JobId;
+use crate::runtime::context::Context;
+
+/// A job's entries have been turned away.
+#[derive(Default)]
+pub(super) struct Overflow {
+    /// Those entries and their lengths. They count until there is room for them, or the job has ended.
+    refused: BTreeMap<Key, u64>,
+    /// What the node says of that, and when it last turned one away.
+    reason: String,
+    last_refusal: Duration,
+}
+
+impl Storage {
+    /// Notes the disk that a job is expected to take on this node: none, once it has ended.
+    pub fn expect(&mut self, job: JobId, bytes: u64) {
+        if bytes == 0 {
+            self.estimates.remove(&job);
+        } else {
+            self.estimates.insert(job, bytes);
+        }
+    }
+
+    /// The jobs that have run out of disk here, each with the amounts.
+    pub fn overflows(&self) -> impl ExactSizeIterator<Item = (JobId, &String)> {
+        self.overflows.iter().map(|(&job, overflow)| (job, &overflow.reason))
+    }
+
+    /// The bytes that the disk could still take before only so many sixteenths of it are left.
+    fn room(&self, cx: &Context, sixteenths: u64) -> u64 {
+        let limit = cx.config.profile.disk;
+        let used = self.bytes() + self.pending_bytes + cx.spilled_bytes + cx.blob_bytes;
+        (limit - limit / 16 * sixteenths).saturating_sub(used)
+    }
+
+    pub fn room_to_work(&self, cx: &Context) -> u64 {
+        self.room(cx, 1)
+    }
+
+    /// The room that there is for a job which wants so many more bytes.
+    fn room_for_entries(&self, cx: &Context, job: JobId, wanted: u64) -> u64 {
+        let unused = |job, estimate: u64| estimate.saturating_sub(self.entry_bytes.get(&job).copied().unwrap_or(0));
+        let is_beyond_estimate = self.estimates.get(&job).is_some_and(|&estimate| wanted > unused(job, estimate));
+        if !is_beyond_estimate || cx.config.is_alone() {
+            return self.room(cx, 2);
+        }
+        let others = self.estimates.iter().filter(|(other, _)| **other != job && !self.overflows.contains_key(other));
+        others.fold(self.room(cx, 3), |room, (&other, &estimate)| room.saturating_sub(unused(other, estimate)))
+    }
+
+    /// Puts an entry or a result of a job, if there is room.
+    pub fn put_entry(&mut self, cx: &Context, job: JobId, key: Key, value: Bytes) {
+        let length = value.len() as u64;
+        let room = self.room_for_entries(cx, job, length);
+        if length <= room {
+            if let Some(overflow) = self.overflows.get_mut(&job) {
+                overflow.refused.remove(&key);
+            }
+            return self.put(key, value);
+        }
+        if cx.config.is_alone() {
+            self.held_back.insert(key, value);
+        }
+        let overflow = self.overflows.entry(job).or_default();
+        overflow.refused.insert(key, length);
+        overflow.last_refusal = cx.now;
+        overflow.reason = format!(
+            "the job needs at least {} more bytes of disk than the {} that --disk allows it; forget ended jobs, \
+             add machines, or raise --disk",
+            overflow.refused.values().sum::<u64>() - room,
+            cx.config.profile.disk
+        );
+    }
+
+    /// Takes a job's entries again once there is room for those that were turned away, unless it has ended since.
+    pub fn review_overflows(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
+        let due = self.overflows.iter().filter(|(_, it)| cx.since(it.last_refusal) > cx.config.failure_timeout);
+        let due: Vec<(JobId, u64)> = due.map(|(&job, it)| (job, it.refused.values().sum())).collect();
+        for (job, wanted) in due {
+            if !has_ended(job) && wanted > self.room_for_entries(cx, job, wanted) {
+                continue;
+            }
+            for key in self.overflows.remove(&job).unwrap_or_default().refused.into_keys() {
+                if let Some(value) = self.held_back.remove(&key).filter(|_| !has_ended(job)) {
+                    self.put(key, value);
+                }
+            }
+        }
+    }
+
+    /// Keeps count of each job's entries, as one of so many bytes comes or goes.
+    pub(super) fn count_entry(&mut self, key: &Key, change: i64) {
+        let Key::Entry { of, .. } = key else { return };
+        let bytes = self.entry_bytes.entry(of.run.job).or_default();
+        *bytes = bytes.saturating_add_signed(change);
+        if *bytes == 0 {
+            self.entry_bytes.remove(&of.run.job);
+        }
+    }
+}

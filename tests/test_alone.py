@@ -87,6 +87,18 @@ def test_the_whole_process_stays_within_its_memory(tmp_path):
     assert found == expected and peak <= 128 < free_peak
 
 
+@pytest.mark.parametrize("tile", [32, 256])
+def test_so_it_does_with_the_least_memory_that_admits_the_job(tmp_path, tile):
+    """K12."""
+    arguments = ("mosaic:1024x1024", "--tile", tile, "--max-rounds", 2)
+    too_little, enough = 0, 512
+    while enough - too_little > 1:
+        middle = (too_little + enough) // 2
+        is_admitted = jobs.run("label", *arguments, "--threads", 8, "--memory", f"{middle}MiB", "--dry-run").returncode == 0
+        too_little, enough = (too_little, middle) if is_admitted else (middle, enough)
+    assert answer_and_peak(tmp_path / "x.npy", *arguments, "--memory", f"{enough}MiB")[1] <= enough
+
+
 def test_so_it_does_under_a_wide_limit_when_every_label_is_in_play(tmp_path):
     draw = np.random.default_rng(3).integers
     np.save(tmp_path / "scores.npy", draw(-30, 30, (1024, 1024, 180), dtype=np.int8))

@@ -272,3 +272,13 @@ def test_no_input_takes_the_process_past_its_memory(tmp_path, make):
 def test_the_same_files_are_solved_when_nothing_is_wrong_with_them(tmp_path, make):
     code, peak, message = run(tmp_path, *make(tmp_path))
     assert code == 0 and peak <= MEMORY, message
+
+
+def test_the_survey_of_a_wide_scene_keeps_to_the_memory(tmp_path):
+    """S10. Two Zarr arrays without a chunk, 300 bytes in all."""
+    for name, shape in (("features", [2, 48, 3_000_000]), ("annotations", [48, 3_000_000])):
+        (array := tmp_path / f"scenes/one/{name}.zarr").mkdir(parents=True)
+        plain = {"zarr_format": 2, "dtype": "|u1", "order": "C", "compressor": None, "filters": None, "fill_value": 1}
+        (array / ".zarray").write_text(json.dumps(plain | {"shape": shape, "chunks": shape[:-1] + [1024]}))
+    code, peak, message = run(tmp_path, "learn", "scenes", "--labels", 2)
+    assert peak <= MEMORY, f"{peak >> 20} MiB, exit {code}: {message[:200]}"

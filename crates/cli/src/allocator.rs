@@ -28,10 +28,16 @@ const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
 /// Whether the node has nothing to solve.
 static IS_IDLE: AtomicBool = AtomicBool::new(false);
 
+/// Whether the limit is under [`TIGHT_BYTES`].
+static IS_TIGHT: AtomicBool = AtomicBool::new(false);
+
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
 /// or far worse, so under a wide limit that lasts only while the process is near it.
 pub fn keep_within(memory_bytes: u64) {
     if memory_bytes < TIGHT_BYTES {
+        // Every thread would hold a few huge pages, however little it has in them.
+        IS_TIGHT.store(true, Ordering::Relaxed);
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
         return stop_keeping();
     }
     // Otherwise a raster's block, which is often over 32 MiB, would be given back and faulted in again each time.
@@ -76,7 +82,7 @@ pub fn give_back_when_idle() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     seamline_node::watch_idleness(|is_idle| {
         IS_IDLE.store(is_idle, Ordering::Relaxed);
-        let _ = rustix::thread::disable_transparent_huge_pages(is_idle);
+        let _ = rustix::thread::disable_transparent_huge_pages(is_idle || IS_TIGHT.load(Ordering::Relaxed));
     });
     seamline_node::watch_waiting(give_back_if_idle);
 }

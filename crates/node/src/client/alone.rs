@@ -13,8 +13,10 @@ use crate::disk::{Disk, Neighbours, replace_file};
 use crate::driver::{Driver, Surroundings};
 use crate::machine;
 
-/// What the process needs besides its job: code, stacks, and the labels on their way to a file.
-const OWN_MEMORY_BYTES: u64 = 16 << 20;
+/// What the process needs besides its job: 28 MiB of code, and the labels on their way to a file. Each thread adds its
+/// stack and its part of the allocator.
+const OWN_MEMORY_BYTES: u64 = 44 << 20;
+const THREAD_MEMORY_BYTES: u64 = 256 << 10;
 
 /// What is kept of tiles in memory for each thread, unless the user names an amount. To spill a tile costs far less than
 /// to solve it, but one thread does the spilling for all the solvers.
@@ -46,13 +48,15 @@ impl Alone {
             Some(folder) => (Disk::durable(folder).map_err(|error| self.unusable(&error))?, Mode::Alone),
             None => (Disk::scratch(), Mode::Scratch),
         };
+        let threads = self.threads.clamp(1, 4096) as u32;
+        let own_bytes = OWN_MEMORY_BYTES + u64::from(threads) * THREAD_MEMORY_BYTES;
         let profile = Profile {
             name: "this process".into(),
             machine: "this machine".into(),
             address: "alone".into(),
             engine: seamline_job::engine().into(),
-            threads: self.threads.clamp(1, 4096) as u32,
-            memory: machine::memory_for_jobs(self.memory_bytes(), OWN_MEMORY_BYTES),
+            threads,
+            memory: machine::memory_for_jobs(self.memory_bytes(), own_bytes),
             disk: self
                 .disk_bytes
                 .map_or_else(|| disk.capacity_bytes(Neighbours::NONE), Ok)

@@ -1,0 +1,360 @@
+"""What is admitted fits: no history and no user can fill a node's memory, its disk or etcd, and there is always a way out."""
+import base64
+import contextlib
+import json
+import os
+import resource
+import shutil
+import socket
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import zstandard
+from rasterio.transform import Affine
+
+import jobs
+import network
+import rasters
+import rig
+from users import (MIB, ONE_PIXEL, MemoryLimit, add, ask, begin, memory_of, put_blob, revoke, small_job_ends, state, submit,
+                   uploaded_grid, within)
+
+REFUSED = 507
+
+
+@pytest.fixture
+def start(folders):
+    """A cluster of one-thread nodes. Unless told otherwise it has no roots, as by default."""
+    return lambda nodes, *options, roots=(): folders().up("--nodes", nodes, "--threads", 1, *options, roots=roots)
+
+
+def unequal(folders, *options):
+    """A cluster with one node for each set of options."""
+    cluster, host = folders(network.ByHand), network.loopback_address()
+    addresses = {f"n{i + 1}": f"{host}:{network.FIRST_PORT + network.PORTS_PER_NODE * i}" for i in range(len(options))}
+    cluster.describe(addresses)
+    for (name, address), own in zip(addresses.items(), options):
+        cluster.launch(name, dict(listen=address, advertise=host, join=",".join(addresses.values()), machine=name) | own)
+    cluster.create("n1")
+    return cluster.ready()
+
+
+def answer(cluster, token, method, path, body=None):
+    """The first answer to a request that is not "try again"."""
+
+    def look():
+        status, text = ask(cluster.addresses()[0], token, method, path, body)
+        return status not in (None, 503) and (status, text)
+
+    return rig.until(look, f"an answer to {method} {path}")
+
+
+def wordy_pixel(cluster, token, description_bytes):
+    """A model of one pixel. Only its description is large."""
+    model = uploaded_grid("tiny", [put_blob(cluster, token, ONE_PIXEL)])
+    model["about"]["map"] = {"reading": {"note": "x" * description_bytes}}
+    return model
+
+
+def fill(cluster, token, model, most):
+    """Submits a model again and again, and gives the jobs and the refusal that ended it."""
+    taken = []
+    while len(taken) < most:
+        status, text = answer(cluster, token, "POST", "jobs", {"key": os.urandom(8).hex(), "model": model})
+        if status != 200:
+            assert status == REFUSED, text
+            return taken, text.decode()
+        taken.append(json.loads(text)["job"])
+    return taken, None
+
+
+def etcd_with_quota(folder, quota):
+    program = folder / "small-etcd"
+    program.write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes={quota}\n')
+    program.chmod(0o755)
+    return program
+
+
+@contextlib.contextmanager
+def thin_link(url, bytes_per_second):
+    """A URL that leads to another. Each connection's answers come no faster than this."""
+    host, port = url.removeprefix("http://").split(":")
+    server = socket.create_server((network.loopback_address(), 0))
+
+    def pump(source, sink, pace):
+        with contextlib.suppress(OSError), source, sink:
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+                time.sleep(len(data) * pace)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while near := server.accept()[0]:
+                far = socket.create_connection((host, int(port)))
+                for end in near, far:
+                    end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                for way in (near, far, 0), (far, near, 1 / bytes_per_second):
+                    threading.Thread(target=pump, args=way, daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+    with server:
+        yield "http://%s:%d" % server.getsockname()
+
+
+def test_a_leader_takes_over_however_long_it_takes_to_read_etcd(their_etcd, start):
+    """K1. Reading takes at least 13 s, and a leader is taken for dead after 4."""
+    with thin_link(their_etcd.urls[0], 1_000_000) as url:
+        cluster = start(4, "--etcd", url, "--memory", "1GiB")
+        taken, _ = fill(cluster, cluster.token(), wordy_pixel(cluster, cluster.token(), 500_000), 20)
+        assert len(taken) == 20
+        cluster.kill(leader := cluster.leader())
+        assert small_job_ends(cluster, cluster.token(), 90, node=1 if leader == "n1" else 0)
+
+
+def test_a_cluster_that_is_full_of_descriptions_keeps_to_its_memory_and_has_a_way_out(start):
+    """K2 and S3. It outlives its leader and a restart of all nodes, and nothing is dropped to make room."""
+    cluster = start(3, "--memory", "256MiB")
+    operator, tokens = cluster.token(), [add(cluster, name) for name in ("ada", "bob", "cyd")]
+    first = submit(cluster, operator, {"key": "first", "model": "mosaic:64x64"})
+    assert within(60, lambda: state(cluster, first) == "done")
+    labels, model = cluster.fetch(first), wordy_pixel(cluster, operator, 1_000_000)
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        taken, refusal = fill(cluster, tokens[0], model, 100)
+        assert refusal and "the jobs of ada need" in refusal and "bytes) are available to one user" in refusal
+        assert small_job_ends(cluster, tokens[1], 60), "one user has shut out another"
+        for token in tokens[1:]:
+            more, refusal = fill(cluster, token, model, 100)
+            taken += more
+        assert "all jobs need" in refusal
+
+        cluster.kill(leader := cluster.leader())
+        cluster.start(leader)
+        assert answer(cluster, operator, "GET", "jobs")[0] == 200
+        cluster.kill(*cluster.pids)
+        cluster.start(*cluster.pids)
+        assert answer(cluster, tokens[2], "POST", "jobs", {"key": "more", "model": model})[0] == REFUSED
+        assert {job["job"] for job in cluster.jobs()} > set(taken)
+        assert np.array_equal(cluster.fetch(first), labels)
+        revoke(cluster, "ada")
+        for job in taken[:2]:
+            assert answer(cluster, operator, "POST", f"jobs/{job}/cancel")[0] == 200
+            assert answer(cluster, operator, "DELETE", f"jobs/{job}")[0] == 200
+        assert answer(cluster, tokens[2], "POST", "jobs", {"key": "more", "model": model})[0] == 200
+    limit.check()
+
+
+def test_jobs_are_refused_before_they_fill_a_small_etcd(start, tmp_path):
+    """A16 and R21. The node is not told of the quota."""
+    cluster = start(1, "--etcd-program", etcd_with_quota(tmp_path, 24 * MIB))
+    taken, refusal = fill(cluster, cluster.token(), wordy_pixel(cluster, cluster.token(), 950_000), 60)
+    assert taken and "in etcd" in refusal
+    assert cluster.count_in_logs("space exceeded") == 0
+
+
+def test_an_etcd_that_old_revisions_have_filled_takes_writes_again(start, tmp_path):
+    """A16. Each job is forgotten at once, so only etcd's history grows."""
+    cluster = start(1, "--etcd-program", etcd_with_quota(tmp_path, 12 * MIB))
+    token = cluster.token()
+    model = wordy_pixel(cluster, token, 950_000)
+    for _ in range(200):
+        (job,), _ = fill(cluster, token, model, 1)
+        assert answer(cluster, token, "POST", f"jobs/{job}/cancel")[0] == 200
+        assert answer(cluster, token, "DELETE", f"jobs/{job}")[0] in (200, 404)
+        if cluster.count_in_logs("etcd is full"):
+            break
+    assert cluster.count_in_logs("etcd is full"), "the fault did not strike"
+    assert small_job_ends(cluster, token, 60)
+
+
+def test_a_job_whose_rounds_would_fill_etcd_pauses_alone_and_goes_on_after_a_forget(start, tmp_path):
+    """R21. The descriptions of two ended jobs leave the user room for only a few hundred rounds."""
+    cluster = start(1, "--etcd-program", etcd_with_quota(tmp_path, 16 * MIB), roots=[tmp_path / "model"])
+    user = add(cluster, "ada")
+    ended, _ = fill(cluster, user, wordy_pixel(cluster, user, 900_000), 2)
+    (tmp_path / "model").mkdir()
+    config = {"tile": 16, "tolerance": 0, "max_rounds": 10**6, "patience": 10**6}
+    job = submit(cluster, user, {"key": "long", "model": str(rig.write_frustrated(tmp_path / "model", 128, seed=1)), "config": config})
+    rig.until(lambda: state(cluster, job) != "running" and state(cluster, job), "the job to stop")
+    paused = cluster.status(job)
+    assert paused["state"] == "paused" and "no room to remember further rounds" in paused["reason"]
+    assert small_job_ends(cluster, cluster.token(), 60)
+    assert answer(cluster, user, "DELETE", f"jobs/{ended[0]}")[0] == 200
+    rig.until(lambda: cluster.status(job)["saved_round"] > paused["saved_round"] + 10, "the job to go on")
+
+
+def described_mosaic(cluster, token, folder):
+    """The description of a mosaic of two GeoTIFFs, as the program sends it. Here it is copied from a node's disk."""
+    folder.mkdir(exist_ok=True)
+    for at, name in enumerate("ab"):
+        rasters.write(folder / f"{name}.tif", rasters.speckled(at, 64, 64)[1], transform=Affine(1, 0, 1000 + 64 * at, 0, -1, 1000))
+    job = submit(cluster, token, {"key": "honest", "model": f"{folder}/*.tif", "reading": {"scores": "logits"}})
+    assert within(60, lambda: state(cluster, job) == "done")
+
+    def look():
+        for file in (cluster.disk("n1") / "files").iterdir():
+            with contextlib.suppress(OSError, ValueError):
+                text = file.read_bytes().decode("latin1")
+                return json.JSONDecoder().raw_decode(text[text.index('{"engine":') :])[0]["source"]["shared"]
+
+    return rig.until(look, "the job's description")
+
+
+def counted(text):
+    """A string as postcard writes it."""
+    length, head = len(text), b""
+    while length > 127:
+        head, length = head + bytes([length & 127 | 128]), length >> 7
+    return head + bytes([length]) + text
+
+
+def test_a_job_that_fails_with_a_long_reason_stops_no_other(start, tmp_path):
+    """S1. The reason names a file twice, whose name has 900,000 bytes."""
+    cluster = start(3, "--memory", "512MiB", roots=[tmp_path / "data"])
+    user = add(cluster, "ordinary")
+    model = described_mosaic(cluster, user, tmp_path / "data")
+    version = model["Map"]["base"]["Scores"]["raster"]["version"]
+    plan, second = zstandard.decompress(base64.b64decode(version["mosaic"])), counted(bytes(tmp_path / "data/b.tif"))
+    assert second in plan
+    version["mosaic"] = base64.b64encode(zstandard.compress(plan.replace(second, counted(b"/" + b"x" * 900_000 + b".vrt")))).decode()
+
+    job = submit(cluster, user, {"key": "odd", "model": model})
+    assert within(40, lambda: state(cluster, job) in ("failed", "paused"))
+    assert len(json.dumps(cluster.status(job))) < 10_000
+    assert small_job_ends(cluster, cluster.token(), 40)
+
+
+@pytest.mark.parametrize("claimed_entries", [2, 10**9], ids=["small", "large"])
+def test_an_upload_that_names_one_blob_many_times_fills_no_node(start, claimed_entries):
+    """S6, whether or not the description admits that the piece is large."""
+    cluster = start(1, "--memory", "256MiB")
+    user = add(cluster, "ordinary")
+    figures = "own ghosts labels regions links link_labels cut_links cut_link_labels cut_rows entries table_max magnitude"
+    header = dict(variables=1, labels_max=2, tiles=1, fraction_bits=0, has_counts=False, variable_features=0, region_features=0)
+    largest = dict.fromkeys(figures.split(), 2) | {"entries": claimed_entries}
+    about = {"name": "x", "form": {"graph": header | {"largest": largest}}, "fraction_bits": None}
+    model = {"about": about, "cut": {"graph": {"seams": [[]], "bundle": 1}}, "pieces": [[put_blob(cluster, user, bytes(8 * MIB))] * 1000]}
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        _, text = ask(cluster.addresses()[0], user, "POST", "check", {"key": "k", "model": model}, seconds=60)
+    limit.check()
+    assert b"is larger than" in text
+
+
+def test_uploaded_jobs_that_were_admitted_keep_to_the_memory_together(start, tmp_path):
+    """S9. Twelve users label one model of 35 MB."""
+    (model := tmp_path / "model").mkdir()
+    draw, height, width = np.random.default_rng(1).integers, 256, 384
+    shapes = {"scores": (100, (height, width, 180)), "right": (400, (height, width - 1)), "down": (400, (height - 1, width))}
+    for name, (top, shape) in shapes.items():
+        np.save(model / f"{name}.npy", draw(0, top, shape).astype(np.int16))
+    cluster = start(1, "--memory", "256MiB")
+    options = ("--tile", 128, "--tolerance", 0, "--patience", 1000, "--detach", "--cluster", cluster.folder)
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        for number in range(12):
+            if not limit.killed:
+                jobs.run("label", model, *options, env={"SEAMLINE_TOKEN": add(cluster, f"user{number}")}, timeout=100)
+        rig.until(lambda: limit.killed or all(job["saved_round"] > 0 for job in cluster.jobs()), "every job to have read its input")
+    limit.check()
+    assert len(cluster.jobs()) == 12
+
+
+def test_the_survey_of_a_wide_scene_fills_no_node(start):
+    """S10."""
+    cluster = start(1, "--memory", "256MiB")
+    request = {"key": "k", "goal": "learn", "model": "scenes:1x48x16777216", "config": {"labels": 180}}
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        ask(cluster.addresses()[0], cluster.token(), "POST", "check", request, seconds=15)
+    limit.check()
+
+
+@pytest.mark.parametrize("ending, expected", [("npy", 200), ("MAR", REFUSED)])
+def test_a_text_output_that_cannot_be_held_is_refused(start, tmp_path, ending, expected):
+    """S11."""
+    (tmp_path / "out").mkdir()
+    cluster = start(1, "--memory", "256MiB", "--allow-write", tmp_path / "out")
+    request = {"key": "k", "goal": "marginals", "model": "regions:3e7,labels=2", "output": {"path": f"{tmp_path}/out/a.{ending}"}}
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        status, text = ask(cluster.addresses()[0], cluster.token(), "POST", "check", request, seconds=60)
+    limit.check()
+    assert status == expected, text
+
+
+def test_a_viewer_who_asks_for_all_jobs_and_hangs_up_fills_no_node(start):
+    """S12."""
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    cluster = start(3, "--memory", "256MiB")
+    viewer = add(cluster, "prometheus", "--role", "viewer")
+    with ThreadPoolExecutor(16) as pool:
+        assert all(taken for taken, _ in pool.map(lambda _: fill(cluster, cluster.token(), "mosaic:4x4", 1), range(3000)))
+    leader = cluster.nodes()[cluster.leader()]["address"]
+    deadline = time.monotonic() + 15
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        while time.monotonic() < deadline and not limit.killed:
+            with contextlib.ExitStack() as held, contextlib.suppress(OSError):
+                for _ in range(400):
+                    held.enter_context(begin(leader, viewer, "GET", "jobs"))
+                time.sleep(0.1)
+    limit.check()
+
+
+def test_one_users_open_mosaics_leave_room_to_open_anothers(start, tmp_path):
+    """S17. The hog's lists name one GeoTIFF by long names. A job keeps its list for as long as it runs, and these never end."""
+    (data := tmp_path / "data").mkdir()
+    rasters.write(data / "a.tif", np.random.default_rng(1).standard_normal((4, 64, 64), dtype=np.float32))
+    (data / "list.txt").write_text(("./" * 500 + "a.tif\n") * 4000)
+    cluster = start(1, "--memory", "256MiB", roots=[data])
+    hog, user = add(cluster, "hog"), add(cluster, "ordinary")
+    request = {"key": "k", "model": f"{data}/list.txt", "reading": {"scores": "logits", "smoothing": 3}}
+    endless = request | {"goal": "marginals", "config": {"tolerance": 0, "max_rounds": 10**9, "tile": 16, "temperature": 0.05}}
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        for number in range(16):
+            assert answer(cluster, hog, "POST", "jobs", endless | {"key": str(number)})[0] == 200
+        assert answer(cluster, user, "POST", "check", request)[0] == 200
+    limit.check()
+
+
+def test_a_small_node_beside_a_large_one_keeps_to_its_memory(folders, tmp_path):
+    """R17. It would be a replica of a shard that was sized for the large one."""
+    cluster = unequal(folders, dict(memory="8GiB", threads=4), dict(memory="128MiB"), dict(memory="128MiB"))
+    (tmp_path / "model").mkdir()
+    options = ("--tile", 64, "--max-rounds", 36, "--tolerance", 0, "--temperature", 5, "--shards", 1)
+    client = cluster.follow(rig.write_frustrated(tmp_path / "model", 1024, seed=3), *options, goal="marginals")
+    assert client.end()[0] == 0
+    assert max(memory_of(cluster.pids[name], "VmHWM") for name in ("n2", "n3")) <= 128 * MIB
+
+
+def test_the_nodes_of_one_host_share_its_free_disk(start, tmp_path):
+    """K8."""
+    counted = sum(node["disk_bytes"] for node in start(3).get("nodes"))
+    assert counted <= 1.5 * shutil.disk_usage(tmp_path).free
+
+
+def test_a_job_whose_copies_cannot_fit_on_different_machines_is_refused(folders):
+    """R18 and K9. Each of three machines must hold all of it, whatever room the others have."""
+    cluster = unequal(folders, dict(disk="8GiB"), dict(disk="8GiB"), dict(disk="16MiB"))
+    process = jobs.run("marginals", "mosaic:192x192", "--detach", "--cluster", cluster.folder)
+    assert process.returncode == 3 and "on different machines" in process.stderr
+    assert small_job_ends(cluster, cluster.token(), 60)
+
+
+@pytest.mark.parametrize("is_uploaded", [False, True], ids=["shared", "uploaded"])
+def test_a_job_that_outgrows_the_disk_keeps_to_it_and_pauses_alone(up, tmp_path, is_uploaded):
+    """K9, and K10 and R19 with the upload. Weak scores under strong edges make every tile keep its messages."""
+    (model := tmp_path / "model").mkdir()
+    np.save(model / "scores.npy", np.random.default_rng(0).integers(0, 30, (512, 512, 32), np.int16))
+    np.save(model / "right.npy", np.full((512, 511), 300, np.int16))
+    np.save(model / "down.npy", np.full((511, 512), 300, np.int16))
+    cluster = up(3, "--disk", 48 * MIB)
+    client = cluster.follow(model, "--tile", 16, "--tolerance", 0, *["--upload"] * is_uploaded)
+    client.wait_for("paused")
+    assert "more bytes of disk" in client.seen("paused")[-1]["reason"]
+    for _ in range(3):
+        assert small_job_ends(cluster, cluster.token(), 60)
+    sizes = subprocess.run(["du", "-sb", *(cluster.disk(name) / "files" for name in cluster.pids)], capture_output=True).stdout
+    assert max(int(line.split()[0]) for line in sizes.splitlines()) <= 48 * MIB
+    assert cluster.ask("cancel", client.id())[0]["state"] == "cancelled"

@@ -2,9 +2,10 @@
 //!
 //! | Up to this much of the disk | May be filled by |
 //! |---|---|
-//! | 13/16, less what other jobs have yet to take of their estimates | The entries of a job that is beyond its estimate |
-//! | 14/16 | Those of a job within it, and results |
-//! | 15/16 | Spilling and folding |
+//! | 28/32, less what other jobs have yet to take of their estimates | The copies of a job that is beyond its estimate |
+//! | 28/32 | Those of any other job |
+//! | 29/32 | Those of a small job, so that such jobs go on flowing beside one that has run out |
+//! | 30/32 | Spilling and folding |
 //! | All | Ledgers, and the emptying of a segment |
 
 use std::collections::BTreeMap;
@@ -41,26 +42,31 @@ impl Storage {
         self.overflows.iter().map(|(&job, overflow)| (job, &overflow.reason))
     }
 
-    /// The bytes that the disk could still take before only so many sixteenths of it are left.
-    fn room(&self, cx: &Context, sixteenths: u64) -> u64 {
+    /// The bytes that the disk could still take before only so many thirty-seconds of it are left.
+    fn room(&self, cx: &Context, parts_left: u64) -> u64 {
         let limit = cx.config.profile.disk;
         let used = self.bytes() + self.pending_bytes + cx.spilled_bytes + cx.blob_bytes;
-        (limit - limit / 16 * sixteenths).saturating_sub(used)
+        (limit - limit / 32 * parts_left).saturating_sub(used)
     }
 
     pub fn room_to_work(&self, cx: &Context) -> u64 {
-        self.room(cx, 1)
+        self.room(cx, 2)
     }
 
     /// The room that there is for a job which wants so many more bytes.
     fn room_for_entries(&self, cx: &Context, job: JobId, wanted: u64) -> u64 {
-        let unused = |job, estimate: u64| estimate.saturating_sub(self.entry_bytes.get(&job).copied().unwrap_or(0));
-        let is_beyond_estimate = self.estimates.get(&job).is_some_and(|&estimate| wanted > unused(job, estimate));
-        if !is_beyond_estimate || cx.config.is_alone() {
-            return self.room(cx, 2);
+        let taken = |job: JobId| self.job_bytes.get(&job).copied().unwrap_or(0);
+        let estimate = self.estimates.get(&job).copied().unwrap_or(0);
+        let total = taken(job) + wanted;
+        if total.max(estimate) <= cx.config.profile.disk / 32 {
+            return self.room(cx, 3);
+        }
+        if total <= estimate || estimate == 0 {
+            return self.room(cx, 4);
         }
         let others = self.estimates.iter().filter(|(other, _)| **other != job && !self.overflows.contains_key(other));
-        others.fold(self.room(cx, 3), |room, (&other, &estimate)| room.saturating_sub(unused(other, estimate)))
+        let unused = others.map(|(&other, estimate)| estimate.saturating_sub(taken(other)));
+        unused.fold(self.room(cx, 4), u64::saturating_sub)
     }
 
     /// Puts an entry or a result of a job, if there is room.
@@ -103,13 +109,13 @@ impl Storage {
         }
     }
 
-    /// Keeps count of each job's entries, as one of so many bytes comes or goes.
+    /// Keeps count of each job's entries and results, as one of so many bytes comes or goes.
     pub(super) fn count_entry(&mut self, key: &Key, change: i64) {
-        let Key::Entry { of, .. } = key else { return };
-        let bytes = self.entry_bytes.entry(of.run.job).or_default();
+        let (Key::Entry { of, .. } | Key::Result(of)) = key else { return };
+        let bytes = self.job_bytes.entry(of.run.job).or_default();
         *bytes = bytes.saturating_add_signed(change);
         if *bytes == 0 {
-            self.entry_bytes.remove(&of.run.job);
+            self.job_bytes.remove(&of.run.job);
         }
     }
 }

@@ -228,8 +228,7 @@ pub struct Report {
     pub appetite: Appetite,
     pub input_errors: Vec<(JobId, InputError)>,
     pub disk_error: Option<String>,
-    /// The jobs for which its disk has no more room, each with the amounts.
-    pub overflows: Vec<(JobId, String)>,
+    pub overflows: Vec<Overflow>,
     pub disk_used: u64,
     pub leaving: bool,
     /// How much the node has lately been stopped against its will.
@@ -237,6 +236,16 @@ pub struct Report {
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
+}
+
+/// A node's disk has no more room for a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overflow {
+    pub job: JobId,
+    /// It gives the amounts.
+    pub reason: String,
+    /// Tiles that do not fit in memory are among what fills the disk, or has found no room on it.
+    pub has_spills: bool,
 }
 
 /// What a node has on disk of one shard.

@@ -87,6 +87,8 @@ pub struct Worker {
     flood_bytes: u64,
     /// Why the last spill failed, and when.
     spill_error: Option<(String, Duration)>,
+    /// A spill that the disk had no room for: its job, and its length.
+    pub refused_spill: Option<(JobId, u64)>,
     was_behind: bool,
     /// Whether the leader would want to hear of our load.
     pub changed: bool,

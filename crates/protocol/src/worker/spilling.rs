@@ -57,9 +57,7 @@ impl Worker {
         };
         let Some((bytes, of, what)) = choice else { return false };
         if bytes > disk_left {
-            let missing = bytes - disk_left;
-            let why = format!("it needs at least {missing} more bytes of disk than --disk allows it, to spill");
-            self.spill_error = Some((why, cx.now));
+            self.refused_spill = Some((of.run.job, bytes));
             return true;
         }
         let op = self.with(of, |runner| match what {

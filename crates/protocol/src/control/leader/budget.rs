@@ -52,6 +52,13 @@ impl Budget {
         Budget { room: room(cx, &nodes.profiles()), all, by_user }
     }
 
+    /// Counts a job that has been admitted since.
+    pub fn add(&mut self, user: &str, new: Footprint) {
+        self.all = self.all + new;
+        let own = self.by_user.entry(user.to_owned()).or_default();
+        *own = *own + new;
+    }
+
     /// Why there is no room for a new job of this user, if there is none. `idle_memory` is the least that any node's
     /// shards leave.
     pub fn refusal(&self, user: &str, new: Footprint, idle_memory: u64) -> Option<String> {

@@ -15,16 +15,24 @@ use bytes::Bytes;
 
 use super::{Key, Storage};
 use crate::api::JobId;
+use crate::job::plan::SMALL_JOB_PART;
 use crate::runtime::context::Context;
+use crate::transport::message::Overflow;
 
-/// A job's entries have been turned away.
-#[derive(Default)]
-pub(super) struct Overflow {
-    /// Those entries and their lengths. They count until there is room for them, or the job has ended.
-    refused: BTreeMap<Key, u64>,
-    /// What the node says of that, and when it last turned one away.
-    reason: String,
+/// What a job has found no room for. It counts until there is, or the job has ended.
+pub(super) struct Shortage {
+    /// Entries, and their lengths.
+    entries: BTreeMap<Key, u64>,
+    /// The spills that it would need. A job that pauses gives them up, and would only fill that room again.
+    spill_bytes: u64,
     last_refusal: Duration,
+    report: Overflow,
+}
+
+impl Shortage {
+    fn bytes(&self, cx: &Context) -> u64 {
+        self.entries.values().sum::<u64>() + self.spill_bytes.saturating_sub(cx.spilled_bytes)
+    }
 }
 
 impl Storage {
@@ -37,9 +45,9 @@ impl Storage {
         }
     }
 
-    /// The jobs that have run out of disk here, each with the amounts.
-    pub fn overflows(&self) -> impl ExactSizeIterator<Item = (JobId, &String)> {
-        self.overflows.iter().map(|(&job, overflow)| (job, &overflow.reason))
+    /// The jobs that have run out of disk here.
+    pub fn overflows(&self) -> impl ExactSizeIterator<Item = &Overflow> {
+        self.shortages.values().map(|shortage| &shortage.report)
     }
 
     /// The bytes that the disk could still take before only so many thirty-seconds of it are left.
@@ -58,13 +66,13 @@ impl Storage {
         let taken = |job: JobId| self.job_bytes.get(&job).copied().unwrap_or(0);
         let estimate = self.estimates.get(&job).copied().unwrap_or(0);
         let total = taken(job) + wanted;
-        if total.max(estimate) <= cx.config.profile.disk / 32 {
+        if total.max(estimate) <= cx.config.profile.disk / SMALL_JOB_PART {
             return self.room(cx, 3);
         }
         if total <= estimate || estimate == 0 {
             return self.room(cx, 4);
         }
-        let others = self.estimates.iter().filter(|(other, _)| **other != job && !self.overflows.contains_key(other));
+        let others = self.estimates.iter().filter(|(other, _)| **other != job && !self.shortages.contains_key(other));
         let unused = others.map(|(&other, estimate)| estimate.saturating_sub(taken(other)));
         unused.fold(self.room(cx, 4), u64::saturating_sub)
     }
@@ -72,36 +80,48 @@ impl Storage {
     /// Puts an entry or a result of a job, if there is room.
     pub fn put_entry(&mut self, cx: &Context, job: JobId, key: Key, value: Bytes) {
         let length = value.len() as u64;
-        let room = self.room_for_entries(cx, job, length);
-        if length <= room {
-            if let Some(overflow) = self.overflows.get_mut(&job) {
-                overflow.refused.remove(&key);
+        if length <= self.room_for_entries(cx, job, length) {
+            if let Some(shortage) = self.shortages.get_mut(&job) {
+                shortage.entries.remove(&key);
             }
             return self.put(key, value);
         }
         if cx.config.is_alone() {
             self.held_back.insert(key, value);
         }
-        let overflow = self.overflows.entry(job).or_default();
-        overflow.refused.insert(key, length);
-        overflow.last_refusal = cx.now;
-        overflow.reason = format!(
-            "the job needs at least {} more bytes of disk than the {} that --disk allows it; forget ended jobs, \
-             add machines, or raise --disk",
-            overflow.refused.values().sum::<u64>() - room,
-            cx.config.profile.disk
-        );
+        self.note_shortage(cx, job, Some((key, length)), 0);
     }
 
-    /// Takes a job's entries again once there is room for those that were turned away, unless it has ended since.
+    /// A job's tiles of so many bytes fit neither in memory nor in the [room to work](Storage::room_to_work).
+    pub fn refuse_spill(&mut self, cx: &Context, job: JobId, bytes: u64) {
+        self.note_shortage(cx, job, None, bytes);
+    }
+
+    fn note_shortage(&mut self, cx: &Context, job: JobId, entry: Option<(Key, u64)>, unspilled_bytes: u64) {
+        let (mut entries, earlier_spills) =
+            self.shortages.remove(&job).map(|old| (old.entries, old.spill_bytes)).unwrap_or_default();
+        entries.extend(entry);
+        let wanted = entries.values().sum::<u64>() + unspilled_bytes;
+        let reason = format!(
+            "the job needs at least {} more bytes of disk than the {} that --disk allows it; forget ended jobs, \
+             add machines, or raise --disk",
+            wanted.saturating_sub(self.room_for_entries(cx, job, wanted)),
+            cx.config.profile.disk
+        );
+        let spill_bytes = earlier_spills.max(cx.spilled_bytes + unspilled_bytes);
+        let report = Overflow { job, reason, has_spills: spill_bytes > 0 };
+        self.shortages.insert(job, Shortage { entries, spill_bytes, last_refusal: cx.now, report });
+    }
+
+    /// Takes a job's entries again once there is room for all that it lacked, unless it has ended since.
     pub fn review_overflows(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
-        let due = self.overflows.iter().filter(|(_, it)| cx.since(it.last_refusal) > cx.config.failure_timeout);
-        let due: Vec<(JobId, u64)> = due.map(|(&job, it)| (job, it.refused.values().sum())).collect();
+        let due = self.shortages.iter().filter(|(_, it)| cx.since(it.last_refusal) > cx.config.failure_timeout);
+        let due: Vec<(JobId, u64)> = due.map(|(&job, shortage)| (job, shortage.bytes(cx))).collect();
         for (job, wanted) in due {
             if !has_ended(job) && wanted > self.room_for_entries(cx, job, wanted) {
                 continue;
             }
-            for key in self.overflows.remove(&job).unwrap_or_default().refused.into_keys() {
+            for key in self.shortages.remove(&job).into_iter().flat_map(|shortage| shortage.entries.into_keys()) {
                 if let Some(value) = self.held_back.remove(&key).filter(|_| !has_ended(job)) {
                     self.put(key, value);
                 }

@@ -21,9 +21,6 @@ pub struct Slot {
     pub replicas: Vec<Place>,
     /// No copy reaches the last saved round, so the runner must make the log again.
     pub lost: bool,
-    /// A node has died while it may have been running the rounds before this one, and a tile may have been the cause.
-    /// So those rounds are [run where they can do no harm](crate::Task::isolated).
-    pub suspect_until: Round,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +28,8 @@ pub struct Standing {
     pub run: RunId,
     /// Queued, running or paused. An ended job runs only to make lost results again.
     pub state: JobState,
+    /// It has paused for its input, and has not [got past that](crate::job::ledger::Fate::paused_until) yet.
+    pub is_on_trial: bool,
     /// The first round of this run that is not saved.
     pub frontier: Round,
     /// The copies are known to hold what was committed.
@@ -43,6 +42,8 @@ pub struct Standing {
     pub retired: bool,
     /// The thousandths of the frontier round that are done.
     pub progress: u16,
+    /// See [`JobStatus::waits_for`](crate::JobStatus::waits_for).
+    pub waits_for: Option<String>,
 }
 
 /// The part of the way to the first report that round 0, which has none, is taken to be.
@@ -51,6 +52,14 @@ const OPENING_SHARE: f32 = 0.1;
 impl Standing {
     pub fn is_running(&self) -> bool {
         self.state == JobState::Running
+    }
+
+    /// The state that clients are told. To be tried again is not to have resumed.
+    pub fn shown_state(&self) -> JobState {
+        if self.is_running() && self.is_on_trial {
+            return JobState::Paused("its input could not be read, and it is being tried again".into());
+        }
+        self.state.clone()
     }
 
     /// How near the next report is, from 0 to 1.

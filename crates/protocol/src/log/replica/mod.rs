@@ -105,6 +105,14 @@ impl Replica {
         self.results.remove(storage, of);
     }
 
+    /// Where no states are logged, a log cannot restore its shard. Without the log the shard counts as lost, and is made
+    /// again from round 0.
+    pub fn discard_stateless_log(&mut self, storage: &mut Storage, of: ShardId) {
+        if self.copies.contains_key(&of) && !self.results.holds(of) {
+            self.discard_log(storage, of);
+        }
+    }
+
     fn discard_log(&mut self, storage: &mut Storage, of: ShardId) {
         let first = Key::Entry { of, round: 0, form: Form::Single };
         storage.remove_all(first, Key::Entry { of, round: Round::MAX, form: Form::Base });

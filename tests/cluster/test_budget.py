@@ -318,6 +318,16 @@ def test_one_users_open_mosaics_leave_room_to_open_anothers(start, tmp_path):
     limit.check()
 
 
+def test_one_users_uploads_leave_room_for_anothers(start, tmp_path):
+    """S16."""
+    cluster = start(3, "--disk", "100MiB")
+    hog = add(cluster, "hog")
+    for size in (4 * MIB, MIB // 4, MIB // 64, MIB // 1024):
+        assert any(answer(cluster, hog, "POST", "blobs", os.urandom(size))[0] == REFUSED for _ in range(100))
+    jobs.write_mosaic(tmp_path / "model", 16, 16, seed=1)
+    jobs.succeed("label", tmp_path / "model", "-o", tmp_path / "labels.npy", "--cluster", cluster.folder)
+
+
 def test_a_small_node_beside_a_large_one_keeps_to_its_memory(folders, tmp_path):
     """R17. It would be a replica of a shard that was sized for the large one."""
     cluster = unequal(folders, dict(memory="8GiB", threads=4), dict(memory="128MiB"), dict(memory="128MiB"))

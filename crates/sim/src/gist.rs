@@ -23,7 +23,7 @@ impl fmt::Display for Exchange<'_> {
             Request::Watch(job, cursor) => write!(f, "watch {job} after round {}", cursor.round),
             Request::Fetch(job) => write!(f, "fetch {job}"),
             Request::Outputs(job, round, tiles) => write!(f, "{} outputs of {job} in round {round}", tiles.len()),
-            Request::PutBlob(blob) => write!(f, "put {} bytes", blob.len()),
+            Request::PutBlob(blob, _) => write!(f, "put {} bytes", blob.len()),
             Request::Publish(job, publication) => write!(f, "publish {job}: {publication:?}"),
             Request::RenewBlob(blob) => write!(f, "renew {blob:.8}"),
             Request::GetBlob(blob) => write!(f, "get {blob:.8}"),

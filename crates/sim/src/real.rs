@@ -88,8 +88,4 @@ impl Blobs for NoBlobs {
     fn get(&self, name: &str) -> Result<bytes::Bytes, String> {
         Err(format!("a formula has no blob {name}"))
     }
-
-    fn readers(&self) -> usize {
-        1
-    }
 }

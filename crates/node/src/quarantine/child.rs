@@ -128,8 +128,8 @@ impl Child {
     fn launch(mut command: Command, order: &Order, niceness: u8) -> io::Result<Child> {
         let ((its_input, to_child), (from_child, its_output)) = (io::pipe()?, io::pipe()?);
         let outbox = outbox(to_child)?;
-        let (fence, threads) = (access::fence().cloned(), order.blobs.readers());
-        let _ = outbox.send(ToChild::Settings { fence, threads, niceness, is_shared: order.is_shared });
+        let fence = access::fence().cloned();
+        let _ = outbox.send(ToChild::Settings { fence, niceness, is_shared: order.is_shared });
         let handle = command.stdin(Stdio::from(its_input)).stdout(Stdio::from(its_output)).spawn()?;
         let process = Arc::new(Process {
             id: handle.id(),

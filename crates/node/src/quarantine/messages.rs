@@ -17,7 +17,6 @@ pub(super) enum ToChild {
     /// The first message. Only the child that all jobs share keeps decoded input.
     Settings {
         fence: Option<Fence>,
-        threads: usize,
         niceness: u8,
         is_shared: bool,
     },

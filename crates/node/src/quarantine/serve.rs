@@ -44,7 +44,7 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
     seamline_io::allow_many_files();
     let outbox = outbox(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
     let mut messages = inbox(File::from(io::stdin().as_fd().try_clone_to_owned()?));
-    let Some(ToChild::Settings { fence, threads, niceness, is_shared }) = messages.next() else {
+    let Some(ToChild::Settings { fence, niceness, is_shared }) = messages.next() else {
         return Err(io::Error::other("only a node can start this"));
     };
     fence.into_iter().for_each(access::confine);
@@ -52,7 +52,7 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
     let _limit = access::memory_bytes().map(seamline_io::memory::Limit::new);
 
     let _ = outbox.send(ToNode::Ready);
-    let parent = Arc::new(Parent { outbox, threads, wanted: Mutex::default(), last_wanted: AtomicU64::new(0) });
+    let parent = Arc::new(Parent { outbox, wanted: Mutex::default(), last_wanted: AtomicU64::new(0) });
     let calls = Arc::new(Calls::default());
     let (watched, told) = (calls.clone(), parent.clone());
     std::thread::Builder::new().name("watch".into()).spawn(move || watched.tell_of_progress(&told))?;
@@ -149,7 +149,6 @@ fn opened<T: Clone>(place: &Mutex<Option<T>>, open: impl FnOnce() -> Result<T, I
 
 struct Parent {
     outbox: mpsc::Sender<ToNode>,
-    threads: usize,
     /// Who waits for which blob.
     wanted: Mutex<HashMap<u64, mpsc::Sender<Result<Bytes, String>>>>,
     last_wanted: AtomicU64,
@@ -175,10 +174,6 @@ impl Blobs for Parent {
         self.wanted.lock().unwrap().insert(number, sender);
         let _ = self.outbox.send(ToNode::WantBlob(number, name.into()));
         pulse::excused(|| blob.recv()).map_err(|_| "the node has gone")?
-    }
-
-    fn readers(&self) -> usize {
-        self.threads
     }
 }
 

@@ -13,4 +13,4 @@ pub use publication::Publication;
 pub use reason::shortened;
 pub(crate) use reason::with_short_reason;
 pub use requests::*;
-pub use share::{Claim, Priority};
+pub use share::{Claim, Priority, Uploader};

@@ -27,6 +27,17 @@ pub struct Claim {
     pub priority: Priority,
 }
 
+/// The user whose share of the room for uploads a blob counts against. The default is nobody that is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Uploader(u64);
+
+impl Uploader {
+    /// The user of this name.
+    pub fn named(user: &str) -> Uploader {
+        Uploader(crate::codec::hash64(&[user.as_bytes()]))
+    }
+}
+
 impl fmt::Display for Priority {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(["low", "normal", "high"][*self as usize])

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users};
+use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Uploader, Users};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
 use crate::job::ledger::{DecisionBody, Delta, Version};
@@ -87,7 +87,7 @@ pub enum Message {
     Repayment(Repayment),
 
     /// Keep this blob, and say so once it is on disk.
-    KeepBlob(BlobId, Bytes),
+    KeepBlob(BlobId, Bytes, Uploader),
     /// Keep this blob for another hour, and say so if it can be read.
     RenewBlob(BlobId),
     KeptBlob(BlobId),
@@ -96,7 +96,7 @@ pub enum Message {
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
     NoRoomForBlob(BlobId, u64),
     /// You should have these blobs.
-    OfferBlobs(Vec<BlobId>),
+    OfferBlobs(Vec<(BlobId, Uploader)>),
     WantBlob(BlobId),
     Blob(BlobId, Option<Bytes>),
 }
@@ -429,7 +429,7 @@ impl Message {
             Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
             Message::CopyResults(run, _) => Subject::CopyResults(*run),
             Message::Result(of, _) => Subject::Result(*of),
-            Message::KeepBlob(id, _) => Subject::KeepBlob(*id),
+            Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
             _ => Subject::Other,
         }

@@ -51,7 +51,7 @@ pub async fn relieve_when_full(etcd: Arc<Etcd>) {
         sleep(Duration::from_millis(random() % STAGGER_MILLISECONDS)).await;
         let members = etcd.members();
         for member in &members {
-            match timeout(REMEDY_LIMIT, relieve(member, &members)).await {
+            match timeout(REMEDY_LIMIT, relieve(member, &members, !etcd.is_foreign())).await {
                 Ok(Ok(())) => break,
                 Ok(Err(error)) => tracing::warn!(%error, "etcd is full, and no room could be made"),
                 Err(_) => tracing::warn!("etcd is full, and no room could be made in time"),
@@ -60,14 +60,17 @@ pub async fn relieve_when_full(etcd: Arc<Etcd>) {
     }
 }
 
-/// Drops old revisions, has each member give their pages back, and clears the alarms. No key is touched.
-async fn relieve(through: &Gateway, members: &[Gateway]) -> Result<(), CallError> {
+/// Has each member give its free pages back, and clears the alarms. No key is touched. Old revisions are dropped only
+/// if etcd `is_ours`, since those of other tenants would go with them.
+async fn relieve(through: &Gateway, members: &[Gateway], is_ours: bool) -> Result<(), CallError> {
     let alarmed = timeout(CALL_LIMIT, through.members_without_space()).await.map_err(|why| through.unknown(why))??;
     if alarmed.is_empty() {
         return Ok(());
     }
-    tracing::warn!("etcd is full; compacting and defragmenting it");
-    through.compact().await?;
+    tracing::warn!("etcd is full; making room");
+    if is_ours {
+        through.compact().await?;
+    }
     for member in members {
         // One that is down raises the alarm again when it is back, if it has to.
         if matches!(timeout(CALL_LIMIT, member.status()).await, Ok(Ok(_))) {

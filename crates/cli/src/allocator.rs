@@ -34,6 +34,8 @@ static HAS_ROOM_FOR_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 /// or far worse, so under a wide limit that lasts only while the process is near it.
 pub fn keep_within(memory_bytes: u64) {
     if memory_bytes < TIGHT_BYTES {
+        // Every thread would hold a few huge pages, however little it has in them.
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
         return stop_keeping();
     }
     // Otherwise a raster's block, which is often over 32 MiB, would be given back and faulted in again each time.

@@ -7,6 +7,9 @@ use serde_json::{Value, json};
 
 use crate::{About, Task};
 
+/// One process also writes its result. The workspace is free by then, and half of it is counted on for that.
+const WRITING_BYTES: u64 = 20 << 20;
+
 pub(crate) struct Sourced {
     pub program: Box<dyn Program>,
     /// `None` if the solver's are the user's. Reports go back into the user's units before they are saved, so that no
@@ -94,14 +97,15 @@ impl seamline_model::Wrapper for Sourced {
 
     fn needs(&self) -> Needs {
         let needs = self.program.needs();
-        // A node of a cluster opens the model itself, and again in the child that runs its tiles.
-        let processes = if seamline_io::access::memory_bytes().is_some() { 2 } else { 1 };
-        let open_bytes = needs.open_bytes.saturating_add((self.held_bytes + self.admitted.bytes()) * processes);
-        Needs {
-            workspace_bytes: needs.workspace_bytes + self.reading_bytes,
-            open_bytes,
-            cache_bytes: self.cache_bytes,
-            ..needs
-        }
+        let workspace_bytes = needs.workspace_bytes + self.reading_bytes;
+        let model_bytes = self.held_bytes + self.admitted.bytes();
+        let beside_solver = if seamline_io::access::memory_bytes().is_some() {
+            // A node of a cluster opens the model itself, and again in the child that runs its tiles.
+            2 * model_bytes
+        } else {
+            model_bytes + WRITING_BYTES.saturating_sub(workspace_bytes / 2)
+        };
+        let open_bytes = needs.open_bytes.saturating_add(beside_solver);
+        Needs { workspace_bytes, open_bytes, cache_bytes: self.cache_bytes, ..needs }
     }
 }

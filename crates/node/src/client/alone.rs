@@ -13,9 +13,8 @@ use crate::disk::{Disk, Neighbours, replace_file};
 use crate::driver::{Driver, Surroundings};
 use crate::machine;
 
-/// What the process needs besides its job: 28 MiB of code, and the labels on their way to a file. Each thread adds its
-/// stack and its part of the allocator.
-const OWN_MEMORY_BYTES: u64 = 44 << 20;
+/// What the process needs besides its job: its code, and for each thread a stack and a part of the allocator.
+const OWN_MEMORY_BYTES: u64 = 28 << 20;
 const THREAD_MEMORY_BYTES: u64 = 256 << 10;
 
 /// What is kept of tiles in memory for each thread, unless the user names an amount. To spill a tile costs far less than

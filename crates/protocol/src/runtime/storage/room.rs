@@ -66,7 +66,8 @@ impl Storage {
         let taken = |job: JobId| self.job_bytes.get(&job).copied().unwrap_or(0);
         let estimate = self.estimates.get(&job).copied().unwrap_or(0);
         let total = taken(job) + wanted;
-        if total.max(estimate) <= cx.config.profile.disk / SMALL_JOB_PART {
+        let disk = cx.config.profile.disk;
+        if estimate <= disk / SMALL_JOB_PART && total <= disk / 32 {
             return self.room(cx, 3);
         }
         if total <= estimate || estimate == 0 {

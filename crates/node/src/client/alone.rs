@@ -126,6 +126,4 @@ impl Surroundings for Solitude {
     }
 
     fn met(&mut self, _: ClusterIdentity) {}
-
-    fn superseded(&mut self, _: ClusterIdentity) {}
 }

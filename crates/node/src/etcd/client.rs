@@ -47,9 +47,10 @@ impl Client {
         std::mem::take(&mut self.damaged.lock().unwrap())
     }
 
-    /// The member at a URL.
-    pub fn member(&self, url: &str) -> Gateway {
-        Gateway::new(&self.http, url)
+    /// The members at `urls`, beginning with the one that is in use.
+    pub fn members(&self, urls: &[String]) -> Vec<Gateway> {
+        let first = self.current_member.load(Relaxed);
+        (first..first + urls.len()).map(|turn| Gateway::new(&self.http, &urls[turn % urls.len()])).collect()
     }
 
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
@@ -58,7 +59,7 @@ impl Client {
         let limit = if matches!(op, EtcdOp::ReadIf { .. }) { PAGE_LIMIT } else { CALL_LIMIT };
         let first = self.current_member.load(Relaxed);
         for turn in first..first + urls.len() {
-            let member = self.member(&urls[turn % urls.len()]);
+            let member = Gateway::new(&self.http, &urls[turn % urls.len()]);
             match self.wait_for(&member, limit, member.apply(&self.prefix, op)).await {
                 Ok((reply, term)) => {
                     self.term.store(term, Relaxed);

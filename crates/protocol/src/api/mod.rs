@@ -6,6 +6,7 @@ mod publication;
 mod reason;
 mod requests;
 mod share;
+mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
@@ -14,3 +15,4 @@ pub use reason::shortened;
 pub(crate) use reason::with_short_reason;
 pub use requests::*;
 pub use share::{Claim, Priority, Uploader};
+pub use users::{Users, UsersVersion};

@@ -144,7 +144,7 @@ impl Committer {
         let leadership = encode(&self.leadership);
         let mut put = vec![(LEADER_KEY.to_owned(), leadership.clone())];
         put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
-        let mut bytes = users.as_ref().map_or(0, |users| users.table.len());
+        let mut bytes = users.as_ref().map_or(0, encoded_len);
         bytes += reports.iter().map(|(_, report)| report.len()).sum::<usize>();
         put.extend(reports);
         let changes = Changes { deltas: Vec::new(), users };

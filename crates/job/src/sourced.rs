@@ -1,10 +1,14 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
+use seamline_io::memory::Admitted;
 use seamline_model::{Decision, InputError, Needs, Program, Round, Step, Turn};
 use seamline_raster::cache::{self, Visit};
 use serde_json::{Value, json};
 
 use crate::{About, Task};
+
+/// One process also writes its result. The workspace is free by then, and half of it is counted on for that.
+const WRITING_BYTES: u64 = 20 << 20;
 
 pub(crate) struct Sourced {
     pub program: Box<dyn Program>,
@@ -15,6 +19,10 @@ pub(crate) struct Sourced {
     pub reading_bytes: u64,
     /// What a node could use besides, for decoded blocks.
     pub cache_bytes: u64,
+    /// The memory of a model that is held whole.
+    pub held_bytes: u64,
+    /// That of the headers and the lists of files which the model keeps.
+    pub admitted: Admitted,
 }
 
 /// How the solver's numbers differ from those of a grid with fractions.
@@ -89,6 +97,15 @@ impl seamline_model::Wrapper for Sourced {
 
     fn needs(&self) -> Needs {
         let needs = self.program.needs();
-        Needs { workspace_bytes: needs.workspace_bytes + self.reading_bytes, cache_bytes: self.cache_bytes, ..needs }
+        let workspace_bytes = needs.workspace_bytes + self.reading_bytes;
+        let model_bytes = self.held_bytes + self.admitted.bytes();
+        let beside_solver = if seamline_io::access::memory_bytes().is_some() {
+            // A node of a cluster opens the model itself, and again in the child that runs its tiles.
+            2 * model_bytes
+        } else {
+            model_bytes + WRITING_BYTES.saturating_sub(workspace_bytes / 2)
+        };
+        let open_bytes = needs.open_bytes.saturating_add(beside_solver);
+        Needs { workspace_bytes, open_bytes, cache_bytes: self.cache_bytes, ..needs }
     }
 }

@@ -12,10 +12,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
 
 use crate::activity::Observer;
-use crate::api::JobView;
-use crate::disk::{Disk, capacity_bytes, forget_handing_over, note_handed_over, replace_file};
+use crate::disk::{Disk, Neighbours, capacity_bytes, forget_handing_over, note_handed_over};
 use crate::driver::{Driver, Surroundings};
-use crate::etcd::{Etcd, EtcdConfig};
+use crate::etcd::{Etcd, EtcdConfig, VOTERS_MAX};
 use crate::net::{self, Links, Traffic};
 use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry, User};
@@ -23,6 +22,10 @@ use crate::{NodeConfig, expiry, http, machine, publisher};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
+
+/// What its child needs besides the tiles' workspaces: its own heaps, and the turns that cross the pipe. A small node
+/// has small tiles, and sets a tenth of its memory aside.
+const CHILD_MEMORY_BYTES_MAX: u64 = 16 << 20;
 
 /// When a leader changes, every node connects to the new one at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -50,16 +53,16 @@ impl Node {
         let disk = Disk::durable(&config.data).map_err(unusable)?;
         forget_handing_over(&config.data).map_err(unusable)?;
         let data = config.data.clone();
-        let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(unusable)?;
+        let nodes = config.nodes_on_disk.get();
+        let voters = if matches!(etcd, EtcdConfig::Ours { .. }) { nodes.min(VOTERS_MAX as u64) } else { 0 };
+        let neighbours = Neighbours { nodes, voters };
+        let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(neighbours), Ok).map_err(unusable)?;
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
         let host = config.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
         let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
         let no_thread = |error| format!("cannot start a thread: {error}");
         let etcd_thread = EtcdThread::start().map_err(no_thread)?;
         let etcd = Arc::new(Etcd::open(&config, etcd, &identity, etcd_thread.runtime.clone()).map_err(unusable)?);
-        if let Ok(report) = std::fs::read_to_string(etcd.last_report()) {
-            return Err(report);
-        }
         let operator_token = credentials.operator_token();
 
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;
@@ -79,7 +82,7 @@ impl Node {
         let mut tasks = JoinSet::new();
         etcd.start(&driver, &mut tasks);
         if config.disk_bytes.is_none() {
-            tasks.spawn(notice_freed_disk(files, disk_bytes, driver.clone()));
+            tasks.spawn(notice_freed_disk(files, neighbours, disk_bytes, driver.clone()));
         }
         let quotas = Arc::new(Quotas::new(config.memory_bytes, config.threads));
         let asked_to_drain = Arc::new(Notify::new());
@@ -121,34 +124,6 @@ impl Node {
             .map_err(|error| format!("the node has left, but cannot note that in {data}: {error}"))
     }
 
-    /// Waits until the cluster turns out to have been recovered without this node, which must then stop. Gives a report
-    /// of what the node had seen confirmed, and leaves it on the disk, where it keeps the node from starting again.
-    pub async fn superseded(&self) -> String {
-        let successor = self.etcd.superseded().await;
-        while self.driver.look(|node| node.has_started()).await == Some(false) {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        let mut report = String::new();
-        for status in self.driver.look(|node| node.confirmed()).await.unwrap_or_default() {
-            let job = JobView::from(status);
-            let state = serde_json::json!(job.state);
-            let state = state.as_str().unwrap_or_default();
-            report +=
-                &format!("\n  job {} of {}: {state}, round {}, {}", job.job, job.user, job.saved_round, job.model);
-        }
-        let file = self.etcd.last_report();
-        let report = format!(
-            "this node must stop. These are the jobs that it had seen confirmed:{report}\n\
-             The cluster was recovered without this node, as {successor}. Its disk is kept, and {} lists what it had \
-             confirmed. To let it join again, start it on an empty folder",
-            file.display()
-        );
-        if let Err(error) = replace_file(&file, &report) {
-            tracing::warn!(%error, "cannot write {}", file.display());
-        }
-        report
-    }
-
     /// The cluster, as this node last heard of it.
     pub async fn membership(&self) -> Membership {
         self.driver.membership().await
@@ -163,11 +138,11 @@ impl Drop for Node {
 
 /// A node that started on a full disk must not count on so little for life. To tell the leader takes a new session, so
 /// only a clear gain is passed on.
-async fn notice_freed_disk(files: PathBuf, mut bytes: u64, driver: Driver) {
+async fn notice_freed_disk(files: PathBuf, neighbours: Neighbours, mut bytes: u64, driver: Driver) {
     loop {
         tokio::time::sleep(MEASURE_DISK_EVERY).await;
         let files = files.clone();
-        if let Ok(Ok(now)) = tokio::task::spawn_blocking(move || capacity_bytes(&files)).await
+        if let Ok(Ok(now)) = tokio::task::spawn_blocking(move || capacity_bytes(&files, neighbours)).await
             && now > bytes + bytes / 4
         {
             bytes = now;
@@ -184,13 +159,14 @@ fn listen(config: &NodeConfig) -> std::io::Result<tokio::net::TcpListener> {
 }
 
 fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
+    let child_bytes = (config.memory_bytes / 10).min(CHILD_MEMORY_BYTES_MAX);
     let profile = Profile {
         name: config.name.clone(),
         machine: config.machine.clone(),
         address: config.address.as_str().into(),
         engine: seamline_job::engine().into(),
         threads: config.threads.max(1) as u32,
-        memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES),
+        memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES + child_bytes),
         disk: disk_bytes,
     };
     Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random())
@@ -234,9 +210,5 @@ impl Surroundings for Cluster {
     fn met(&mut self, identity: ClusterIdentity) {
         let etcd = self.etcd.clone();
         self.runtime.spawn(async move { etcd.meet(&identity).await });
-    }
-
-    fn superseded(&mut self, identity: ClusterIdentity) {
-        self.etcd.supersede(identity);
     }
 }

@@ -17,13 +17,12 @@ pub(super) enum ToChild {
     /// The first message. Only the child that all jobs share keeps decoded input.
     Settings {
         fence: Option<Fence>,
-        threads: usize,
         niceness: u8,
         is_shared: bool,
     },
     /// A subject's number and its spec, before its first call.
     Admit(u64, Bytes),
-    /// That subject will make no more calls.
+    /// That subject's input is to be closed. It is admitted again before any further call.
     Dismiss(u64),
     Call {
         number: u64,

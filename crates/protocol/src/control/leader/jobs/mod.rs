@@ -17,6 +17,7 @@ pub use copies::Copies;
 pub use job::{Hold, Job};
 use seamline_model::Round;
 
+use super::budget::Budget;
 use super::nodes::Nodes;
 use crate::api::{JobId, JobState, Users};
 use crate::job::ledger::{Delta, Ledger, Version};
@@ -37,6 +38,8 @@ pub struct Jobs {
     /// The users as they are committed, and as they are to be.
     pub users: Users,
     pub drafted_users: Users,
+    /// As of the last [count](Jobs::recount).
+    pub budget: Budget,
 }
 
 impl Index<JobId> for Jobs {
@@ -63,6 +66,11 @@ impl Jobs {
 
     pub fn copies(&self, run: RunId) -> Option<&Copies> {
         self.copies.get(&run)
+    }
+
+    /// Brings the budget up to date with the drafts.
+    pub fn recount(&mut self, cx: &Context, nodes: &Nodes) {
+        self.budget = Budget::count(cx, nodes, self.jobs.values().map(|job| &job.draft));
     }
 
     /// Has a job advanced, and its draft committed.
@@ -124,7 +132,7 @@ impl Jobs {
     /// Whether etcd has every draft.
     pub fn is_committed(&mut self) -> bool {
         self.to_commit.retain(|id| !self.jobs[id].is_committed());
-        self.to_commit.is_empty() && self.users.version == self.drafted_users.version
+        self.to_commit.is_empty() && self.users.version() == self.drafted_users.version()
     }
 
     /// The jobs whose drafts etcd may lack.
@@ -133,7 +141,7 @@ impl Jobs {
     }
 
     pub fn uncommitted_users(&self) -> Option<Users> {
-        (self.drafted_users.version > self.users.version).then(|| self.drafted_users.clone())
+        (self.drafted_users.version() != self.users.version()).then(|| self.drafted_users.clone())
     }
 
     /// Etcd has committed some parts of a ledger.

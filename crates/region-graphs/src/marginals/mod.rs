@@ -238,7 +238,7 @@ impl Algorithm for Marginals {
 
     fn needs(&self) -> Needs {
         let (header, needs) = (self.graph.header(), self.needs_for_messages());
-        let search_bytes = header.hard_span.map_or(0, |_| feasibility::districts(&*self.graph).workspace_bytes(header));
+        let search_bytes = header.hard_span.map_or(0, |_| feasibility::districts(&*self.graph).bytes(header));
         Needs { workspace_bytes: needs.workspace_bytes.max(header.piece_bytes() + 2 * search_bytes), ..needs }
     }
 

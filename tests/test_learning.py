@@ -186,12 +186,22 @@ def test_a_warm_start_that_never_saw_a_class_is_set_aside(small, folder, trained
     assert warm.done["weights_digest"] == trained.done["weights_digest"]
 
 
-def test_divergence_stops_the_job_and_writes_nothing(folder, trained, tmp_path):
+def test_wild_weights_to_start_from_are_set_aside(folder, trained, tmp_path):
     weights = json.loads((folder / "weights.json").read_text())
     weights["classes"][0]["bias"] = 1e30
     (tmp_path / "wild.json").write_text(json.dumps(weights))
-    process = jobs.run("learn", folder / "train", "--labels", LABELS, "--weights", tmp_path / "wild.json", "-o", tmp_path / "w.json")
-    assert (process.returncode, "diverged" in process.stderr, (tmp_path / "w.json").exists()) == (1, True, False)
+    assert jobs.learn(folder / "train", "--labels", LABELS, "--weights", tmp_path / "wild.json").done["digest"] == trained.done["digest"]
+
+
+def test_divergence_stops_the_job_and_writes_nothing(tmp_path):
+    """Two annotations cannot pay for what the prior charges for the strongest regions that a weights file may have."""
+    (tmp_path / "graph.json").write_text('{"version": 1, "chunks": 1}')
+    np.savez(tmp_path / "chunk-0.npz", scores=np.zeros((2, 2)), features=np.eye(2), annotations=[0, 1], pairs_scopes=[[0, 1]], pairs_cost=1.0)
+    weights = json.loads(jobs.learn(tmp_path, "--labels", 2, "--max-rounds", 1).labels.tobytes())
+    weights["terms"][0]["weight"] = 1e30
+    (tmp_path / "wild.json").write_text(json.dumps(weights))
+    process = jobs.run("learn", tmp_path, "--labels", 2, "--weights", tmp_path / "wild.json", "-o", tmp_path / "w.json")
+    assert (process.returncode, "diverged" in process.stderr, (tmp_path / "w.json").exists()) == (1, True, False), process.stderr
 
 
 def test_the_job_says_when_a_limit_has_set_the_edges(folder, trained, tmp_path):

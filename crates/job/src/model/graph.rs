@@ -98,7 +98,7 @@ impl GraphModel {
             "variables": source.header.variables,
             "tiles": source.header.tiles,
             "class_variables": plan.class_variables,
-            "warm_start": warm.as_ref().map(GraphWeights::digest),
+            "warm_start": warm.filter(|_| plan.is_warm()).as_ref().map(GraphWeights::digest),
         });
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
         Ok(GraphModel { source, role: Role::Annotated(survey) })

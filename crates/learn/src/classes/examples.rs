@@ -17,6 +17,7 @@ pub const FOLDS: usize = 3;
 
 /// The examples come in *runs*: some pixels in a row, or some connected variables, that have one annotation. Neighbours
 /// change their labels together, so it is the sum over a run that a smoothed labeling responds to.
+#[derive(Clone)]
 pub struct Examples {
     /// The number of features.
     pub width: usize,

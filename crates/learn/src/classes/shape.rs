@@ -14,7 +14,7 @@ use seamline_model::Isa;
 use serde::{Deserialize, Serialize};
 
 use super::discriminant::Moments;
-use super::{Examples, Linear};
+use super::{Examples, Linear, Spread};
 use crate::matrix::{add_scaled, dot, eigen, narrow, wide};
 use crate::training::{Diagonal, Metric, Parameter};
 
@@ -52,20 +52,31 @@ impl LossShape {
     }
 
     /// The *lead* says how far a class's score is above the average class's, at the mean of its own features, for the
-    /// average class. It is linear in the weights, and this gives its coefficients.
-    pub fn lead(&self, classes: &[Linear]) -> Vec<f64> {
-        let point =
-            |(class, mean): (&Linear, &Vec<f32>)| (!class.is_absent()).then(|| [wide(mean), vec![1.0]].concat());
-        let points: Vec<Option<Vec<f64>>> = classes.iter().zip(&self.means).map(point).collect();
-        let share = 1.0 / points.iter().flatten().count() as f64;
-        let mut centre = vec![0.0; self.features() + 1];
-        points.iter().flatten().for_each(|point| add_scaled(&mut centre, share, point));
-        let mut coefficients = Vec::new();
-        for point in &points {
-            let point = point.as_ref().unwrap_or(&centre);
-            coefficients.extend(point.iter().zip(&centre).map(|(entry, centre)| share * (entry - centre)));
-        }
-        coefficients
+    /// average class.
+    pub fn lead(&self, classes: &[Linear]) -> f64 {
+        let average = Linear::mean(classes);
+        let lead = |(class, mean): (&Linear, Vec<f64>)| dot(&class.wide(), &mean) - dot(&average, &mean);
+        let leads: Vec<f64> = self.present(classes).map(lead).collect();
+        leads.iter().sum::<f64>() / leads.len() as f64
+    }
+
+    /// The spread of weights for these classes, over runs of which each class has as many.
+    pub fn spread(&self, classes: &[Linear]) -> Spread {
+        let times = |factor: f64, vector: Vec<f64>| vector.iter().map(|entry| factor * entry).collect();
+        let share = 1.0 / self.present(classes).count() as f64;
+        let between = self.present(classes).map(|(_, mean)| times(share.sqrt(), mean));
+        let within = self
+            .axes
+            .iter()
+            .map(|(value, axis)| times((f64::from(*value) / self.run()).sqrt(), [wide(axis), vec![0.0]].concat()));
+        let is_present = classes.iter().map(|class| !class.is_absent()).collect();
+        Spread { moments: between.chain(within).collect(), is_present }
+    }
+
+    /// The classes that are not absent, each with its mean features and the constant one.
+    fn present<'a>(&'a self, classes: &'a [Linear]) -> impl Iterator<Item = (&'a Linear, Vec<f64>)> {
+        let present = classes.iter().zip(&self.means).filter(|(class, _)| !class.is_absent());
+        present.map(|(class, mean)| (class, [wide(mean), vec![1.0]].concat()))
     }
 
     fn features(&self) -> usize {

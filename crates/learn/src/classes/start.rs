@@ -32,6 +32,8 @@ const ENOUGH_EXAMPLES: usize = 4;
 const PLENTY_OF_EXAMPLES: usize = 16;
 /// The errors of the other kind count so many times.
 const HANDICAP: f64 = 1.1;
+/// Puts the discriminants' shrinkages on the range of the perceptrons' decays.
+const DECAY_PER_SHRINKAGE: f64 = 1e-2;
 /// Calibration expects this share of the annotations to be arbitrary.
 const OUTLIERS: f64 = 0.1;
 
@@ -109,6 +111,15 @@ impl Start {
 }
 
 impl Choice {
+    /// The weight decay on the mean loss that goes with the classifier. Training keeps to it, or it would go on to learn
+    /// by heart what cross-validation kept the classifier from.
+    pub fn decay(&self) -> f64 {
+        match self.classifier {
+            Classifier::Discriminant { shrinkage } => DECAY_PER_SHRINKAGE * shrinkage,
+            Classifier::Perceptron { decay, .. } => decay,
+        }
+    }
+
     /// The part of its errors on new data that the classifier also makes on its own sample. Near 0, it knows the sample
     /// by heart.
     pub fn generalisation(&self) -> f64 {

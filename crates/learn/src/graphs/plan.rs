@@ -19,7 +19,7 @@ const ENTRIES_MAX: u64 = 1 << 22;
 /// The features and terms to learn weights for, the shape of the loss, and how much is annotated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphPlan {
-    /// The weights of a warm start, or else weights that only give the model's form.
+    /// The model's form, with the weights that its terms start from. In a warm start so do its classes.
     pub(super) form: GraphWeights,
     is_warm: bool,
     /// The classifier of single variables that the prior is centred on.
@@ -42,7 +42,8 @@ struct Census {
 }
 
 impl GraphPlan {
-    /// Reads every piece, one at a time. With `warm` weights, training starts from those and keeps their terms.
+    /// Reads every piece, one at a time. `warm` weights decide only where training starts, and are set aside if the
+    /// annotations contradict them. The features, the terms and the prior are always those of a fresh start.
     pub fn survey(
         graph: &dyn Graph,
         config: &LearnConfig,
@@ -71,21 +72,33 @@ impl GraphPlan {
                 "{name} has no annotated variable; give its chunks `annotations`"
             )));
         }
-        let form = match warm {
-            Some(warm) => {
-                warm.check(name, &Header { labels_max: labels as u32, ..header.clone() }).map(|()| warm.clone())?
-            }
-            None => GraphWeights {
-                standardise: sample.standardise(),
-                classes: vec![Linear { bias: 0.0, weights: vec![0.0; width] }; labels],
-                region_features: header.region_features,
-                terms: Kind::ALL.into_iter().zip(kinds).flat_map(|(kind, census)| census.terms(kind, header)).collect(),
-            },
+        let mut form = GraphWeights {
+            standardise: sample.standardise(),
+            classes: vec![Linear { bias: 0.0, weights: vec![0.0; width] }; labels],
+            region_features: header.region_features,
+            terms: Kind::ALL.into_iter().zip(kinds).flat_map(|(kind, census)| census.terms(kind, header)).collect(),
         };
-        let examples = sample.into_examples(&form.standardise);
+        let examples = sample.examples(&form.standardise);
         let centres = Start::choose(&examples, &AllowedClasses::new(labels, &[]), false, isa).classes;
+        let mut is_warm = false;
+        if let Some(warm) = warm {
+            warm.check(name, &Header { labels_max: labels as u32, ..header.clone() })?;
+            let theirs = sample.examples(&warm.standardise);
+            if let Some(classes) = classes::carried_over(&warm.classes, &theirs, &centres, &examples, isa) {
+                is_warm = true;
+                form.classes = classes;
+                for term in &mut form.terms {
+                    term.weight = warm.terms.iter().find(|old| old.is_like(term)).unwrap_or(term).weight;
+                }
+            }
+        }
         let shape = LossShape::of(&examples, labels, isa);
-        Ok(GraphPlan { form, is_warm: warm.is_some(), centres, shape, class_variables, cut_regions })
+        Ok(GraphPlan { form, is_warm, centres, shape, class_variables, cut_regions })
+    }
+
+    /// Whether training starts from the weights that were given.
+    pub fn is_warm(&self) -> bool {
+        self.is_warm
     }
 
     /// The weights in the first tile's output, or `None` if that is not what it holds.
@@ -124,7 +137,7 @@ impl GraphPlan {
     /// The start, the prior and the limits of each weight.
     pub(super) fn parameters(&self, config: &LearnConfig) -> Vec<Parameter> {
         let warm = self.is_warm.then_some(&self.form.classes[..]);
-        let mut parameters = classes::parameters(&self.centres, warm, &self.shape, config);
+        let mut parameters = classes::parameters(&self.centres, warm, &self.shape, 0.0, config);
         for term in &self.form.terms {
             let start = term.weight.min(TERM_MAX);
             parameters.push(Parameter { start, centre: 0.0, ridge: 1.0, limits: (0.0, TERM_MAX) });

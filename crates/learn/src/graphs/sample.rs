@@ -61,11 +61,12 @@ impl Sample {
     }
 
     /// The examples, with their features standardised.
-    pub fn into_examples(mut self, standardise: &[[f32; 2]]) -> Examples {
-        for (value, [offset, scale]) in self.examples.values.iter_mut().zip(standardise.iter().cycle()) {
+    pub fn examples(&self, standardise: &[[f32; 2]]) -> Examples {
+        let mut examples = self.examples.clone();
+        for (value, [offset, scale]) in examples.values.iter_mut().zip(standardise.iter().cycle()) {
             *value = (*value - offset) * scale;
         }
-        self.examples
+        examples
     }
 }
 

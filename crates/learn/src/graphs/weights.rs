@@ -70,6 +70,12 @@ impl Kind {
 }
 
 impl Term {
+    /// Whether the two differ only in their weights and in the data that they were fitted to.
+    pub(super) fn is_like(&self, other: &Term) -> bool {
+        let role = |term: &Term| (term.kind, term.ramp.map(|ramp| (ramp.feature, ramp.from < ramp.to)));
+        role(self) == role(other)
+    }
+
     /// What its weight is multiplied by, for a region of its kind with these features.
     pub(super) fn factor(&self, features: &[f32]) -> f64 {
         let along = |Ramp { feature, from, to }| ((features[feature as usize] - from) / (to - from)).clamp(0.0, 1.0);

@@ -64,7 +64,14 @@ impl Parameter {
         Parameter { start: value, centre: value, ridge: 1.0, limits: (value, value) }
     }
 
-    fn is_fixed(&self) -> bool {
+    /// What the prior charges for a value.
+    pub fn prior(&self, weight: f32) -> f64 {
+        let distance = f64::from(weight) - f64::from(self.centre);
+        f64::from(self.ridge) * distance * distance / 2.0
+    }
+
+    /// Whether it stays as it is.
+    pub fn is_fixed(&self) -> bool {
         self.limits.0 == self.limits.1
     }
 }

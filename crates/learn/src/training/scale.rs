@@ -4,10 +4,10 @@
 //! left alone they would grow without end. Tiles therefore get `theta = w / size(w)`, where
 //!
 //! ```text
-//! size(w) = lead(w) / lead_max  +  (sum of the edges' weights) / strength_max
+//! size(w) = spread(w) / spread_max  +  (sum of the edges' weights) / strength_max
 //! ```
 //!
-//! and the lead measures how far apart the classes' scores are. No edge can then cost more than `strength_max`, which is
+//! and the [`Spread`] measures how far apart the classes' scores are. No edge can then cost more than `strength_max`, which is
 //! as much as inference has the range for. And yet nothing limits the *ratio* of edges to scores, which is all that a
 //! labeling depends on: to get stronger edges, the model makes its scores weaker.
 //!
@@ -16,13 +16,14 @@
 use std::ops::Range;
 
 use super::Parameter;
+use crate::classes::Spread;
 
 /// The least that the scores count for. It matters only if they tell no classes apart.
 const SCORES_MIN: f64 = 1e-3;
 
 pub struct Scale {
-    /// The coefficients of `lead / lead_max`, or `None` for the likelihood.
-    pub scores: Option<Vec<f64>>,
+    /// `spread / spread_max`, or `None` for the likelihood.
+    pub scores: Option<Spread>,
     /// Where the edges' weights are. Those that follow them are not in nats, and stay as they are.
     pub strengths: Range<usize>,
     pub strength_max: f64,
@@ -32,15 +33,9 @@ impl Scale {
     /// Leaves all weights as they are.
     pub const NONE: Scale = Scale { scores: None, strengths: 0..0, strength_max: 1.0 };
 
-    /// The scores' part of the size.
-    pub fn of_scores(&self, weights: &[f32]) -> f64 {
-        let Some(scores) = &self.scores else { return 1.0 };
-        scores.iter().zip(weights).map(|(lead, &weight)| lead * f64::from(weight)).sum::<f64>().max(SCORES_MIN)
-    }
-
     pub fn size(&self, weights: &[f32]) -> f64 {
-        match self.scores {
-            Some(_) => self.of_scores(weights) + self.of_edges(weights),
+        match &self.scores {
+            Some(spread) => spread.of(weights).max(SCORES_MIN) + self.of_edges(weights),
             None => self.of_edges(weights).max(1.0),
         }
     }
@@ -69,8 +64,9 @@ impl Scale {
         let gradient = &mut gradient[..self.strengths.end];
         let moving = gradient.iter().zip(weights).zip(parameters).filter(|(_, parameter)| !parameter.is_fixed());
         let outward = moving.map(|((slope, &weight), _)| slope * f64::from(weight)).sum::<f64>() / size;
+        let of_scores = self.scores.as_ref().map(|spread| spread.gradient(weights));
         for (at, slope) in gradient.iter_mut().enumerate() {
-            let growth = match &self.scores {
+            let growth = match &of_scores {
                 _ if self.strengths.contains(&at) => 1.0 / self.strength_max,
                 Some(scores) => scores[at],
                 None => 0.0,

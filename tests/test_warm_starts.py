@@ -1,0 +1,110 @@
+"""A warm start may change how soon a job ends, but not what it minimises, nor how good its weights are."""
+import json
+
+import numpy as np
+import pytest
+
+import annotated
+import jobs
+from annotated import write
+from test_graphs import annotated_map
+from test_graphs import write as write_graph
+
+
+def learn(scenes, weights, *options):
+    """The job's rounds, and its last report."""
+    events = jobs.events_of(jobs.succeed("learn", scenes, "-o", weights, "--json", "--threads", 2, *options))
+    return [event for event in events if event["event"] == "round"], events[-1]
+
+
+def accuracy(done):
+    return done["validation"]["accuracy"]
+
+
+def mostly_another(annotations):
+    drawn = np.where(annotations == 1, 0, annotations).astype(annotations.dtype)
+    drawn.flat[:16] = 1
+    return drawn
+
+
+FAULTS = {
+    "a class was mostly drawn as another": lambda features, annotations: (features, mostly_another(annotations)),
+    "two classes were swapped": lambda features, annotations: (features, np.where(annotations < 2, 1 - annotations, annotations)),
+    "the features had other units": lambda features, annotations: (features * np.float32(1e-4), annotations),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_warm_start_learns_from_corrected_scenes(fault, tmp_path):
+    """N3."""
+    labels, train, test = annotated.synthetic(seed=0, labels=3, bands=3, size=48, noise=0.5, wrong=0)
+    learn(write([FAULTS[fault](*scene) for scene in train[:4]], tmp_path / "earlier"), tmp_path / "earlier.json", "--labels", labels)
+    job = write(train[:4], tmp_path / "train"), tmp_path / "w.json", "--labels", labels, "--validate", write(test, tmp_path / "test")
+    (_, fresh), (_, warm) = learn(*job), learn(*job, "--weights", tmp_path / "earlier.json")
+    assert accuracy(warm) > accuracy(fresh) - 0.02
+
+
+@pytest.mark.parametrize("objective", ["likelihood", "errors"])
+@pytest.mark.parametrize("fault", [*FAULTS, None])
+def test_a_warm_start_learns_from_corrected_graphs(fault, objective, tmp_path):
+    """N3. Without a fault, the earlier weights must be of use."""
+    (chunk,) = annotated_map(tmp_path / "train", 1, 1600)
+    annotated_map(tmp_path / "test", 2, 1600)
+    if fault:
+        chunk["features"], chunk["annotations"] = FAULTS[fault](chunk["features"], chunk["annotations"])
+    options = "--labels", 5, "--objective", objective, "--max-rounds", 40
+    learn(write_graph(tmp_path / "earlier", chunk), tmp_path / "earlier.json", *options)
+    options += "--validate", tmp_path / "test"
+    fresh_rounds, fresh = learn(tmp_path / "train", tmp_path / "fresh.json", *options)
+    warm_rounds, warm = learn(tmp_path / "train", tmp_path / "warm.json", *options, "--weights", tmp_path / "earlier.json")
+    assert accuracy(warm) > accuracy(fresh) - 0.02 and warm["objective"] < fresh["objective"] + 0.01
+    assert len({str(json.loads((tmp_path / name).read_text())["standardise"]) for name in ("fresh.json", "warm.json")}) == 1
+    assert fault or warm_rounds[4]["objective"] < fresh_rounds[4]["objective"]
+
+
+@pytest.fixture
+def crops(test_data, tmp_path):
+    """The words of a job on a real network's logits, for which hidden units are chosen."""
+    labels, scenes, _ = annotated.dubai_network()
+    train = write([[array[300:364, 300:364] for array in scene] for scene in scenes], tmp_path / "train")
+    held_out = write([[array[100:260, 100:260] for array in scene] for scene in scenes], tmp_path / "held-out")
+    return train, tmp_path / "w.json", "--labels", labels, "--validate", held_out
+
+
+def test_night_after_night_on_the_same_scenes_the_weights_stay_as_good(crops):
+    """N4."""
+    _, fresh = learn(*crops)
+    for _ in range(7):
+        _, warm = learn(*crops, "--weights", crops[1])
+        assert accuracy(warm) > accuracy(fresh) - 0.02 and warm["objective"] < fresh["objective"] + 0.01
+        assert json.loads(crops[1].read_text())["made_from"]["data"]["warm_start"]
+
+
+def test_training_for_longer_does_not_spoil_the_maps(crops):
+    """N19."""
+    (_, usual), (_, longer) = learn(*crops), learn(*crops, "--tolerance", 0.002)
+    assert longer["round"] > usual["round"] and accuracy(longer) > accuracy(usual) - 0.02
+
+
+@pytest.mark.parametrize("scenes, how", [
+    (3, dict(seed=52, labels=40, bands=6, size=24, noise=2.0, cell=10, drawn="patches", wrong=0.2, drift=0.0)),
+    (1, dict(seed=115, labels=8, bands=6, size=24, noise=2.0, cell=5, drawn="patches", wrong=0.05, drift=0.6)),
+    (3, dict(seed=19, labels=8, bands=3, size=40, noise=3.0, cell=10, drawn="interiors", wrong=0.2, drift=0.0)),
+])
+def test_a_warm_start_from_a_jobs_own_weights_reaches_the_same_objective(scenes, how, tmp_path):
+    """N5."""
+    labels, train, _ = annotated.synthetic(**how)
+    job = write(train[:scenes], tmp_path / "train"), tmp_path / "w.json", "--labels", labels
+    (_, fresh), (_, warm) = learn(*job), learn(*job, "--weights", tmp_path / "w.json")
+    assert fresh["status"] == "converged" and warm["objective"] < fresh["objective"] + 0.01
+
+
+@pytest.mark.parametrize("how", [
+    dict(seed=109, labels=8, bands=3, size=24, noise=3.0, cell=10, drawn="points", wrong=0.0, drift=0.0),
+    dict(seed=7, labels=40, bands=6, size=64, noise=3.0, cell=10, drawn="points", wrong=0.2, drift=0.0),
+])
+def test_learning_does_not_end_with_worse_weights_than_it_has_reported(how, tmp_path):
+    """N6."""
+    labels, train, _ = annotated.synthetic(**how)
+    rounds, done = learn(write(train[:1], tmp_path / "train"), tmp_path / "w.json", "--labels", labels)
+    assert done["objective"] == min(event["objective"] for event in rounds)

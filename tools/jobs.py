@@ -12,7 +12,7 @@ import check
 import mosaic
 
 ROOT = Path(__file__).resolve().parent.parent
-INSTRUCTION_SETS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512bw", "avx512_vbmi2", "avx512_vnni"}}
+INSTRUCTION_SETS = {"plain": set(), "portable": set(), "avx2": {"avx2"}, "avx512": {"avx512bw", "avx512_vbmi2", "avx512_vnni", "xsaves"}}
 
 
 def binary():
@@ -53,6 +53,11 @@ def instruction_sets():
 
 def events_of(stdout):
     return [json.loads(line) for line in stdout.splitlines()]
+
+
+def next_round(process):
+    """Reads a running job's events up to its next round. A slow round has `progress` events before it."""
+    return next(event for event in map(json.loads, iter(process.stdout.readline, "")) if event["event"] == "round")
 
 
 def load(output):

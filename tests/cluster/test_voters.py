@@ -37,7 +37,7 @@ def test_a_voter_that_restarts_beside_a_quorum_is_replaced_and_never_votes_on_it
         cluster.kill(victim)
         cluster.start(victim)
     else:
-        (member,) = rig.processes_in(cluster.pids[victim]).keys() - {cluster.pids[victim]}
+        (member,) = rig.processes_running("etcd", cluster.pids[victim])
         os.kill(member, signal.SIGKILL)
     rig.until(lambda: cluster.count_in_logs(f"promote the learner on {victim}") > promoted, "a new member")
     assert client.job().answer == work.expected.answer
@@ -72,10 +72,10 @@ def test_the_leader_is_cut_off_in_one_direction(relayed, long_work, direction):
     cluster.finish(client, long_work.expected)
 
 
-def test_two_clusters_share_the_users_own_etcd_through_its_failures(their_etcd, up, work):
+def test_two_clusters_share_the_users_own_etcd_through_its_failures(their_etcd, up, long_work):
     cluster, other = (up(nodes, "--etcd", ",".join(their_etcd.urls)) for nodes in (4, 1))
     assert all(len(rig.processes_in(pid)) == 1 for pid in cluster.pids.values()), "a node has started an etcd"
-    leader, client = cluster.leader(), cluster.follow(*work.arguments)
+    leader, client = cluster.leader(), cluster.follow(*long_work.arguments)
     client.advance(3)
     their_etcd.kill(0)
     cluster.kill(leader)
@@ -84,7 +84,7 @@ def test_two_clusters_share_the_users_own_etcd_through_its_failures(their_etcd, 
         their_etcd.kill(1)
     assert "etcd" in client.wait_for("paused", len(client.seen("paused")) + 1)["reason"]
     their_etcd.start(0)
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
     assert other.jobs() == []
 
 
@@ -92,7 +92,7 @@ def test_a_job_gets_past_each_member_that_is_frozen_while_its_node_runs(up, long
     cluster = up(3)
     client = cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
     for name in cluster.voters():
-        (member,) = rig.processes_in(cluster.pids[name]).keys() - {cluster.pids[name]}
+        (member,) = rig.processes_running("etcd", cluster.pids[name])
         os.kill(member, signal.SIGSTOP)
         assert all(cluster.status(client.id(), at=asked)["confirmed"] for asked in cluster.pids)
         os.kill(member, signal.SIGCONT)

@@ -194,11 +194,12 @@ def test_wild_weights_to_start_from_are_set_aside(folder, trained, tmp_path):
 
 
 def test_divergence_stops_the_job_and_writes_nothing(tmp_path):
-    """Two annotations cannot pay for what the prior charges for the strongest regions that a weights file may have."""
+    """The weights to start from make each of a graph's 600 terms as strong as can be, and two annotations cannot pay for that."""
     (tmp_path / "graph.json").write_text('{"version": 1, "chunks": 1}')
-    np.savez(tmp_path / "chunk-0.npz", scores=np.zeros((2, 2)), features=np.eye(2), annotations=[0, 1], pairs_scopes=[[0, 1]], pairs_cost=1.0)
+    regions = dict(pairs_scopes=[[0, 1], [1, 2]], pairs_cost=1.0, pairs_features=np.ones((2, 300)) * [[0], [1]])
+    np.savez(tmp_path / "chunk-0.npz", scores=np.zeros((3, 2)), features=np.eye(3), annotations=[0, 1, -1], **regions)
     weights = json.loads(jobs.learn(tmp_path, "--labels", 2, "--max-rounds", 1).labels.tobytes())
-    weights["terms"][0]["weight"] = 1e30
+    weights["terms"] = [term | {"weight": 1e30} for term in weights["terms"]]
     (tmp_path / "wild.json").write_text(json.dumps(weights))
     process = jobs.run("learn", tmp_path, "--labels", 2, "--weights", tmp_path / "wild.json", "-o", tmp_path / "w.json")
     assert (process.returncode, "diverged" in process.stderr, (tmp_path / "w.json").exists()) == (1, True, False), process.stderr

@@ -62,6 +62,16 @@ def test_a_warm_start_learns_from_corrected_graphs(fault, objective, tmp_path):
     assert fault or warm_rounds[4]["objective"] < fresh_rounds[4]["objective"]
 
 
+@pytest.mark.parametrize("objective", ["likelihood", "errors"])
+@pytest.mark.parametrize("scenes", ["scenes:2x40x40,labels=5,noise=200", "regions:600,labels=5,noise=200"])
+def test_a_warm_start_that_a_stronger_prior_rules_out_is_set_aside(scenes, objective, tmp_path):
+    """N5."""
+    job = scenes, tmp_path / "w.json", "--labels", 5, "--objective", objective, "--max-rounds", 20
+    _, fresh = learn(*job, "--regularisation", 1e6)
+    learn(*job)
+    assert learn(*job, "--regularisation", 1e6, "--weights", tmp_path / "w.json")[1]["digest"] == fresh["digest"]
+
+
 @pytest.fixture
 def crops(test_data, tmp_path):
     """The words of a job on a real network's logits, for which hidden units are chosen."""

@@ -72,28 +72,33 @@ impl GraphPlan {
                 "{name} has no annotated variable; give its chunks `annotations`"
             )));
         }
-        let mut form = GraphWeights {
+        let form = GraphWeights {
             standardise: sample.standardise(),
             classes: vec![Linear { bias: 0.0, weights: vec![0.0; width] }; labels],
             region_features: header.region_features,
             terms: Kind::ALL.into_iter().zip(kinds).flat_map(|(kind, census)| census.terms(kind, header)).collect(),
         };
         let examples = sample.examples(&form.standardise);
-        let centres = Start::choose(&examples, &AllowedClasses::new(labels, &[]), false, isa).classes;
-        let mut is_warm = false;
-        if let Some(warm) = warm {
-            warm.check(name, &Header { labels_max: labels as u32, ..header.clone() })?;
-            let theirs = sample.examples(&warm.standardise);
-            if let Some(classes) = classes::carried_over(&warm.classes, &theirs, &centres, &examples, isa) {
-                is_warm = true;
-                form.classes = classes;
-                for term in &mut form.terms {
-                    term.weight = warm.terms.iter().find(|old| old.is_like(term)).unwrap_or(term).weight;
-                }
+        let Start { classes: centres, choice, .. } =
+            Start::choose(&examples, &AllowedClasses::new(labels, &[]), false, isa);
+        let shape = LossShape::of(&examples, labels, isa);
+        let mut plan = GraphPlan { form, is_warm: false, centres, shape, class_variables, cut_regions };
+        let Some(warm) = warm else { return Ok(plan) };
+        warm.check(name, &Header { labels_max: labels as u32, ..header.clone() })?;
+        let theirs = sample.examples(&warm.standardise);
+        let Some(carried) = classes::carried_over(&warm.classes, &theirs, &plan.centres, &examples, isa) else {
+            return Ok(plan);
+        };
+        let config = &plan.settled(config);
+        let parameters = classes::parameters(&plan.centres, Some(&carried), &plan.shape, 0.0, config);
+        if !classes::starts_too_far_away(&parameters, plan.examples() as f64, &choice, config) {
+            plan.is_warm = true;
+            plan.form.classes = carried;
+            for term in &mut plan.form.terms {
+                term.weight = warm.terms.iter().find(|old| old.is_like(term)).unwrap_or(term).weight;
             }
         }
-        let shape = LossShape::of(&examples, labels, isa);
-        Ok(GraphPlan { form, is_warm, centres, shape, class_variables, cut_regions })
+        Ok(plan)
     }
 
     /// Whether training starts from the weights that were given.

@@ -128,8 +128,8 @@ impl Child {
     fn launch(mut command: Command, order: &Order, niceness: u8) -> io::Result<Child> {
         let ((its_input, to_child), (from_child, its_output)) = (io::pipe()?, io::pipe()?);
         let outbox = outbox(to_child)?;
-        let (fence, threads) = (access::fence().cloned(), order.blobs.readers());
-        let _ = outbox.send(ToChild::Settings { fence, threads, niceness, is_shared: order.is_shared });
+        let fence = access::fence().cloned();
+        let _ = outbox.send(ToChild::Settings { fence, niceness, is_shared: order.is_shared });
         let handle = command.stdin(Stdio::from(its_input)).stdout(Stdio::from(its_output)).spawn()?;
         let process = Arc::new(Process {
             id: handle.id(),
@@ -162,7 +162,8 @@ impl Child {
 
     /// Has the child close whatever it has opened for a subject.
     pub fn dismiss(&self, subject: u64) {
-        self.admitted.lock().unwrap().remove(&subject);
+        let mut admitted = self.admitted.lock().unwrap();
+        admitted.remove(&subject);
         let _ = self.outbox.send(ToChild::Dismiss(subject));
     }
 

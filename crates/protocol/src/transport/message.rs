@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users};
+use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
 use crate::job::ledger::{DecisionBody, Delta, Version};
@@ -35,16 +35,19 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
-    /// The leader refuses this ticket's node, whose mirror holds what a recovery has lost.
-    Superseded(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
     Parcel(u64, Delta),
-    /// The users, for a node that has an earlier version, and the session's ticket.
+    /// The users, for a node that has another version, and the session's ticket.
     Users(u64, Users),
-    /// In a recovery, a survivor's users, for a leader that has an earlier version.
+    /// In a recovery, a survivor's users, for a leader that lacks some of their rows.
     OfferUsers(Users),
+    /// A node that has started and finds no leader asks a voter for what its mirror has beyond these versions. The
+    /// number is the asker's incarnation.
+    WantMirror(u64, Vec<(JobId, Version)>),
+    /// Some of that, or nothing once the asker has it all.
+    Mirror(u64, Vec<Delta>),
     /// A client's request that only the leader can answer: the leader's term, a number for the request, and the request.
     Ask(u64, u64, Box<Request>),
     Answer(u64, Box<Reply>),
@@ -87,7 +90,7 @@ pub enum Message {
     Repayment(Repayment),
 
     /// Keep this blob, and say so once it is on disk.
-    KeepBlob(BlobId, Bytes),
+    KeepBlob(BlobId, Bytes, Uploader),
     /// Keep this blob for another hour, and say so if it can be read.
     RenewBlob(BlobId),
     KeptBlob(BlobId),
@@ -96,7 +99,7 @@ pub enum Message {
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
     NoRoomForBlob(BlobId, u64),
     /// You should have these blobs.
-    OfferBlobs(Vec<BlobId>),
+    OfferBlobs(Vec<(BlobId, Uploader)>),
     WantBlob(BlobId),
     Blob(BlobId, Option<Bytes>),
 }
@@ -218,9 +221,11 @@ pub struct Report {
     pub profile: Option<Profile>,
     pub view: Option<u64>,
     pub ledgers: Vec<(JobId, Version)>,
-    pub users_version: u64,
-    /// See [`Mirror::recoveries`](crate::runtime::mirror::Mirror::recoveries).
-    pub recoveries: u32,
+    pub users_version: UsersVersion,
+    /// See [`Mirror::predates`](crate::runtime::mirror::Mirror::predates).
+    pub predates_recovery: bool,
+    /// The number of replicas that the node was started with.
+    pub replicas: u32,
     /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
@@ -234,6 +239,7 @@ pub struct Report {
     /// The shards in which it met those errors, as far as it did so in a tile's turn.
     pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,
+    pub overflows: Vec<Overflow>,
     pub disk_used: u64,
     pub leaving: bool,
     /// How much the node has lately been stopped against its will.
@@ -241,6 +247,16 @@ pub struct Report {
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
+}
+
+/// A node's disk has no more room for a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overflow {
+    pub job: JobId,
+    /// It gives the amounts.
+    pub reason: String,
+    /// Tiles that do not fit in memory are among what fills the disk, or has found no room on it.
+    pub has_spills: bool,
 }
 
 /// What a node has on disk of one shard.
@@ -310,7 +326,9 @@ pub struct News {
     pub serial: u64,
     /// Whether the leader still takes what survivors hold.
     pub is_recovering: bool,
-    pub users_version: u64,
+    pub users_version: UsersVersion,
+    /// See [`Leadership::replicas`](crate::control::leadership::Leadership::replicas).
+    pub replicas: Option<u32>,
     pub ledgers: Vec<Delta>,
     /// Whether the node has reported the submission of every job that the leader has.
     pub knows_every_job: bool,
@@ -351,6 +369,8 @@ pub enum Subject {
     News,
     Parcel(JobId),
     Users,
+    WantMirror,
+    Mirror,
     Sums(RunId, Round, Option<Shard>),
     Subtotal(RunId, Round),
     Decision(RunId, Round),
@@ -370,9 +390,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         use Message::*;
         match self {
-            Hello | Join(_) | Welcome(..) | Expired(_) | Superseded(_) | Report(_) | News(_) | Ask(..) | Answer(..) => {
-                Lane::Control
-            }
+            Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
             Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
             _ => Lane::Bulk,
         }
@@ -402,6 +420,8 @@ impl Message {
             Message::News(_) => Subject::News,
             Message::Parcel(_, delta) => Subject::Parcel(delta.job),
             Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
+            Message::WantMirror(..) => Subject::WantMirror,
+            Message::Mirror(..) => Subject::Mirror,
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
             Message::Subtotal(sums) => Subject::Subtotal(sums.run, sums.round),
             Message::Decision(body, _) => Subject::Decision(body.run, body.round),
@@ -418,7 +438,7 @@ impl Message {
             Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
             Message::CopyResults(run, _) => Subject::CopyResults(*run),
             Message::Result(of, _) => Subject::Result(*of),
-            Message::KeepBlob(id, _) => Subject::KeepBlob(*id),
+            Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
             _ => Subject::Other,
         }

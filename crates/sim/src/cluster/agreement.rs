@@ -6,6 +6,7 @@ use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
 use crate::agenda::MILLI;
 use crate::chronicle::Detail;
 use crate::etcd::{Etcd, Happening};
+use crate::host::Host;
 use crate::store::{Health, pairs, value_of};
 
 impl<A> Cluster<A> {
@@ -47,12 +48,14 @@ impl<A> Cluster<A> {
 
     /// A node learns of an identity, from etcd or from another node.
     pub(super) fn meet(&mut self, host: usize, other: &ClusterIdentity) {
-        let (disk, address) = (&self.hosts[host].disk, &self.hosts[host].config.profile.address);
-        match ClusterIdentity::meet(disk.identity.as_ref(), other, address) {
+        match ClusterIdentity::meet(self.hosts[host].disk.identity.as_ref(), other) {
             Meeting::Same | Meeting::Ignore => {}
-            Meeting::Stop => self.notices.push_back(Notice::Superseded(host)),
             Meeting::Adopt => {
                 self.tell(format_args!("n{host} adopts the identity {other}"));
+                let Host { disk, config, .. } = &self.hosts[host];
+                if disk.identity.is_some() && !other.survivors.contains(&config.profile.address) {
+                    self.chronicle.reach("a node that a recovery has missed joins");
+                }
                 self.process(host).member = None;
                 self.hosts[host].disk.directory = Default::default();
                 self.hosts[host].disk.identity = Some(other.clone());
@@ -76,8 +79,10 @@ impl<A> Cluster<A> {
         })
     }
 
-    /// Lets each node greet another, and look after its member of the cluster's own etcd.
-    pub fn tend_etcd(&mut self) {
+    /// Lets each node greet another, and look after its member of the cluster's own etcd. Gives a host that would now
+    /// recover the cluster by itself.
+    pub fn tend_etcd(&mut self) -> Option<usize> {
+        let mut stuck = None;
         for host in 0..self.hosts.len() {
             let other = self.dice.below(self.hosts.len());
             if let Some(identity) = self.hosts[other].disk.identity.clone().filter(|_| self.can_call(host, other)) {
@@ -92,8 +97,24 @@ impl<A> Cluster<A> {
                 }
                 Happening::ColdStart(_) => self.chronicle.reach("a cold start"),
                 Happening::Elected(_host) => {}
+                Happening::Stuck(host) => stuck = Some(host),
                 Happening::Proposed(host, _change) => self.notices.push_back(Notice::Did(host, Deed::Reconfigured)),
                 Happening::LostACommit(host) => self.notices.push_back(Notice::LostACommit(host)),
+            }
+        }
+        self.tell_of_voters();
+        stuck
+    }
+
+    /// A node needs to know the voters only while it has no leader.
+    fn tell_of_voters(&mut self) {
+        let (Some(members), Some(identity)) = (&self.store.members, &self.identity) else { return };
+        let address = |(host, _): (usize, _)| self.hosts[host].config.profile.address.clone();
+        let voters: Vec<_> = members.voters(identity.nonce).into_iter().map(address).collect();
+        for host in 0..self.hosts.len() {
+            let is_stranded = self.hosts[host].process.as_ref().is_some_and(|it| it.node.stranded().is_some());
+            if is_stranded && self.can_call(host, host) {
+                self.give(host, Input::Voters(voters.clone()));
             }
         }
     }
@@ -154,8 +175,8 @@ impl<A> Cluster<A> {
             let put: Vec<_> = put.iter().map(|(key, _)| key).collect();
             self.trace(format_args!("etcd weighs n{host}'s put {put:?}, delete {delete:?}"));
         }
-        // A claim to the lead, or the leader's sign of life, changes one key.
-        let commits = matches!(&op, EtcdOp::Swap { put, .. } if put.len() > 1);
+        // A claim to the lead, or the leader's sign of life, changes no job or user.
+        let commits = matches!(&op, EtcdOp::Swap { put, .. } if put.iter().any(|(key, _)| key.contains('/')));
         let outcome = if self.store.health == Health::Down { None } else { self.apply(host, op) };
         if outcome == Some(EtcdReply::Swapped(true)) {
             self.last_commit = (host, self.now());

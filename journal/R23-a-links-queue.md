@@ -4,6 +4,6 @@
 
 **The fix.** Each tick gives back the room that a link's queues do not use.
 
-**Test.** That seed, in `seeds_that_once_failed_pass`. Other fixes have changed its course since, so what guards this now is the check of every seed that an idle node holds little memory.
+**Tests.** `a_queue_gives_back_the_room_of_a_burst`, and that seed, though other fixes have changed its course since.
 
 **The cost.** None.

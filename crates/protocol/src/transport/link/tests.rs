@@ -175,3 +175,18 @@ fn a_link_returns_to_the_direct_way_though_its_relay_passes_nothing_on() {
     }
     assert!(matches!(arrived.first(), Some(Message::KeepBlob(first, ..)) if *first == id));
 }
+
+/// R23.
+#[test]
+fn a_queue_gives_back_the_room_of_a_burst() {
+    let (mut a, mut b) = (links("a", 1), links("b", 2));
+    for ticket in 0..1000 {
+        a.send(NOW, &"b".into(), Message::Expired(ticket));
+    }
+    while let flight @ [_, ..] = &packets(&mut a)[..] {
+        flight.iter().for_each(|packet| _ = b.receive(NOW, Packet::decode(packet.clone()).unwrap()));
+        deliver(&mut a, packets(&mut b));
+    }
+    a.tick(NOW, |_| None);
+    assert_eq!(a.links.values().map(|link| link.small.capacity()).max(), Some(16));
+}

@@ -71,7 +71,13 @@ class S3:
 
 @contextlib.contextmanager
 def s3(bucket, heeds_conditions=True):
+    """moto's server. It ignores the conditions of a copy, so they are checked here as S3 checks them."""
     moto = create_backend_app("s3")
+
+    def may_copy(request):
+        old = moto.test_client().head(request["RAW_URI"], headers={"Authorization": "any"}).headers.get("ETag")
+        wanted = request.get("HTTP_IF_MATCH", old)
+        return (wanted or "").strip('"') == (old or "").strip('"') and not ("HTTP_IF_NONE_MATCH" in request and old)
 
     def app(request, respond):
         # Google's XML API is that of S3, but for the name of this header.
@@ -79,6 +85,10 @@ def s3(bucket, heeds_conditions=True):
             request["HTTP_X_AMZ_COPY_SOURCE"] = source
         if not heeds_conditions:
             request.pop("HTTP_IF_MATCH", None)
+        elif "HTTP_X_AMZ_COPY_SOURCE" in request and not may_copy(request):
+            body = b"<Error><Code>PreconditionFailed</Code></Error>"
+            respond("412 Precondition Failed", [("Content-Length", str(len(body)))])
+            return [body]
         return moto(request, respond)
 
     with serving(make_server("127.0.0.1", 0, app, threaded=True)) as port:

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `call` | Work on a thread of its own, whose events and result Python reads |
 //! | `jobs` | Jobs and clusters, by the same functions as the program's commands |
-//! | `results` | What a result in memory keeps of its input, and its way into a raster |
+//! | `results` | What a result in memory keeps of its input, and its way into a file |
 //! | `loan` | A NumPy array as a raster |
 //! | `raster` | The engine's readers and stores |
 
@@ -47,7 +47,7 @@ mod _native {
         loan::Loan,
         main,
         raster::{Folder, Reader},
-        results::{classes, georeference, save_raster},
+        results::{NewFile, classes, georeference, save_raster},
     };
 
     #[pymodule_export]

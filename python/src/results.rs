@@ -1,13 +1,16 @@
 //! Results in memory. Python holds the values, and the [`Answer`] that came with them as plain data that can be pickled.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
 use seamline_cli::Answer;
-use seamline_job::Destination;
+use seamline_io::Staged;
+use seamline_job::{Destination, Inputs};
 
 use crate::jobs::read;
-use crate::raise;
+use crate::raster::Reader;
+use crate::{Failed, raise};
 
 /// The result's CRS, and its transform in GDAL's order.
 #[pyfunction]
@@ -46,4 +49,40 @@ pub fn save_raster(
         draft.prepare(&report)?.commit()
     };
     python.detach(save).map(drop).map_err(raise)
+}
+
+/// A plain file that is being written. Like the program's outputs, it appears whole or not at all.
+#[pyclass]
+pub struct NewFile(Option<Staged>);
+
+#[pymethods]
+impl NewFile {
+    /// Claims a path that is none of the `inputs`, and none of the files that `answer` or the raster `like` was made of.
+    #[new]
+    #[pyo3(signature = (path, answer = None, like = None, inputs = Vec::new()))]
+    fn claim(
+        path: PathBuf,
+        answer: Option<&Bound<'_, PyAny>>,
+        like: Option<&Reader>,
+        inputs: Vec<PathBuf>,
+    ) -> PyResult<NewFile> {
+        let answer: Option<Answer> = answer.map(|answer| read(answer, "the answer")).transpose()?;
+        let all = answer.map(|answer| answer.best.model.inputs).into_iter().chain(like.map(Reader::inputs));
+        Inputs::from_iter(all).and(Inputs::named(inputs)).check_apart([&*path].into_iter()).map_err(raise)?;
+        Ok(NewFile(Some(seamline_job::claim_plain_file(&path, 0).map_err(raise)?)))
+    }
+
+    fn write(&self, python: Python<'_>, content: &[u8]) -> PyResult<()> {
+        let file = self.0.as_ref().ok_or_else(published)?;
+        python.detach(|| file.write(|mut file| file.write_all(content))).map_err(raise)
+    }
+
+    fn publish(&mut self, python: Python<'_>) -> PyResult<()> {
+        let file = self.0.take().ok_or_else(published)?;
+        python.detach(|| file.finish()?.hide()?.publish_unless_overtaken()).map_err(raise)
+    }
+}
+
+fn published() -> PyErr {
+    Failed::new_err("the file has been published already")
 }

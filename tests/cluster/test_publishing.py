@@ -57,7 +57,10 @@ class Store:
         self.s3, self.victims, self.mischief, self.struck = s3, lambda path: False, "hang", threading.Event()
 
     def judge(self, method, path):
-        if method == "PUT" and self.victims(path):
+        # A `.tif` appears when its multipart upload is completed.
+        path, _, query = path.partition("?")
+        is_completion = method == "POST" and query.startswith("uploadId")
+        if ((method == "PUT" and not query) or is_completion) and self.victims(path):
             self.struck.set()
             return self.mischief
 
@@ -202,8 +205,8 @@ def test_a_job_that_loses_its_quorum_while_publishing_says_why_it_waits(cluster,
 
 @pytest.mark.parametrize(
     "out, moment",
-    [(".zarr", ("/0.15", "/0/15")), (".zarr", LAST_PIECE), (".zarr", ("map.zarr/.zmetadata",)), (".vrt", ("/map.vrt",))],
-    ids=["zarr-piece", "zarr-chunk", "zarr-commit", "vrt-commit"],
+    [(".zarr", ("/0.15", "/0/15")), (".zarr", LAST_PIECE), (".zarr", ("map.zarr/.zmetadata",)), (".vrt", ("/map.vrt",)), (".tif", ("/map.tif",))],
+    ids=["zarr-piece", "zarr-chunk", "zarr-commit", "vrt-commit", "tif-commit"],
 )
 def test_a_leader_that_wakes_after_a_later_job_leaves_its_map_alone(cluster, store, expected, tmp_path, out, moment):
     """The leader's request reaches the store only when its own job and two later ones have published."""

@@ -164,8 +164,10 @@ def test_a_zarr_outlives_a_rewrite_that_fails_and_leaves_nothing_after_one_that_
     out, copies = f"{s3.url}/b.zarr", (tmp_path / str(i) for i in itertools.count())
     there = lambda: xarray.open_zarr(s3.download(next(copies)) / "b.zarr", chunks=None)
     last_chunk = lambda method, path: "deny" if method == "PUT" and path.endswith(("labels/0.4", "labels/0/4")) else None
-    for seed, width in [(1, 2100), (2, 2100), (3, 2600), (4, 2100)]:
+    width, wider = 2100, rasters.write(tmp_path / "wider.tif", rasters.speckled(1, 9, 2600)[1])
+    for seed in (1, 2, 3, 4):
         model, before = rasters.write(tmp_path / "a.tif", rasters.speckled(seed, 9, width)[1]), s3.keys()
+        assert seed == 1 or "another grid" in rasters.refusal("label", wider, *LOGITS, "-o", out, env=s3.env())
         with stores.serving(stores.Proxy(s3.port, last_chunk)) as port:
             rasters.refusal("label", model, *LOGITS, "-o", out, env=s3.env(port), code=1)
         assert s3.keys() == before and (seed == 1 or (there().labels == labels).all())

@@ -238,7 +238,7 @@ def test_no_hidden_folder_outlives_the_next_writer(tmp_path, stop):
     rasters.run("label", "mosaic:20x20,seed=1", "-o", tmp_path / "b.zarr")
     command = jobs.command("label", "mosaic:2048x3072,seed=1", "--threads", 1, "-o", tmp_path / "b.zarr", "--confidence", tmp_path / "sure.zarr")
     process = subprocess.Popen(command, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
-    while not list(tmp_path.glob(".seamline-*/confidence")):
+    while not list(tmp_path.glob(".seamline-*/confidence/[0-9]*")):
         assert process.poll() is None
         time.sleep(0.002)
     process.send_signal(stop)

@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 
+use crate::frontend::Undo;
 use crate::terminal;
 
 static INTERRUPT: LazyLock<Interrupt> = LazyLock::new(Interrupt::default);
@@ -17,6 +18,7 @@ static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
 /// The signal that has been deferred, or 0.
 static CAUGHT: AtomicI32 = AtomicI32::new(0);
 static LAST_WORDS: Mutex<Option<String>> = Mutex::new(None);
+static UNDO: Mutex<Option<Undo>> = Mutex::new(None);
 
 /// What ends this command's waiting: a deferred signal.
 pub fn interrupt() -> Interrupt {
@@ -26,6 +28,12 @@ pub fn interrupt() -> Interrupt {
 /// Sets what the user is told if a signal ends the process, which is what goes on without it.
 pub fn say_if_interrupted(words: impl Into<String>) {
     *LAST_WORDS.lock().unwrap() = Some(words.into());
+    listen();
+}
+
+/// Sets what is done before a first signal ends the process.
+pub fn undo_if_interrupted(undo: Option<Undo>) {
+    *UNDO.lock().unwrap() = undo;
     listen();
 }
 
@@ -67,6 +75,11 @@ fn handle(signal: i32) {
 }
 
 fn end(signal: i32) {
+    // It stays locked, so that the command cannot begin to write meanwhile.
+    let mut undo = UNDO.lock().unwrap();
+    if let Some(undo) = undo.take() {
+        undo();
+    }
     if let Some(words) = LAST_WORDS.lock().unwrap().take() {
         // The line may hold a progress bar, and the terminal's echo of Ctrl-C.
         terminal::note(format!("\ninterrupted: {words}"));

@@ -47,7 +47,8 @@ pub use model::{
     Window, read_graph_weights, read_weights,
 };
 pub use output::{
-    Block, Canvas, Conditionals, Confidence, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink,
+    Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter, Prepared,
+    Sink, claim_plain_file,
 };
 pub use seamline_raster::rects;
 pub use sketch::{Layer, Sketch};

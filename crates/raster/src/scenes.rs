@@ -14,7 +14,7 @@ use seamline_model::{Image, InputError, Scene};
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
-use crate::{Raster, side_by_side};
+use crate::{Inputs, Raster, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
 /// In the order in which they are looked for. A folder of arrays may well keep the pictures that those were made from.
@@ -61,6 +61,11 @@ impl ImageFile {
             ImageFile::Array(array) => array.name(),
             ImageFile::Raster(raster) => raster.name(),
         }
+    }
+
+    /// All the files that it consists of.
+    pub fn inputs(&self) -> Inputs {
+        self.raster().map_or_else(|| Inputs::named([self.name()]), Raster::inputs)
     }
 
     /// The size of its files.

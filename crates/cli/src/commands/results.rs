@@ -29,7 +29,6 @@ pub fn fetch(
     window: Option<Window>,
     frontend: &mut impl Frontend,
 ) -> Result<Answer, Failure> {
-    Destination::check_apart(to.paths(), &[])?;
     frontend.while_writing(&to.clone(), |frontend| {
         let claim = |best: &BestView| {
             to.window = window.map(|window| window.within(&best.model)).transpose()?;

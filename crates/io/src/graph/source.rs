@@ -168,6 +168,16 @@ impl GraphSource {
         }
     }
 
+    /// The same without the chunks, which are many, and cannot be named without reading their manifest.
+    pub fn main_files(&self) -> Vec<PathBuf> {
+        match &self.origin {
+            Origin::Scenes { graphs, .. } => graphs.iter().flat_map(GraphSource::main_files).collect(),
+            Origin::Parcels { .. } => self.files(),
+            Origin::Held(held) if is_uai(&held.path) => self.files(),
+            _ => vec![Path::new(&self.name).join(MANIFEST)],
+        }
+    }
+
     /// Opens the graph where it was described. Its files must be as they were then.
     pub fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
         self.origin.open()

@@ -7,6 +7,7 @@ use seamline_io::graph::{GraphSource, Options, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
 use seamline_model::InputError;
 use seamline_model::graph::{Graph, Header};
+use seamline_raster::Inputs;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -110,7 +111,7 @@ impl GraphModel {
             Role::Weighted { header, .. } => Form::Graph(header.clone()),
             Role::Annotated(survey) => Form::AnnotatedGraph(survey.clone()),
         };
-        About::new(self.source.name.clone(), form)
+        About { inputs: Inputs::named(self.source.main_files()), ..About::new(self.source.name.clone(), form) }
     }
 
     /// A weighted piece is made from another.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use seamline_io::{Directory, Fingerprint, Folder, Mosaic, access};
 use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
+use seamline_raster::Inputs;
 use serde::{Deserialize, Serialize};
 
 use crate::{Backdrop, Goal, Settings};
@@ -87,6 +88,9 @@ pub struct About {
     /// Where a grid lies, and what its classes are.
     #[serde(default)]
     pub map: Map,
+    /// The files that it was made of, which no output may replace.
+    #[serde(default, skip_serializing_if = "Inputs::is_empty")]
+    pub inputs: Inputs,
 }
 
 /// A model's kind and size.
@@ -142,7 +146,10 @@ impl Model {
         let grid = |name, shape, fraction_bits| About { fraction_bits, ..About::new(name, Form::Grid(shape)) };
         match self {
             Model::Mosaic(mosaic) => grid(mosaic.to_string(), mosaic.shape(), None),
-            Model::Folder(folder) => grid(folder.path.clone(), folder.shape, folder.fraction_bits),
+            Model::Folder(folder) => About {
+                inputs: Inputs::named(self.files()),
+                ..grid(folder.path.clone(), folder.shape, folder.fraction_bits)
+            },
             Model::Map(map) => map.about(),
             Model::Graph(graph) => graph.about(),
             Model::Weighted(weighted) => weighted.about(),
@@ -250,7 +257,7 @@ impl Opened {
 impl About {
     /// A model of whole numbers, of which nothing more is known.
     pub(crate) fn new(name: String, form: Form) -> About {
-        About { name, form, fraction_bits: None, map: Map::default() }
+        About { name, form, fraction_bits: None, map: Map::default(), inputs: Inputs::default() }
     }
 
     /// The size of the grid, if the model is one.

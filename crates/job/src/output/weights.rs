@@ -1,10 +1,12 @@
 //! The weights that were learned from scenes or from a region graph.
 
 use std::io::Write;
+use std::path::Path;
 
 use seamline_io::{Finished, OutputError, Staged};
 use seamline_learn::LearnConfig;
 use seamline_model::TileId;
+use seamline_raster::Legend;
 use serde_json::{Value, json};
 
 use super::{Claimed, Destination, Sink, garbled};
@@ -40,6 +42,17 @@ pub(super) fn claim_for_graph(to: &Destination, config: &LearnConfig, survey: &G
     WeightsSink::claim(to, survey.plan().settled(config), &survey.record, Box::new(text))
 }
 
+/// Claims a file whose ending does not say what it holds, so that it could be a legend. A job keeps its legend's classes
+/// but not its name, so that is known by its content.
+pub fn claim_plain_file(path: &Path, bytes: u64) -> Result<Staged, OutputError> {
+    let file = Staged::create(path, bytes)?;
+    let is_short = path.metadata().is_ok_and(|old| old.len() <= TEXT_BYTES);
+    if is_short && Legend::read(&path.to_string_lossy(), None).is_ok_and(|legend| legend.names().len() > 0) {
+        return Err(OutputError::Unusable(format!("{} is a legend; name another output", path.display())));
+    }
+    Ok(file)
+}
+
 impl WeightsSink {
     fn claim(to: &Destination, config: LearnConfig, data: &Value, text: Text) -> Claimed {
         if to.is_raster() {
@@ -48,7 +61,7 @@ impl WeightsSink {
                 to.path.display()
             )));
         }
-        let file = Staged::create(&to.path, TEXT_BYTES)?;
+        let file = claim_plain_file(&to.path, TEXT_BYTES)?;
         Ok(Box::new(WeightsSink { to: to.clone(), config, data: data.clone(), text, file, output: Vec::new() }))
     }
 }

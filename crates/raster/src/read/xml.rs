@@ -38,6 +38,12 @@ pub(super) fn text_of<'a>(node: Node<'a, '_>, tag: &str) -> Option<&'a str> {
     children(node, tag).next()?.text().map(str::trim).filter(|text| !text.is_empty())
 }
 
+/// Whether a dataset or a band has an item of metadata, in any domain.
+pub(super) fn has_item(node: Node, key: &str) -> bool {
+    let mut items = children(node, "Metadata").flat_map(|domain| children(domain, "MDI"));
+    items.any(|item| item.attribute("key").is_some_and(|own| own.eq_ignore_ascii_case(key)) && item.text().is_some())
+}
+
 pub(super) fn number<T: FromStr>(text: Option<&str>) -> Result<Option<T>, String> {
     text.map(|text| text.parse().map_err(|_| format!("it has {text:?} where a number belongs"))).transpose()
 }

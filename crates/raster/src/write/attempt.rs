@@ -5,12 +5,14 @@
 //! *moving* files out of that folder: with a rename on a disk, and with a server-side copy in an object store.
 //! To *revoke* an attempt is to empty its folder. Its late moves then fail in the storage itself, for want of a source.
 //!
-//! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier.
-//! 2. Its owner confirms that it is still wanted, and it revokes those that it has listed.
+//! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier. A
+//!    command does that before it solves anything.
+//! 2. Once it has a result, its owner confirms that it is still wanted, and it revokes those that it has listed.
 //! 3. It writes all its files, checks its marker, and moves them.
 //!
 //! Revoking removes the marker first. So either the check in step 3 fails, or the files were written before the
-//! revocation, which removes them too.
+//! revocation, which removes them too. A late upload could bring a source back, so in S3 a copy also names the version
+//! that it is to replace.
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -73,6 +75,11 @@ pub(super) fn check_marker(folder: &Place) -> io::Result<()> {
 /// Says what it means that a move has found no source.
 pub(super) fn explain(error: io::Error) -> io::Error {
     if error.kind() == ErrorKind::NotFound { revoked() } else { error }
+}
+
+/// Says why a write into an attempt's folder has failed, if that is because the folder is gone.
+pub(super) fn explain_in(folder: &Place, error: io::Error) -> io::Error {
+    if matches!(has_marker(folder), Ok(false)) { revoked() } else { error }
 }
 
 fn revoked() -> io::Error {

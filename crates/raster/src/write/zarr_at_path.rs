@@ -5,7 +5,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use seamline_io::leftovers::{self, Leftovers};
+use seamline_io::leftovers;
 
 use super::attempt::{self, MARKER};
 use super::zarr::{self, Separator, check_replaceable, variable};
@@ -36,8 +36,4 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
         output.folder().join(MARKER).remove()?;
         leftovers::replace_folder(&hidden, &store).map_err(attempt::explain)
     }))
-}
-
-pub(super) fn abandon(store: &Path, attempt: Attempt) -> io::Result<()> {
-    Leftovers::find(store, &format!("{:08x}", attempt.writer))?.remove()
 }

@@ -1,0 +1,92 @@
+//! The files that a job reads, which no output may replace.
+
+use std::path::{Path, PathBuf};
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use seamline_io::{OutputError, access, memory};
+use serde::{Deserialize, Serialize};
+
+use crate::place::Place;
+
+/// Paths and URLs. They travel with a result, so that they are still known when it is fetched or saved days later.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Inputs {
+    names: Vec<String>,
+    /// The names of each mosaic's files, compressed, since there may be thousands.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    packed: Vec<String>,
+}
+
+impl Inputs {
+    /// Those of these names.
+    pub fn named(names: impl IntoIterator<Item = impl AsRef<Path>>) -> Inputs {
+        let names = names.into_iter().map(|name| name.as_ref().to_string_lossy().into_owned());
+        Inputs { names: names.collect(), packed: Vec::new() }
+    }
+
+    pub(crate) fn of_mosaic<'a>(files: impl Iterator<Item = &'a Place>) -> Inputs {
+        let text: String = files.map(|file| format!("{file}\0")).collect();
+        let packed = zstd::bulk::compress(text.as_bytes(), 3).expect("there is memory");
+        Inputs { names: Vec::new(), packed: vec![BASE64_STANDARD.encode(packed)] }
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.packed.is_empty()
+    }
+
+    /// These and some more.
+    pub fn and(mut self, more: Inputs) -> Inputs {
+        self.names.extend(more.names);
+        self.packed.extend(more.packed);
+        self
+    }
+
+    /// Refuses an output that is an input or another output, or that holds one or lies in one, however it is spelt.
+    pub fn check_apart<'a>(&self, outputs: impl Iterator<Item = &'a Path>) -> Result<(), OutputError> {
+        let mut taken: Vec<_> = self.names.iter().map(|name| real_name(name.as_ref())).collect();
+        for packed in &self.packed {
+            let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
+            let (text, _reservation) = unpack(packed).ok_or_else(unknown)?;
+            taken.extend(text.split_terminator('\0').map(|name| real_name(name.as_ref())));
+        }
+        for output in outputs {
+            let real = real_name(output);
+            if taken.iter().any(|other| other.starts_with(&real) || real.starts_with(other)) {
+                let why = "is part of the model, or another output";
+                return Err(OutputError::Unusable(format!("{} {why}; name another output", output.display())));
+            }
+            taken.push(real);
+        }
+        Ok(())
+    }
+}
+
+impl FromIterator<Inputs> for Inputs {
+    fn from_iter<I: IntoIterator<Item = Inputs>>(all: I) -> Inputs {
+        all.into_iter().fold(Inputs::default(), Inputs::and)
+    }
+}
+
+/// A description may come over the network, so its size is not believed.
+fn unpack(packed: &str) -> Option<(String, memory::Reservation)> {
+    let packed = BASE64_STANDARD.decode(packed).ok()?;
+    let size = zstd::zstd_safe::get_frame_content_size(&packed).ok()??;
+    let reservation = memory::reserve(size.saturating_mul(3), "a mosaic").ok()?;
+    Some((String::from_utf8(zstd::bulk::decompress(&packed, size as usize).ok()?).ok()?, reservation))
+}
+
+/// One spelling for all the names of a file: a URL as we write it, or an absolute path without links. It need not exist.
+pub fn real_name(name: &Path) -> PathBuf {
+    if let Some(Ok(Place::Url(url))) = name.to_str().map(Place::parse) {
+        return url.into();
+    }
+    let path = std::path::absolute(name).unwrap_or(name.into());
+    let resolved = |part: &Path| {
+        let real = access::to_read(part).and_then(std::fs::canonicalize).ok()?;
+        Some(real.components().chain(path.strip_prefix(part).ok()?.components()).collect())
+    };
+    path.ancestors().find_map(resolved).unwrap_or(path)
+}

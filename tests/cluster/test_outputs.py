@@ -1,0 +1,140 @@
+"""A job's output replaces neither an input nor the result of a later job."""
+import contextlib
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+pytest.importorskip("rasterio")
+pytest.importorskip("xarray")
+
+import jobs  # noqa: E402
+import rasters  # noqa: E402
+import rig  # noqa: E402
+from rasters import LOGITS  # noqa: E402
+from writers import BYTES, EARLIER, FIRST, LATER, SCORES, holds, legend, run, started, succeed, views  # noqa: E402
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture(scope="module")
+def labels():
+    return {model: jobs.label(model).labels for model in (FIRST, EARLIER, LATER)}
+
+
+@pytest.mark.parametrize("how", ["fetch", "fetch onto the guide", "detach with upload"])
+def test_a_cluster_never_overwrites_a_jobs_raster(how, folders, tmp_path):
+    """F3."""
+    (data := tmp_path / "data").mkdir()
+    model, guide = rasters.write(data / "a.tif", SCORES), rasters.write(data / "guide.tif", BYTES[:3])
+    victim = guide if "guide" in how else model
+    before = victim.read_bytes()
+    cluster = folders().up("--nodes", 3, "--threads", 1, f"--allow-write={data}")
+    on = ("--cluster", cluster.folder)
+    submitted = run("label", model, *LOGITS, "--guide", guide, "--detach", *on, *(("--upload", "-o", victim) if "upload" in how else ()))
+    if submitted.returncode == 0:
+        run("watch", submitted.stdout.strip(), *on)
+    if "fetch" in how:
+        run("fetch", jobs.output_of(submitted).strip(), *on, "-o", victim)
+    assert victim.read_bytes() == before, "the input is gone"
+
+
+@pytest.mark.parametrize("upload", [(), ("--upload",)], ids=["shared", "uploaded"])
+def test_a_cluster_never_overwrites_a_jobs_arrays_or_its_legend(upload, up, tmp_path):
+    """K4."""
+    succeed("export", "mosaic:64x64", "-o", model := tmp_path / "model")
+    cluster = up(3, "--allow-write", model)
+    classes = legend(model / "legend.json", "class", 3)
+    before, on = {path: path.read_bytes() for path in model.iterdir()}, ("--cluster", cluster.folder)
+    for command, victim in [(("label", model, *upload), "scores.npy"), (("learn", "scenes:2x32x32,labels=3", *classes), "legend.json")]:
+        rasters.refusal(*command, "--detach", *on, "-o", model / victim)
+        job = succeed(*command, "--max-rounds", 2, "--detach", *on).strip()
+        succeed("watch", job, *on)
+        rasters.refusal("fetch", job, *on, "-o", model / victim)
+    assert {path: path.read_bytes() for path in model.iterdir()} == before
+
+
+def slow_command(tmp_path, *options):
+    """A command that has many rounds to go after its first."""
+    (folder := tmp_path / "slow").mkdir(exist_ok=True)
+    model = folder if any(folder.iterdir()) else rig.write_frustrated(folder, 128, seed=1)
+    return jobs.command("label", model, "--tile", 32, "--threads", 1, "--tolerance", 0, "--max-rounds", 60, "--patience", 60, "--json", *options)
+
+
+@contextlib.contextmanager
+def frozen_while_solving(command):
+    with started(command, stdout=subprocess.PIPE) as process:
+        assert next(line for line in process.stdout if json.loads(line)["event"] == "round")
+        process.send_signal(signal.SIGSTOP)
+        yield process
+
+
+def wake(process):
+    process.send_signal(signal.SIGCONT)
+    process.communicate()
+    return process.returncode
+
+
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_a_command_that_froze_while_it_solved_leaves_the_later_map_alone(out, labels, tmp_path):
+    """F12."""
+    out = tmp_path / out
+    with frozen_while_solving(slow_command(tmp_path, "-o", out)) as earlier:
+        assert not out.exists(), "the job was too short"
+        succeed("label", LATER, "-o", out)
+        assert wake(earlier) == 1
+    assert holds(out, labels[LATER]) and not list(tmp_path.glob(".seamline-*"))
+
+
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_commands_that_end_in_the_order_in_which_they_began_both_publish(out, tmp_path):
+    """F12."""
+    out = tmp_path / out
+    with frozen_while_solving(slow_command(tmp_path, "-o", out)) as earlier:
+        with frozen_while_solving(slow_command(tmp_path, "--window", "0,0,96x128", "-o", out)) as later:
+            assert wake(earlier) == 0 and views(out)[0].shape == (128, 128)
+            assert wake(later) == 0 and views(out)[0].shape == (96, 128)
+
+
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
+def test_a_command_that_is_stopped_while_it_solves_leaves_nothing(out, endless, tmp_path):
+    """F12. It has announced itself to other writers by then."""
+    with started(jobs.command("label", *endless, "--threads", 1, "--json", "-o", tmp_path / out), stdout=subprocess.PIPE) as process:
+        assert next(line for line in process.stdout if json.loads(line)["event"] == "round")
+        process.terminate()
+        assert process.wait() == -signal.SIGTERM
+    assert os.listdir(tmp_path) == ["endless"]
+
+
+def test_a_slow_job_does_not_replace_the_map_of_a_later_one(labels, up, tmp_path):
+    """F25. The later job names OUT through a link, and has been forgotten by the time that the earlier ends."""
+    (slow := tmp_path / "slow").mkdir(), (maps := tmp_path / "maps").mkdir(), (tmp_path / "alias").symlink_to(maps)
+    cluster = up(3, f"--allow-write={maps}")
+    submit = lambda *arguments: cluster.ask("label", *arguments, "--detach")[0]["job"]
+    options = ("--tile", 32, "--tolerance", 0, "--max-rounds", 400, "--patience", 400)
+    earlier = submit(rig.write_frustrated(slow, 256, seed=1), *options, "-o", maps / "map.tif")
+    later = submit(LATER, "-o", tmp_path / "alias/map.tif")
+    succeed("watch", later, "--cluster", cluster.folder)
+    cluster.ask("forget", later)
+    assert cluster.status(earlier)["state"] == "running", "the earlier job was too short"
+    watched = jobs.run("watch", earlier, "--cluster", cluster.folder)
+    assert watched.returncode == 1 and later in watched.stderr and cluster.status(earlier)["state"] == "failed"
+    assert holds(maps / "map.tif", labels[LATER])
+    assert cluster.fetch(earlier).shape == (256, 256)
+
+
+@pytest.mark.known_bug("F26")
+def test_a_slow_job_does_not_replace_the_map_of_a_later_command(labels, up, tmp_path):
+    (slow := tmp_path / "slow").mkdir(), (maps := tmp_path / "maps").mkdir()
+    cluster = up(3, f"--allow-write={maps}")
+    options = ("--tile", 32, "--tolerance", 0, "--max-rounds", 200, "--patience", 200, "-o", maps / "map.tif")
+    earlier = cluster.ask("label", rig.write_frustrated(slow, 256, seed=1), *options, "--detach")[0]["job"]
+    for name in cluster.pids:
+        cluster.freeze(name)
+    succeed("label", LATER, "-o", maps / "map.tif")
+    for name in cluster.pids:
+        cluster.thaw(name)
+    jobs.run("watch", earlier, "--cluster", cluster.folder)
+    assert holds(maps / "map.tif", labels[LATER])

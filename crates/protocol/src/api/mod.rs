@@ -3,6 +3,7 @@
 mod config;
 mod identity;
 mod publication;
+mod reason;
 mod requests;
 mod share;
 mod users;
@@ -10,6 +11,8 @@ mod users;
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
 pub use publication::Publication;
+pub use reason::shortened;
+pub(crate) use reason::with_short_reason;
 pub use requests::*;
-pub use share::{Claim, Priority};
+pub use share::{Claim, Priority, Uploader};
 pub use users::{Users, UsersVersion};

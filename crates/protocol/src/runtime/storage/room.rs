@@ -1,0 +1,142 @@
+//! How a node's disk is shared among jobs. Admission only estimates it, so any job may run out, and does so alone.
+//!
+//! | Up to this much of the disk | May be filled by |
+//! |---|---|
+//! | 28/32, less what other jobs have yet to take of their estimates | The copies of a job that is beyond its estimate |
+//! | 28/32 | Those of any other job |
+//! | 29/32 | Those of a small job, so that such jobs go on flowing beside one that has run out |
+//! | 30/32 | Spilling and folding |
+//! | All | Ledgers, and the emptying of a segment |
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::{Key, Storage};
+use crate::api::JobId;
+use crate::job::plan::SMALL_JOB_PART;
+use crate::runtime::context::Context;
+use crate::transport::message::Overflow;
+
+/// What a job has found no room for. It counts until there is, or the job has ended.
+pub(super) struct Shortage {
+    /// Entries, and their lengths.
+    entries: BTreeMap<Key, u64>,
+    /// The spills that it would need. A job that pauses gives them up, and would only fill that room again.
+    spill_bytes: u64,
+    last_refusal: Duration,
+    report: Overflow,
+}
+
+impl Shortage {
+    fn bytes(&self, cx: &Context) -> u64 {
+        self.entries.values().sum::<u64>() + self.spill_bytes.saturating_sub(cx.spilled_bytes)
+    }
+}
+
+impl Storage {
+    /// Notes the disk that a job is expected to take on this node: none, once it has ended.
+    pub fn expect(&mut self, job: JobId, bytes: u64) {
+        if bytes == 0 {
+            self.estimates.remove(&job);
+        } else {
+            self.estimates.insert(job, bytes);
+        }
+    }
+
+    /// The jobs that have run out of disk here.
+    pub fn overflows(&self) -> impl ExactSizeIterator<Item = &Overflow> {
+        self.shortages.values().map(|shortage| &shortage.report)
+    }
+
+    /// The bytes that the disk could still take before only so many thirty-seconds of it are left.
+    fn room(&self, cx: &Context, parts_left: u64) -> u64 {
+        let limit = cx.config.profile.disk;
+        let used = self.bytes() + self.pending_bytes + cx.spilled_bytes + cx.blob_bytes;
+        (limit - limit / 32 * parts_left).saturating_sub(used)
+    }
+
+    pub fn room_to_work(&self, cx: &Context) -> u64 {
+        self.room(cx, 2)
+    }
+
+    /// The room that there is for a job which wants so many more bytes.
+    fn room_for_entries(&self, cx: &Context, job: JobId, wanted: u64) -> u64 {
+        let taken = |job: JobId| self.job_bytes.get(&job).copied().unwrap_or(0);
+        let estimate = self.estimates.get(&job).copied().unwrap_or(0);
+        let total = taken(job) + wanted;
+        let disk = cx.config.profile.disk;
+        if estimate <= disk / SMALL_JOB_PART && total <= disk / 32 {
+            return self.room(cx, 3);
+        }
+        if total <= estimate || estimate == 0 {
+            return self.room(cx, 4);
+        }
+        let others = self.estimates.iter().filter(|(other, _)| **other != job && !self.shortages.contains_key(other));
+        let unused = others.map(|(&other, estimate)| estimate.saturating_sub(taken(other)));
+        unused.fold(self.room(cx, 4), u64::saturating_sub)
+    }
+
+    /// Puts an entry or a result of a job, if there is room.
+    pub fn put_entry(&mut self, cx: &Context, job: JobId, key: Key, value: Bytes) {
+        let length = value.len() as u64;
+        if length <= self.room_for_entries(cx, job, length) {
+            if let Some(shortage) = self.shortages.get_mut(&job) {
+                shortage.entries.remove(&key);
+            }
+            return self.put(key, value);
+        }
+        if cx.config.is_alone() {
+            self.held_back.insert(key, value);
+        }
+        self.note_shortage(cx, job, Some((key, length)), 0);
+    }
+
+    /// A job's tiles of so many bytes fit neither in memory nor in the [room to work](Storage::room_to_work).
+    pub fn refuse_spill(&mut self, cx: &Context, job: JobId, bytes: u64) {
+        self.note_shortage(cx, job, None, bytes);
+    }
+
+    fn note_shortage(&mut self, cx: &Context, job: JobId, entry: Option<(Key, u64)>, unspilled_bytes: u64) {
+        let (mut entries, earlier_spills) =
+            self.shortages.remove(&job).map(|old| (old.entries, old.spill_bytes)).unwrap_or_default();
+        entries.extend(entry);
+        let wanted = entries.values().sum::<u64>() + unspilled_bytes;
+        let reason = format!(
+            "the job needs at least {} more bytes of disk than the {} that --disk allows it; forget ended jobs, \
+             add machines, or raise --disk",
+            wanted.saturating_sub(self.room_for_entries(cx, job, wanted)),
+            cx.config.profile.disk
+        );
+        let spill_bytes = earlier_spills.max(cx.spilled_bytes + unspilled_bytes);
+        let report = Overflow { job, reason, has_spills: spill_bytes > 0 };
+        self.shortages.insert(job, Shortage { entries, spill_bytes, last_refusal: cx.now, report });
+    }
+
+    /// Takes a job's entries again once there is room for all that it lacked, unless it has ended since.
+    pub fn review_overflows(&mut self, cx: &Context, has_ended: impl Fn(JobId) -> bool) {
+        let due = self.shortages.iter().filter(|(_, it)| cx.since(it.last_refusal) > cx.config.failure_timeout);
+        let due: Vec<(JobId, u64)> = due.map(|(&job, shortage)| (job, shortage.bytes(cx))).collect();
+        for (job, wanted) in due {
+            if !has_ended(job) && wanted > self.room_for_entries(cx, job, wanted) {
+                continue;
+            }
+            for key in self.shortages.remove(&job).into_iter().flat_map(|shortage| shortage.entries.into_keys()) {
+                if let Some(value) = self.held_back.remove(&key).filter(|_| !has_ended(job)) {
+                    self.put(key, value);
+                }
+            }
+        }
+    }
+
+    /// Keeps count of each job's entries and results, as one of so many bytes comes or goes.
+    pub(super) fn count_entry(&mut self, key: &Key, change: i64) {
+        let (Key::Entry { of, .. } | Key::Result(of)) = key else { return };
+        let bytes = self.job_bytes.entry(of.run.job).or_default();
+        *bytes = bytes.saturating_add_signed(change);
+        if *bytes == 0 {
+            self.job_bytes.remove(&of.run.job);
+        }
+    }
+}

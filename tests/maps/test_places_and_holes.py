@@ -25,9 +25,9 @@ def crs_of_result(model, out):
     return (rasterio.open(out).crs or CRS()) if process.returncode == 0 else None
 
 
-@pytest.mark.parametrize("code", [32633, 4326, 4547, 4486, 2263, 4979, 8700, 27700, 9311])
+@pytest.mark.parametrize("code", [32633, 4326, 4547, 4486, 2263, 4979, 8700, 27700, 2062, 5344, 22032])
 def test_a_code_comes_through_every_format(code):
-    """F6. Among them are zones of China and of Mexico, feet, three dimensions and a compound. tools/crs_sweep.py tries all."""
+    """F6. Among them are zones of China and of Mexico, feet, three dimensions, a compound, and redefined datums. tools/crs_sweep.py tries all."""
     found = crs_sweep.outcomes(code)[1]
     assert "wrong" not in found.values() and found["zarr_with_a_code to .tif"] == "right", found
 

@@ -134,7 +134,10 @@ impl World {
                 self.cluster.chronicle.reach("an upload vanishes, and is repeated");
                 let renewal = Client { job, request: Request::RenewBlob(BlobId::of(&blob)), role: Role::Visitor };
                 self.cluster.alarm(self.dice.scale(1..=500 * MILLI), Alarm::Ask(Box::new(renewal)));
-                self.employ(100 * MILLI, Client { job, request: Request::PutBlob(blob), role: Role::Owner });
+                self.employ(
+                    100 * MILLI,
+                    Client { job, request: Request::PutBlob(blob, Default::default()), role: Role::Owner },
+                );
             }
         }
         self.run_a_second()

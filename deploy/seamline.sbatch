@@ -33,7 +33,7 @@ for host in "${hosts[@]}"; do
     while true; do
         srun --nodes=1 --ntasks=1 --nodelist="$host" --cpu-bind=none seamline node --credentials "$folder/credentials" \
             --data "$data/$host" --listen "$(getent ahostsv4 "$host" | awk '{print $1; exit}'):$port" \
-            --advertise "$host" --machine "$host" --join "$seeds" "$@" || true
+            --advertise "$host" --machine "$host" "${hosts[@]/#/--deny=$data/}" --join "$seeds" "$@" || true
         sleep 5
     done &
 done

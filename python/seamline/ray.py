@@ -97,7 +97,9 @@ def start(
     founders = known.setdefault("founders", addresses(ray_nodes(), port)[:REPLICAS])
     listing.write_text(json.dumps(known))
     options.setdefault("replicas", len(founders))
-    plan = Plan(known["id"], data, port, founders, flags(options))
+    # The credentials, and the disks of the other nodes on a host, are no job's business.
+    private = flags({"deny": [(home / "credentials").resolve(), data]})
+    plan = Plan(known["id"], data, port, founders, flags(options) + private)
     if plan.is_trial or len(founders) < REPLICAS:
         why = f"Ray had fewer than {REPLICAS} hosts when {folder} was founded, so the loss of one can lose jobs"
         warnings.warn(f"{why}; for real work, start with another folder once it has more", stacklevel=2)

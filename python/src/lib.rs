@@ -25,10 +25,11 @@ pyo3::import_exception!(seamline._errors, Refused);
 
 /// Each kind of failure is an exception here, as it is an exit code in the program.
 fn raise(failure: impl Into<Failure>) -> PyErr {
+    let shown = |why: &str| seamline_node::api::printable_lines(&with_keywords(why));
     match failure.into() {
-        Failure::BadInput(why) => BadInput::new_err(with_keywords(&why)),
-        Failure::Failed(why) => Failed::new_err(with_keywords(&why)),
-        Failure::Refused(why) => Refused::new_err(with_keywords(&why)),
+        Failure::BadInput(why) => BadInput::new_err(shown(&why)),
+        Failure::Failed(why) => Failed::new_err(shown(&why)),
+        Failure::Refused(why) => Refused::new_err(shown(&why)),
     }
 }
 

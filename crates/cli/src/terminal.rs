@@ -1,9 +1,12 @@
 //! Lines for standard output and standard error, and the look of progress bars.
+//!
+//! A line may quote what another user has written, so none gets through with a terminal's control codes.
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use seamline_node::api::printable_lines;
 
 use crate::failure::Failure;
 
@@ -11,7 +14,7 @@ use crate::failure::Failure;
 ///
 /// A reader that has gone, as `head` does, has seen all that it wanted. The job goes on, for the sake of its files.
 pub fn print(line: impl Display) -> Result<(), Failure> {
-    match io::stdout().write_all(format!("{line}\n").as_bytes()) {
+    match io::stdout().write_all(printable_lines(&format!("{line}\n")).as_bytes()) {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => {
             Err(Failure::Failed(format!("standard output cannot be written: {error}")))
         }
@@ -21,7 +24,21 @@ pub fn print(line: impl Display) -> Result<(), Failure> {
 
 /// Writes a line for a person. If that fails there is nowhere left to say so.
 pub fn note(line: impl Display) {
-    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+    let _ = io::stderr().write_all(printable_lines(&format!("{line}\n")).as_bytes());
+}
+
+/// Standard error, for a node's log. Each write must be whole lines.
+pub struct Log;
+
+impl Write for Log {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(printable_lines(&String::from_utf8_lossy(lines)).as_bytes())?;
+        Ok(lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A bar with a prefix and a message that clears itself when dropped. It is hidden unless standard error is a terminal.

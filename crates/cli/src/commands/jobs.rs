@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use seamline_job::Destination;
 use seamline_node::Client;
-use seamline_node::api::{Error, JobId, JobView, State, Window};
+use seamline_node::api::{Error, JobId, JobView, State, Window, printable};
 use serde_json::json;
 
 use super::login::Cluster;
@@ -220,7 +220,8 @@ impl Job {
                 reporter.remark(listing::of_round(event))?;
             }
             reporter.event(event)?;
-            event["stats"]["published"].as_str().map_or(Ok(()), |files| reporter.remark(format_args!("wrote {files}")))
+            let published = event["stats"]["published"].as_str().map(printable);
+            published.map_or(Ok(()), |files| reporter.remark(format_args!("wrote {files}")))
         })
     }
 

@@ -1,6 +1,7 @@
 //! Events in words.
 
 use indicatif::HumanCount;
+use seamline_node::api::printable;
 use serde_json::Value;
 
 /// The summary of a job, from its `done` event. Only `converged` is a success.
@@ -102,7 +103,7 @@ pub fn number(value: &Value) -> String {
 }
 
 fn text(value: &Value) -> String {
-    value.as_str().map_or_else(|| value.to_string(), str::to_owned)
+    value.as_str().map_or_else(|| value.to_string(), printable)
 }
 
 #[cfg(test)]

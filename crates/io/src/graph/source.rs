@@ -176,7 +176,7 @@ impl GraphSource {
 
 /// Links are left as they are, since the name's ending tells the format.
 fn absolute(path: &Path) -> Result<PathBuf, InputError> {
-    std::path::absolute(path).map_err(|error| InputError::Invalid(format!("{}: {error}", path.display())))
+    access::absolute(path).map_err(|error| InputError::Invalid(format!("{}: {error}", path.display())))
 }
 
 impl Origin {

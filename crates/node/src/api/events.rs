@@ -165,7 +165,7 @@ impl Narrator {
 
     /// How the job ended, if this is its last event.
     pub fn ending(event: &Value) -> Option<Result<(), Error>> {
-        let reason = || event["reason"].as_str().unwrap_or_default().to_owned();
+        let reason = || super::printable(event["reason"].as_str().unwrap_or_default());
         match event["event"].as_str()? {
             "done" => Some(Ok(())),
             "cancelled" => Some(Err(Error::Stopped("the job was cancelled".into()))),

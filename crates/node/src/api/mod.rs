@@ -5,6 +5,7 @@ mod events;
 mod jobs;
 mod nodes;
 mod recovery;
+mod text;
 mod users;
 
 pub use crate::error::Error;
@@ -17,4 +18,5 @@ pub(crate) use recovery::RecoverRequest;
 pub use recovery::{RecoverView, RecoveryView};
 pub use seamline_job::Window;
 pub use seamline_protocol::{JobId, Priority};
+pub use text::{printable, printable_lines};
 pub(crate) use users::UserRequest;

@@ -95,7 +95,13 @@ pub(crate) fn routes(host: Host) -> Router {
 
 impl Host {
     pub fn acting_for(&self, user: User) -> Service {
-        Service { driver: self.driver.clone(), quotas: self.quotas.clone(), painters: self.painters.clone(), user }
+        Service {
+            driver: self.driver.clone(),
+            quotas: self.quotas.clone(),
+            painters: self.painters.clone(),
+            user,
+            grant: None,
+        }
     }
 
     async fn describe(&self) -> NodeView {

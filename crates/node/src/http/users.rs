@@ -1,11 +1,11 @@
 //! Adding, listing and revoking users.
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Extension, Path, State};
 use serde::Serialize;
 
 use super::Hosted;
-use super::caller::Operator;
+use super::caller::{Caller, Operator};
 use super::extract::JsonBody;
 use super::openapi::Nothing;
 use crate::api::{Error, UserRequest};
@@ -28,10 +28,11 @@ pub(super) async fn list_users(State(host): Hosted, _: Operator) -> Result<Json<
 pub(super) async fn add_user(
     State(host): Hosted,
     Operator(operator): Operator,
+    Extension(caller): Extension<Caller>,
     JsonBody(UserRequest { key, name, role, priority }): JsonBody<UserRequest>,
 ) -> Result<Json<NewUser>, Error> {
     let user = User { name, role, priority, revoked: false };
-    let token = host.registry.add(&user, &key).await?;
+    let token = host.registry.add(&caller.hash, &user, &key).await?;
     tracing::info!(user = user.name, %role, %priority, by = operator.name, "added a user");
     Ok(Json(NewUser { token: token.reveal() }))
 }
@@ -41,9 +42,10 @@ pub(super) async fn add_user(
 pub(super) async fn revoke_user(
     State(host): Hosted,
     Operator(operator): Operator,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
 ) -> Result<Json<Nothing>, Error> {
-    host.registry.revoke(&name).await?;
+    host.registry.revoke(&caller.hash, &name).await?;
     tracing::info!(user = name, by = operator.name, "revoked a user");
     Ok(Json(Nothing {}))
 }

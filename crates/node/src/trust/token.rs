@@ -9,10 +9,9 @@ use std::str::FromStr;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use seamline_io::access::TOKEN_PREFIX;
 
 use super::tls::{self, Fingerprint};
-
-const PREFIX: &str = "seamline_";
 
 /// A user's secret. Nothing prints it but [`Token::reveal`].
 #[derive(Clone)]
@@ -43,7 +42,7 @@ impl Token {
 
     /// Its text.
     pub fn reveal(&self) -> String {
-        PREFIX.to_owned() + &BASE64_URL_SAFE_NO_PAD.encode([self.cluster, self.secret, self.seal].as_flattened())
+        TOKEN_PREFIX.to_owned() + &BASE64_URL_SAFE_NO_PAD.encode([self.cluster, self.secret, self.seal].as_flattened())
     }
 
     /// Whether one cluster gave out both.
@@ -65,10 +64,12 @@ impl FromStr for Token {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Token, String> {
-        let bytes = text.trim().strip_prefix(PREFIX).and_then(|rest| BASE64_URL_SAFE_NO_PAD.decode(rest).ok());
+        let bytes = text.trim().strip_prefix(TOKEN_PREFIX).and_then(|rest| BASE64_URL_SAFE_NO_PAD.decode(rest).ok());
         match bytes.unwrap_or_default().as_chunks() {
             (&[cluster, secret, seal], []) => Ok(Token { cluster, secret, seal }),
-            _ => Err(format!("that is no token; one is {PREFIX} and 64 more characters, from `seamline user add`")),
+            _ => {
+                Err(format!("that is no token; one is {TOKEN_PREFIX} and 64 more characters, from `seamline user add`"))
+            }
         }
     }
 }

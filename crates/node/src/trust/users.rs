@@ -102,6 +102,13 @@ impl Table {
         self.0.get(hash)
     }
 
+    pub fn check_not_revoked(&self, hash: &TokenHash) -> Result<(), Error> {
+        match self.get(hash) {
+            Some(user) if user.revoked => Err(Error::Unauthorized(format!("this token of {} was revoked", user.name))),
+            _ => Ok(()),
+        }
+    }
+
     /// The rows that give a token to a user.
     pub fn add(&self, hash: &TokenHash, user: &User) -> Result<Vec<Row>, Error> {
         let name = &user.name;

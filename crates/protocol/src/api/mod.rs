@@ -2,6 +2,7 @@
 
 mod config;
 mod identity;
+mod owners;
 mod publication;
 mod requests;
 mod share;
@@ -9,6 +10,7 @@ mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
+pub use owners::FileVersion;
 pub use publication::Publication;
 pub use requests::*;
 pub use share::{Claim, Priority};

@@ -1,4 +1,5 @@
 //! The cluster's users, as the protocol keeps them: a set of rows that only grows, so that any two copies merge.
+//! The [owners of published files](super::owners) are kept, mirrored and recovered with them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,19 +7,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::hash64;
+use super::owners::{FileVersion, Owners};
+use crate::codec::{encode, hash64};
 
 /// Every change that was made to the users, each in a row. The protocol does not look inside the rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
     version: UsersVersion,
     rows: Arc<BTreeSet<Bytes>>,
+    owners: Arc<Owners>,
 }
 
 /// Tells two sets of rows apart. Under one identity the longer has all of the shorter, but not across a recovery.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsersVersion {
-    /// How many rows there are.
+    /// How many rows there are, and changes of the owners.
     pub rows: u64,
     /// The sum of their hashes.
     digest: u64,
@@ -42,18 +45,46 @@ impl Users {
         self.rows.iter()
     }
 
+    /// Its rows alone, which is all that it takes to know a token.
+    pub(crate) fn without_owners(&self) -> Users {
+        let mut users = self.clone();
+        users.change_owners(|owners| *owners = Owners::default());
+        users
+    }
+
+    /// The users who have had this file published.
+    pub(crate) fn owners(&self, file: FileVersion) -> Vec<String> {
+        self.owners.of(file)
+    }
+
+    pub(crate) fn record_owner(&mut self, user: &str, file: FileVersion) {
+        self.change_owners(|owners| owners.record(user, file));
+    }
+
+    fn change_owners(&mut self, change: impl FnOnce(&mut Owners)) {
+        let part_of_version = |owners: &Owners| (owners.changes(), hash64(&[&encode(owners)]));
+        let (old_changes, old_hash) = part_of_version(&self.owners);
+        change(Arc::make_mut(&mut self.owners));
+        let (changes, hash) = part_of_version(&self.owners);
+        self.version.rows = self.version.rows - old_changes + changes;
+        self.version.digest = self.version.digest.wrapping_sub(old_hash).wrapping_add(hash);
+    }
+
     /// Whether it has every row of the other.
     pub fn covers(&self, other: &Users) -> bool {
         self.version == other.version || self.rows.is_superset(&other.rows)
     }
 
-    /// Adds the other's rows, and says whether any was new.
+    /// Adds the other's rows and owners, and says whether any was new.
     pub fn merge(&mut self, other: &Users) -> bool {
-        let has_news = !self.covers(other);
-        if has_news {
+        let before = self.version;
+        if !self.covers(other) {
             self.extend(other.rows().cloned());
         }
-        has_news
+        if self.version != other.version && *other.owners != Owners::default() {
+            self.change_owners(|owners| owners.merge(&other.owners));
+        }
+        self.version != before
     }
 }
 

@@ -237,7 +237,7 @@ def test_no_text_of_one_users_writes_to_anothers_terminal(start, tmp_path):
     texts = [(cluster.folder / "logs/n1.log").read_text()]
     for command in commands:
         for form in ([], ["--json"]):
-            run = rig.run(*command, *form, "--cluster", cluster.folder)
+            run = jobs.run(*command, *form, "--cluster", cluster.folder)
             texts += [run.stdout, run.stderr]
     assert [text for text in texts if any(code in text for code in ("\x1b", "\x07", "\x9b", "\u202e", "\n0123456789abcdef"))] == []
     assert ESCAPES in {job["model"] for job in cluster.ask("jobs")}

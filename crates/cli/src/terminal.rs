@@ -27,13 +27,13 @@ pub fn note(line: impl Display) {
     let _ = io::stderr().write_all(printable_lines(&format!("{line}\n")).as_bytes());
 }
 
-/// Standard error, for a node's log. Each write must be whole lines.
+/// Standard error, for a node's log. Each write is one entry, and only its first line starts at the margin.
 pub struct Log;
 
 impl Write for Log {
-    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
-        io::stderr().write_all(printable_lines(&String::from_utf8_lossy(lines)).as_bytes())?;
-        Ok(lines.len())
+    fn write(&mut self, entry: &[u8]) -> io::Result<usize> {
+        note(String::from_utf8_lossy(entry).trim_end().replace('\n', "\n  "));
+        Ok(entry.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -152,10 +152,10 @@ def test_no_answer_tells_what_exists_outside_the_roots(start, tmp_path):
     """S19. Every argument that names a file is asked for one that exists, and for one that does not."""
     jobs.write_mosaic(tmp_path / "data/model", 16, 16, seed=1)
     endings = ("", ".txt", ".uai", ".tif", ".vrt", ".zarr", ".npy", ".json", ".h5")
-    for kind in ("folder", "plain_", "link__"):
+    for kind in ("subdir", "plain_", "link__"):
         (tmp_path / "private").mkdir(exist_ok=True)
         for path in (tmp_path / f"private/{kind}{ending}" for ending in endings):
-            {"folder": path.mkdir, "plain_": path.touch, "link__": lambda: path.symlink_to("plain_")}[kind]()
+            {"subdir": path.mkdir, "plain_": path.touch, "link__": lambda: path.symlink_to("plain_")}[kind]()
     cluster = start(1, "--allow-write", tmp_path / "data")
     user, model, small = add(cluster, "ordinary"), f"{tmp_path}/data/model", "mosaic:8x8"
 
@@ -172,7 +172,7 @@ def test_no_answer_tells_what_exists_outside_the_roots(start, tmp_path):
                 yield status, text.decode().replace(name, "NAME")
 
     absent = list(answers("absent"))
-    for name in ("folder", "plain_", "link__"):
+    for name in ("subdir", "plain_", "link__"):
         assert [pair for pair in zip(answers(name), absent) if pair[0] != pair[1]] == []
     assert ask(cluster.addresses()[0], user, "POST", "check", {"key": "k", "model": f"{model}/../model"})[0] == 200
 

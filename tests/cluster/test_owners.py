@@ -1,0 +1,122 @@
+"""S15. A job replaces a file under a write root only if the cluster has published that very file for the same user."""
+import itertools
+import json
+
+import pytest
+
+import jobs
+import rig
+import stores
+from users import add, ask, revoke, state, submit, within
+
+KEYS = map(str, itertools.count())
+LEARNING = {"goal": "learn", "model": "scenes:2x32x32,labels=3", "config": {"labels": 3, "max_rounds": 2}}
+
+
+@pytest.fixture
+def out(tmp_path):
+    (tmp_path / "results").mkdir()
+    return tmp_path / "results"
+
+
+def request_for(path, seed=1, **output):
+    work = LEARNING if str(path).endswith((".json", ".pdf", ".xml")) else {"model": f"mosaic:64x64,seed={seed}"}
+    return work | {"key": next(KEYS), "output": {"path": str(path)} | output}
+
+
+def ending(cluster, job, node=0):
+    assert within(rig.HANG_SECONDS, lambda: state(cluster, job, node) in ("done", "failed"))
+    return state(cluster, job, node)
+
+
+def publish(cluster, token, path, seed=1, node=0, **output):
+    """How a job with this output ends, or else that it is refused."""
+    request = request_for(path, seed, **output)
+    send = lambda: ask(cluster.addresses()[node], token, "POST", "jobs", request)
+    status, text = rig.until(lambda: (answer := send())[0] not in (None, 503) and answer, "an answer")
+    if status != 200:
+        assert status == 422 and b"an operator" in text, text
+        return "refused"
+    return ending(cluster, json.loads(text)["job"], node)
+
+
+def contents(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+def test_a_user_replaces_their_own_files_and_nobody_elses(up, out):
+    cluster = up(1, "--allow-write", out)
+    alice, bob = add(cluster, "alice"), add(cluster, "bob")
+    names = ["map.tif", "map.vrt", "map.zarr", "map.npy", "map.png", "weights.json"]
+    assert {publish(cluster, alice, out / name) for name in names} == {"done"}
+    assert publish(cluster, alice, out / "second.tif", confidence=f"{out}/sure.tif") == "done"
+    (out / "thesis.pdf").write_bytes(b"the only copy")
+    (out / "link.tif").symlink_to("map.tif")
+    (out / "alias").symlink_to(".")
+    before = contents(out)
+    piece = next(out.glob("map.vrt.pieces/*/0-0.tif"))
+    others = ["sure.tif", "thesis.pdf", "link.tif", "alias/map.tif", "./map.zarr/", "map.zarr/extra.npy", "map.tif.aux.xml"]
+    for path in [*(f"{out}/{name}" for name in names + others), piece, piece.with_name("new.tif")]:
+        assert publish(cluster, bob, path, seed=2) == "refused", path
+    assert publish(cluster, bob, out / "bob.tif", confidence=f"{out}/map.tif") == "refused"
+    assert publish(cluster, alice, out / "thesis.pdf") == "refused"
+    assert contents(out) == before
+
+    for job in cluster.ask("jobs"):
+        cluster.ask("forget", job["job"])
+    revoke(cluster, "alice")
+    alice = add(cluster, "alice")
+    for seed in (3, 4):
+        assert {publish(cluster, alice, out / name, seed) for name in [*names, "link.tif"]} == {"done"}
+        assert publish(cluster, alice, out / "second.tif", seed, confidence=f"{out}/sure.tif") == "done"
+    assert (out / "map.npy").read_bytes() != before[out / "map.npy"]
+    assert publish(cluster, add(cluster, "deputy", "--role", "operator"), out / "thesis.pdf") == "done"
+
+
+def test_to_have_had_a_name_gives_no_right_to_what_has_it_now(up, out):
+    cluster = up(1, "--allow-write", out)
+    alice, bob = add(cluster, "alice"), add(cluster, "bob")
+    assert {publish(cluster, bob, out / name) for name in ("by-hand.npy", "by-job.npy")} == {"done"}
+    jobs.succeed("label", "mosaic:64x64,seed=2", "-o", out / "by-hand.npy")
+    (out / "by-job.npy").unlink()
+    assert publish(cluster, alice, out / "by-job.npy") == "done"
+    assert {publish(cluster, bob, out / name) for name in ("by-hand.npy", "by-job.npy")} == {"refused"}
+
+
+def test_a_file_that_appears_while_a_job_runs_is_kept(up, out):
+    cluster = up(3, "--allow-write", out)
+    request = request_for(out / "map.tif") | {"model": "mosaic:3000x3000"}
+    job = submit(cluster, add(cluster, "bob"), request)
+    with cluster.held():
+        assert not list(out.iterdir()), "the job was too quick"
+        (out / "map.tif").write_bytes(b"the only copy")
+    assert ending(cluster, job) == "failed"
+    assert contents(out) == {out / "map.tif": b"the only copy"}
+    cluster.ask("fetch", job, "-o", out / "saved.tif")
+
+
+def test_owners_outlast_a_restart_and_a_recovery(up, out):
+    cluster = up(3, "--allow-write", out)
+    alice, bob = add(cluster, "alice"), add(cluster, "bob")
+    assert publish(cluster, alice, out / "map.tif") == "done"
+    cluster.ask("forget", cluster.ask("jobs")[0]["job"])
+    cluster.kill("n1", "n2", "n3")
+    cluster.start("n1", "n2", "n3")
+    assert [publish(cluster, token, out / "map.tif", seed=2) for token in (bob, alice)] == ["refused", "done"]
+    cluster.kill("n2", "n3")
+    cluster.wipe("n2", "n3")
+    cluster.recover()
+    cluster.start("n2", "n3")
+    assert [publish(cluster, token, out / "map.tif", seed=3) for token in (bob, alice)] == ["refused", "done"]
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
+def test_an_object_has_an_owner_too(up, monkeypatch, name):
+    with stores.s3("owners") as store:
+        for variable, value in store.env().items():
+            monkeypatch.setenv(variable, value)
+        cluster = up(1, "--allow-write", store.url)
+        alice, bob, url = add(cluster, "alice"), add(cluster, "bob"), f"{store.url}/{name}"
+        assert publish(cluster, alice, url) == "done"
+        assert {publish(cluster, bob, spelling, seed=2) for spelling in (url, url.replace("s3://", "/vsis3/"))} == {"refused"}
+        assert [publish(cluster, alice, url, seed) for seed in (3, 4)] == ["done", "done"]

@@ -28,6 +28,8 @@ const GIVE_BACK_EVERY: Duration = Duration::from_secs(1);
 /// Whether the node has nothing to solve.
 static IS_IDLE: AtomicBool = AtomicBool::new(false);
 
+static HAS_ROOM_FOR_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
+
 /// Suits the allocator to a limit on the process's memory. To give freed memory back at once costs a tenth more time
 /// or far worse, so under a wide limit that lasts only while the process is near it.
 pub fn keep_within(memory_bytes: u64) {
@@ -41,7 +43,7 @@ pub fn keep_within(memory_bytes: u64) {
         mimalloc::option_set(PURGE_DELAY, KEEP_MILLISECONDS);
         let margin = (memory_bytes / 4).min(MARGIN_BYTES).max(memory_bytes / 8);
         let mut is_keeping = true;
-        while let Some(bytes) = resident_bytes() {
+        while let Some(bytes) = seamline_node::node_memory_bytes() {
             if is_keeping && bytes > memory_bytes - margin {
                 is_keeping = false;
                 stop_keeping();
@@ -56,6 +58,12 @@ pub fn keep_within(memory_bytes: u64) {
     });
 }
 
+/// The same for the child of a node with so much memory.
+pub fn suit_child_to(memory_bytes: u64) {
+    HAS_ROOM_FOR_HUGE_PAGES.store(memory_bytes >= TIGHT_BYTES, Ordering::Relaxed);
+    keep_within(memory_bytes);
+}
+
 /// The same for a job in another program's process, such as Python's. That process's size says nothing about the job, so
 /// only the limit counts.
 pub fn keep_hosted_job_within(memory_bytes: u64) {
@@ -67,16 +75,19 @@ pub fn keep_hosted_job_within(memory_bytes: u64) {
     }
 }
 
-/// Keeps a node from staying as large as it was at its busiest.
+/// Keeps a node, or its child, from staying as large as it was at its busiest.
 ///
 /// Huge pages make the solver up to a quarter faster. But one small object that lives on keeps a whole huge page, and
-/// the kernel fills in again whatever is given back of one. So they are used only while there is something to solve.
+/// the kernel fills in again whatever is given back of one. So they are used only [in a child](suit_child_to), and only
+/// while there is something to solve.
 pub fn give_back_when_idle() {
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     // In KiB. By default nothing less than a whole huge page is given back.
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
     seamline_node::watch_idleness(|is_idle| {
         IS_IDLE.store(is_idle, Ordering::Relaxed);
-        let _ = rustix::thread::disable_transparent_huge_pages(is_idle);
+        let _ =
+            rustix::thread::disable_transparent_huge_pages(is_idle || !HAS_ROOM_FOR_HUGE_PAGES.load(Ordering::Relaxed));
     });
     seamline_node::watch_waiting(give_back_if_idle);
 }
@@ -94,27 +105,7 @@ pub fn give_back_if_idle() {
     }
 }
 
-/// Aborts the process as soon as it is seen to hold more than a limit, once there is one.
-pub fn abort_beyond(limit: fn() -> Option<u64>) {
-    std::thread::spawn(move || {
-        while let Some(bytes) = resident_bytes() {
-            match limit() {
-                Some(limit) if bytes > limit => std::process::abort(),
-                Some(limit) if bytes > limit / 4 => stop_keeping(),
-                _ => {}
-            }
-            std::thread::sleep(LOOK_EVERY);
-        }
-    });
-}
-
 fn stop_keeping() {
     mimalloc::option_set(PURGE_DELAY, 0);
     mimalloc::collect(true);
-}
-
-fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let amount = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    Some(amount.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
 }

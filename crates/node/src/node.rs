@@ -12,7 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
 
 use crate::activity::Observer;
-use crate::disk::{Disk, capacity_bytes};
+use crate::disk::{Disk, capacity_bytes, forget_handing_over, note_handed_over};
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig};
 use crate::net::{self, Links, Traffic};
@@ -22,6 +22,10 @@ use crate::{NodeConfig, expiry, http, machine, publisher};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
+
+/// What its child needs besides the tiles' workspaces: its own heaps, and the turns that cross the pipe. A small node
+/// has small tiles, and sets a tenth of its memory aside.
+const CHILD_MEMORY_BYTES_MAX: u64 = 16 << 20;
 
 /// When a leader changes, every node connects to the new one at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -33,6 +37,7 @@ const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
 
 /// A running node. To drop it is to crash it, which is always safe.
 pub struct Node {
+    data: PathBuf,
     driver: Driver,
     etcd: Arc<Etcd>,
     asked_to_drain: Arc<Notify>,
@@ -46,6 +51,8 @@ impl Node {
         seamline_io::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
         let disk = Disk::durable(&config.data).map_err(unusable)?;
+        forget_handing_over(&config.data).map_err(unusable)?;
+        let data = config.data.clone();
         let disk_bytes = config.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(unusable)?;
         let listener = listen(&config).map_err(|error| format!("cannot listen on {}: {error}", config.listen))?;
         let host = config.address.rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']));
@@ -89,9 +96,9 @@ impl Node {
             asked_to_drain: asked_to_drain.clone(),
         };
         tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
-        tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator()), host.config.address.clone()));
+        tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
-        Ok(Node { driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
+        Ok(Node { data, driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
     }
 
     /// Waits until an operator asks this node to [leave](Node::leave).
@@ -99,10 +106,19 @@ impl Node {
         self.asked_to_drain.notified().await;
     }
 
-    /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing.
-    pub async fn leave(&self) {
+    /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing, and unless
+    /// there is an error, its folder says that [it may go too](crate::has_handed_over).
+    pub async fn leave(&self) -> Result<(), String> {
         self.driver.leave().await;
         self.etcd.leave(HANDOVER_LIMIT).await;
+        let data = self.data.display();
+        if self.driver.look(|node| node.has_unreadable_copies()).await != Some(false) {
+            return Err(format!(
+                "the node has left, but could not read some files in {data}, and did not hand those over"
+            ));
+        }
+        note_handed_over(&self.data)
+            .map_err(|error| format!("the node has left, but cannot note that in {data}: {error}"))
     }
 
     /// The cluster, as this node last heard of it.
@@ -140,13 +156,14 @@ fn listen(config: &NodeConfig) -> std::io::Result<tokio::net::TcpListener> {
 }
 
 fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
+    let child_bytes = (config.memory_bytes / 10).min(CHILD_MEMORY_BYTES_MAX);
     let profile = Profile {
         name: config.name.clone(),
         machine: config.machine.clone(),
         address: config.address.as_str().into(),
         engine: seamline_job::engine().into(),
         threads: config.threads.max(1) as u32,
-        memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES),
+        memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES + child_bytes),
         disk: disk_bytes,
     };
     Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random())

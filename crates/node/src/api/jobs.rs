@@ -21,7 +21,7 @@ pub struct JobRequest {
     /// What to call it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// How long after its last round the cluster is to forget it, once it has ended.
+    /// How long after it has ended the cluster is to forget it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub forget_after_seconds: Option<NonZero<u64>>,
@@ -109,7 +109,7 @@ pub enum State {
     Queued,
     /// It runs.
     Running,
-    /// It cannot go on, and will resume by itself.
+    /// It cannot go on, or has long made no progress. It will resume by itself.
     Paused,
     /// It has its answer, and the cluster is writing that to the job's output.
     Publishing,
@@ -175,14 +175,6 @@ pub struct JobView {
     pub output: Option<OutputView>,
 }
 
-impl JobView {
-    /// When it is to be forgotten, in seconds since 1970, if it has ended and was given a lifetime.
-    pub fn expires(&self) -> Option<f64> {
-        let lifetime = self.description.forget_after_seconds.filter(|_| self.state.has_ended())?;
-        Some(self.submitted + self.seconds + lifetime.get() as f64)
-    }
-}
-
 /// What a node has logged about a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct LogLine {
@@ -230,11 +222,14 @@ impl From<JobStatus> for JobView {
     fn from(status: JobStatus) -> JobView {
         let (state, reason) = match &status.state {
             JobState::Queued(reason) => (State::Queued, Some(reason.clone())),
+            JobState::Running if status.waits_for.is_some() => (State::Paused, status.waits_for.clone()),
             JobState::Running => (State::Running, None),
             JobState::Paused(reason) => (State::Paused, Some(reason.clone())),
             JobState::Done(_) => match publication(&status) {
                 None | Some(Publication::Published(_)) => (State::Done, None),
-                Some(Publication::Pending(_) | Publication::Abandoning(_)) => (State::Publishing, None),
+                Some(Publication::Pending(_) | Publication::Abandoning(_)) => {
+                    (State::Publishing, status.waits_for.clone())
+                }
                 Some(Publication::Abandoned(None)) => (State::Cancelled, None),
                 Some(Publication::Abandoned(Some(why))) => (State::Failed, Some(unpublished(why))),
             },

@@ -67,6 +67,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(users::list_users, users::add_user))
         .routes(routes!(users::revoke_user))
         .routes(routes!(jobs::put_blob))
+        .routes(routes!(jobs::renew_blobs))
         .routes(routes!(jobs::check))
         .routes(routes!(jobs::estimate))
         .routes(routes!(jobs::list_jobs, jobs::submit))
@@ -119,7 +120,7 @@ impl Host {
             received_bytes: self.traffic.received_bytes.load(Relaxed),
             queued_bytes: self.links.queued_bytes() as u64,
             dropped_packets: self.traffic.dropped_packets.load(Relaxed),
-            peak_memory_bytes: crate::machine::peak_memory_bytes(),
+            peak_memory_bytes: crate::quarantine::peak_memory_bytes(),
         }
     }
 }

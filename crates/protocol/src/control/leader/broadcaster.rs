@@ -146,6 +146,8 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     if peer.users_version != jobs.users.version() && jobs.users.version().rows > 0 {
         cx.send(to, Message::Users(peer.ticket, jobs.users.clone()));
     }
+    let is_known = |&id: &JobId| jobs.get(id).is_none_or(|job| peer.known(id).has_submission_of(&job.draft.version()));
+    let knows_every_job = situation.is_leading && peer.unequal.iter().all(is_known);
     let news = News {
         ticket: peer.ticket,
         report: peer.report,
@@ -154,6 +156,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
         users_version: jobs.users.version(),
         replicas: committer.leadership.replicas,
         ledgers,
+        knows_every_job,
         lacking,
         view,
         lender,

@@ -29,6 +29,7 @@ mod http;
 mod machine;
 mod net;
 mod node;
+mod ownership;
 mod painters;
 mod painting;
 mod pool;

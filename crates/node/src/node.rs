@@ -95,7 +95,11 @@ impl Node {
             observer,
             asked_to_drain: asked_to_drain.clone(),
         };
-        tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
+        tasks.spawn(publisher::supervise(
+            host.acting_for(User::first_operator()),
+            host.registry.clone(),
+            operator_token,
+        ));
         tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
         Ok(Node { data, driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })

@@ -16,6 +16,7 @@ impl fmt::Display for Exchange<'_> {
             Request::Jobs => write!(f, "jobs"),
             Request::Users => write!(f, "users"),
             Request::SetUsers(users) => write!(f, "set users {}", users.version().rows),
+            Request::Authorized(rows, change) => write!(f, "{change:?}, by {rows} rows of the users"),
             Request::Owners(file) => write!(f, "owners of {file:?}"),
             Request::RecordOwner(user, file) => write!(f, "{user} owns {file:?}"),
             Request::Recovery => write!(f, "recovery"),

@@ -41,7 +41,7 @@ impl Users {
     }
 
     /// Its rows, in an order that means nothing.
-    pub fn rows(&self) -> impl Iterator<Item = &Bytes> {
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = &Bytes> {
         self.rows.iter()
     }
 

@@ -1,0 +1,92 @@
+//! Whose files a job may replace. A node writes with its own rights, so the file system cannot tell users apart.
+//!
+//! A file is a user's if the cluster has published it for them, and nobody has changed it since. An operator's job may
+//! replace any file, and nothing is recorded of it.
+
+use std::path::{Path, PathBuf};
+
+use seamline_job::{Destination, is_part_of_a_map, real_name, stamp_of};
+use seamline_protocol::{FileVersion, JobId, Publication};
+
+use crate::api::{Error, destination};
+use crate::service::Service;
+
+/// A file that is in the place of an output.
+#[derive(PartialEq)]
+pub(crate) struct Occupant {
+    path: PathBuf,
+    pub file: FileVersion,
+}
+
+/// What to make of a file that has no owner.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Unowned {
+    Refuse,
+    /// An earlier attempt may have published it, and died before it could record that.
+    TakeAsOwn,
+}
+
+/// What a result would replace. This waits for the storage.
+pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    let mut found = Vec::new();
+    for path in to.paths() {
+        let real = real_name(path);
+        if is_part_of_a_map(&real) {
+            return Err(refusal(path, "would be part of a map"));
+        }
+        let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
+        let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        if let Some(stamp) = stamp_of(&real).map_err(|why| Error::Unreadable(why.to_string()))? {
+            found.push(Occupant { path: path.into(), file: FileVersion { name, stamp } });
+        }
+    }
+    Ok(found)
+}
+
+impl Service {
+    /// Refuses a job at its submission, if it could not publish its output as things stand.
+    pub async fn check_own_output(&self, job: JobId, to: &Destination) -> Result<(), Error> {
+        let check = async || {
+            let (to, turn) = (to.clone(), self.quotas.checks.take(&self.user.name, 1).await);
+            let found = tokio::task::spawn_blocking(move || {
+                let _turn = turn;
+                occupants(&to)
+            });
+            let found = found.await.map_err(|why| Error::Unavailable(why.to_string()))??;
+            self.check_owned(&self.user.name, &found, Unowned::Refuse).await
+        };
+        if check().await.is_ok() {
+            return Ok(());
+        }
+        // The request may be a repeated one, or another job of the user's may be between its commit and the record of that.
+        let is_excused = self.statuses().await?.iter().any(|status| {
+            let is_committing = status.claim.user == self.user.name
+                && matches!(status.output, Some((_, Publication::COMMITTING)))
+                && destination(status).is_some_and(|other| other.paths().any(|path| to.paths().any(|own| own == path)));
+            status.job == job || is_committing
+        });
+        if is_excused { Ok(()) } else { check().await }
+    }
+
+    /// Fails unless all these files are the user's.
+    pub async fn check_owned(&self, user: &str, occupants: &[Occupant], unowned: Unowned) -> Result<(), Error> {
+        for Occupant { path, file } in occupants {
+            let owners = self.owners(*file).await?;
+            match owners.first() {
+                _ if owners.iter().any(|owner| owner == user) => {}
+                Some(owner) => return Err(refusal(path, &format!("belongs to {owner}"))),
+                None if unowned == Unowned::TakeAsOwn => {}
+                None => {
+                    let why = format!("is there already, and is not as the cluster has published it for {user}");
+                    return Err(refusal(path, &why));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn refusal(path: &Path, why: &str) -> Error {
+    let fix = "name another output, remove the file, or ask an operator to run the job";
+    Error::Unreadable(format!("{} {why}; {fix}", path.display()))
+}

@@ -5,11 +5,10 @@
 **Cause.** The gate looked at a token once, before it read the body.
 
 **Fix.** The gate looks again once the body is whole. It also ends any request, and any answer that is being sent, within a second of the node hearing of the revocation.
-A submission, a cancellation and a forgetting look once more right before they go to the leader, since checking a model can take hours.
+Checking a model can take hours, and a node that is cut off holds a request for seconds. So a submission, a cancellation and a forgetting tell the leader how many changes of the users their node knew.
+If the leader has more, it does nothing and sends them, and the node looks at the token again.
 A change of the users is judged by the very table that it replaces, so none is committed after the revocation of its author.
-
-A request that the node has already passed to the leader is not called back. It is answered, or given up, within 12 s.
 
 **Tests.** In `tests/cluster/test_access.py`: `test_a_request_that_began_before_a_revocation_does_nothing_after_it`, `test_a_job_whose_check_outlasts_its_token_is_not_started` and `test_an_event_stream_ends_with_its_token`.
 
-**Cost.** Each request in progress looks at the node's own table twice a second.
+**Cost.** The wire format has one more request. Each request in progress looks at the node's own table twice a second.

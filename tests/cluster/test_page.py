@@ -13,6 +13,7 @@ from prometheus_client.openmetrics.parser import text_string_to_metric_families
 import jobs
 import rasters
 import rig
+import users
 
 COLOURS = [(200, 30, 30), (30, 160, 60), (20, 60, 220), (240, 220, 40)]
 NAMES = ["roof", "<img src=x onerror=alert(1)>", "water", "sand"]
@@ -85,6 +86,28 @@ def test_the_page_shows_a_job_its_map_and_the_machines(up, browser, tmp_path):
     browser.get_by_label("Where the gap is").check()
     rig.until(lambda: any(tuple(it[0, 0, :3]) not in COLOURS for it in painted(browser)), "the layer of the gap")
     photograph(browser, "gap")
+
+
+def test_another_users_text_is_only_text_on_the_page(up, browser, tmp_path):
+    """S22 and S18, in a browser: every text that a job's owner chooses, and the end of a revoked viewer's session."""
+    cluster, markup = up(1, "--allow-write", tmp_path), "<img id=planted src=x onerror=alert(1)>"
+    owner = users.add(cluster, "owner")
+    for content, ending in ((users.ONE_PIXEL[:-1], "failed"), (users.ONE_PIXEL, "done")):
+        model = users.uploaded_grid(markup, [users.put_blob(cluster, owner, content)])
+        request = {"key": markup + ending, "name": markup, "model": model, "output": {"path": f"{tmp_path}/{markup}.npy"}}
+        job = users.submit(cluster, owner, request)
+        rig.until(lambda: users.state(cluster, job) == ending, "the job's end")
+    log_in(browser, cluster.addresses()[0], users.add(cluster, "leaver", "--role", "viewer"))
+    expect(browser.locator("#jobs")).to_contain_text(markup)
+    browser.locator("#log summary").click()
+    for job in cluster.ask("jobs"):
+        browser.get_by_role("link", name=job["job"][:8]).click()
+        expect(browser.locator("#log-lines")).to_contain_text(job["job"])
+        expect(browser.locator("#log-lines")).to_contain_text(markup)
+        expect(browser.locator("#planted")).to_have_count(0)
+    users.revoke(cluster, "leaver")
+    expect(browser.get_by_label("Your token")).to_be_visible()
+    expect(browser.locator("#cluster")).to_be_hidden()
 
 
 def test_the_guide_is_shown_under_the_map_to_those_who_may_open_a_model(up, browser, tmp_path):

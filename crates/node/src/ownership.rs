@@ -6,9 +6,9 @@
 use std::path::{Path, PathBuf};
 
 use seamline_job::{Destination, is_part_of_a_map, real_name, stamp_of};
-use seamline_protocol::{FileVersion, JobId, Publication};
+use seamline_protocol::{FileVersion, JobId};
 
-use crate::api::{Error, destination};
+use crate::api::{Error, JobView, OutputView, State};
 use crate::service::Service;
 
 /// A file that is in the place of an output.
@@ -59,12 +59,12 @@ impl Service {
             return Ok(());
         }
         // The request may be a repeated one, or another job of the user's may be between its commit and the record of that.
-        let is_excused = self.statuses().await?.iter().any(|status| {
-            let is_committing = status.claim.user == self.user.name
-                && matches!(status.output, Some((_, Publication::COMMITTING)))
-                && destination(status).is_some_and(|other| other.paths().any(|path| to.paths().any(|own| own == path)));
-            status.job == job || is_committing
-        });
+        let excuses = |other: JobView| {
+            let is_publishing = other.user == self.user.name && other.state == State::Publishing;
+            let is_here = |output: OutputView| to.paths().any(|path| path == output.path);
+            other.job == job.to_string() || (is_publishing && other.output.is_some_and(is_here))
+        };
+        let is_excused = self.jobs(excuses).await?.contains(&true);
         if is_excused { Ok(()) } else { check().await }
     }
 

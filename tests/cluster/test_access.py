@@ -80,6 +80,26 @@ def test_a_job_whose_check_outlasts_its_token_is_not_started(start):
             assert answer.result()[0] == 401
 
 
+def test_a_request_that_waits_on_a_node_that_is_cut_off_does_nothing_after_a_revocation(relayed):
+    """S4. The node takes the request while its table is fresh, and passes it on once the network is whole again."""
+    cluster = relayed("abcd")
+    leaver = add(cluster, "leaver")
+    leader = cluster.leader()
+    far = [name for name in cluster.pids if name != leader][-1]
+    address = cluster.nodes()[far]["address"]
+    request = {"key": "k", "model": "mosaic:64x64"}
+    assert ask(address, leaver, "POST", "check", request)[0] == 200
+    cluster.partition(far)
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(ask, address, leaver, "POST", "jobs", request)
+        pool.submit(ask, cluster.nodes()[leader]["address"], cluster.token(), "DELETE", "users/leaver")
+        rig.until(lambda: ask(cluster.nodes()[leader]["address"], leaver, "GET", "session")[0] == 401, "the revocation")
+        time.sleep(1)
+        cluster.heal()
+        assert answer.result()[0] != 200
+    assert cluster.ask("jobs") == []
+
+
 def test_an_event_stream_ends_with_its_token(start, endless):
     """S18."""
     cluster = start(3, roots=[endless[0]])

@@ -1,6 +1,7 @@
 """S15. A job replaces a file under a write root only if the cluster has published that very file for the same user."""
 import itertools
 import json
+import threading
 
 import pytest
 
@@ -120,3 +121,29 @@ def test_an_object_has_an_owner_too(up, monkeypatch, name):
         assert publish(cluster, alice, url) == "done"
         assert {publish(cluster, bob, spelling, seed=2) for spelling in (url, url.replace("s3://", "/vsis3/"))} == {"refused"}
         assert [publish(cluster, alice, url, seed) for seed in (3, 4)] == ["done", "done"]
+
+
+def test_a_file_is_its_users_though_the_leader_dies_right_after_putting_it_in_place(up, monkeypatch):
+    """The store holds back the first request after the commit, so no owner has been recorded."""
+    is_in_place, is_armed = threading.Event(), threading.Event()
+    with stores.s3("owners") as store:
+
+        def mischief(method, path):
+            if is_armed.is_set() and "map.vrt" in store.keys():
+                is_in_place.set()
+                return "hang"
+
+        with stores.serving(stores.Proxy(store.port, mischief)) as proxy:
+            for variable, value in store.env(proxy.server_port).items():
+                monkeypatch.setenv(variable, value)
+            cluster = up(4, "--allow-write", store.url)
+            alice, bob, url = add(cluster, "alice"), add(cluster, "bob"), f"{store.url}/map.vrt"
+            is_armed.set()
+            job = submit(cluster, alice, request_for(url))
+            assert is_in_place.wait(rig.HANG_SECONDS)
+            leader = cluster.leader()
+            cluster.kill(leader)
+            is_armed.clear()
+            node = next(at for at, name in enumerate(cluster.pids) if name != leader)
+            assert ending(cluster, job, node) == "done"
+            assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]

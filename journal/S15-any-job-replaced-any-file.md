@@ -7,6 +7,7 @@
 **Fix.** When the cluster publishes a file for a user, it records the user, a hash of the file's real name, and a stamp of the file: its size and time, or its ETag.
 The records are part of the users in etcd, so they outlast the job, are mirrored on every node, and merge in a recovery. A job may replace a file only if its user has a record of that very file, or is an operator.
 So a file that was put there by hand is safe, even under a name that the user once had. This is checked at submission, before publishing begins, and right before the commit.
+A name that is free goes to the job that was submitted first, so a quick job cannot take it from another user's slow one.
 
 A publication is marked as 100% written just before its commit. If the leader dies before it has recorded the owner, the next one knows by that mark that a file without an owner is the job's own.
 

@@ -96,6 +96,15 @@ def test_a_file_that_appears_while_a_job_runs_is_kept(up, out):
     cluster.ask("fetch", job, "-o", out / "saved.tif")
 
 
+def test_a_free_name_goes_to_the_job_that_asked_first(up, out, endless):
+    cluster = up(1, "--allow-write", out)
+    bob = add(cluster, "bob")
+    job = cluster.ask("label", *endless, "--detach", "-o", out / "map.tif")[0]["job"]
+    assert publish(cluster, bob, out / "map.tif") == "failed"
+    cluster.ask("cancel", job)
+    assert publish(cluster, bob, out / "map.tif") == "done"
+
+
 def test_owners_outlast_a_restart_and_a_recovery(up, out):
     cluster = up(3, "--allow-write", out)
     alice, bob = add(cluster, "alice"), add(cluster, "bob")
@@ -133,8 +142,8 @@ def test_a_file_is_its_users_though_the_leader_dies_right_after_putting_it_in_pl
                 is_in_place.set()
                 return "hang"
 
-        with stores.serving(stores.Proxy(store.port, mischief)) as proxy:
-            for variable, value in store.env(proxy.server_port).items():
+        with stores.serving(stores.Proxy(store.port, mischief)) as port:
+            for variable, value in store.env(port).items():
                 monkeypatch.setenv(variable, value)
             cluster = up(4, "--allow-write", store.url)
             alice, bob, url = add(cluster, "alice"), add(cluster, "bob"), f"{store.url}/map.vrt"

@@ -47,9 +47,10 @@ pub use model::{
     Window, read_graph_weights, read_weights,
 };
 pub use output::{
-    Block, Canvas, Conditionals, Confidence, Destination, Draft, Owner, Painter, Piece, PieceWriter, Prepared, Sink,
+    Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter, Prepared,
+    Sink, claim_plain_file,
 };
-pub use seamline_raster::rects;
+pub use seamline_raster::{is_part_of_a_map, real_name, rects, stamp_of};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::Task;

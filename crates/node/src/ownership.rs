@@ -6,9 +6,9 @@
 use std::path::{Path, PathBuf};
 
 use seamline_job::{Destination, is_part_of_a_map, real_name, stamp_of};
-use seamline_protocol::{FileVersion, JobId};
+use seamline_protocol::{FileVersion, JobId, JobState, Publication};
 
-use crate::api::{Error, JobView, OutputView, State};
+use crate::api::{Error, JobView, OutputView, State, destination};
 use crate::service::Service;
 
 /// A file that is in the place of an output.
@@ -66,6 +66,25 @@ impl Service {
         };
         let is_excused = self.jobs(excuses).await?.contains(&true);
         if is_excused { Ok(()) } else { check().await }
+    }
+
+    /// A name that is free goes to the job that has asked for it first, and not to the quicker job of another user.
+    pub async fn check_first_in_line(&self, job: JobId, to: &Destination, own: &[Occupant]) -> Result<(), Error> {
+        let free: Vec<_> = to.paths().filter(|path| own.iter().all(|file| file.path != *path)).collect();
+        if free.is_empty() {
+            return Ok(());
+        }
+        let jobs = self.statuses().await?;
+        let Some(later) = jobs.iter().find(|status| status.job == job) else { return Ok(()) };
+        for earlier in jobs.iter().filter(|it| it.submitted < later.submitted && it.claim.user != later.claim.user) {
+            let is_wanted = matches!(earlier.output, Some((_, Publication::Pending(_))))
+                && !matches!(earlier.state, JobState::Cancelled | JobState::Failed(_));
+            let Some(theirs) = destination(earlier).filter(|_| is_wanted) else { continue };
+            if let Some(path) = free.iter().find(|path| theirs.paths().any(|it| real_name(it) == real_name(path))) {
+                return Err(refusal(path, &format!("is kept for job {} of {}", earlier.job, earlier.claim.user)));
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless all these files are the user's.

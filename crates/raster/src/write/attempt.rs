@@ -5,12 +5,14 @@
 //! *moving* files out of that folder: with a rename on a disk, and with a server-side copy in an object store.
 //! To *revoke* an attempt is to empty its folder. Its late moves then fail in the storage itself, for want of a source.
 //!
-//! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier.
-//! 2. Its owner confirms that it is still wanted, and it revokes those that it has listed.
+//! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier. A
+//!    command does that before it solves anything.
+//! 2. Once it has a result, its owner confirms that it is still wanted, and it revokes those that it has listed.
 //! 3. It writes all its files, checks its marker, and moves them.
 //!
 //! Revoking removes the marker first. So either the check in step 3 fails, or the files were written before the
-//! revocation, which removes them too.
+//! revocation, which removes them too. A late upload could bring a source back, so in S3 a copy also names the version
+//! that it is to replace.
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -56,10 +58,35 @@ impl fmt::Display for Attempt {
     }
 }
 
-pub(super) fn put_marker(folder: &Place) -> io::Result<()> {
+/// The secret that lets a machine store pieces for an attempt, whose name anybody can find. The marker has its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass([u8; 16]);
+
+impl Pass {
+    pub(super) fn random() -> Pass {
+        let mut secret = [0; 16];
+        getrandom::fill(&mut secret).expect("the system has randomness");
+        Pass(secret)
+    }
+
+    fn hash(self) -> String {
+        blake3::hash(&self.0).to_string()
+    }
+}
+
+/// Makes sure that the attempt is under way, and is that of whoever has shown the pass.
+pub(super) fn check_pass(folder: &Place, pass: Pass) -> io::Result<()> {
+    match folder.join(MARKER).text().map_err(io::Error::other)? {
+        Some(marker) if marker.as_str() == pass.hash() => Ok(()),
+        Some(_) => Err(io::Error::other("those unfinished pieces are somebody else's")),
+        None => Err(revoked()),
+    }
+}
+
+pub(super) fn put_marker(folder: &Place, pass: Pass) -> io::Result<()> {
     let marker = folder.join(MARKER);
     marker.make_folders()?;
-    marker.put(&mut io::empty())
+    marker.put(&mut pass.hash().as_bytes())
 }
 
 pub(super) fn has_marker(folder: &Place) -> io::Result<bool> {
@@ -73,6 +100,11 @@ pub(super) fn check_marker(folder: &Place) -> io::Result<()> {
 /// Says what it means that a move has found no source.
 pub(super) fn explain(error: io::Error) -> io::Error {
     if error.kind() == ErrorKind::NotFound { revoked() } else { error }
+}
+
+/// Says why a write into an attempt's folder has failed, if that is because the folder is gone.
+pub(super) fn explain_in(folder: &Place, error: io::Error) -> io::Error {
+    if matches!(has_marker(folder), Ok(false)) { revoked() } else { error }
 }
 
 fn revoked() -> io::Error {

@@ -1,0 +1,42 @@
+//! What is in the place of an output already, for whoever must decide whether it may be replaced.
+
+use std::path::Path;
+
+use seamline_model::InputError;
+
+use crate::Format;
+use crate::place::Place;
+
+/// The endings of the folders that hold a map's parts, and of the files beside a map that change how it is read.
+const FOLDERS: [&str; 4] = [".zarr", ".vrt.pieces", ".tif.unfinished", ".tiff.unfinished"];
+const SIDECARS: [&str; 7] = [".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiffw", ".wld"];
+
+/// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
+pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
+    let place = Place::parse(&output.to_string_lossy()).map_err(InputError::Invalid)?;
+    let files = match Format::of(&place.file_name()) {
+        // A group with neither is no result of ours, and its writer refuses to replace it.
+        Some(Format::Zarr) => vec![place.join(".zmetadata"), place.join(".zattrs")],
+        _ => vec![place],
+    };
+    for file in files {
+        if let Some(object) = file.open()? {
+            return Ok(Some(object.listed_stamp().into()));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether a file of this name would belong to a map of another name.
+///
+/// ```
+/// # use seamline_raster::is_part_of_a_map;
+/// assert!(is_part_of_a_map("/maps/a.zarr/b.npy".as_ref()) && is_part_of_a_map("/maps/a.tif.aux.xml".as_ref()));
+/// assert!(!is_part_of_a_map("/maps/a.zarr".as_ref()));
+/// ```
+pub fn is_part_of_a_map(output: &Path) -> bool {
+    let name = output.to_string_lossy().to_ascii_lowercase();
+    let is_in_a_folder = FOLDERS.iter().any(|ending| name.contains(&format!("{ending}/")));
+    let mut endings = FOLDERS.iter().chain(&SIDECARS).filter(|&&ending| ending != ".zarr");
+    is_in_a_folder || name.contains(".seamline-") || endings.any(|ending| name.ends_with(ending))
+}

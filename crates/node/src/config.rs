@@ -6,6 +6,9 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+/// etcd lets a voter go only while three are left.
+pub(crate) const VOTERS_LEFT_MIN: usize = 3;
+
 /// One node's settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeConfig {

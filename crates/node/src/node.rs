@@ -181,7 +181,8 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
         memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES),
         disk: disk_bytes,
     };
-    Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random())
+    let usual = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());
+    Config { staying_machines_min: crate::config::VOTERS_LEFT_MIN, ..usual }
 }
 
 /// A runtime for etcd's work alone, until this is dropped. A new leader's sockets are busy for seconds with a

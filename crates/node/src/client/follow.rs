@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -88,7 +89,11 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Ok(event) => event,
                 Err(error) => return Ok(Err(error)),
             };
-            self.failing = None;
+            match event["event"].as_str() {
+                Some("waiting") => continue,
+                Some("broken") => return Ok(Err(Error::deserialize(&event["cause"]).unwrap_or_else(garbled))),
+                _ => self.failing = None,
+            }
             let says_paused = event["event"] == "paused" || (self.position.paused && event["event"] == "progress");
             if says_paused || doubted.elapsed() > SECOND_OPINION_EVERY {
                 if nodes.leave_if_cut_off(node, says_paused).await {
@@ -121,6 +126,10 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
         self.position.pass(event);
         (self.sink)(event)
     }
+}
+
+fn garbled(error: serde_json::Error) -> Error {
+    Error::Unavailable(format!("a node's error makes no sense: {error}"))
 }
 
 /// A response, read as one JSON object a line.

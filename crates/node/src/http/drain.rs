@@ -9,9 +9,7 @@ use super::Hosted;
 use super::caller::Operator;
 use super::openapi::Nothing;
 use crate::api::Error;
-
-/// etcd lets a voter go only while three are left.
-const VOTERS_LEFT_MIN: usize = 3;
+use crate::config::VOTERS_LEFT_MIN;
 
 /// For operators: has this node hand over its work and stop.
 ///
@@ -19,7 +17,8 @@ const VOTERS_LEFT_MIN: usize = 3;
 #[utoipa::path(post, path = "/v1/node/drain", responses((status = OK, body = Nothing)))]
 pub(super) async fn drain(State(host): Hosted, Operator(operator): Operator) -> Result<Json<Nothing>, Error> {
     let (config, membership) = (&host.config, host.driver.membership().await);
-    let others = membership.members.iter().filter(|member| member.up && *member.profile.address != config.address);
+    let staying = membership.members.iter().filter(|member| member.up && !member.is_leaving);
+    let others = staying.filter(|member| *member.profile.address != config.address);
     let machines: BTreeSet<&str> = others.map(|member| member.profile.machine.as_str()).collect();
     let needed = VOTERS_LEFT_MIN.max(config.replicas as usize);
     if machines.len() < needed {

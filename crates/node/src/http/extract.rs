@@ -1,13 +1,27 @@
 //! The parts of a request that several handlers take, with errors in our own form.
 
+use std::convert::Infallible;
+
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::api::{Error, JobId};
+
+/// When the handler began. It goes before the parts that may take time, such as the caller.
+pub(super) struct Arrived(pub Instant);
+
+impl<S: Send + Sync> FromRequestParts<S> for Arrived {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(_: &mut Parts, _: &S) -> Result<Arrived, Infallible> {
+        Ok(Arrived(Instant::now()))
+    }
+}
 
 /// The job that a path names.
 pub(super) struct Job(pub JobId);

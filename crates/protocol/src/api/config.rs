@@ -68,6 +68,8 @@ pub struct Config {
     pub ended_jobs_max: usize,
     /// How long a node that is down stays among the members.
     pub absence_kept: Duration,
+    /// A node may leave only if so many other machines stay, even if fewer would do for the replicas.
+    pub staying_machines_min: usize,
     /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
     pub resident_bytes: u64,
 }
@@ -88,6 +90,7 @@ impl Config {
             segment_bytes: 8 << 20,
             ended_jobs_max: 10_000,
             absence_kept: Duration::from_secs(3600),
+            staying_machines_min: 1,
             resident_bytes: u64::MAX,
         }
     }

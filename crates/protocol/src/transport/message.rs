@@ -231,12 +231,23 @@ pub struct Report {
     pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,
     pub disk_used: u64,
-    pub leaving: bool,
+    pub departure: Departure,
     /// How much the node has lately been stopped against its will.
     pub stall_level: Duration,
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
+}
+
+/// How far a node has come in leaving the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Departure {
+    #[default]
+    None,
+    /// It has been asked to leave. It works on as usual unless the leader [lets it](crate::Member::is_leaving).
+    Wanted,
+    /// It has handed everything over, and is about to stop.
+    Complete,
 }
 
 /// What a node has on disk of one shard.

@@ -1,8 +1,18 @@
 """What people are told while a cluster cannot serve them."""
+import contextlib
+import http.client
+import itertools
+import json
 import select
 import time
 
+import pytest
+
+import jobs
+import network
 import rig
+import users
+from staging import ENDLESS, PAUSE_SECONDS, longest_silence
 
 # A client that must wait is told why within this time.
 TOLD_WITHIN_SECONDS = 30
@@ -83,3 +93,57 @@ def test_a_job_whose_upload_is_lost_does_not_resume_when_nodes_restart(up, long_
     cluster.start(*cluster.pids)
     cluster.finish(client, long_work.expected)
     assert len(client.seen("resumed")) > resumptions
+
+
+@pytest.mark.parametrize("delay", [0.2, 0.3, 0.6])
+def test_a_long_round_trip_between_nodes_costs_only_time(folders, tmp_path, delay):
+    """R11. From 0.25 s each way, a node's next report is due before its last has been acknowledged."""
+    (tmp_path / "model").mkdir()
+    arguments = (rig.write_frustrated(tmp_path / "model", 128, seed=3), "--tile", 32, "--tolerance", 0, "--max-rounds", 5)
+    cluster = folders(network.Distant).up("abcde")
+    cluster.delay = delay
+    client = cluster.follow(*arguments)
+    client.wait_for("round", 5)
+    assert users.within(60, lambda: not client.reader.is_alive()), "the job has ended, and its labels do not come"
+    assert client.job().answer == jobs.label(*arguments).answer
+
+
+@pytest.mark.parametrize("is_known", [True, False], ids=["a running job", "an unknown job"])
+def test_a_stream_has_a_line_every_second_while_the_leader_is_frozen(up, tmp_path, is_known):
+    """H6. The node that is asked is neither frozen nor cut off. Half a second is allowed for a busy machine."""
+    cluster = up(5)
+    headers = {"Authorization": f"Bearer {users.add(cluster, 'ada')}"}
+    (tmp_path / "model").mkdir()
+    client = cluster.follow(rig.write_frustrated(tmp_path / "model", 96, seed=1), "--tile", 16, *ENDLESS)
+    client.advance(1)
+    job = client.id() if is_known else "0" * 16
+    address, leader = cluster.nodes()[cluster.workers()[0]]["address"], cluster.leader()
+    assert cluster.call(address, "GET", "jobs", headers=headers)[0].status == 200
+    time.sleep(2.1)  # So that the node has to ask the leader about the token again.
+
+    cluster.freeze(leader)
+    times, events = [time.monotonic()], []
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=20)) as connection:
+        connection.request("GET", f"/v1/jobs/{job}/events", headers=headers)
+        for line in connection.getresponse():
+            times.append(time.monotonic())
+            events.append(json.loads(line))
+            if is_known and times[-1] > times[0] + 3:
+                break
+    cluster.thaw(leader)
+    assert max(later - earlier for earlier, later in itertools.pairwise(times)) <= 1.5
+    assert is_known or events[-1]["cause"]["error"] in ("not_found", "unavailable")
+
+
+def test_lost_copies_are_recomputed_without_a_long_silence(folders, their_etcd, tmp_path):
+    """H8. Five of eight machines die, and with them every copy of some shards. Three are enough to make those again."""
+    (tmp_path / "model").mkdir()
+    cluster = folders().up("--nodes", 8, "--threads", 1, "--etcd", ",".join(their_etcd.urls))
+    client = cluster.follow(rig.write_frustrated(tmp_path / "model", 128, seed=1), "--tile", 8, *ENDLESS)
+    client.advance(80)
+    victims, began = cluster.workers()[:5], time.time()
+    cluster.kill(*victims)
+    assert users.within(PAUSE_SECONDS, lambda: client.seen("recomputed") or cluster.count_in_logs("rewinding")), "it waits for the dead"
+    client.wait_for("recomputed")
+    client.advance(1)
+    assert longest_silence(client, began) <= PAUSE_SECONDS

@@ -1,7 +1,9 @@
 """Work that hangs goes to other nodes, work that nobody wants is stopped, and a job that stands still says what it waits for."""
 import json
 import os
+import select
 import signal
+import subprocess
 import time
 
 import pytest
@@ -132,6 +134,15 @@ def test_a_tile_that_computes_for_long_says_so_and_finishes(up, tmp_path, monkey
     (tmp_path / "armed").unlink()
     assert paused and "to read and solve tiles" in paused[0]["reason"]
     assert client.job().answer == expected.answer and client.seen("resumed")
+
+
+def test_a_command_says_what_it_waits_for_while_its_own_input_hangs(faults, work, tmp_path):
+    faults.add("hang", work.arguments[0])
+    command = jobs.command("label", *work.arguments, "-o", tmp_path / "labels.npy")
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        has_spoken = select.select([process.stderr], [], [], PAUSE_SECONDS)[0]
+        process.kill()
+        assert has_spoken and f"still reading {work.arguments[0]}" in process.stderr.read()
 
 
 def test_a_job_says_why_while_the_disk_of_its_output_hangs(faults, up, tmp_path, work):

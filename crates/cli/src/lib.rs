@@ -11,6 +11,7 @@ mod commands;
 mod failure;
 mod frontend;
 mod keywords;
+mod reminder;
 mod report;
 mod signals;
 mod spelling;

@@ -9,6 +9,7 @@ use seamline_job::{Goal, Reading, Settings};
 
 use super::{describe, open_grid, threads_or_all};
 use crate::failure::Failure;
+use crate::reminder::Reminder;
 use crate::terminal;
 
 #[derive(clap::Args)]
@@ -34,6 +35,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let settings = Settings::from_iter(arguments.tile.map(|tile| ("tile".into(), tile.into())));
+    let doing = format!("reading {} and writing {}", arguments.model, arguments.output.display());
+    let _exporting = Reminder::new(|line| terminal::note(line), doing);
     let model = describe(&arguments.model, &arguments.reading, Goal::Label, &settings)?;
     let (opened, folder) = (model.open()?, &arguments.output);
     let existed = folder.exists();

@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use crate::failure::Failure;
 use crate::frontend::Frontend;
+use crate::reminder::Reminder;
 
 /// A result that has been written.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,7 @@ pub fn fetch(
     window: Option<Window>,
     frontend: &mut impl Frontend,
 ) -> Result<Answer, Failure> {
+    let _writing = Reminder::new(frontend.notes(), format!("fetching and writing {}", to.path.display()));
     Destination::check_apart(to.paths(), &[])?;
     frontend.while_writing(&to.clone(), |frontend| {
         let claim = |best: &BestView| {

@@ -31,7 +31,6 @@ pub fn fetch(
     frontend: &mut impl Frontend,
 ) -> Result<Answer, Failure> {
     let _writing = Reminder::new(frontend.notes(), format!("fetching and writing {}", to.path.display()));
-    Destination::check_apart(to.paths(), &[])?;
     frontend.while_writing(&to.clone(), |frontend| {
         let claim = |best: &BestView| {
             to.window = window.map(|window| window.within(&best.model)).transpose()?;

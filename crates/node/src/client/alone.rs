@@ -9,12 +9,13 @@ use seamline_io::Size;
 use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Lane, Mode, Profile};
 
 use crate::api::{Error, JobRequest};
-use crate::disk::{Disk, replace_file};
+use crate::disk::{Disk, Neighbours, replace_file};
 use crate::driver::{Driver, Surroundings};
 use crate::machine;
 
-/// What the process needs besides its job: code, stacks, and the labels on their way to a file.
-const OWN_MEMORY_BYTES: u64 = 16 << 20;
+/// What the process needs besides its job: its code, and for each thread a stack and a part of the allocator.
+const OWN_MEMORY_BYTES: u64 = 28 << 20;
+const THREAD_MEMORY_BYTES: u64 = 256 << 10;
 
 /// What is kept of tiles in memory for each thread, unless the user names an amount. To spill a tile costs far less than
 /// to solve it, but one thread does the spilling for all the solvers.
@@ -46,14 +47,19 @@ impl Alone {
             Some(folder) => (Disk::durable(folder).map_err(|error| self.unusable(&error))?, Mode::Alone),
             None => (Disk::scratch(), Mode::Scratch),
         };
+        let threads = self.threads.clamp(1, 4096) as u32;
+        let own_bytes = OWN_MEMORY_BYTES + u64::from(threads) * THREAD_MEMORY_BYTES;
         let profile = Profile {
             name: "this process".into(),
             machine: "this machine".into(),
             address: "alone".into(),
             engine: seamline_job::engine().into(),
-            threads: self.threads.clamp(1, 4096) as u32,
-            memory: machine::memory_for_jobs(self.memory_bytes(), OWN_MEMORY_BYTES),
-            disk: self.disk_bytes.map_or_else(|| disk.capacity_bytes(), Ok).map_err(|error| self.unusable(&error))?,
+            threads,
+            memory: machine::memory_for_jobs(self.memory_bytes(), own_bytes),
+            disk: self
+                .disk_bytes
+                .map_or_else(|| disk.capacity_bytes(Neighbours::NONE), Ok)
+                .map_err(|error| self.unusable(&error))?,
         };
         let mut config = Config::new(profile, mode, machine::random());
         if self.memory_bytes.is_none() {
@@ -120,6 +126,4 @@ impl Surroundings for Solitude {
     }
 
     fn met(&mut self, _: ClusterIdentity) {}
-
-    fn superseded(&mut self, _: ClusterIdentity) {}
 }

@@ -8,7 +8,7 @@
 //! | `quarantine` | The child process in which a node of a cluster reads its users' input, and computes on it |
 //! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and etcd |
 //! | [`trust`] | Who is a node and who is a user |
-//! | [`api`], `service`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
+//! | [`api`], `service`, `submission`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting`, `painters` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
 //! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
@@ -38,6 +38,7 @@ mod quota;
 mod recent_log;
 mod sample;
 mod service;
+mod submission;
 mod tiles;
 pub mod trust;
 

@@ -40,7 +40,7 @@ pub(crate) use subject::Subject;
 use subject::{PATIENCE, Setback};
 
 use crate::api::{Error, JobRequest};
-use crate::service::submission;
+use crate::submission::submission;
 
 /// The memory that a node holds together with its children. A child leaves the other children out.
 pub fn node_memory_bytes() -> Option<u64> {

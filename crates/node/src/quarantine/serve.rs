@@ -19,7 +19,7 @@ use seamline_protocol::panic_message;
 use super::messages::{Answer, Json, News, Request, ToChild, ToNode, inbox, outbox};
 use crate::machine::{self, Activity};
 use crate::pool::Pool;
-use crate::service::submission;
+use crate::submission::submission;
 
 /// How often the threads that serve calls are looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(500);

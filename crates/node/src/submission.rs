@@ -1,0 +1,38 @@
+//! From a client's request to the job that the protocol is given. On a cluster this runs in the node's child.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_io::OutputError;
+use seamline_job::{Blobs, Destination, Spec};
+use seamline_protocol::{Claim, Outline, Submission};
+
+use crate::api::{Description, Error, JobRequest, Window};
+
+/// Opens the request's model, which finds bad input and tells what the job needs.
+pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Submission, Error> {
+    let spec = request.spec()?;
+    let title = seamline_protocol::shortened(&spec.source.about().name);
+    let outline = Outline::of(&*spec.program(blobs)?);
+    let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
+    let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
+    let output = request.output.as_ref().map(|to| checked_output(to, &spec)).transpose()?;
+    let description = serde_json::to_vec(&Description::new(&request, &spec)?).expect("it is JSON").into();
+    // Hashed, so that nobody can work out a key of their own that would name another user's job.
+    let key = blake3::hash(format!("{}/{}", claim.user, request.key).as_bytes()).to_string();
+    Ok(Submission { key, claim, title, description, spec: spec.encode(), outline, blobs, shards, window, output })
+}
+
+/// Makes sure that this node could publish a job's output, and gives that as the protocol carries it.
+fn checked_output(to: &Destination, spec: &Spec) -> Result<Bytes, Error> {
+    if to.absolute() != *to {
+        return Err(Error::Invalid("an output must be an absolute path or a URL".into()));
+    }
+    let about = spec.source.about();
+    to.window.map(|window| Window(window).within(&about)).transpose()?;
+    match to.claim(&spec.task, &about) {
+        Ok(_) => Ok(serde_json::to_vec(to).expect("it came as JSON").into()),
+        Err(full @ (OutputError::NoRoom { .. } | OutputError::NoMemory(_))) => Err(Error::Refused(full.to_string())),
+        Err(why) => Err(Error::Unreadable(why.to_string())),
+    }
+}

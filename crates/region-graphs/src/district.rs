@@ -16,6 +16,9 @@ pub(crate) const VARIABLES_MAX: u64 = 8192;
 const TILES_MAX: u64 = 256;
 const BYTES_MAX: u64 = 256 << 20;
 
+/// The most in a graph that is searched as a whole.
+const SEARCHED_BYTES_MAX: u64 = 48 << 20;
+
 /// The memory for districts that are kept at hand, beyond the last.
 const RECENT_BYTES: u64 = 32 << 20;
 
@@ -40,6 +43,13 @@ impl Districts {
         Districts::of_tiles(header, (tiles / fewest).max(1) as u32)
     }
 
+    /// One district, if the graph has forbidden entries and is small enough. No part of it alone can tell which of its
+    /// labelings the rest allows.
+    pub fn for_search(header: &Header) -> Option<Districts> {
+        let is_small = header.largest.bytes().saturating_mul(header.tiles.into()) <= SEARCHED_BYTES_MAX;
+        (header.hard_span.is_some() && is_small).then(|| Districts::of_tiles(header, header.tiles))
+    }
+
     /// Districts of at most so many tiles.
     pub fn of_tiles(header: &Header, tiles_max: u32) -> Districts {
         Districts { tiles: header.tiles.into(), count: header.tiles.div_ceil(tiles_max).into() }
@@ -50,18 +60,18 @@ impl Districts {
         self.tiles.div_ceil(self.count)
     }
 
-    /// The memory for working on one district, and for the [recent](RecentDistricts) ones.
-    pub fn workspace_bytes(self, header: &Header) -> u64 {
+    /// The memory for the [recent](RecentDistricts) districts.
+    pub fn recent_bytes(self, header: &Header) -> u64 {
         let recent = if self.tiles_max() > 1 { self.recent_max(header) } else { 0 };
-        (1 + recent).saturating_mul(self.bytes(header))
+        recent.saturating_mul(self.bytes(header))
     }
 
     fn recent_max(self, header: &Header) -> u64 {
         (RECENT_BYTES / self.bytes(header).max(1)).clamp(1, self.count)
     }
 
-    /// A district's pieces, the joined one, and as much again for what is made of them.
-    fn bytes(self, header: &Header) -> u64 {
+    /// The memory for one district: its pieces, the joined one, and as much again for what is made of them.
+    pub fn bytes(self, header: &Header) -> u64 {
         header.largest.bytes().saturating_mul(3 * self.tiles_max())
     }
 

@@ -158,6 +158,36 @@ class Relayed(ByHand):
                 self.loop.call_soon_threadsafe(server.close)
 
 
+class Distant(Relayed):
+    """Packets between nodes take `delay` seconds each way. Those of etcd are spared."""
+
+    delay = 0
+
+    async def relay(self, name, port, reader, writer):
+        if (port - FIRST_PORT) % PORTS_PER_NODE:
+            return await super().relay(name, port, reader, writer)
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            far_reader, far_writer = await asyncio.open_connection(self.inner, port)
+            await asyncio.gather(self.carry(reader, far_writer), self.carry(far_reader, writer))
+
+    async def carry(self, reader, writer):
+        queue = asyncio.Queue()
+
+        async def deliver():
+            with contextlib.closing(writer), contextlib.suppress(OSError):
+                while parcel := await queue.get():
+                    due, data = parcel
+                    await asyncio.sleep(due - time.monotonic())
+                    writer.write(data)
+
+        delivering = asyncio.ensure_future(deliver())
+        with contextlib.suppress(OSError):
+            while data := await reader.read(1 << 16):
+                queue.put_nowait((time.monotonic() + self.delay, data))
+        queue.put_nowait(None)
+        await delivering
+
+
 def inode_of(source, target):
     """Asks the kernel for one TCP socket, as sock_diag(7) describes. Reading /proc/net/tcp would stall the relay."""
     sock_diag, by_family, request, any_state, no_cookie = 4, 20, 1, 0xFFFFFFFF, b"\xff" * 8

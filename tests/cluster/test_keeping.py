@@ -13,7 +13,7 @@ import pytest
 
 import jobs
 import rig
-from file_faults import FastClock, Faults
+from file_faults import FastClock
 from users import within
 
 # A node stops counting a file that has given errors for 20 s, and looks at its files every 8 s.
@@ -21,14 +21,6 @@ SET_ASIDE_WITHIN_SECONDS = 45
 
 # The leader looks for jobs whose lifetime is over every 5 s.
 TWO_LOOKS_SECONDS = 11
-
-
-@pytest.fixture
-def faults(tmp_path, monkeypatch):
-    """Only the nodes that are started after it are subject to it."""
-    made = Faults(tmp_path / "faults", monkeypatch)
-    yield made
-    made.mend()
 
 
 @pytest.fixture

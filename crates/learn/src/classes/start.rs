@@ -53,6 +53,8 @@ pub struct Choice {
     pub held_out_error: f64,
     /// The same when they were not.
     pub training_error: f64,
+    /// The examples that it was fitted to.
+    pub examples: usize,
 }
 
 pub struct Start {
@@ -105,19 +107,26 @@ impl Start {
         seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
         let factor = held_out.calibration();
         classes.iter_mut().for_each(|class| class.scale(factor));
-        let choice = Choice { classifier, held_out_error: held_out.error_rate(), training_error: seen.error_rate() };
+        let choice = Choice {
+            classifier,
+            held_out_error: held_out.error_rate(),
+            training_error: seen.error_rate(),
+            examples: examples.len(),
+        };
         Start { choice, hidden, classes }
     }
 }
 
 impl Choice {
-    /// The weight decay on the mean loss that goes with the classifier. Training keeps to it, or it would go on to learn
-    /// by heart what cross-validation kept the classifier from.
-    pub fn decay(&self) -> f64 {
-        match self.classifier {
+    /// The pull on each weight that the classifier was fitted under, for a loss that is summed over so many examples.
+    /// Training keeps to it, or it would go on to learn by heart what cross-validation kept the classifier from. Examples
+    /// beyond the sample add to the loss and not to the pull, as they would under any prior.
+    pub fn pull(&self, examples: f64) -> f64 {
+        let decay = match self.classifier {
             Classifier::Discriminant { shrinkage } => DECAY_PER_SHRINKAGE * shrinkage,
             Classifier::Perceptron { decay, .. } => decay,
-        }
+        };
+        decay * examples.min(self.examples as f64)
     }
 
     /// The part of its errors on new data that the classifier also makes on its own sample. Near 0, it knows the sample

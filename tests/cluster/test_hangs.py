@@ -14,16 +14,7 @@ import rig
 import stores
 import test_poison as poison
 import users
-from file_faults import Faults
 from staging import ENDLESS, PAUSE_SECONDS, longest_silence
-
-
-@pytest.fixture
-def faults(tmp_path, monkeypatch):
-    """Ask for it before `up`, so that the nodes are started with it."""
-    made = Faults(tmp_path / "faults", monkeypatch)
-    yield made
-    made.mend()
 
 
 def assert_ends_rightly(client, work, since):

@@ -18,7 +18,7 @@ pub(super) fn folder(store: &Path, attempt: Attempt) -> PathBuf {
 /// Chunks make no folders, so one that comes late cannot bring back a folder that was removed.
 pub(super) fn announce(output: &Output) -> io::Result<()> {
     output.folder().join(variable(output.product.content)).join(".zarray").make_folders()?;
-    attempt::put_marker(&output.folder())
+    attempt::put_marker(&output.folder(), output.pass)
 }
 
 pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) -> io::Result<Commit> {

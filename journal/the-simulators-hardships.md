@@ -12,6 +12,6 @@ These checks are new or restored, for all seeds:
 - A forgotten job stays so, and no ending ever changes.
 - A client gives up on outputs only at a final refusal.
 
-R1, R2, R8 and R14 can be planted again, and `tests/seeds.rs` demands that some seed catches each.
+R1, R2, R8 and R14 can be planted again. An ordinary seed catches R8 within the first hundred. The others are caught by scenarios in `staged/sick_disks.rs`: R1 needs two disks of three to fail together for long, which few seeds have, and a short search of ordinary seeds caught neither it nor R14.
 
 Two hardships were left out as unfair. A link that stays cut blames a node that cannot be reached for keeping its files, and `timing.rs` has dead links already. A corrupted disk of one process loses what only it had.

@@ -10,13 +10,13 @@ from file_faults import Faults
 
 
 def test_a_failed_read_of_a_spill_changes_no_bit(tmp_path, monkeypatch):
-    """R14. Without --state no states are logged, and the logs are folded after round 8."""
+    """R14. Without --state no states are logged, and the logs are folded after round 8. The job is admitted with 1 MiB to spare."""
     for name in "model", "disk":
         (tmp_path / name).mkdir()
     monkeypatch.setenv("TMPDIR", str(tmp_path / "disk"))
     faults = Faults(tmp_path / "faults", monkeypatch)
     model = rig.write_frustrated(tmp_path / "model", 256, seed=1)
-    arguments = (model, "--tile", 32, "--memory", "20MiB", "--threads", 1, "--max-rounds", 17, "--tolerance", 0, "--temperature", 5)
+    arguments = (model, "--tile", 32, "--memory", "58MiB", "--threads", 1, "--max-rounds", 17, "--tolerance", 0, "--temperature", 5)
     expected = jobs.marginals(*arguments).done
     client = rig.Client(tmp_path / "beliefs.npy", *arguments, goal="marginals")
     client.wait_for("round", 9)

@@ -13,6 +13,7 @@ mod refusals;
 mod replay;
 mod reports;
 mod results;
+mod sick_disks;
 mod voters;
 
 use std::sync::Arc;

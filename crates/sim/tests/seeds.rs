@@ -205,28 +205,10 @@ fn recovering_without_all_survivors_is_caught() {
     is_caught(Bug::RecoverWithoutWaiting, Promise::Durability, 0);
 }
 
-/// R1.
-#[test]
-fn deleting_a_file_that_cannot_be_read_is_caught() {
-    is_caught(Bug::DeleteUnreadableFiles, Promise::Durability, 0);
-}
-
-/// R2.
-#[test]
-fn counting_a_replica_whose_disk_fails_is_caught() {
-    is_caught(Bug::CountSickReplica, Promise::Repair, 0);
-}
-
 /// R8.
 #[test]
 fn confirming_an_upload_without_reading_it_is_caught() {
     is_caught(Bug::ConfirmUnreadBlob, Promise::Durability, 0);
-}
-
-/// R14.
-#[test]
-fn restoring_a_shard_without_its_states_is_caught() {
-    is_caught(Bug::RestoreWithoutStates, Promise::SameBits, 0);
 }
 
 #[test]

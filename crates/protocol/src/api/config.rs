@@ -146,6 +146,6 @@ pub enum Bug {
     CountSickReplica,
     /// A node confirms an upload that it remembers having, without reading it.
     ConfirmUnreadBlob,
-    /// A process that logs no states restores a shard from a folded log, with empty ones.
+    /// A process that logs no states tries to restore a shard from its log.
     RestoreWithoutStates,
 }

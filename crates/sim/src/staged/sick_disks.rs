@@ -1,0 +1,69 @@
+//! Disks that fail for long. Each scenario is played twice: it must pass, and must fail once the old bug is planted.
+
+use std::sync::Arc;
+
+use seamline_protocol::{Bug, Config, Mode};
+
+use super::{config, job};
+use crate::agenda::MILLI;
+use crate::cluster::Tamper;
+use crate::disk::Ailment;
+use crate::hardship::Hardship;
+use crate::real::fifty_rounds_of_labeling;
+use crate::referee::{Promise, Violation};
+use crate::toy::Toy;
+use crate::world::{Remedy, World};
+
+fn catches(bug: Bug, promise: Promise, set_up: impl Fn() -> World, play: fn(&mut World) -> Result<(), Violation>) {
+    let outcome = |tamper: Option<Tamper>| {
+        let mut world = set_up();
+        // A bug is planted when a node starts.
+        world.cluster.tamper = tamper;
+        (0..world.cluster.hosts.len()).try_for_each(|host| world.kill(host, MILLI).map(drop))?;
+        play(&mut world)?;
+        world.conclude()
+    };
+    assert_eq!(outcome(None), Ok(()));
+    let planted = outcome(Some(Tamper::WithNodes(Arc::new(move |node| node.plant(bug)))));
+    assert!(planted.as_ref().is_err_and(|violation| violation.promise == promise), "{planted:?}");
+}
+
+fn four_nodes() -> World {
+    World::staged(config(3), 4, vec![job("toy", Toy::in_a_row(8, 6), MILLI)])
+}
+
+/// R1.
+#[test]
+fn an_outage_of_all_disks_destroys_nothing() {
+    catches(Bug::DeleteUnreadableFiles, Promise::Durability, four_nodes, |world| {
+        world.run_until(|world| world.has_reached("a job is archived"))?;
+        world.cluster.hosts.iter_mut().for_each(|host| host.disk.ailment = Some(Ailment::Dead));
+        world.run_for(60)?;
+        (0..4).for_each(|host| world.apply(Remedy::MendDisk(host)));
+        world.run_for(10)
+    });
+}
+
+/// R2.
+#[test]
+fn results_on_a_disk_that_stays_dead_are_copied_again() {
+    catches(Bug::CountSickReplica, Promise::Repair, four_nodes, |world| {
+        world.scenario.hardship = Some(Hardship::DeadDisk);
+        world.run_until(|world| world.has_reached("a job is archived"))?;
+        world.run_for(5)
+    });
+}
+
+/// R14. The input is unreadable for a moment, so shards start again from logs that hold no states.
+#[test]
+fn one_process_without_states_gives_the_same_bits_after_a_fault() {
+    let set_up = || {
+        let config = Config { mode: Mode::Scratch, replay_rounds: 1, ..config(1) };
+        World::staged(config, 1, vec![job("labeling", fifty_rounds_of_labeling(20, 25, 5), 100 * MILLI)])
+    };
+    catches(Bug::RestoreWithoutStates, Promise::Progress, set_up, |world| {
+        world.run_until(|world| world.known[0].round >= 10)?;
+        world.cluster.hosts[0].mount.set_broken(true);
+        world.run_for(3)
+    });
+}

@@ -4,7 +4,7 @@
 
 **Cause.** A writer showed itself to others only when it began to write, and a `.tif` only at its last step.
 
-**Fix.** A command announces its rasters before it submits its job, and a signal withdraws that. A plain file must leave nothing even after `SIGKILL`, so it has no marker. But its nameless file is made at the claim, so the times at which two files were born give the order of their writers. Where a file system tells no such time, a writer fails if OUT was replaced while it ran.
+**Fix.** A command announces its rasters before it submits its job, and a signal withdraws that. A plain file must leave nothing even after `SIGKILL`, so it has no marker. But its nameless file is made at the claim, so the times at which two files were born give the order of their writers. Files with the same bytes do not stop each other. Where a file system tells no such time, a writer fails if OUT was replaced while it ran.
 
 **Test.** `tests/cluster/test_outputs.py`, `tests/maps/test_overtaken_writers.py`. `test_no_hidden_folder_outlives_the_next_writer` now waits for a chunk and not for its folder, so that it still strikes during the writing.
 

@@ -12,6 +12,7 @@ import ssl
 import subprocess
 import threading
 import time
+import urllib.parse
 from pathlib import Path
 
 import boto3
@@ -79,6 +80,17 @@ def s3(bucket, heeds_conditions=True):
         wanted = request.get("HTTP_IF_MATCH", old)
         return (wanted or "").strip('"') == (old or "").strip('"') and not ("HTTP_IF_NONE_MATCH" in request and old)
 
+    def is_for_an_ended_upload(request):
+        """moto answers such a request with an internal error, which a client repeats for half a minute."""
+        upload = urllib.parse.parse_qs(request["QUERY_STRING"]).get("uploadId")
+        parts = lambda: moto.test_client().get(request["RAW_URI"].split("?")[0], query_string={"uploadId": upload[0]}, headers={"Authorization": "any"})
+        return upload and request["REQUEST_METHOD"] in ("PUT", "POST") and parts().status_code == 404
+
+    def refuse(respond, status, code):
+        body = f"<Error><Code>{code}</Code></Error>".encode()
+        respond(status, [("Content-Length", str(len(body)))])
+        return [body]
+
     def app(request, respond):
         # Google's XML API is that of S3, but for the name of this header.
         if source := request.get("HTTP_X_GOOG_COPY_SOURCE"):
@@ -86,9 +98,9 @@ def s3(bucket, heeds_conditions=True):
         if not heeds_conditions:
             request.pop("HTTP_IF_MATCH", None)
         elif "HTTP_X_AMZ_COPY_SOURCE" in request and not may_copy(request):
-            body = b"<Error><Code>PreconditionFailed</Code></Error>"
-            respond("412 Precondition Failed", [("Content-Length", str(len(body)))])
-            return [body]
+            return refuse(respond, "412 Precondition Failed", "PreconditionFailed")
+        if is_for_an_ended_upload(request):
+            return refuse(respond, "404 Not Found", "NoSuchUpload")
         return moto(request, respond)
 
     with serving(make_server("127.0.0.1", 0, app, threaded=True)) as port:

@@ -98,6 +98,14 @@ def test_commands_that_end_in_the_order_in_which_they_began_both_publish(out, tm
             assert wake(later) == 0 and views(out)[0].shape == (96, 128)
 
 
+def test_a_command_that_is_overtaken_by_its_own_answer_succeeds(tmp_path):
+    """F12. So it is with two clients of one job."""
+    command = slow_command(tmp_path, "-o", tmp_path / "map.npy")
+    with frozen_while_solving(command) as earlier:
+        subprocess.run([str(word) for word in command], check=True, stdout=subprocess.DEVNULL)
+        assert wake(earlier) == 0
+
+
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
 def test_a_command_that_is_stopped_while_it_solves_leaves_nothing(out, endless, tmp_path):
     """F12. It has announced itself to other writers by then."""

@@ -4,7 +4,7 @@
 
 **The cause.** A lone voter started at once, and a node wiped its member at any leader's word.
 
-**The fix.** A lone voter starts only once as many machines answer as there are replicas, and none of them has a newer log or list of members. A node refuses an invitation while its member has a leader.
+**The fix.** A lone voter starts only once as many machines answer as there are replicas, and none of them has a newer log or list of members. A node refuses an invitation while its member has a leader, and stops a member that leads though a newer list of members lacks it.
 
 **Tests.** The first three of `tests/cluster/test_cold_start.py`.
 

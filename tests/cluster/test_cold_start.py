@@ -12,31 +12,35 @@ import rig
 from vouching import *
 
 
-def grown_from_one(folders, tmp_path, count):
+def grown_from_one(folders, tmp_path, count, replicas=3):
     """A cluster whose first node had no `--join`, as is the default, and a copy of its disk from before the others came."""
     cluster = folders(Plain).plan(count)
     cluster.create("n1")
-    cluster.run("n1")
+    cluster.run("n1", replicas=replicas)
     rig.until(lambda: etcd(cluster, "n1").get("is_voter") and not (cluster.disk("n1") / "founding").exists(), "the cluster")
     with cluster.held():
         cluster.copy_disk("n1", tmp_path / "old disk")
     for name in list(cluster.at)[1:]:
-        cluster.run(name, seeds=["n1"])
+        cluster.run(name, seeds=["n1"], replicas=replicas)
     rig.until(lambda: len(cluster.having("up")) == count, "every node to answer")
     cluster.voters()
     return cluster
 
 
-def test_a_disk_from_a_single_voter_leaves_a_healthy_quorum_alone(folders, tmp_path):
-    """A1. No partition and no power cut. One node of eight restarts on a disk from when it was the only voter."""
-    cluster = grown_from_one(folders, tmp_path, 8)
+@pytest.mark.parametrize("replicas", [3, 1])
+def test_a_disk_from_a_single_voter_leaves_a_healthy_quorum_alone(folders, tmp_path, replicas):
+    """A1. No partition and no power cut. One node of eight restarts on a disk from when it was the only voter.
+
+    With one replica its member does start, and must be stopped once the others are heard."""
+    cluster = grown_from_one(folders, tmp_path, 8, replicas)
     job = finish(cluster, "n2", "precious")
     cluster.kill("n1")
-    rig.until(lambda: len(names := cluster.having("voter")) == 5 and cluster.has_voters(names), "five other voters")
+    voters = rig.until(lambda: len(names := cluster.having("voter")) == 5 and cluster.has_voters(names) and names, "five other voters")
     put_back(cluster, "n1", tmp_path / "old disk")
     cluster.start("n1")
     all_serve(cluster, job)
-    assert not cluster.count_in_logs("a cold start")
+    rig.until(lambda: cluster.count_in_logs("leads an etcd of its own") == cluster.count_in_logs("a cold start"), "n1's member to stop")
+    assert cluster.has_voters(voters) and (replicas == 1 or not cluster.count_in_logs("a cold start"))
 
 
 def test_a_disk_from_a_single_voter_is_no_quorum_by_itself(folders, tmp_path):
@@ -166,7 +170,7 @@ def test_an_automatic_recovery_waits_for_the_operator_if_the_newest_log_cannot_b
     all_serve(cluster, job)
 
 
-@pytest.mark.parametrize("victims", [["n1"], ["n1", "n2", "n3"]], ids=["the founder", "all"])
+@pytest.mark.parametrize("victims", [["n1"], ["n2", "n3"], ["n1", "n2", "n3"]], ids=["the founder", "the others", "all"])
 def test_a_cluster_that_is_killed_as_it_is_created_comes_up_by_itself(folders, tmp_path, victims):
     """A13. etcd is held back until the kill, so that it cannot have been given the identity."""
     gate, slow = tmp_path / "open", tmp_path / "etcd"

@@ -169,6 +169,14 @@ impl Supervisor {
         self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
     }
 
+    /// Stops the member, which keeps its data.
+    pub async fn stop(&self, identity: &ClusterIdentity) {
+        if let Ok(mut process) = self.process_of(identity).await {
+            process.stop().await;
+            self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
+        }
+    }
+
     /// Starts the member on its data, if that still has the `log` for which a cold start was allowed.
     pub async fn restart(&self, identity: &ClusterIdentity, log: Log) -> io::Result<()> {
         let mut process = self.process_of(identity).await?;

@@ -4,7 +4,7 @@
 
 **The cause.** The mirror was hidden only if it was from before a recovery.
 
-**The fix.** After every start it is hidden until a leader has checked it, or the node has merged the mirrors of a majority of the voters. Until then clients get 503 with the reason.
+**The fix.** After every start it is hidden until a leader has checked it, or the node has merged the mirrors of a majority of the voters. Until then clients get 503 with the reason. A client that follows a job now reports each new reason, and not only the first.
 
 **Test.** `test_a_node_on_an_old_disk_catches_up_before_it_answers`.
 

@@ -1,5 +1,6 @@
 //! Follows a job's events on a cluster, from node to node, for as long as it takes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
@@ -34,6 +35,8 @@ struct Follower<'a, Sink> {
     published: Option<f64>,
     /// When the first of the attempts that have failed since the last event did.
     failing: Option<Instant>,
+    /// The reasons for those failures that the sink has been given.
+    excuses: BTreeSet<String>,
 }
 
 /// Gives `sink` the events from `position` on, and returns the last.
@@ -54,6 +57,7 @@ pub(super) async fn follow<E: From<Error>>(
         progress: 0.0,
         published: None,
         failing: None,
+        excuses: BTreeSet::new(),
     };
     loop {
         let mut why = remote.nodes.excuse().unwrap_or_else(|| "no node of the cluster answers".into());
@@ -66,7 +70,8 @@ pub(super) async fn follow<E: From<Error>>(
             remote.nodes.leave(&node);
         }
         let silence = follower.failing.get_or_insert_with(Instant::now).elapsed();
-        if silence > PAUSE_AFTER && !follower.position.paused {
+        // Nodes that have just started come to know the cause only later.
+        if silence > PAUSE_AFTER && follower.excuses.insert(why.clone()) {
             follower.tell(&json!({"event": "paused", "reason": why}))?;
         }
         sleep((silence / 10).clamp(RETRY_AFTER, RETRY_AFTER_MAX)).await;
@@ -89,6 +94,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Err(error) => return Ok(Err(error)),
             };
             self.failing = None;
+            self.excuses.clear();
             let says_paused = event["event"] == "paused" || (self.position.paused && event["event"] == "progress");
             if says_paused || doubted.elapsed() > SECOND_OPINION_EVERY {
                 if nodes.leave_if_cut_off(node, says_paused).await {

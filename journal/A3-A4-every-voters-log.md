@@ -6,7 +6,7 @@
 
 **The fix.** Nobody starts until every voter of the newest log has shown a log, unless half of an even number of voters are *steady*, and no change of voters is under way. Steady voters have run ever since they were last up to date, which a linearizable read proves.
 We first allowed any steady voters that meet every majority. The model check refuted that for five voters and during a change: a leader that is silent but alive may still count an acknowledgement that an old disk has forgotten.
-A voter with less than the newest log starts only if it cannot complete a majority of such voters. If that leaves too few for 15 to 20 s, a node recovers the cluster by itself. The identity then names the node with the newest log as its `witness`,
+A voter with less than the newest log starts only if it cannot complete a majority of such voters. If that leaves too few for 15 to 20 s, a node recovers the cluster by itself. The identity then names the voter with the newest log as its `witness` (etcd cannot be started alone on a learner's data),
 and if that log cannot be salvaged the recovery waits for the operator. A node also waits if anybody knows a list of members that is newer than every log.
 
 **Tests.** `tests/cluster/test_cold_start.py`, in which two swapped disks force the automatic recovery. The model check now has several damaged disks, steady members, and disks that lag their member's memory, and it checks that an automatic recovery starts from every commit.

@@ -10,9 +10,9 @@ use super::supervisor::MemberState;
 pub struct Survey {
     pub own: Log,
     pub others: Vec<Report>,
-    /// The node that has that log.
+    /// The node that has such a log, and one that can be salvaged.
     pub witness: String,
-    /// Whether a majority of that log's voters run, so that they may well elect a leader without this one.
+    /// Whether a majority of the voters run, so that they may well elect a leader without this one.
     pub has_running_majority: bool,
 }
 
@@ -32,7 +32,8 @@ impl Survey {
         if is_outdated || (is_lone && !peers.has_company(answers)) {
             return None;
         }
-        let witness = answers.iter().find(|answer| report(answer).is_some_and(|it| it.log() == newest))?;
+        let witness = voters::witness(&own, &others)?;
+        let witness = answers.iter().find(|answer| report(answer).is_some_and(|it| it.log() == witness))?;
         let runs =
             |report: &&Report| !matches!(report, Report::Stopped(_)) && newest.voters.contains(&report.log().member);
         let has_running_majority = 2 * others.iter().filter(runs).count() > newest.voters.len();

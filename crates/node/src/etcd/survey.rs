@@ -11,7 +11,7 @@ pub struct Survey {
     pub own: Log,
     pub others: Vec<Report>,
     /// The node that has such a log, and one that can be salvaged.
-    pub witness: String,
+    pub witness: Option<String>,
     /// Whether a majority of the voters run, so that they may well elect a leader without this one.
     pub has_running_majority: bool,
 }
@@ -32,12 +32,12 @@ impl Survey {
         if is_outdated || (is_lone && !peers.has_company(answers)) {
             return None;
         }
-        let witness = voters::witness(&own, &others)?;
-        let witness = answers.iter().find(|answer| report(answer).is_some_and(|it| it.log() == witness))?;
+        let holder_of = |log: &Log| answers.iter().find(|answer| report(answer).is_some_and(|it| it.log() == log));
+        let witness = voters::witness(&own, &others).and_then(holder_of).map(|answer| answer.address.clone());
         let runs =
             |report: &&Report| !matches!(report, Report::Stopped(_)) && newest.voters.contains(&report.log().member);
         let has_running_majority = 2 * others.iter().filter(runs).count() > newest.voters.len();
-        Some(Survey { own, others, witness: witness.address.clone(), has_running_majority })
+        Some(Survey { own, others, witness, has_running_majority })
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Users, UsersVersion};
+use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
 use crate::job::ledger::{DecisionBody, Delta, Version};
@@ -90,7 +90,7 @@ pub enum Message {
     Repayment(Repayment),
 
     /// Keep this blob, and say so once it is on disk.
-    KeepBlob(BlobId, Bytes),
+    KeepBlob(BlobId, Bytes, Uploader),
     /// Keep this blob for another hour, and say so if it can be read.
     RenewBlob(BlobId),
     KeptBlob(BlobId),
@@ -99,7 +99,7 @@ pub enum Message {
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
     NoRoomForBlob(BlobId, u64),
     /// You should have these blobs.
-    OfferBlobs(Vec<BlobId>),
+    OfferBlobs(Vec<(BlobId, Uploader)>),
     WantBlob(BlobId),
     Blob(BlobId, Option<Bytes>),
 }
@@ -239,6 +239,7 @@ pub struct Report {
     /// The shards in which it met those errors, as far as it did so in a tile's turn.
     pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,
+    pub overflows: Vec<Overflow>,
     pub disk_used: u64,
     pub leaving: bool,
     /// How much the node has lately been stopped against its will.
@@ -246,6 +247,16 @@ pub struct Report {
     /// Jobs that a client is fetching, and the round.
     pub pins: Vec<(JobId, Round)>,
     pub wire_bytes: Vec<(JobId, u64)>,
+}
+
+/// A node's disk has no more room for a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overflow {
+    pub job: JobId,
+    /// It gives the amounts.
+    pub reason: String,
+    /// Tiles that do not fit in memory are among what fills the disk, or has found no room on it.
+    pub has_spills: bool,
 }
 
 /// What a node has on disk of one shard.
@@ -427,7 +438,7 @@ impl Message {
             Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
             Message::CopyResults(run, _) => Subject::CopyResults(*run),
             Message::Result(of, _) => Subject::Result(*of),
-            Message::KeepBlob(id, _) => Subject::KeepBlob(*id),
+            Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
             _ => Subject::Other,
         }

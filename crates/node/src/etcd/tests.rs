@@ -149,6 +149,7 @@ async fn the_wal_tells_the_voters_through_changes_and_snapshots() {
     let three = ids().await;
     let learner = until(async || members.gateway(2).status().await.ok()).await;
     assert!(learner.is_learner && members.log(0).voters == two);
+    until(async || members.log(2).is_learner.then_some(())).await;
     until(async || gateway.promote(learner.header.member_id).await.ok()).await;
     for number in 0..30 {
         members.write(0, &number.to_string()).await;

@@ -49,6 +49,7 @@ impl Wal {
         let mut members = self.members_at(&snapshot)?;
         let mut log = Log {
             member: self.member,
+            is_learner: false,
             position: self.position(),
             voters: members.voters(),
             former: None,
@@ -69,6 +70,7 @@ impl Wal {
                 log.pending.push(members.voters());
             }
         }
+        log.is_learner = members.learners.contains(&self.member);
         Ok(log)
     }
 

@@ -29,6 +29,16 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xfail(reason=f"known bug {', '.join(mark.args)}", strict=mark.kwargs.get("certain", True)))
 
 
+@pytest.fixture
+def faults(tmp_path, monkeypatch):
+    """Makes files fail or hang, for the processes that are started after it. So ask for it before `up`."""
+    import file_faults
+
+    made = file_faults.Faults(tmp_path / "faults", monkeypatch)
+    yield made
+    made.mend()
+
+
 @pytest.fixture(scope="session")
 def test_data():
     """The folder of third-party data, which is not part of the repository."""

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -93,7 +94,11 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Ok(event) => event,
                 Err(error) => return Ok(Err(error)),
             };
-            self.failing = None;
+            match event["event"].as_str() {
+                Some("waiting") => continue,
+                Some("broken") => return Ok(Err(Error::deserialize(&event["cause"]).unwrap_or_else(garbled))),
+                _ => self.failing = None,
+            }
             self.excuses.clear();
             let says_paused = event["event"] == "paused" || (self.position.paused && event["event"] == "progress");
             if says_paused || doubted.elapsed() > SECOND_OPINION_EVERY {
@@ -127,6 +132,10 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
         self.position.pass(event);
         (self.sink)(event)
     }
+}
+
+fn garbled(error: serde_json::Error) -> Error {
+    Error::Unavailable(format!("a node's error makes no sense: {error}"))
 }
 
 /// A response, read as one JSON object a line.

@@ -1,0 +1,45 @@
+"""A node that is asked to leave hands everything over, and goes only if the cluster can spare it."""
+import os
+import signal
+
+import pytest
+
+import rig
+import users
+from staging import ENDLESS
+
+
+@pytest.mark.parametrize("replicas", [3, 1])
+def test_a_node_can_leave_while_a_job_has_its_logs_there(up, endless, replicas):
+    """R7 and K7. A single replica needs a successor beside it for a while."""
+    cluster = up(4, "--replicas", replicas)
+    client = cluster.follow(*endless, "--max-rounds", 10**6, "--patience", 10**6)
+    client.advance(3)
+    cluster.leave(cluster.workers()[-1])
+    client.advance(2)
+    assert not client.seen("recomputed")
+
+
+@pytest.mark.parametrize("replicas, is_busy", [(3, True), (3, False), (1, False)])
+def test_of_three_nodes_that_are_asked_to_leave_at_once_only_those_go_that_can_be_spared(up, tmp_path, replicas, is_busy):
+    """R22. Four nodes can spare one. An idle node has nothing to hand over, and must stay all the same."""
+    cluster = up(4, "--replicas", replicas)
+    (tmp_path / "model").mkdir()
+    model = rig.write_frustrated(tmp_path / "model", 96, seed=1)
+    if is_busy:
+        busy = cluster.follow(model, "--tile", 16, *ENDLESS)
+        busy.advance(2)
+    asked = [cluster.pids[name] for name in (cluster.leader(), *cluster.workers()[:2])]
+    gone = lambda: sum(not rig.processes_in(pid) for pid in asked)
+    with cluster.held():
+        for pid in asked:
+            os.kill(pid, signal.SIGUSR1)
+    rig.until(gone, "a node to leave")
+    assert not users.within(5, lambda: gone() > 1)
+    cluster.follow(model, "--tile", 16, "--max-rounds", 3, "--upload").job()
+    if is_busy:
+        busy.advance(rig.BEYOND_THE_WINDOW)
+    assert gone() == 1
+
+    cluster.add()
+    rig.until(lambda: gone() == 2, "the next node to leave, now that it can be spared")

@@ -47,3 +47,20 @@ fn a_file_that_is_written_to_is_noticed_before_its_values_are_used() {
         assert!(matches!(again, Err(InputError::Changed(_))), "{name}");
     }
 }
+
+/// S15. A listing of the folder shows the attempt to anybody.
+#[test]
+fn a_piece_is_stored_only_for_whoever_knows_the_pass() {
+    for name in ["a.vrt", "a.zarr"] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(name);
+        let (georef, legend) = Default::default();
+        let product = Product { height: 3, width: 1500, content: Content::Labels(9), has_holes: false, georef, legend };
+        let mut own = Output::join(path.to_str().unwrap(), product.clone(), Attempt::new(None)).unwrap();
+        own.announce().unwrap();
+        let mut other = Output::join(path.to_str().unwrap(), product, own.attempt).unwrap();
+        assert!(other.piece_writer(ALL).is_err());
+        other.pass = own.pass;
+        other.piece_writer(ALL).unwrap();
+    }
+}

@@ -9,4 +9,4 @@ The exception is when that round's beliefs disagreed by more than the tolerance,
 
 **The test.** `test_warm_starts.py::test_learning_does_not_end_with_worse_weights_than_it_has_reported`. `tools/check.py` no longer exempts converged jobs.
 
-**The cost.** A job that never gets back to its best ends as `stalled`. That was 1 fresh job of 280 on random small sets.
+**The cost.** A job that never gets back to its best ends as `stalled`. None of 100 fresh jobs on random small sets did.

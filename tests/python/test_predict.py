@@ -190,6 +190,16 @@ def test_a_store_that_two_networks_wrote_at_once_is_never_finished(image, tmp_pa
         seamline.predict(lambda it: blur(it)[::-1], image, store, **GRID)
 
 
+@pytest.mark.known_bug("N25")
+def test_a_function_that_differs_in_one_window_is_refused(image, tmp_path):
+    """N25. The two differ only on pixels that are 0, and those lie in a blank window, which is never the one checked."""
+    image = image.copy()
+    image[:, :40, :40] = 0
+    seamline.predict(lambda window: window / 64, image, tmp_path / "out.zarr", **GRID)
+    with pytest.raises(seamline.BadInput):
+        seamline.predict(lambda window: window / 64 + (window == 0) * [[[9]], [[0]], [[0]]], image, tmp_path / "out.zarr", **GRID)
+
+
 def test_an_onnx_file_is_known_by_its_bytes(test_data, image, tmp_path):
     """N7. So a network that differs only where it is not checked is refused too."""
     first, second = (test_data / "dubai-network" / name for name in ("unet.onnx", "unet180.onnx"))

@@ -1,4 +1,4 @@
-# N7. `predict` kept another network's or image's output
+# N7, N25. `predict` kept another network's or image's output
 
 **How it showed.** After an interruption, a call with another network finished without a word, and 59% of the pixels were the old network's. A finished store was returned whole. A change in 35 rows of an array went unnoticed.
 
@@ -6,7 +6,7 @@
 
 **The fix.** The plan holds a digest of the whole array, and of the weights of an ONNX file or a PyTorch module. Every later call first makes one stored window again, and is refused if a byte differs by more than 2.
 That window is the one, of 16, that compresses worst, since networks agree on a blank. A run makes its first window alone, and checks every chunk that another writer has stored meanwhile. If two networks have both written chunks, the store is marked, and is never finished.
-A plain function that differs from the earlier one only outside the checked window still passes: to see that would take running it everywhere. The digest of a PyTorch module has not been run, for want of PyTorch.
+A plain function that differs from the earlier one only outside the checked window still passes (N25, open). To see that would take running it everywhere, which is what resuming is there to spare, and a function's code does not say which weights it loads. The digest of a PyTorch module has not been run, for want of PyTorch.
 
 **The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file.
 Seven cases there resumed or raced with a network that was random on purpose, which is this bug. They now use one network whose output differs by rounding alone, so they still show that a stored chunk is never rewritten and that the first writer wins. They count exactly one more call, and the race is also run with another network, which must be refused.

@@ -58,10 +58,35 @@ impl fmt::Display for Attempt {
     }
 }
 
-pub(super) fn put_marker(folder: &Place) -> io::Result<()> {
+/// The secret that lets a machine store pieces for an attempt, whose name anybody can find. The marker has its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass([u8; 16]);
+
+impl Pass {
+    pub(super) fn random() -> Pass {
+        let mut secret = [0; 16];
+        getrandom::fill(&mut secret).expect("the system has randomness");
+        Pass(secret)
+    }
+
+    fn hash(self) -> String {
+        blake3::hash(&self.0).to_string()
+    }
+}
+
+/// Makes sure that the attempt is under way, and is that of whoever has shown the pass.
+pub(super) fn check_pass(folder: &Place, pass: Pass) -> io::Result<()> {
+    match folder.join(MARKER).text().map_err(io::Error::other)? {
+        Some(marker) if marker.as_str() == pass.hash() => Ok(()),
+        Some(_) => Err(io::Error::other("those unfinished pieces are somebody else's")),
+        None => Err(revoked()),
+    }
+}
+
+pub(super) fn put_marker(folder: &Place, pass: Pass) -> io::Result<()> {
     let marker = folder.join(MARKER);
     marker.make_folders()?;
-    marker.put(&mut io::empty())
+    marker.put(&mut pass.hash().as_bytes())
 }
 
 pub(super) fn has_marker(folder: &Place) -> io::Result<bool> {

@@ -98,7 +98,11 @@ impl Node {
             observer,
             asked_to_drain: asked_to_drain.clone(),
         };
-        tasks.spawn(publisher::supervise(host.acting_for(User::first_operator()), operator_token));
+        tasks.spawn(publisher::supervise(
+            host.acting_for(User::first_operator()),
+            host.registry.clone(),
+            operator_token,
+        ));
         tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
         tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
         Ok(Node { data, driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
@@ -169,7 +173,8 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
         memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES + child_bytes),
         disk: disk_bytes,
     };
-    Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random())
+    let usual = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());
+    Config { staying_machines_min: crate::config::VOTERS_LEFT_MIN, ..usual }
 }
 
 /// A runtime for etcd's work alone, until this is dropped. A new leader's sockets are busy for seconds with a

@@ -2,6 +2,7 @@
 
 mod config;
 mod identity;
+mod owners;
 mod publication;
 mod reason;
 mod requests;
@@ -10,6 +11,7 @@ mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
+pub use owners::FileVersion;
 pub use publication::Publication;
 pub use reason::shortened;
 pub(crate) use reason::with_short_reason;

@@ -1,13 +1,13 @@
 //! Ctrl-C and `SIGTERM`. They end the process at once, except while it has unpublished pieces to remove. They never
 //! cancel a job in a cluster.
 
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
-use std::sync::{LazyLock, Mutex, Once};
+use std::io::{self, Read};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock, Mutex, Once};
 
 use seamline_job::Destination;
 use seamline_node::Interrupt;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
 use signal_hook::low_level::emulate_default_handler;
 
 use crate::frontend::Undo;
@@ -55,11 +55,26 @@ pub fn while_writing<T>(to: &Destination, work: impl FnOnce() -> T) -> T {
 
 fn listen() {
     static LISTENING: Once = Once::new();
-    LISTENING.call_once(|| {
-        if let Ok(mut signals) = Signals::new([SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal))) {
-            std::thread::spawn(move || signals.forever().for_each(handle));
+    // If this fails, a signal ends the process at once.
+    LISTENING.call_once(|| drop(start_listener()));
+}
+
+/// `signal_hook`'s own iterator wakes its thread through a socket, and a job in one process opens none.
+fn start_listener() -> io::Result<()> {
+    let (mut wakeups, waker) = io::pipe()?;
+    let latest = Arc::new(AtomicUsize::new(0));
+    let seen = latest.clone();
+    std::thread::Builder::new().spawn(move || {
+        while wakeups.read_exact(&mut [0]).is_ok() {
+            handle(seen.load(SeqCst) as i32);
         }
-    });
+    })?;
+    for signal in [SIGINT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal)) {
+        let waker = waker.try_clone()?;
+        signal_hook::flag::register_usize(signal, latest.clone(), signal as usize)?;
+        signal_hook::low_level::pipe::register(signal, waker)?;
+    }
+    Ok(())
 }
 
 fn handle(signal: i32) {

@@ -148,6 +148,24 @@ def test_a_cluster_that_is_full_of_descriptions_keeps_to_its_memory_and_has_a_wa
     limit.check()
 
 
+@pytest.mark.known_bug("K15")
+def test_jobs_that_are_forgotten_give_all_their_room_back(start):
+    """K15. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes."""
+    cluster = start(1, "--memory", "128MiB")
+    operator = cluster.token()
+    for token in add(cluster, "ada"), add(cluster, "bob"), add(cluster, "cyd"):
+        for description_bytes in 1_000_000, 60_000:
+            last, _ = fill(cluster, token, wordy_pixel(cluster, token, description_bytes), 100)
+    for job in last[:2]:
+        answer(cluster, operator, "POST", f"jobs/{job}/cancel")
+        answer(cluster, operator, "DELETE", f"jobs/{job}")
+    for _ in range(400):
+        taken, refusal = fill(cluster, operator, "mosaic:4x4", 1)
+        assert not refusal
+        answer(cluster, operator, "POST", f"jobs/{taken[0]}/cancel")
+        answer(cluster, operator, "DELETE", f"jobs/{taken[0]}")
+
+
 def test_jobs_are_refused_before_they_fill_a_small_etcd(start, tmp_path):
     """A16 and R21. The node is not told of the quota."""
     cluster = start(1, "--etcd-program", etcd_with_quota(tmp_path, 24 * MIB))

@@ -17,6 +17,9 @@ use crate::machine;
 const OWN_MEMORY_BYTES: u64 = 28 << 20;
 const THREAD_MEMORY_BYTES: u64 = 256 << 10;
 
+/// Beyond this, the [allocator's share](machine::memory_for_jobs) of a large memory is enough.
+const FRAGMENTATION_BYTES_MAX: u64 = 512 << 20;
+
 /// What is kept of tiles in memory for each thread, unless the user names an amount. To spill a tile costs far less than
 /// to solve it, but one thread does the spilling for all the solvers.
 const RESIDENT_BYTES_PER_THREAD: u64 = 512 << 20;
@@ -62,6 +65,7 @@ impl Alone {
                 .map_err(|error| self.unusable(&error))?,
         };
         let mut config = Config::new(profile, mode, machine::random());
+        config.fragmentation_bytes = (config.profile.memory / 5 * 2).min(FRAGMENTATION_BYTES_MAX);
         if self.memory_bytes.is_none() {
             config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
         }

@@ -72,6 +72,9 @@ pub struct Config {
     pub absence_kept: Duration,
     /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
     pub resident_bytes: u64,
+    /// So much of the memory for tiles is left unused, up to two thirds of it. Tiles that come and go leave the
+    /// allocator's pages half empty.
+    pub fragmentation_bytes: u64,
 }
 
 impl Config {
@@ -92,6 +95,7 @@ impl Config {
             ended_jobs_max: 10_000,
             absence_kept: Duration::from_secs(3600),
             resident_bytes: u64::MAX,
+            fragmentation_bytes: 0,
         }
     }
 

@@ -54,6 +54,7 @@ impl Worker {
         let cache = wanted.min((spare / CACHE_PART).max(beside_threads / 3 * 2));
         let memory = memory - cache;
         let room = memory.saturating_sub(threads_max * most(|plan| plan.outline.needs.workspace_bytes));
+        let room = room.saturating_sub(cx.config.fragmentation_bytes).max(room / 3);
 
         let worst = plans().map(|plan| plan.for_worst_data());
         let all_spilled = worst.map(|plan| (plan.copy_disk() + plan.spill_disk()).saturating_mul(plan.shards.into()));

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use seamline_io::{Directory, Fingerprint, Folder, Mosaic, Purpose, access};
 use seamline_model::graph::{Graph, Header};
 use seamline_model::{Grid, InputError, Scene, Shape};
+use seamline_raster::Inputs;
 use serde::{Deserialize, Serialize};
 
 use crate::{Backdrop, Goal, Settings};
@@ -93,6 +94,9 @@ pub struct About {
     /// Where a grid lies, and what its classes are.
     #[serde(default)]
     pub map: Map,
+    /// The files that it was made of, which no output may replace.
+    #[serde(default, skip_serializing_if = "Inputs::is_empty")]
+    pub inputs: Inputs,
 }
 
 /// A model's kind and size.
@@ -156,6 +160,7 @@ impl Model {
             Model::Folder(folder) => About {
                 fraction_bits: folder.scale.map(|scale| scale.fraction_bits),
                 score_offset: folder.scale.map_or(0.0, |scale| scale.offset),
+                inputs: Inputs::named(self.files()),
                 ..About::new(folder.path.clone(), Form::Grid(folder.shape))
             },
             Model::Map(map) => map.about(),
@@ -265,7 +270,15 @@ impl Opened {
 impl About {
     /// A model of whole numbers, of which nothing more is known.
     pub(crate) fn new(name: String, form: Form) -> About {
-        About { name, form, fraction_bits: None, score_offset: 0.0, is_rounded: false, map: Map::default() }
+        About {
+            name,
+            form,
+            fraction_bits: None,
+            score_offset: 0.0,
+            is_rounded: false,
+            map: Map::default(),
+            inputs: Inputs::default(),
+        }
     }
 
     /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.

@@ -9,3 +9,5 @@
 **The test.** `test_alone.py::test_so_it_does_with_the_least_memory_that_admits_the_job`.
 
 **The cost.** One process admits nothing under about 55 MiB. A job that does not fit in memory spills more. Under 512 MiB the solver may be up to a quarter slower.
+
+**A test that changed.** `test_own_disk.py::test_a_failed_read_of_a_spill_changes_no_bit` had 1 MiB more than the least memory that admitted its job, and still has: 58 MiB in place of 20. It demands that its fault has struck, so it still spills.

@@ -2,7 +2,7 @@
 
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
-use seamline_raster::{Attempt, Block, Content, Encoder, Output, PieceWriter, cache, rects, z_order};
+use seamline_raster::{Attempt, Block, Content, Encoder, Output, Pass, PieceWriter, cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
 use super::confidence::Confidence;
@@ -22,6 +22,7 @@ const OVERHEAD_BYTES: u64 = 28 << 20;
 pub struct Piece {
     pub(super) layer: Layer,
     attempt: Attempt,
+    pass: Pass,
     layout: [usize; 3],
     pub(super) rect: Rect,
     /// Whether the painter should store the blocks if it can, or else send them back.
@@ -60,6 +61,7 @@ impl Piece {
         Piece {
             layer: layer.clone(),
             attempt: output.attempt,
+            pass: output.pass,
             layout,
             rect,
             store_if_possible: output.is_in_many_files(),
@@ -105,7 +107,8 @@ impl Painter {
         if !fits(window.top, window.height, shape.height) || !fits(window.left, window.width, shape.width) {
             return Err(misfit());
         }
-        let output = piece.layer.output(&self.task, &self.model, piece.attempt)?;
+        let mut output = piece.layer.output(&self.task, &self.model, piece.attempt)?;
+        output.pass = piece.pass;
         if output.product.layout() != piece.layout || !output.product.has_piece(piece.rect) {
             return Err(misfit());
         }

@@ -13,7 +13,7 @@ import pytest
 
 import jobs
 import rig
-from file_faults import FastClock
+from file_faults import FastClock, Faults
 from users import within
 
 # A node stops counting a file that has given errors for 20 s, and looks at its files every 8 s.

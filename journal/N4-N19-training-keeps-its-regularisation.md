@@ -8,7 +8,7 @@
 2. The weights' scale was fixed by a *linear* measure, the mean lead of the right class. Scores could grow in every direction that it did not see, or the common classes could grow at the cost of a rare one.
 3. Cross-validation chose a weight decay for the first classifier, and training then went on under a prior that was thousands of times weaker.
 
-**The fix.** The scale is now a norm: the root mean square of the scores (`classes/spread.rs`). The prior's pull includes the chosen decay times the number of examples in the sample.
+**The fix.** The scale is now a norm: the root mean square of the scores (`training/spread.rs`). The prior's pull includes the chosen decay times the number of examples in the sample.
 The README and the guide give the figures below, and say how they were chosen.
 
 **What it was chosen on.** Parts of the 8 learning scenes of Dubai, and Landsat's training blocks. Each cell is the held-out accuracy, and the decay was 0.01 throughout.

@@ -156,6 +156,13 @@ pub fn eigen(mut matrix: Vec<Vec<f64>>) -> Vec<(f64, Vec<f64>)> {
     pairs
 }
 
+/// Scores less their mean, which give the same labels.
+pub fn centred(mut scores: Vec<f64>) -> Vec<f64> {
+    let mean = scores.iter().sum::<f64>() / scores.len() as f64;
+    scores.iter_mut().for_each(|score| *score -= mean);
+    scores
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

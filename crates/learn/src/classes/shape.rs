@@ -14,9 +14,9 @@ use seamline_model::Isa;
 use serde::{Deserialize, Serialize};
 
 use super::discriminant::Moments;
-use super::{Examples, Linear, Spread};
+use super::{Examples, Linear};
 use crate::matrix::{add_scaled, dot, eigen, narrow, wide};
-use crate::training::{Diagonal, Metric, Parameter};
+use crate::training::{Diagonal, Metric, Parameter, Spread};
 
 /// The most by which one step may change a run's score.
 const STEP_NATS: f64 = 2.0;

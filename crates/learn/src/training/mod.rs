@@ -15,6 +15,7 @@
 mod nested;
 mod policy;
 mod scale;
+mod spread;
 mod step;
 mod sums;
 #[cfg(test)]
@@ -27,6 +28,7 @@ use seamline_model::{InputError, Needs, Round, TileId};
 
 pub use nested::Nested;
 pub use scale::Scale;
+pub use spread::Spread;
 pub use sums::Sums;
 
 /// The longest lag.

@@ -15,8 +15,7 @@
 
 use std::ops::Range;
 
-use super::Parameter;
-use crate::classes::Spread;
+use super::{Parameter, Spread};
 
 /// The least that the scores count for. It matters only if they tell no classes apart.
 const SCORES_MIN: f64 = 1e-3;

@@ -4,14 +4,14 @@
 //! is a norm of the scores, so they cannot grow in any direction without it. A linear measure, such as the lead of the
 //! right class, would let training sharpen the common classes by giving up a rare one.
 
-use crate::matrix::{add_scaled, dot, wide};
+use crate::matrix::{add_scaled, centred, dot, wide};
 
 /// The spread as a function of a vector of weights.
 pub struct Spread {
     /// Vectors whose outer products add up to the second moment of a run's mean features, with the constant one.
-    pub(super) moments: Vec<Vec<f64>>,
+    pub moments: Vec<Vec<f64>>,
     /// Whether each class can be predicted. The others do not count.
-    pub(super) is_present: Vec<bool>,
+    pub is_present: Vec<bool>,
 }
 
 impl Spread {
@@ -46,11 +46,4 @@ impl Spread {
         let classes: Vec<Vec<f64>> = present.map(|(class, _)| wide(class)).collect();
         self.moments.iter().map(|moment| centred(classes.iter().map(|class| dot(class, moment)).collect())).collect()
     }
-}
-
-/// Scores less their mean, which give the same labels.
-pub(super) fn centred(mut scores: Vec<f64>) -> Vec<f64> {
-    let mean = scores.iter().sum::<f64>() / scores.len() as f64;
-    scores.iter_mut().for_each(|score| *score -= mean);
-    scores
 }

@@ -171,13 +171,21 @@ def test_a_piece_of_which_nothing_is_heard_goes_to_another_node(faults, up, tmp_
     assert time.monotonic() - began > 15, "no piece has hung"
 
 
-def test_a_job_that_was_cancelled_holds_no_thread(up):
+@pytest.mark.parametrize("is_paused", [False, True], ids=["running", "paused"])
+def test_a_job_that_was_cancelled_holds_no_thread(up, is_paused):
     """S8. Each of its tiles would take many minutes."""
-    cluster = up(1, "--memory", "1GiB")
+    cluster = up(3, "--memory", "1GiB")
     config = {"labels": 32, "tile": 256, "sweeps": 10_000, "tolerance": 0}
     job = users.submit(cluster, cluster.token(), {"key": "k", "goal": "learn", "model": "scenes:6x256x256,labels=32", "config": config})
-    rig.until(lambda: not users.small_job_ends(cluster, cluster.token(), 3), "a slow tile to take the only thread")
+    rig.until(lambda: not users.small_job_ends(cluster, cluster.token(), 3), "slow tiles to take the threads")
+    if is_paused:
+        cluster.kill(victim := next(name for name in cluster.workers() if name != "n1"))
+        rig.until(lambda: "machines" in (cluster.status(job)["reason"] or ""), "the job to pause")
+        time.sleep(1)
     assert cluster.ask("cancel", job)[0]["state"] == "cancelled"
+    assert users.within(20, lambda: not poison.children(cluster)), "its tiles go on"
+    if is_paused:
+        cluster.start(victim)
     assert users.small_job_ends(cluster, cluster.token(), 45), "no job runs, though the slow one was cancelled"
 
 

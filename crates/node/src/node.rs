@@ -1,11 +1,12 @@
 //! One node of a cluster: the driver, with sockets to its peers and clients and a way to etcd.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Input, Lane, Membership, Mode, Profile};
+use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Input, JobId, Lane, Membership, Mode, Profile};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
@@ -16,6 +17,7 @@ use crate::disk::{Disk, Neighbours, capacity_bytes, forget_handing_over, note_ha
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig, VOTERS_MAX};
 use crate::net::{self, Links, Traffic};
+use crate::quarantine::Subject;
 use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry, User};
 use crate::{NodeConfig, expiry, http, machine, publisher};
@@ -68,7 +70,12 @@ impl Node {
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;
         let traffic = Arc::new(Traffic::default());
         let links = Links::new(&config.cluster, identity.client, traffic.clone());
-        let surroundings = Cluster { links: links.clone(), etcd: etcd.clone(), runtime: etcd_thread.runtime.clone() };
+        let surroundings = Cluster {
+            links: links.clone(),
+            etcd: etcd.clone(),
+            runtime: etcd_thread.runtime.clone(),
+            open_jobs: HashMap::new(),
+        };
         let files = disk.folder();
         let driver = Driver::start(protocol_config(&config, disk_bytes), disk, surroundings, config.niceness)
             .map_err(no_thread)?;
@@ -195,6 +202,7 @@ struct Cluster {
     links: Arc<Links>,
     etcd: Arc<Etcd>,
     runtime: Handle,
+    open_jobs: HashMap<JobId, Arc<Subject>>,
 }
 
 impl Surroundings for Cluster {
@@ -205,6 +213,22 @@ impl Surroundings for Cluster {
     fn etcd(&mut self, number: u64, op: EtcdOp, driver: Driver) {
         let etcd = self.etcd.clone();
         self.runtime.spawn(async move { driver.input(Input::Etcd(number, etcd.apply(&op).await)) });
+    }
+
+    fn opening(&mut self, job: JobId, spec: Bytes, driver: Driver) -> Box<dyn FnOnce() + Send> {
+        let subject = self.open_jobs.entry(job).or_insert_with(|| Subject::new(spec, Arc::new(driver.clone()))).clone();
+        Box::new(move || {
+            let program = subject.program();
+            if !subject.is_closed() {
+                driver.input(Input::Opened(job, program));
+            }
+        })
+    }
+
+    fn close(&mut self, job: JobId) {
+        if let Some(subject) = self.open_jobs.remove(&job) {
+            subject.close();
+        }
     }
 
     fn met(&mut self, identity: ClusterIdentity) {

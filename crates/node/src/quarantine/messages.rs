@@ -102,7 +102,7 @@ pub(super) fn inbox<T: DeserializeOwned>(pipe: impl Read) -> impl Iterator<Item 
 }
 
 /// A message's length in eight bytes, and then the message.
-fn write(pipe: &mut impl Write, message: &impl Serialize) -> Option<()> {
+pub(super) fn write(pipe: &mut impl Write, message: &impl Serialize) -> Option<()> {
     let length: usize = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default()).ok()?;
     pipe.write_all(&(length as u64).to_le_bytes()).ok()?;
     postcard::to_io(message, &mut *pipe).ok()?;

@@ -16,7 +16,7 @@ use seamline_job::{Blobs, Conditionals, Confidence, Source, Spec};
 use seamline_model::{InputError, Program};
 use seamline_protocol::panic_message;
 
-use super::messages::{Answer, Json, News, Request, ToChild, ToNode, inbox, outbox};
+use super::messages::{Answer, Json, News, Request, ToChild, ToNode, inbox, outbox, write};
 use crate::machine::{self, Activity};
 use crate::pool::Pool;
 use crate::submission::submission;
@@ -42,7 +42,7 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     PARENT.get_or_init(std::os::unix::process::parent_id);
     seamline_io::allow_many_files();
-    let outbox = outbox(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
+    let mut to_node = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let mut messages = inbox(File::from(io::stdin().as_fd().try_clone_to_owned()?));
     let Some(ToChild::Settings { fence, niceness, is_shared }) = messages.next() else {
         return Err(io::Error::other("only a node can start this"));
@@ -51,7 +51,9 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
     access::memory_bytes().into_iter().for_each(limit_memory);
     let _limit = access::memory_bytes().map(seamline_io::memory::Limit::new);
 
-    let _ = outbox.send(ToNode::Ready);
+    // This must have left the process before any input can kill it.
+    write(&mut to_node, &ToNode::Ready).ok_or(io::ErrorKind::BrokenPipe)?;
+    let outbox = outbox(to_node)?;
     let parent = Arc::new(Parent { outbox, wanted: Mutex::default(), last_wanted: AtomicU64::new(0) });
     let calls = Arc::new(Calls::default());
     let (watched, told) = (calls.clone(), parent.clone());

@@ -2,6 +2,7 @@
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -121,3 +122,34 @@ def test_it_opens_no_socket(tmp_path, model):
     files = [os.path.realpath(path) for path in Path(f"/proc/{process.pid}/fd").iterdir() if int(path.name) > 2]
     kill_after(process, 0)
     assert files and not [name for name in files if "socket:" in name]
+
+
+@pytest.mark.parametrize("has_state", [False, True], ids=["scratch", "state"])
+def test_a_disk_that_fails_from_the_start_is_told_of(faults, tmp_path, monkeypatch, has_state):
+    """R13. The submission itself is what cannot be saved."""
+    (disk := tmp_path / "disk").mkdir()
+    monkeypatch.setenv("TMPDIR", str(disk))
+    faults.add("fail", disk / "files/0" if has_state else disk)
+    state = ("--state", disk) if has_state else ()
+    process = jobs.run("label", "mosaic:64x64,seed=1", "-o", tmp_path / "x.npy", *state, timeout=40)
+    assert process.returncode == 1 and "Input/output error" in process.stderr
+
+
+def test_learning_can_be_validated_with_a_state(tmp_path):
+    """K6. The second run finds the job in its state, and validates again."""
+    arguments = ("scenes:2x32x32,labels=3", "--labels", 3, "--max-rounds", 3, "--validate", "scenes:1x32x32,labels=3,seed=2")
+    expected = jobs.learn(*arguments).done["validation"]
+    for _ in range(2):
+        assert jobs.learn(*arguments, "--state", tmp_path / "state").done["validation"] == expected
+
+
+def test_it_never_waits_for_memory_that_cannot_come(tmp_path):
+    """K11. A job is killed before it has saved a round, as the kernel would for want of memory, and is then given less."""
+    arguments = ("mosaic:16384x16384", "-o", tmp_path / "x.npy", "--state", tmp_path / "state")
+    first = start(*arguments)
+    while not any(path.stat().st_size for path in tmp_path.glob("state/files/*.log")):
+        assert first.poll() is None
+        time.sleep(0.0005)
+    kill_after(first, 0)
+    process = jobs.run("label", *arguments, "--threads", 1, "--memory", "64MiB", timeout=60)
+    assert process.returncode in (1, 3) and "of memory" in process.stderr

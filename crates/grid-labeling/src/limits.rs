@@ -7,7 +7,7 @@ use crate::seam_messages::SeamMessages;
 use crate::simd::{LANES, Word};
 use crate::subproblem::{BLOCKS_IN_PATCH, EDGE, Flows, overhead_bytes};
 use crate::units::Units;
-use crate::{codec, output, sparse};
+use crate::{codec, opening, output, sparse};
 
 /// A tile keeps at most this many bytes of its pixels' messages, or a large one [`KEPT_BYTES_A_PIXEL`].
 const KEPT_BYTES: usize = 4 << 20;
@@ -79,7 +79,18 @@ impl<'a, W: Word> Limits<'a, W> {
 
         // Once the subproblem is gone, the new state is joined from its parts.
         let joining = 2 * self.state();
-        throughout + solving.max(joining)
+        throughout + solving.max(joining).max(self.strip())
+    }
+
+    /// Before its first visit, a tile solves the strip over each of its seams. That is larger than a small tile.
+    fn strip(&self) -> usize {
+        let (Rect { height, width, .. }, all) = (self.tile, self.tiling.shape().rect());
+        let reach = opening::REACH.min(height.max(width));
+        let bytes = |(height, width): (usize, usize)| {
+            let tile = Rect { height: height.min(all.height), width: width.min(all.width), ..all };
+            Limits { tile, ..*self }.subproblem() + 8 * tile.area() + self.one_seam()
+        };
+        [(height + 2 * reach, 2 * reach), (2 * reach, width + 2 * reach)].map(bytes).into_iter().fold(0, usize::max)
     }
 
     fn subproblem(&self) -> usize {

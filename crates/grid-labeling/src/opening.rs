@@ -8,29 +8,37 @@
 use seamline_model::{Grid, InputError, Rect, Shape, Side};
 
 use crate::penalty::{VECTORS_MAX, Way, level};
+use crate::schedule::Schedule;
 use crate::seam::End;
 use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
 use crate::subproblem::{EDGE, Loader, Seams};
 use crate::units::Units;
 
-/// How far a strip reaches to each side: it is one block wide.
-pub(crate) const REACH: usize = EDGE / 2;
+/// How far a strip reaches to each side of its seam, and beyond each end. With less, its hints are so often wrong that
+/// the labels' last errors line up along the seams.
+pub(crate) const REACH: usize = EDGE;
+/// No strip is wide enough for a flat area, which is solved from coarse to fine instead. So a seam that crosses one gets
+/// a strip of one block, which ends where the seam does.
+const FLAT_REACH: usize = EDGE / 2;
 
 /// The first side's border, and the highest and the lowest seam messages that will do.
 pub(crate) type Guess<W> = (End, [Vec<Lanes<W>>; 2]);
 
-fn reach(tile: Rect, side: Side) -> usize {
-    REACH.min(if side.is_upright() { tile.width } else { tile.height })
-}
-
-/// The strip over the seam to the right of a tile or below it.
-fn strip(shape: Shape, tile: Rect, side: Side) -> Rect {
-    let reach = reach(tile, side);
-    let strip = match side.is_upright() {
-        true => Rect { left: tile.right() - reach as u64, width: 2 * reach, ..tile },
-        false => Rect { top: tile.bottom() - reach as u64, height: 2 * reach, ..tile },
+/// The strip over the seam to the right of a tile or below it, and the tile's pixels along that seam within the strip.
+fn strip(shape: Shape, tile: Rect, side: Side, is_flat: bool) -> (Rect, Vec<(usize, usize)>) {
+    let (depth, seam) = match side.is_upright() {
+        true => (tile.width, Rect { left: tile.right(), width: 0, ..tile }),
+        false => (tile.height, Rect { top: tile.bottom(), height: 0, ..tile }),
     };
-    strip.intersection(shape.rect()).expect("the strip overlaps its tile")
+    let (reach, room) = match (is_flat, side.is_upright()) {
+        (true, true) => (FLAT_REACH, Rect { top: tile.top, height: tile.height, ..shape.rect() }),
+        (true, false) => (FLAT_REACH, Rect { left: tile.left, width: tile.width, ..shape.rect() }),
+        (false, _) => (REACH, shape.rect()),
+    };
+    let strip = seam.grown(reach.min(depth) as u64, room);
+    let (y, x) = ((seam.top - strip.top) as usize, (seam.left - strip.left) as usize);
+    let pixel = |i| if side.is_upright() { (y + i, x - 1) } else { (y - 1, x + i) };
+    (strip, (0..seam.height + seam.width).map(pixel).collect())
 }
 
 /// For the seam to the right of a tile or below it.
@@ -39,12 +47,16 @@ pub(crate) fn guess<W: Word>(
     units: &Units<W>,
     tile: Rect,
     side: Side,
-    sweeps: u32,
+    schedule: &Schedule,
 ) -> Result<Guess<W>, InputError> {
-    let (reach, strip) = (reach(tile, side), strip(grid.shape(), tile, side));
-    let mut subproblem = Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None)?;
-    let middle: Vec<_> =
-        subproblem.along(side).map(|(y, x)| if side.is_upright() { (y, reach - 1) } else { (reach - 1, x) }).collect();
+    let load = |is_flat| {
+        let (strip, middle) = strip(grid.shape(), tile, side, is_flat);
+        Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None).map(|loaded| (loaded, strip, middle))
+    };
+    let narrow = load(true)?;
+    let is_flat = narrow.0.blocks.iter().any(|block| block.input.is_flat);
+    let (mut subproblem, strip, middle) = is_flat.then_some(narrow).map_or_else(|| load(false), Ok)?;
+    let sweeps = if is_flat { schedule.flat_guess_sweeps } else { schedule.guess_sweeps };
 
     for _ in 1..sweeps {
         subproblem.sweep(Seams::Open);

@@ -251,7 +251,7 @@ impl<W: Word> TileSolver<W> {
     /// The first guess at an end, for the seam to the right of a tile or below it.
     fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
         let (mut end, [highs, lows]) =
-            opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side, self.schedule.guess_sweeps)?;
+            opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side, &self.schedule)?;
         end.messages =
             self.pack(&self.units, highs, &end.strengths, Detail { bits: self.schedule.guess_bits, lows: &lows });
         Ok(end.encode())

@@ -3,6 +3,7 @@
 mod drift;
 mod faults;
 mod operator;
+mod scars;
 
 use std::collections::{BTreeMap, BTreeSet};
 

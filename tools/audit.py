@@ -79,7 +79,7 @@ class Probabilities:
 
         require(guide and smoothing and smoothing <= 7, "give the job's --guide, and its --smoothing, of at most 7")
         self.probabilities, self.guide = zarr.open_array(name, mode="r"), zarr.open_array(guide, mode="r")
-        self.shape, self.strength = self.probabilities.shape[1:], round(smoothing * 2**self.fraction_bits)
+        self.shape, self.strength = self.probabilities.shape[1:], int(smoothing * 2**self.fraction_bits)
         self.options = "--scores", "probabilities", "--smoothing", smoothing, "--guide", guide
         # The guide's contrast is measured in the middle of each of 8 x 8 cells.
         rows, columns = (self.middles(length) for length in self.shape)
@@ -97,10 +97,10 @@ class Probabilities:
         return [(np.diff(image, axis=axis) ** 2).sum(0) for axis in (2, 1)]
 
     def grid(self, window, scratch):
-        scores = np.rint(np.log(np.maximum(np.arange(256), 0.25)) * 2**self.fraction_bits).astype(np.int16)
+        scores = np.ceil(np.log(np.maximum(np.arange(256), 0.25)) * 2**self.fraction_bits).astype(np.int16)
         np.save(scratch / "scores.npy", scores[self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0)])
         for name, squares in zip(("right", "down"), self.squared_differences(slices(window))):
-            np.save(scratch / f"{name}.npy", np.int16(self.strength / (1 + squares * self.sharpness) ** 2 + 0.5))
+            np.save(scratch / f"{name}.npy", np.int16(self.strength / (1 + squares * self.sharpness) ** 2))
         return check.Grid(scratch)
 
 

@@ -97,7 +97,7 @@ class Probabilities:
         return [(np.diff(image, axis=axis) ** 2).sum(0) for axis in (2, 1)]
 
     def grid(self, window, scratch):
-        scores = np.ceil(np.log(np.maximum(np.arange(256), 0.25)) * 2**self.fraction_bits).astype(np.int16)
+        scores = np.ceil(np.float32(np.log(np.maximum(np.arange(256), 0.25))) * 2**self.fraction_bits).astype(np.int16)
         np.save(scratch / "scores.npy", scores[self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0)])
         for name, squares in zip(("right", "down"), self.squared_differences(slices(window))):
             np.save(scratch / f"{name}.npy", np.int16(self.strength / (1 + squares * self.sharpness) ** 2))

@@ -411,7 +411,9 @@ def test_an_ended_jobs_reports_outlast_a_recovery_or_are_said_to_be_lost(up, tmp
 
     def follow():
         response, body = cluster.call(cluster.addresses()[0], "GET", f"jobs/{client.id()}/events")
-        return response.status != 503 and [json.loads(line) for line in body.splitlines()]
+        # An error that takes a while comes in the stream, after lines that only say to wait.
+        events = [event.get("cause", event) for event in map(json.loads, body.splitlines()) if event.get("event") != "waiting"]
+        return events and events[0].get("error") != "unavailable" and events
 
     events = rig.until(follow, "a final answer")
     if lost == "files":

@@ -39,13 +39,24 @@ pub struct Loader {
     op: Option<u64>,
     sent: Duration,
     last_page: Duration,
+    /// Why the last read failed, if it did.
+    pub error: Option<String>,
 }
 
 impl Loader {
     pub fn new(cx: &mut Context, term: u64) -> Loader {
         let (sent, last_page) = (cx.now, cx.now);
-        let mut loader =
-            Loader { term, values: Vec::new(), section: 0, after: None, setbacks: 0, op: None, sent, last_page };
+        let mut loader = Loader {
+            term,
+            values: Vec::new(),
+            section: 0,
+            after: None,
+            setbacks: 0,
+            op: None,
+            sent,
+            last_page,
+            error: None,
+        };
         loader.send(cx);
         loader
     }
@@ -82,6 +93,7 @@ impl Loader {
 
     pub fn etcd_done(&mut self, cx: &mut Context, id: u64, outcome: &Result<EtcdReply, String>) -> Option<Event> {
         self.op.take_if(|op| *op == id)?;
+        self.error = outcome.as_ref().err().cloned();
         let EtcdReply::Values(page) = outcome.as_ref().ok()? else { return Some(Event::Deposed) };
         self.last_page = cx.now;
         self.values.extend_from_slice(page);

@@ -10,6 +10,7 @@
 - When it dies, each call is repeated in a child of its own job, and then alone there. Three deaths alone are the verdict, as before. A child that dies before it is ready is no evidence.
 - The node opens each program too, after the child has survived that. The protocol's thread adds up sums and decides rounds, and must not wait for a process.
 - The leader's marks on suspect shards are gone, and with them `Slot::suspect_until`.
+- The wheel starts its children by a script that loads only the compiled module. With the whole package, 20 small jobs took 32 s of processor time, and now take 2.
 - One process alone starts no child. It has nobody to protect, and Python lends it arrays.
 
 **The tests.** `test_poison.py`: every tile; memory; input that kills whoever opens it.

@@ -3,10 +3,7 @@ import signal
 import sys
 
 from . import _native, _polygons
-
-# -P would be plainer, but is newer than the oldest Python that we serve: a node starts in the cluster's folder, and
-# must not import what lies there.
-RELAUNCH = [sys.executable, "-c", "import sys; del sys.path[0]; from seamline.__main__ import main; main()"]
+from ._relaunch import RELAUNCH
 
 
 def main() -> None:

@@ -29,7 +29,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 from . import _native
 from ._client import Client
 from ._errors import Failed
-from .__main__ import RELAUNCH
+from ._relaunch import RELAUNCH
 
 NAMESPACE = "seamline"
 REPLICAS = 3

@@ -17,7 +17,7 @@ The simulator draws old and empty disks together, as long as the old ones are no
 | The model's "resumes though a disk is old or empty" | With an empty disk it must now pause, since that is A3. The case of an old disk stays |
 | In the simulator's `staged/voters.rs`, "needs no recovery" where a power cut also takes a disk | The same. Those scenarios now demand that the operator's recovery loses nothing that was shown, and each has a new twin with no lost disk, which must need no operator |
 
-**What was run.** The usual models pass. Of the five larger ones two passed, with 11 and 57 million states, just before the last change to the choice of the witness; the other three did not finish.
+**What was run.** The usual models pass. Of the five larger ones two passed, with 11 and 57 million states, on a build from before the witness was chosen apart from the newest log; the other three did not finish.
 20,000 fresh seeds passed. 560 random bursts of kills, freezes and restarts of three to six real nodes left no lasting pause: the longest took 24 s, and ended in an automatic recovery.
 
 **The cost.** A power cut that also takes a voter or its disk needs `cluster recover`. Before, 4 of 5, 3 of 4, or 3 of 3 with one empty disk would do. What remains is [A18](A18-a-majority-goes-back.md).

@@ -17,4 +17,6 @@ The users are now a set of sealed rows, one for each token given or revoked, so 
 | `test_a_whole_quorum_that_comes_back_after_a_recovery_stops` | The same of all four, and that a job and a result which only they had are served by every node |
 | The simulator's `a_survivor_whose_old_disk_holds_what_the_recovery_lost_stops`, and its path "a node of an old identity stops" | The lost job is restored, and etcd goes on serving. Once a latecomer has been met, the referee lets a cancelled job gain the rounds that it brought |
 
+`test_an_ended_jobs_reports_outlast_a_recovery_...` now also reads an error that comes inside the stream, after `waiting` lines. It demands the same error.
+
 **The cost.** A latecomer with something new costs one change of leader, and unfinished jobs get a `recovered` event. The formats of the users, the identity, the leader's key and the nodes' reports have changed.

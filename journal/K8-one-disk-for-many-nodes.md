@@ -4,7 +4,7 @@
 
 **The cause.** Each node took nine tenths of what was free.
 
-**The fix.** `cluster up` tells its nodes how many they are. They leave 1 GiB for each member of etcd, but at most three quarters of what is free, and divide the rest.
+**The fix.** `cluster up` tells its nodes how many they are. They leave a tenth of what is free, or 160 MiB for each member of etcd if that is more, but at most three quarters of what is free, and divide the rest.
 
 **The test.** `test_budget.py::test_the_nodes_of_one_host_share_its_free_disk`.
 

@@ -5,7 +5,7 @@
 **The cause.** The store's plan knew nothing of the network, and only a sample of an array.
 
 **The fix.** The plan holds a digest of the whole array, and of the weights of an ONNX file or a PyTorch module. Every later call first makes one stored window again, and is refused if a byte differs by more than 2.
-That window is the one, of 16, that compresses worst, since networks agree on a blank. A run makes its first window alone, and checks every chunk that another writer has stored meanwhile. If two networks have both written chunks, the store is marked, and is never finished.
+That window is the one, of [16 that are not blank](N28-a-blank-probe.md), that compresses worst, since networks agree on a blank. A run makes its first window alone, and checks every chunk that another writer has stored meanwhile. If two networks have both written chunks, the store is marked, and is never finished.
 A plain function that differs from the earlier one only outside the checked window still passes (N25, open). To see that would take running it everywhere, which is what resuming is there to spare, and a function's code does not say which weights it loads. The digest of a PyTorch module has not been run, for want of PyTorch.
 
 **The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file.

@@ -44,6 +44,28 @@ def test_a_warm_start_learns_from_corrected_scenes(fault, tmp_path):
     assert accuracy(warm) > accuracy(fresh) - 0.02
 
 
+@pytest.mark.parametrize("kinds, earlier, corrected", [
+    pytest.param([1, 1, 1151, 1151], [1, 0, 2, 3], [0, 1, 2, 3], id="two rare classes were swapped"),
+    pytest.param([80, 1024, 1200], [1, 0, 1], [0, 0, 1], id="a small part of a class was drawn as another"),
+])
+def test_a_warm_start_learns_from_a_small_correction_to_large_scenes(kinds, earlier, corrected, tmp_path):
+    """N27. There are so many fields of each kind of ground, and last night some kinds were drawn as other classes."""
+    draw = np.random.default_rng(7)
+
+    def scene(fields):
+        ground = np.kron(draw.permutation(fields).reshape(-1, 48), np.ones((16, 16), int))
+        return np.float32(3 * np.eye(len(kinds))[ground] + 1.5 * draw.normal(size=(*ground.shape, len(kinds)))), ground
+
+    features, ground = scene(np.repeat(range(len(kinds)), kinds))
+    test_features, test_ground = scene(np.arange(48) % len(kinds))
+    options = "--labels", max(corrected) + 1, "--max-rounds", 10
+    learn(write([(features, np.uint8(earlier)[ground])], tmp_path / "earlier"), tmp_path / "w.json", *options)
+    train = write([(features, np.uint8(corrected)[ground])], tmp_path / "train")
+    test = write([(test_features, np.uint8(corrected)[test_ground])], tmp_path / "test")
+    _, warm = learn(train, tmp_path / "w.json", *options, "--validate", test, "--weights", tmp_path / "w.json")
+    assert accuracy(warm) > 0.95
+
+
 @pytest.mark.parametrize("objective", ["likelihood", "errors"])
 @pytest.mark.parametrize("fault", [*FAULTS, None])
 def test_a_warm_start_learns_from_corrected_graphs(fault, objective, tmp_path):

@@ -71,6 +71,8 @@ KINDS = {
     "decoded xarray": lambda name: rioxarray.open_rasterio(name, mask_and_scale=True),
     "missing_value": with_missing_value,
     "dataset": lambda name: rioxarray.open_rasterio(name, band_as_variable=True),
+    "split into a dataset": lambda name: rioxarray.open_rasterio(name).to_dataset("band"),
+    "converted to floats": lambda name: rioxarray.open_rasterio(name).astype(np.float32),
     "zarr": in_zarr,
 }
 
@@ -108,6 +110,41 @@ def test_a_grid_applies_a_scale(kind):
     stored = np.round(16 * fields()[0]).astype(np.int16)
     array = KINDS[kind](tif("logits.tif", stored, 1 / 16, nodata=-9999))
     assert seamline.label(seamline.Grid(array, 1.0, 1.0)).digest == seamline.label(seamline.Grid(stored / 16, 1.0, 1.0)).digest
+
+
+def scaled_in_place(array):
+    array *= array.scale_factor
+    return array
+
+
+@pytest.mark.parametrize("step", [1 / 16, 2])
+def test_an_xarray_is_never_scaled_twice(step):
+    """N26. Arithmetic keeps an xarray's attributes."""
+    array = rioxarray.open_rasterio(tif("logits.tif", np.round(16 * fields()[0]).astype(np.int16), step), masked=True).load()
+    scaled = (array * step).assign_attrs(array.attrs)
+    for twice in [scaled, scaled.chunk(20), scaled.to_dataset("band"), *([scaled_in_place(array)] if step < 1 else [])]:
+        for call in [
+            lambda: seamline.label(twice, **READ),
+            lambda: seamline.label("logits.tif", guide=twice, **READ),
+            lambda: seamline.label(seamline.Grid(twice, 1, 1)),
+            lambda: seamline.learn([seamline.Scene(twice, fields()[1])], **LEARN),
+            lambda: seamline.predict(np.copy, twice, "out.zarr"),
+        ]:
+            with pytest.raises(seamline.BadInput, match="scaled already"):
+                call()
+    del scaled.attrs["scale_factor"]
+    assert seamline.label(scaled, **READ).digest == seamline.label("logits.tif", **READ).digest
+
+
+@pytest.mark.parametrize("kind", ["lazy xarray", "loaded xarray", "dataset"])
+def test_a_file_of_floats_may_have_a_scale(kind):
+    name = tif("logits.tif", 4 * fields()[0], 1 / 4)
+    assert seamline.label(KINDS[kind](name), **READ).digest == seamline.label(name, **READ).digest
+
+
+def test_an_xarrays_variable_is_an_array():
+    name = stored_logits("logits.tif")
+    assert seamline.label(rioxarray.open_rasterio(name).variable, **READ).digest == seamline.label(name, **READ).digest
 
 
 def declared_missing(values):
@@ -153,6 +190,8 @@ def test_what_an_array_has_lost_of_its_file_is_refused():
     bands = rioxarray.open_rasterio(stored_logits("logits.tif"))
     for array, words in [
         (rioxarray.open_rasterio("masked.tif"), "a mask"),
+        (rioxarray.open_rasterio("masked.tif", band_as_variable=True), "a mask"),
+        (seamline.Grid(rioxarray.open_rasterio("masked.tif"), 1, 1), "a mask"),
         (rioxarray.open_rasterio(tif("scales.tif", stored, [1, 2, 3])), "differ in scale"),
         (rioxarray.open_rasterio("scales.tif", band_as_variable=True), "differ in fill value or scale"),
         (bands.assign_attrs(_Unsigned="true"), "unsigned"),

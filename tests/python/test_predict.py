@@ -190,6 +190,16 @@ def test_a_store_that_two_networks_wrote_at_once_is_never_finished(image, tmp_pa
         seamline.predict(lambda it: blur(it)[::-1], image, store, **GRID)
 
 
+@pytest.mark.parametrize("data", [np.s_[:, :, 8:], np.s_[:, 40:48, 40:48]])
+def test_another_network_is_refused_on_a_mosaic_with_empty_margins(tmp_path, data):
+    """N28. Of 16 by 16 windows, the first column has no data, or only one window has any."""
+    image = np.full((3, 128, 128), np.nan, np.float32)
+    image[data] = np.random.default_rng(0).normal(size=image[data].shape)
+    seamline.predict(np.copy, image, tmp_path / "out.zarr", 8, 0)
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(np.negative, image, tmp_path / "out.zarr", 8, 0)
+
+
 @pytest.mark.known_bug("N25")
 def test_a_function_that_differs_in_one_window_is_refused(image, tmp_path):
     """N25. The two differ only on pixels that are 0, and those lie in a blank window, which is never the one checked."""

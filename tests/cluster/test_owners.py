@@ -51,6 +51,8 @@ def test_a_user_replaces_their_own_files_and_nobody_elses(up, out):
     names = ["map.tif", "map.vrt", "map.zarr", "map.npy", "map.png", "weights.json"]
     assert {publish(cluster, alice, out / name) for name in names} == {"done"}
     assert publish(cluster, alice, out / "second.tif", confidence=f"{out}/sure.tif") == "done"
+    (out / "plain.zarr").mkdir()
+    assert publish(cluster, alice, out / "plain.zarr/map.zarr") == "done"
     (out / "thesis.pdf").write_bytes(b"the only copy")
     (out / "link.tif").symlink_to("map.tif")
     (out / "alias").symlink_to(".")

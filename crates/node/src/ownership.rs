@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use seamline_job::{Destination, is_part_of_a_map, real_name, stamp_of};
+use seamline_model::InputError;
 use seamline_protocol::{FileVersion, JobId, JobState, Publication};
 
 use crate::api::{Error, JobView, OutputView, State, destination};
@@ -28,15 +29,16 @@ pub(crate) enum Unowned {
 
 /// What a result would replace. This waits for the storage.
 pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    let unreadable = |why: InputError| Error::Unreadable(why.to_string());
     let mut found = Vec::new();
     for path in to.paths() {
         let real = real_name(path);
-        if is_part_of_a_map(&real) {
+        if is_part_of_a_map(&real).map_err(unreadable)? {
             return Err(refusal(path, "would be part of a map"));
         }
         let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
         let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        if let Some(stamp) = stamp_of(&real).map_err(|why| Error::Unreadable(why.to_string()))? {
+        if let Some(stamp) = stamp_of(&real).map_err(unreadable)? {
             found.push(Occupant { path: path.into(), file: FileVersion { name, stamp } });
         }
     }

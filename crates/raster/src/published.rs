@@ -2,13 +2,14 @@
 
 use std::path::Path;
 
+use seamline_io::access;
 use seamline_model::InputError;
 
 use crate::Format;
 use crate::place::Place;
 
 /// The endings of the folders that hold a map's parts, and of the files beside a map that change how it is read.
-const FOLDERS: [&str; 4] = [".zarr", ".vrt.pieces", ".tif.unfinished", ".tiff.unfinished"];
+const FOLDERS: [&str; 3] = [".vrt.pieces", ".tif.unfinished", ".tiff.unfinished"];
 const SIDECARS: [&str; 7] = [".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiffw", ".wld"];
 
 /// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
@@ -27,16 +28,20 @@ pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
     Ok(None)
 }
 
-/// Whether a file of this name would belong to a map of another name.
-///
-/// ```
-/// # use seamline_raster::is_part_of_a_map;
-/// assert!(is_part_of_a_map("/maps/a.zarr/b.npy".as_ref()) && is_part_of_a_map("/maps/a.tif.aux.xml".as_ref()));
-/// assert!(!is_part_of_a_map("/maps/a.zarr".as_ref()));
-/// ```
-pub fn is_part_of_a_map(output: &Path) -> bool {
+/// Whether a file of this name would belong to a map of another name. A folder is no map merely for ending in `.zarr`.
+pub fn is_part_of_a_map(output: &Path) -> Result<bool, InputError> {
     let name = output.to_string_lossy().to_ascii_lowercase();
     let is_in_a_folder = FOLDERS.iter().any(|ending| name.contains(&format!("{ending}/")));
-    let mut endings = FOLDERS.iter().chain(&SIDECARS).filter(|&&ending| ending != ".zarr");
-    is_in_a_folder || name.contains(".seamline-") || endings.any(|ending| name.ends_with(ending))
+    let is_unfinished = name.contains(".seamline-") || name.contains(".zarr/unfinished-");
+    if is_in_a_folder || is_unfinished || FOLDERS.iter().chain(&SIDECARS).any(|ending| name.ends_with(ending)) {
+        return Ok(true);
+    }
+    for folder in output.ancestors().skip(1) {
+        let name = folder.to_string_lossy();
+        let is_allowed = || access::to_read(folder).is_ok() || access::url_to_read(&name).is_ok();
+        if name.to_ascii_lowercase().ends_with(".zarr") && is_allowed() && stamp_of(folder)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -74,6 +74,9 @@ pub struct Config {
     pub staying_machines_min: usize,
     /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
     pub resident_bytes: u64,
+    /// So much of the memory for tiles is left unused, up to two thirds of it. Tiles that come and go leave the
+    /// allocator's pages half empty.
+    pub fragmentation_bytes: u64,
 }
 
 impl Config {
@@ -95,6 +98,7 @@ impl Config {
             absence_kept: Duration::from_secs(3600),
             staying_machines_min: 1,
             resident_bytes: u64::MAX,
+            fragmentation_bytes: 0,
         }
     }
 
@@ -146,6 +150,6 @@ pub enum Bug {
     CountSickReplica,
     /// A node confirms an upload that it remembers having, without reading it.
     ConfirmUnreadBlob,
-    /// A process that logs no states restores a shard from a folded log, with empty ones.
+    /// A process that logs no states tries to restore a shard from its log.
     RestoreWithoutStates,
 }

@@ -10,7 +10,7 @@ from file_faults import Faults
 
 
 def test_a_failed_read_of_a_spill_changes_no_bit(tmp_path, monkeypatch):
-    """R14. Without --state no states are logged, and the logs are folded after round 8."""
+    """R14. Without --state no states are logged, and the logs are folded after round 8. The job is admitted with 1 MiB to spare."""
     for name in "model", "disk":
         (tmp_path / name).mkdir()
     monkeypatch.setenv("TMPDIR", str(tmp_path / "disk"))

@@ -9,9 +9,11 @@ mod decisions;
 mod lost_input;
 mod old_seeds;
 mod poison;
+mod refusals;
 mod replay;
 mod reports;
 mod results;
+mod sick_disks;
 mod voters;
 
 use std::sync::Arc;
@@ -108,6 +110,7 @@ impl World {
             halfway_percent: 0,
             etcd,
             has_drift: false,
+            hardship: None,
         };
         let detail = if std::env::var_os("STORY").is_some() { Detail::Story } else { Detail::Silent };
         let mut world = World::of(scenario, Cluster::new(Dice::new(0), detail), Dice::new(1));

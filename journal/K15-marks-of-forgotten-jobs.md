@@ -6,4 +6,8 @@
 
 **Why it is open.** Marks can be dropped if etcd counts how often that has been done, and each job carries the count at its submission. A job from before the last drop that etcd lacks has then been forgotten. But its key can be used again, so the count must also decide between an old mark and a new job of the same name, in every mirror and in a recovery. A mistake there deletes a confirmed job, which is worse than this refusal. It needs the simulator to drop marks first, and has not been tried.
 
+**Is it worse than what it replaced?** No. 0.2 kept the same marks, uncounted. They do take what is counted: from 4,000 to 8,000 of them, a leader grew by 2.0 KB each.
+So nodes of 256 MiB would have passed their `--memory` at about 100,000, again after every restart. The refusal comes at a third of that, leaves every result within reach, and ends with more `--memory`.
+But marks have no owner, so one user who submits and forgets without end can bring it about for all, on such nodes within minutes.
+
 **The test.** `test_budget.py::test_jobs_that_are_forgotten_give_all_their_room_back`, which is expected to fail.

@@ -4,7 +4,7 @@
 
 **The cause.** A blob had no owner.
 
-**The fix.** A blob carries its uploader to every node that keeps it. One user may take eight ninths of the room, which is two thirds of an idle disk, and a sixteenth of the disk stays open to the others. The number of blobs is bounded too, by the node's memory.
+**The fix.** A blob carries its uploader to every node that keeps it. One user may take [half of the room](K16-K17-two-limits-as-promised.md), and a sixteenth of the disk stays open to the others. The number of blobs is bounded too, by the node's memory.
 
 **The test.** `test_budget.py::test_one_users_uploads_leave_room_for_anothers`.
 

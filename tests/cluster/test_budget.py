@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -164,6 +165,36 @@ def test_jobs_that_are_forgotten_give_all_their_room_back(start):
         assert not refusal
         answer(cluster, operator, "POST", f"jobs/{taken[0]}/cancel")
         answer(cluster, operator, "DELETE", f"jobs/{taken[0]}")
+
+
+@pytest.mark.known_bug("K18")
+def test_large_jobs_that_are_forgotten_at_once_leave_nothing_in_etcds_memory(start):
+    """K18. Their descriptions have 76 MB together."""
+    cluster = start(1, "--memory", "256MiB")
+    token = cluster.token()
+    children = [pid for path in Path(f"/proc/{cluster.pids['n1']}/task").glob("*/children") for pid in path.read_text().split()]
+    (etcd,) = (pid for pid in children if "etcd" in Path(f"/proc/{pid}/comm").read_text())
+    model, before = wordy_pixel(cluster, token, 950_000), memory_of(etcd, "RssAnon")
+    for _ in range(80):
+        (job,), _ = fill(cluster, token, model, 1)
+        answer(cluster, token, "POST", f"jobs/{job}/cancel")
+        answer(cluster, token, "DELETE", f"jobs/{job}")
+    assert memory_of(etcd, "RssAnon") - before < 48 * MIB
+
+
+@pytest.mark.known_bug("K19")
+def test_a_node_that_is_too_small_for_the_records_keeps_to_its_memory(start):
+    """K19. It comes back with less memory than the records were admitted for."""
+    cluster = start(1, "--memory", "4GiB", "--disk", "4GiB")
+    taken, _ = fill(cluster, cluster.token(), wordy_pixel(cluster, cluster.token(), 950_000), 100)
+    assert len(taken) == 100
+    plan = json.loads((cluster.folder / "cluster.json").read_text())
+    plan["settings"]["memory"] = 128 * MIB
+    (cluster.folder / "cluster.json").write_text(json.dumps(plan))
+    cluster.kill("n1")
+    cluster.start("n1")
+    answer(cluster, cluster.token(), "GET", "jobs")
+    assert memory_of(cluster.pids["n1"], "VmHWM") <= 128 * MIB
 
 
 def test_jobs_are_refused_before_they_fill_a_small_etcd(start, tmp_path):

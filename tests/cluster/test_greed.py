@@ -62,12 +62,17 @@ def test_results_that_are_asked_for_by_the_gigabyte_and_never_read(cluster, hog)
 
 
 def test_uploads_leave_the_disk_to_jobs(cluster, hog):
-    address, statuses = cluster.addresses()[0], []
-    while 507 not in statuses:
-        assert len(statuses) * (4 << 20) < DISK
-        response, text = cluster.call(address, "POST", "blobs", os.urandom(4 << 20), {"Authorization": f"Bearer {hog}"})
-        statuses.append(response.status)
-    assert statuses.count(200) > DISK / 2 / (4 << 20) and b"disk" in text
+    """K17. Each user gets at most half of the room, and two together more than half of the disk."""
+    address, taken = cluster.addresses()[0], []
+    for token in hog, rig.succeed("user", "add", "other-hog", "--cluster", cluster.folder).strip():
+        statuses = []
+        while 507 not in statuses:
+            assert len(statuses) * (4 << 20) < DISK
+            response, text = cluster.call(address, "POST", "blobs", os.urandom(4 << 20), {"Authorization": f"Bearer {token}"})
+            statuses.append(response.status)
+        assert b"disk" in text
+        taken.append(statuses.count(200) * (4 << 20))
+    assert max(taken) <= 0.75 * DISK / 2 and sum(taken) > DISK / 2
     assert_unharmed(cluster)
     for name in cluster.pids:
         assert sum(file.stat().st_size for file in cluster.disk(name).glob("files/blob-*")) <= 0.75 * DISK

@@ -2,9 +2,9 @@
 //!
 //! | Up to this much of the disk | May be filled by |
 //! |---|---|
-//! | 28/32, less what other jobs have yet to take of their estimates | The copies of a job that is beyond its estimate |
-//! | 28/32 | Those of any other job |
-//! | 29/32 | Those of a small job, so that such jobs go on flowing beside one that has run out |
+//! | 27/32, less what other jobs have yet to take of their estimates | The copies of a job that is beyond its estimate |
+//! | 27/32 | Those of any other job |
+//! | 28/32 | Those of a small job, so that such jobs go on flowing beside one that has run out |
 //! | 30/32 | Spilling and folding |
 //! | All | Ledgers, and the emptying of a segment |
 
@@ -68,14 +68,14 @@ impl Storage {
         let total = taken(job) + wanted;
         let disk = cx.config.profile.disk;
         if estimate <= disk / SMALL_JOB_PART && total <= disk / 32 {
-            return self.room(cx, 3);
+            return self.room(cx, 4);
         }
         if total <= estimate || estimate == 0 {
-            return self.room(cx, 4);
+            return self.room(cx, 5);
         }
         let others = self.estimates.iter().filter(|(other, _)| **other != job && !self.shortages.contains_key(other));
         let unused = others.map(|(&other, estimate)| estimate.saturating_sub(taken(other)));
-        unused.fold(self.room(cx, 4), u64::saturating_sub)
+        unused.fold(self.room(cx, 5), u64::saturating_sub)
     }
 
     /// Puts an entry or a result of a job, if there is room.
@@ -137,6 +137,28 @@ impl Storage {
         *bytes = bytes.saturating_add_signed(change);
         if *bytes == 0 {
             self.job_bytes.remove(&of.run.job);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{Config, Mode, Profile};
+
+    /// K16.
+    #[test]
+    fn no_copy_is_taken_at_seven_eighths_of_the_disk_and_the_last_ones_are_those_of_small_jobs() {
+        let (name, machine, address, engine) = Default::default();
+        let profile = Profile { name, machine, address, engine, threads: 1, memory: 1 << 30, disk: 3200 };
+        let mut cx = Context::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1));
+        let (small, large) = (JobId(1), JobId(2));
+        let mut storage = Storage::default();
+        storage.expect(small, 10);
+        storage.expect(large, 3000);
+        for (used, room) in [(2700, [100, 0]), (2800, [0, 0])] {
+            cx.blob_bytes = used;
+            assert_eq!([small, large].map(|job| storage.room_for_entries(&cx, job, 1)), room);
         }
     }
 }

@@ -1,9 +1,13 @@
-# M15. The gap of a raster is that of its rounded scores (open)
+# M15. The bound of a raster (fixed), and its gap (open)
 
-**How it shows.** With `--tolerance 0`, a raster of logits reports a gap of 0 for labels that are a few millionths from the best. With 200 added to every logit, the labels are as good, but the score and the bound are too low by a constant. Reports say so, by `quantum` and `rounded_within`. Learned weights have the first fault only.
+**How it showed.** With 200 added to every logit, the labels were as good, but the score and the bound were too low by a constant. And with `--tolerance 0`, a raster of logits reports a gap of 0 for labels that are a few millionths from the best. Learned weights have the second fault only.
 
-**The cause.** A raster is not surveyed, so its scores keep their own offset within 16 bits, and a nat has only 256 steps. A tile, its cache and an upload hold nothing but those 16 bits.
+**The cause.** A raster is not surveyed, so its scores keep their own offset within 16 bits, and a nat has only 256 steps. A pixel that did not fit was moved, and nothing counted by how much.
 
-**What stands in the way.** The allowance of [M1](M1-M2-rounding-a-float-grid.md) counts a step for each cost that is paid. At 256 steps that is several times the default tolerance, so no raster would converge. A fix needs each pixel's best score apart from its costs, in the cache and in uploads. That has not been built.
+**The fix, of the bound.** The reader marks the squares in which it has moved a pixel. In its first round a tile reads those again, adds up what was taken off (`Grid::offset`), and keeps the sum in its note. The reports add it back. An upload carries the sum of the whole raster.
 
-**The test.** `test_fractions.py`, marked as expected to fail.
+**What stands in the way of the gap.** The allowance of [M1](M1-M2-rounding-a-float-grid.md) counts a step for each cost that is paid. At 256 steps that is several times the default tolerance, so no raster would converge. A fix needs finer steps, and with them wider words for every raster. That has not been built. Reports say by `quantum` and `rounded_within` that the gap is that of the rounded model.
+
+**The tests.** `test_fractions.py`: logits of any size, and the gap, which is expected to fail. `cluster/test_uploaded_fractions.py`. The fuzzer no longer excuses rasters beyond the range.
+
+**The cost.** A tile with a moved pixel is read twice in its first round, and such parts of an upload too. Other rasters are read as before. Notes, partial sums and an upload's description have a new field. A logit so high that the offsets could add up to 2^62 steps fails the job as bad input.

@@ -1,4 +1,5 @@
 """Rounding is the engine's affair: bounds, gaps and beliefs hold for a grid with fractions as it was given."""
+import json
 import subprocess
 import sys
 
@@ -157,11 +158,94 @@ def test_a_temperature_below_the_rounding_is_refused(tmp_path):
     assert attempt("marginals", write_row(tmp_path / "model", *float_row("control")), tmp_path, "--temperature", 1e-5) is None
 
 
+def logits_beyond_the_range(case):
+    logits = log_probabilities(1)
+    logits[{"all": slice(None), "one": 1300}[case.split()[0]]] += float(case.split()[-1])
+    return logits.astype("float32")
+
+
+@pytest.mark.parametrize("case", ["all by 200", "all by -500", "one by 1e6", "one by -300"])
+@pytest.mark.parametrize("start", [0, 700], ids=["whole", "window"])
+def test_the_bounds_and_the_score_of_a_raster_hold_for_logits_of_any_size(tmp_path, case, start):
+    """M15. Each is too high by less than a step a pixel, or two where pixels were moved."""
+    logits = logits_beyond_the_range(case)
+    model, options = write_tif(tmp_path / "logits.tif", logits), ("--scores", "logits", "--window", f"0,{start},1x{2000 - start}", "--tile", 100)
+    logits, strengths = logits[start:], np.ones(1999 - start)
+    (best, log_z, _), job = chain_truth(logits, strengths), jobs.label(model, *options)
+    score, rounding = grid_score(logits[None], strengths[None], np.zeros((0, len(logits))), job.labels), 2 * len(logits) / 256
+    assert best <= job.done["bound"] and score <= job.done["score"] <= score + rounding
+    assert log_z <= jobs.marginals(model, *options).done["log_z_bound"] <= log_z + rounding
+
+
+def test_whole_logits_beyond_16_bits_have_their_exact_score(tmp_path):
+    """M15."""
+    logits = np.rint(100 * log_probabilities(1) + 100_000).astype("int32")
+    done = jobs.label(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--smoothing", 100, "--tolerance", 0).done
+    assert done["bound"] == done["score"] == chain_truth(logits, np.full(1999, 100))[0]
+
+
+def test_a_logit_that_no_bound_can_hold_is_refused(tmp_path):
+    """M15."""
+    assert attempt("label", write_tif(tmp_path / "logits.tif", logits_beyond_the_range("one by 1e30")), tmp_path, "--scores", "logits") is None
+
+
+@pytest.mark.parametrize("kind", ["logits", "whole logits", "probabilities", "bytes"])
+def test_a_raster_has_marginals_at_a_low_temperature(tmp_path, kind):
+    """M18."""
+    logits, smoothing = 8 * log_probabilities(1, 300), 100.5 if kind == "whole logits" else 1
+    values = {"whole logits": np.int16(20 * logits), "probabilities": np.float32(np.exp(logits)), "bytes": np.uint8(1 + 254 * np.exp(logits / 8))}.get(kind, np.float32(logits))
+    is_logits = kind.endswith("logits")
+    options = "--scores", "logits" if is_logits else "probabilities", "--smoothing", smoothing, "--temperature", 0.01
+    job = jobs.marginals(write_tif(tmp_path / "scores.tif", values), *options)
+    _, log_z, beliefs = chain_truth(values if is_logits else np.log(values.astype(float)), np.full(299, smoothing), None, 0.01)
+    assert job.done["log_z_bound"] >= log_z and np.abs(job.labels[0] - beliefs).max() <= 0.01
+
+
 @pytest.mark.known_bug("M15")
-@pytest.mark.parametrize("offset", [0, 200], ids=["gap", "bound"])
-def test_the_gap_and_the_bound_of_a_raster_are_those_of_its_own_numbers(tmp_path, offset):
-    """M15. They are those of the raster as it is rounded and fitted into 16 bits."""
-    logits, strengths = (log_probabilities(1) + offset).astype("float32"), np.ones(1999)
+def test_the_gap_of_a_raster_is_that_of_its_own_numbers(tmp_path):
+    """M15. It is that of the raster as it is rounded."""
+    logits, strengths = log_probabilities(1).astype("float32"), np.ones(1999)
     job = jobs.label(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--tolerance", 0)
     best, score = chain_truth(logits, strengths)[0], grid_score(logits[None], strengths[None], np.zeros((0, 2000)), job.labels)
     assert job.done["bound"] >= best and job.done["gap"] >= (best - score) / (logits.max(1).sum(dtype=float) - best) - 1e-12
+
+
+def row_with_weights(tmp_path, has_penalty):
+    """The arguments of a job whose weights are set by hand, and its truth. A pixel's best class scores 0."""
+    rng, scene = np.random.default_rng(0), tmp_path / "scenes/one"
+    scene.mkdir(parents=True)
+    np.save(scene / "features.npy", rng.normal(size=(20, 20, 3)).astype("float32"))
+    np.save(scene / "annotations.npy", rng.integers(0, 3, (20, 20), "uint8"))
+    weights = json.loads(jobs.learn(scene.parent, "--labels", 3, "--windows", 0, "--max-rounds", 1).labels.tobytes())
+    weights["recipe"] |= {"bands": [{"least": -9, "most": 9, "mean": 0, "deviation": 1}] * 3, "components": np.eye(3).tolist()}
+    matrix, penalty = 2 * rng.normal(size=(3, 3)), 2 * rng.random((3, 3)) * (1 - np.eye(3)) if has_penalty else None
+    weights["classes"] = [{"bias": 0, "weights": row} for row in matrix.tolist()]
+    weights |= {"strengths": [1.3] + [0] * 15, "penalty": penalty.tolist() if has_penalty else None}
+    (tmp_path / "weights.json").write_text(json.dumps(weights))
+    features = rng.normal(size=(500, 3)).astype("float32")
+    np.save(tmp_path / "features.npy", features[None])
+    scores = features @ matrix.T
+    return (tmp_path, "--weights", tmp_path / "weights.json"), chain_truth(scores - scores.max(1, keepdims=True), np.full(499, 1.3), penalty)
+
+
+@pytest.mark.parametrize("has_penalty", [False, True], ids=["Potts", "table"])
+def test_the_bounds_of_learned_weights_are_bounds(tmp_path, has_penalty):
+    """M2."""
+    arguments, (best, log_z, _) = row_with_weights(tmp_path, has_penalty)
+    assert best <= jobs.label(*arguments).done["bound"] <= 0.9 * best
+    assert log_z <= jobs.marginals(*arguments).done["log_z_bound"]
+
+
+@pytest.mark.parametrize("has_penalty", [False, pytest.param(True, marks=pytest.mark.known_bug("M21"))], ids=["Potts", "table"])
+def test_the_marginals_of_learned_weights_are_exact_on_a_row(tmp_path, has_penalty):
+    """M21."""
+    arguments, (*_, beliefs) = row_with_weights(tmp_path, has_penalty)
+    assert np.abs(jobs.marginals(*arguments).labels[0] - beliefs).max() <= 0.01
+
+
+@pytest.mark.parametrize("temperature", [100, pytest.param(100_000, marks=pytest.mark.known_bug("M22"))])
+def test_pixels_without_data_add_nothing_to_log_z(tmp_path, temperature):
+    """M22."""
+    logits = np.r_[np.rint(100 * log_probabilities(1, 200)), np.full((100, 4), np.nan)].astype("float32")
+    done = jobs.marginals(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--temperature", temperature).done
+    assert done["log_z_bound"] == pytest.approx(chain_truth(logits[:200], np.ones(199), None, temperature)[1], abs=0.1)

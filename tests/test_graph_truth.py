@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 import jobs
-from small_models import Graph, chain_scopes, write_chunk
+from small_models import Graph, chain_scopes, chain_truth, write_chunk
 
 EQUAL = np.array([[0, -np.inf], [-np.inf, 0]])
 
@@ -154,3 +154,37 @@ def test_a_chain_with_hard_constraints_gets_a_labeling_in_several_districts(tmp_
     scores = np.random.default_rng(0).normal(size=(1200, 2))
     model = write_chunk(tmp_path, scores=scores, differ_scopes=chain_scopes(1200), differ_tables=[EQUAL[::-1]])
     jobs.label(model, "--tile", 2, "--tighten", "--max-rounds", 20)
+
+
+def chain_with_an_outlier(folder, unit):
+    scores = unit * np.random.default_rng(0).normal(size=(300, 3))
+    scores[0, 0] = -1e9
+    graph = Graph(scores, [("potts", scope, 0.7 * unit) for scope in chain_scopes(300)])
+    return graph, graph.write(folder / "model"), (scores, np.full(299, 0.7 * unit))
+
+
+@pytest.mark.parametrize("unit", [1, 1e-3, 1e-5], ids=["control", "thousandths", "below the unit"])
+def test_an_outlier_does_not_hide_the_gap_of_a_graph(tmp_path, unit):
+    """M19."""
+    graph, model, chain = chain_with_an_outlier(tmp_path, unit)
+    job, best = jobs.label(model), chain_truth(*chain)[0]
+    gap = (best - graph.score(job.labels)) / (chain[0].max(1).sum() - best)
+    assert job.done["gap"] is None or job.done["gap"] >= gap
+    assert job.done["status"] == "converged" if unit == 1 else job.done["status"] == "stalled" and "rounded" in job.done["hint"]
+
+
+def test_an_outlier_does_not_spoil_the_beliefs_of_a_graph(tmp_path):
+    """M19."""
+    _, model, chain = chain_with_an_outlier(tmp_path, 1e-3)
+    assert np.abs(jobs.marginals(model, "--temperature", 0.004).labels - chain_truth(*chain, None, 0.004)[2]).max() <= 0.01
+    refused = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.001)
+    assert refused.returncode == 2 and "cannot be rounded" in refused.stderr
+
+
+@pytest.mark.parametrize("tile", [8192, pytest.param(64, marks=pytest.mark.known_bug("M20"))], ids=["control", "tiles of 64"])
+def test_a_star_with_large_scores_has_exact_marginals_in_any_tiles(tmp_path, tile):
+    """M20. Half of the leaves want each label, so their pulls on the hub cancel."""
+    scores = np.array([[0, 0.4]] + [[4000.5, 0]] * 100 + [[0, 4000.5]] * 100)
+    model = Graph(scores, [("potts", (0, leaf), 3960.5) for leaf in range(1, 201)]).write(tmp_path / "model")
+    job = jobs.marginals(model, "--tile", tile, "--max-rounds", 60)
+    assert job.done["status"] == "converged" and job.labels[0, 0] == pytest.approx(1 / (1 + np.exp(0.4)), abs=0.002)

@@ -82,9 +82,7 @@ def test_rasters(tmp_path, batch):
         best, log_z, beliefs = chain_truth(logits, np.full(pixels - 1, smoothing), None, temperature)
         for goal, key, truth, more in (("label", "bound", best, ()), ("marginals", "log_z_bound", log_z, ("--temperature", temperature))):
             job = solve(goal, model, tmp_path, *options, *more)
-            # A pixel whose best score lies beyond this range is moved into it, which is M15.
-            if logits.max() <= job.done.get("rounded_within", [np.inf])[-1]:
-                assert_bounds(job.done[key], truth)
+            assert_bounds(job.done[key], truth)
         assert np.abs(job.labels[0] - beliefs).max() <= 0.02
 
 

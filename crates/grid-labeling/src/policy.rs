@@ -32,6 +32,8 @@ const ROUNDING_HINT: &str = "the model's fractions cannot be rounded finely enou
 pub struct PartialSums {
     /// The score that a labeling of energy 0 would have. This alone is in the model's units.
     pub ceiling: i128,
+    /// See [`Grid::offset`](seamline_model::Grid::offset).
+    pub offset: i128,
     pub energy: i128,
     /// A lower bound on the energy.
     pub bound: i128,
@@ -76,6 +78,7 @@ impl Sum for PartialSums {
         let rank = |worst: TileGap| (worst.ratio(), worst.tile, worst.local_gap, worst.bound.abs());
         PartialSums {
             ceiling: self.ceiling + other.ceiling,
+            offset: self.offset + other.offset,
             energy: self.energy + other.energy,
             bound: self.bound + other.bound,
             remainder: self.remainder + other.remainder,
@@ -201,8 +204,8 @@ impl Policy for LabelPolicy {
         let (best, worst) = (&state.best, state.best.worst);
         let Rect { top, left, .. } = self.tiling.rect(worst.tile);
         Report {
-            bound: (best.ceiling - state.bound) as i64,
-            score: (best.ceiling - self.energy(state)) as i64,
+            bound: (best.ceiling + best.offset - state.bound) as i64,
+            score: (best.ceiling + best.offset - self.energy(state)) as i64,
             gap: self.gap(state),
             worst_tile: WorstTile { top, left, gap: (worst.local_gap == 0 || worst.bound > 0).then(|| worst.ratio()) },
             digest: best.digest,

@@ -161,6 +161,7 @@ impl Algorithm for Marginals {
         let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
         let note = PartialSums {
             bound: PartialSums::bound_of(outcome.dual, outcome.slack),
+            offset: if turn.round == 0 { self.grid.offset(rect)? } else { last.offset },
             disagreement: outcome.disagreement,
             is_balancing: passes > 0,
             is_sending,

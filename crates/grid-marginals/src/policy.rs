@@ -27,6 +27,8 @@ const UNIT: f64 = 1.0 / (1u64 << 40) as f64;
 pub struct PartialSums {
     /// On log Z, in [`UNIT`]s.
     pub bound: i128,
+    /// See [`Grid::offset`](seamline_model::Grid::offset).
+    pub offset: i64,
     pub disagreement: f64,
     /// Whether some tile is still improving its multipliers.
     pub is_balancing: bool,
@@ -54,6 +56,7 @@ impl Sum for PartialSums {
     fn merge(self, other: PartialSums) -> PartialSums {
         PartialSums {
             bound: self.bound + other.bound,
+            offset: self.offset + other.offset,
             disagreement: self.disagreement.max(other.disagreement),
             is_balancing: self.is_balancing || other.is_balancing,
             is_sending: self.is_sending || other.is_sending,
@@ -146,8 +149,9 @@ impl Policy for MarginalsPolicy {
     fn report(&self, sums: &PartialSums, state: &State) -> Report {
         // T log Z grows with T, so a bound at a higher temperature holds at a lower one.
         let bound = state.bound as f64 * UNIT * (self.temperature / self.config.temperature);
+        let offset = sums.offset as f64 / self.config.temperature;
         Report {
-            log_z_bound: bound + bound.abs() * 4.0 * f64::EPSILON,
+            log_z_bound: bound + offset + (bound.abs() + offset.abs()) * 4.0 * f64::EPSILON,
             disagreement: sums.disagreement,
             digest: (!sums.lacks_beliefs).then_some(sums.digest),
         }

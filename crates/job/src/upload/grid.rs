@@ -14,6 +14,9 @@ pub(super) struct GridCut {
     strength_max: u32,
     #[serde(default)]
     remainders: Remainders,
+    /// That of the whole grid, once all of it has been read. It counts as the first pixel's.
+    #[serde(default)]
+    pub offset: i64,
     /// The height and width of a block.
     block: u64,
 }
@@ -25,8 +28,8 @@ impl GridCut {
         let allowed = sizes.filter(|&blocks| largest_bytes(blocks) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX);
         let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
         let penalty = grid.penalty().map(<[u32]>::to_vec);
-        let cut =
-            GridCut { penalty, strength_max: grid.strength_max(), remainders: grid.remainders(), block: blocks.edge() };
+        let (strength_max, remainders) = (grid.strength_max(), grid.remainders());
+        let cut = GridCut { penalty, strength_max, remainders, offset: 0, block: blocks.edge() };
         Some((cut, blocks.tiles()))
     }
 
@@ -93,6 +96,10 @@ impl Grid for UploadedGrid {
 
     fn remainders(&self) -> Remainders {
         self.cut.remainders
+    }
+
+    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
+        Ok(if (rect.top, rect.left) == (0, 0) { self.cut.offset } else { 0 })
     }
 
     /// The blobs cannot change, but the files that they came from could, and a job's records must not tell them apart.
@@ -164,7 +171,7 @@ mod tests {
             Upload { about: About { form, ..good.about.clone() }, ..good.clone() }
         };
         let cut = |penalty, strength_max, block| Upload {
-            cut: Cut::Grid(GridCut { penalty, strength_max, remainders: Remainders::default(), block }),
+            cut: Cut::Grid(GridCut { penalty, strength_max, remainders: Remainders::default(), offset: 0, block }),
             ..good.clone()
         };
         let read = |upload: &Upload| {

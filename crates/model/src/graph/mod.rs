@@ -55,6 +55,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// Whether huge entries have left the fractions of the others with a unit of more than a millionth.
+    pub fn is_coarse(&self) -> bool {
+        (1..20).contains(&self.fraction_bits)
+    }
+
     /// The memory that the largest piece holds.
     pub fn piece_bytes(&self) -> u64 {
         let largest = self.largest;

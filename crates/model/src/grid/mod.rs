@@ -174,6 +174,12 @@ pub trait Grid: Send + Sync {
         Remainders::default()
     }
 
+    /// What has been taken off every labeling of `rect` so that its scores fit into 16 bits. Reports add it back.
+    /// Ask only after `rect` has been read. Over any parts of the grid, the offsets add up to that of the whole.
+    fn offset(&self, _rect: Rect) -> Result<i64, InputError> {
+        Ok(0)
+    }
+
     /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read.
     fn expect(&self, _rect: Rect) {}
 

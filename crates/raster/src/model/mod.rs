@@ -205,6 +205,10 @@ impl Grid for ScoredGrid {
         self.strength
     }
 
+    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
+        self.scores.offset(rect)
+    }
+
     fn can_change(&self) -> bool {
         true
     }
@@ -283,6 +287,10 @@ impl<F: Fn(Rect, &mut Patch) -> Result<(), InputError> + Send + Sync> Grid for A
 
     fn remainders(&self) -> Remainders {
         self.grid.remainders()
+    }
+
+    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
+        self.grid.offset(rect)
     }
 
     fn can_change(&self) -> bool {

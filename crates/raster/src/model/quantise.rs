@@ -4,7 +4,8 @@
 //!
 //! The scale is fixed beforehand, since to survey a huge raster would take as long as to label it. A pixel that does
 //! not fit is moved as a whole until its best class does, and what still lies below the range is raised to its floor.
-//! That changes a labeling's score by a constant at most, and no choice: a class at the floor is out of reach.
+//! That changes no choice, since a class at the floor is out of reach. It changes every labeling's score by one
+//! [offset](Quantiser::offset), which reports add back.
 
 use seamline_model::Isa;
 use seamline_model::math::ln_f32;
@@ -37,11 +38,12 @@ fn above_floor(edge_cost_max: u32) -> i32 {
 }
 
 impl Quantiser {
-    /// Fills the scores of some pixels, or says which pixel holds what value that is no probability.
-    pub fn row(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<(), (usize, f32)> {
+    /// Fills the scores of some pixels, and says whether one was moved, or else which pixel holds what value that is no
+    /// probability.
+    pub fn row(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<bool, (usize, f32)> {
         self.isa.run(
             #[inline(always)]
-            || if self.clamp_all(values, scores) { Ok(()) } else { self.mend(values, valid, scores) },
+            || if self.clamp_all(values, scores) { Ok(false) } else { self.mend(values, valid, scores) },
         )
     }
 
@@ -61,7 +63,8 @@ impl Quantiser {
 
     /// To clamp a class that is ruled out was right, so long as the pixel's best class is well within the range.
     #[inline(always)]
-    fn mend(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<(), (usize, f32)> {
+    fn mend(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<bool, (usize, f32)> {
+        let mut has_moved = false;
         let (labels, well_within) = (values.len() / valid.len(), above_floor(self.edge_cost_max) + 1..i16::MAX.into());
         let pixels = values.chunks_exact(labels).zip(scores.chunks_exact_mut(labels)).enumerate();
         for (x, (values, scores)) in pixels.filter(|&(x, _)| valid[x]) {
@@ -70,9 +73,10 @@ impl Quantiser {
             }
             if !well_within.contains(&scores.iter().fold(i16::MIN, |best, &score| best.max(score)).into()) {
                 self.fit(values, scores);
+                has_moved |= self.offset(values) != 0.0;
             }
         }
-        Ok(())
+        Ok(has_moved)
     }
 
     #[inline(always)]
@@ -111,17 +115,32 @@ impl Quantiser {
         changed == 0
     }
 
-    /// The rule, for one pixel.
-    fn fit(&self, values: &[f32], scores: &mut [i16]) {
-        let steps = |&value: &f32| match self.kind {
+    fn in_steps(&self, values: &[f32]) -> impl Iterator<Item = f64> {
+        values.iter().map(|&value| match self.kind {
             ScoreKind::Logits => f64::from(value) * f64::from(self.steps),
             ScoreKind::Probabilities => self.log(value).into(),
-        };
+        })
+    }
+
+    /// A pixel's best score in steps, and what the rule moves it to.
+    fn best_and_moved(&self, values: &[f32]) -> (f64, f64) {
         let (least, best) =
-            values.iter().map(steps).fold((f64::MAX, f64::MIN), |(least, best), it| (least.min(it), best.max(it)));
+            self.in_steps(values).fold((f64::MAX, f64::MIN), |(least, best), it| (least.min(it), best.max(it)));
         let (floor, ceiling) = (f64::from(self.floor()), f64::from(i16::MAX));
         let moved = if least < floor { best.max(above_floor(self.edge_cost_max).into()) } else { best }.min(ceiling);
-        for (score, steps) in scores.iter_mut().zip(values.iter().map(steps)) {
+        (best, moved)
+    }
+
+    /// The steps that the rule takes off each of a pixel's scores, rounded up.
+    pub fn offset(&self, values: &[f32]) -> f64 {
+        let (best, moved) = self.best_and_moved(values);
+        (best - moved).ceil()
+    }
+
+    /// The rule, for one pixel.
+    fn fit(&self, values: &[f32], scores: &mut [i16]) {
+        let ((best, moved), floor) = (self.best_and_moved(values), f64::from(self.floor()));
+        for (score, steps) in scores.iter_mut().zip(self.in_steps(values)) {
             *score = round_up(if moved == best { steps } else { steps - best + moved }.max(floor) as f32);
         }
     }
@@ -145,7 +164,7 @@ mod tests {
 
     fn scores(kind: ScoreKind, values: &[f32]) -> Result<Vec<i16>, (usize, f32)> {
         let mut scores = vec![0; values.len()];
-        quantiser(kind).row(values, &vec![true; values.len() / 2], &mut scores).map(|()| scores)
+        quantiser(kind).row(values, &vec![true; values.len() / 2], &mut scores).map(|_| scores)
     }
 
     #[test]

@@ -17,6 +17,10 @@ const EDGE_STEPS_MIN: f64 = 64.0;
 const EDGE_STEPS_MAX: f64 = 8191.0;
 /// The most steps in a temperature. The range is then at least 64 nats to either side of 0.
 const TEMPERATURE_STEPS_MAX: f64 = 511.0;
+/// A temperature gets up to so many steps even if pixels must then be moved to fit, which costs a second reading.
+const TEMPERATURE_STEPS_NEEDED: f64 = 127.0;
+/// Probabilities in bytes are never moved, since a table converts them. They fit with up to so many bits.
+const BYTE_BITS_MAX: u32 = 12;
 /// Steps that are finer than usual leave room for best scores of twice what the sample has.
 const SAMPLED_STEPS_MAX: f64 = 16384.0;
 /// The best class of probabilities lies at most so many nats from 0, unless they are in a type wider than a byte.
@@ -56,14 +60,27 @@ impl Scored {
             return Ok(Scored { bits: wanted, ..self });
         }
         let room = bits_for(self.sampled_best_max()?, SAMPLED_STEPS_MAX);
-        Ok(Scored { bits: room.clamp(USUAL_BITS, wanted), ..self })
+        let mut needed = if temperature > 0.0 { bits_for(temperature, TEMPERATURE_STEPS_NEEDED) } else { 0 };
+        if self.raster.header.is_byte && self.kind == ScoreKind::Probabilities {
+            needed = needed.min(BYTE_BITS_MAX);
+        }
+        Ok(Scored { bits: room.max(needed).clamp(USUAL_BITS, wanted), ..self })
+    }
+
+    /// Whether the steps lose something of the scores or of the edges.
+    pub fn is_rounded(&self) -> bool {
+        !self.is_exact_in(self.fraction_bits().unwrap_or(0))
+    }
+
+    fn is_exact_in(&self, bits: u32) -> bool {
+        let is_whole = self.raster.header.is_whole && self.kind == ScoreKind::Logits;
+        let is_plain = self.guide.is_none() && self.legend.penalty().is_none();
+        is_whole && is_plain && (self.smoothing * (1u64 << bits) as f64).fract() == 0.0
     }
 
     /// `Some(k)` if the grid is in steps of 2^-k nats. Whole numbers are used as they are, just as a folder's are.
     pub fn fraction_bits(&self) -> Option<u32> {
-        let is_whole = self.raster.header.is_whole && self.kind == ScoreKind::Logits && self.smoothing.fract() == 0.0;
-        let is_plain = self.guide.is_none() && self.legend.penalty().is_none();
-        (!is_whole || !is_plain).then_some(self.bits.min(FRACTION_BITS_MAX))
+        (!self.is_exact_in(0)).then_some(self.bits.min(FRACTION_BITS_MAX))
     }
 
     /// How far from 0 a pixel's best score lies at most, going by a sample.

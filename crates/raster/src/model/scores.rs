@@ -7,7 +7,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use seamline_model::{Image, InputError, Pixels, Rect};
@@ -20,6 +20,11 @@ use crate::read::{BlockStore, Bytes, Opened, STRIPE_BYTES, ScratchBlock, TILE_SI
 use crate::rects;
 
 const EXPECTED_MAX: usize = 16;
+
+/// The marks of moved pixels. It is a prime, so that few of the squares near each other share a mark.
+const MARKS: u64 = 4093;
+/// The offsets of all pixels add up to at most so many steps.
+const OFFSET_MAX: f64 = (1u64 << 62) as f64;
 
 /// The kinds of entry in the cache.
 const CELL: u64 = 0;
@@ -35,6 +40,8 @@ pub(super) struct Scores {
     scratch: BlockStore,
     /// The blocks that tiles will soon want, each with one of its cells, soonest first.
     expected: Mutex<VecDeque<(Rect, Key)>>,
+    /// The squares of [`TILE_SIDE`] in which a pixel may have been moved to fit. Only those have an offset.
+    moved: Vec<AtomicBool>,
 }
 
 /// The scores of a rectangle.
@@ -69,6 +76,7 @@ impl Scores {
             owner: Owner::new(),
             scratch: BlockStore::new(),
             expected: Mutex::default(),
+            moved: (0..MARKS).map(|_| AtomicBool::new(false)).collect(),
         }
     }
 
@@ -132,6 +140,39 @@ impl Scores {
             }
         }
         self.valid(rim)
+    }
+
+    /// The steps that were taken off the pixels of `rect`, which has been read. Where one was moved, it reads again.
+    ///
+    /// A pixel whose scores are all too low to be counted, as when it allows no class, counts as it was moved.
+    pub fn offset(&self, rect: Rect) -> Result<i64, InputError> {
+        let extent = self.raster.header().extent();
+        let limit = OFFSET_MAX / (extent.height as f64 * extent.width as f64);
+        let (mut sum, mut floats) = (0, Pixels::default());
+        let rows = (STRIPE_BYTES / (TILE_SIDE * self.labels * size_of::<f32>())).max(1);
+        let squares = rects::parts(rect, TILE_SIDE, TILE_SIDE);
+        let marked = squares.filter(|&square| self.mark_of(square).load(Ordering::Relaxed));
+        for stripe in marked.flat_map(|square| rects::parts(square, rows, TILE_SIDE)) {
+            self.read_floats(stripe, &mut floats)?;
+            for (i, values) in floats.values.chunks_exact(self.labels).enumerate().filter(|&(i, _)| floats.valid[i]) {
+                let offset = self.quantiser.offset(values);
+                if offset > limit {
+                    let (y, x) = (stripe.top + (i / stripe.width) as u64, stripe.left + (i % stripe.width) as u64);
+                    return Err(InputError::Invalid(format!(
+                        "{} holds a score at row {y}, column {x} that is too high for any bound; clip the scores",
+                        self.raster.name()
+                    )));
+                }
+                sum += if offset < -limit { 0 } else { offset as i64 };
+            }
+        }
+        Ok(sum)
+    }
+
+    /// The mark of the square that holds this rectangle's corner.
+    fn mark_of(&self, rect: Rect) -> &AtomicBool {
+        let side = TILE_SIDE as u64;
+        &self.moved[((rect.top / side * 64 + rect.left / side) % MARKS) as usize]
     }
 
     /// Which pixels of `rect` have data.
@@ -252,7 +293,11 @@ impl Scores {
                 }
                 let valid = &floats.valid[first..][..part.width];
                 let outcome = self.quantiser.row(&floats.values[values], valid, &mut all[start..]);
-                outcome.map_err(|(x, value)| self.no_probability(value, y, part.left + x as u64))?;
+                if outcome.map_err(|(x, value)| self.no_probability(value, y, part.left + x as u64))? {
+                    for square in rects::cells(Rect { top: y, height: 1, ..part }, TILE_SIDE, TILE_SIDE) {
+                        self.mark_of(square).store(true, Ordering::Relaxed);
+                    }
+                }
             }
         }
         Ok(())

@@ -72,6 +72,10 @@ impl Grid for Windowed {
         self.grid.remainders()
     }
 
+    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
+        self.grid.offset(self.in_whole(rect))
+    }
+
     fn can_change(&self) -> bool {
         self.grid.can_change()
     }

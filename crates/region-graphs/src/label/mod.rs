@@ -82,9 +82,11 @@ impl Labeling {
         let ties = whole.map(|whole| Survey::new(whole, config).ties);
         // What tightening may add grows with the district.
         let districts = Districts::for_search(header).filter(|_| !config.tighten).unwrap_or(Districts::new(header));
+        let factors = i128::from(header.variables) + i128::from(header.tiles) * i128::from(header.largest.regions);
         let policy = LabelPolicy {
             config,
             variables: header.variables,
+            remainder: if header.is_coarse() { factors } else { 0 },
             fraction_bits: header.fraction_bits,
             extra_bits: extra_bits(header.fraction_bits).min(spare_bits(header).unwrap_or(0)),
             lag: if header.tiles == 1 { 1 } else { LAG },

@@ -71,6 +71,9 @@ struct Scale {
     temperature: f64,
 }
 
+/// With so many of a model's units in the temperature, rounding moves a belief by less than about 0.01.
+const TEMPERATURE_UNITS_MIN: f64 = 64.0;
+
 impl Scale {
     /// Checks a temperature in the model's own units. More bits are used if the scores leave room for them.
     fn new(given: f64, header: &Header) -> Result<Scale, InputError> {
@@ -80,6 +83,13 @@ impl Scale {
             let most = TEMPERATURE_MAX / (1u128 << (fraction_bits + least)) as f64;
             let range = if temperature > 0.0 { format!("up to {most}") } else { "above 0".into() };
             return Err(InputError::Invalid(format!("the temperature is {given}; give a number {range}")));
+        }
+        if header.is_coarse() && temperature < TEMPERATURE_UNITS_MIN {
+            return Err(InputError::Invalid(format!(
+                "beside its largest entries, the graph cannot be rounded more finely than to 1/{}, which is too coarse \
+                 for a temperature of {given}; clip those entries, or write -inf for what is forbidden",
+                1u64 << fraction_bits
+            )));
         }
         let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
         let spare = (SCORE_MAX as u64 / header.largest.magnitude.max(1)).max(1).ilog2();

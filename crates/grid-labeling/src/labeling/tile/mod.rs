@@ -55,6 +55,8 @@ pub struct Note {
     standing: Standing,
     input_hash: u64,
     ceiling: i64,
+    /// See [`Grid::offset`].
+    offset: i64,
     bound: i64,
     /// Inside the tile, without its seams.
     inside: Balance,
@@ -179,6 +181,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let has_retired = situation.has_retired();
         PartialSums {
             ceiling: note.ceiling.into(),
+            offset: note.offset.into(),
             energy: energy.into(),
             bound: bound.into(),
             remainder: remainder.into(),

@@ -105,7 +105,9 @@ impl<W: Word> Task<'_, W> {
             countdown: starts_attempt.then(|| schedule.attempt_rounds()),
             ..self.standing_after(visit)
         };
-        let record = self.record(&subproblem, &solved, &flats, standing, keeps_messages || visit == Visit::Lift)?;
+        let mut record = self.record(&subproblem, &solved, &flats, standing, keeps_messages || visit == Visit::Lift)?;
+        // The output's receipt does not cover this, since an upload gives the whole grid's offset to its first tile.
+        record.note.offset = if visit == Visit::First { solver.grid.offset(rect)? } else { self.note.offset };
 
         if has_pyramid && coarse.pyramid.is_none() {
             coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
@@ -256,6 +258,7 @@ impl<W: Word> Task<'_, W> {
             standing,
             input_hash: subproblem.input_hash(),
             ceiling: subproblem.ceiling(),
+            offset: 0,
             bound: subproblem.bound(),
             inside,
             remainder,

@@ -1,0 +1,27 @@
+# Attacking the fixes of bounds, gaps and beliefs
+
+Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
+
+**What held.**
+- The original tests of those bugs, but for M12, which is open.
+- Float folders on a cluster, read by the nodes or uploaded, give one process's bits (now `cluster/test_uploaded_fractions.py`).
+- Models of whole numbers have exact marginals at temperatures from 1e-6 to 1e5, and none is refused.
+- The checker as it was before the fixes accepts the reports and certificates of 25 random integer grids, with tables and up to 65 labels.
+- Bounds with `--weights` are true against dynamic programming (now in `test_fractions.py`).
+- Pins on float folders give the right labels and beliefs. A pin on a class that has no chance adds a constant to the score and the bound, on any grid.
+
+**What broke, and is fixed.** [A raster's bound](M15-the-gap-of-a-raster.md) was false for large logits. [Rasters were refused](M18-a-raster-at-a-low-temperature.md) at a temperature of 0.01. [One huge entry](M19-M20-large-scores-in-a-graph.md) hid a graph's gap.
+
+**What broke, and is open.** [M20](M19-M20-large-scores-in-a-graph.md), [M21 and M22](M21-M22-what-16-bits-cannot-hold.md). In all three the bound is true.
+
+**The changed tests.**
+
+| Test | Verdict |
+|---|---|
+| `test_splitting.py` | As strict. It has eight times the mosaics and a nearly exact reference, and its control without multipliers still fails both checks |
+| `workspace.rs` | As strict. The old case must still fit, and another must take 90% of the workspace |
+| `folders.rs`, `maps/test_reading.py`, `tools/audit.py` | They pin the new rounding as exactly as they did the old |
+| `maps/test_jobs.py` | Stricter: equality for 0.05, and 0.01 for 0.1 |
+| `xsaves` in `tools/jobs.py` | Right. `fearless_simd` demands that feature for its AVX-512 level, and some virtual machines hide it. The AVX-512 kernels go untested there |
+
+`test_random_fractions.py` has fixed seeds and the engine is deterministic, so it cannot fail by chance.

@@ -1,0 +1,27 @@
+"""A model with fractions gives one process's bits on a cluster, whether the nodes read it or it is uploaded."""
+import numpy as np
+import pytest
+
+import jobs
+import rasters
+from small_models import write_grid
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("goal", ["label", "marginals"])
+@pytest.mark.parametrize("kind", ["folder", "raster"])
+def test_offsets_and_outliers_give_the_same_bits_on_a_cluster(calm, tmp_path, goal, kind):
+    """M1, M15."""
+    rng = np.random.default_rng(0)
+    scores = rng.normal(size=(70, 300, 3)).astype("float32")
+    scores[30:, 200:] += 500
+    scores[5, 5, 0] = -10_000
+    options = "--tile", 48, "--max-rounds", 4
+    if kind == "folder":
+        model = write_grid(tmp_path / "model", scores, rng.random((70, 299)), rng.random((69, 300)))
+    else:
+        model, options = rasters.write(tmp_path / "logits.tif", scores.transpose(2, 0, 1)), (*options, *rasters.LOGITS)
+    alone = jobs.solve(goal, model, *options)
+    assert alone.done["bound" if goal == "label" else "log_z_bound"] > 500 * 40 * 100
+    for upload in ((), ("--upload",)):
+        assert jobs.solve(goal, model, *options, "--cluster", calm.folder, *upload).answer == alone.answer

@@ -10,4 +10,4 @@
 
 **The tests.** `test_fractions.py`: logits of any size, and the gap, which is expected to fail. `cluster/test_uploaded_fractions.py`. The fuzzer no longer excuses rasters beyond the range.
 
-**The cost.** A tile with a moved pixel is read twice in its first round, and such parts of an upload too. Other rasters are read as before. Notes, partial sums and an upload's description have a new field. A logit so high that the offsets could add up to 2^62 steps fails the job as bad input.
+**The cost.** A tile with a moved pixel is read twice in its first round, and such parts of an upload too. Other rasters are read as before. Notes, partial sums and an upload's description have a new field. An infinite logit still makes its class certain, and counts as the top of the range. A finite one so high that the offsets could add up to 2^62 steps fails the job as bad input.

@@ -189,6 +189,12 @@ def test_a_logit_that_no_bound_can_hold_is_refused(tmp_path):
     assert attempt("label", write_tif(tmp_path / "logits.tif", logits_beyond_the_range("one by 1e30")), tmp_path, "--scores", "logits") is None
 
 
+def test_an_infinite_logit_makes_its_class_certain(tmp_path):
+    """M15."""
+    logits = np.float32([[-5], [np.inf], [-5]])
+    assert jobs.label(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits").labels.tolist() == [[0, 1, 0]]
+
+
 @pytest.mark.parametrize("kind", ["logits", "whole logits", "probabilities", "bytes"])
 def test_a_raster_has_marginals_at_a_low_temperature(tmp_path, kind):
     """M18."""

@@ -144,7 +144,7 @@ impl Scores {
 
     /// The steps that were taken off the pixels of `rect`, which has been read. Where one was moved, it reads again.
     ///
-    /// A pixel whose scores are all too low to be counted, as when it allows no class, counts as it was moved.
+    /// A pixel counts as it was moved if a class is certain, by an infinite logit, or if all are too low to be counted.
     pub fn offset(&self, rect: Rect) -> Result<i64, InputError> {
         let extent = self.raster.header().extent();
         let limit = OFFSET_MAX / (extent.height as f64 * extent.width as f64);
@@ -155,7 +155,8 @@ impl Scores {
         for stripe in marked.flat_map(|square| rects::parts(square, rows, TILE_SIDE)) {
             self.read_floats(stripe, &mut floats)?;
             for (i, values) in floats.values.chunks_exact(self.labels).enumerate().filter(|&(i, _)| floats.valid[i]) {
-                let offset = self.quantiser.offset(values);
+                let is_certain = values.iter().any(|&value| value >= f32::MAX);
+                let offset = if is_certain { 0.0 } else { self.quantiser.offset(values) };
                 if offset > limit {
                     let (y, x) = (stripe.top + (i / stripe.width) as u64, stripe.left + (i % stripe.width) as u64);
                     return Err(InputError::Invalid(format!(

@@ -121,3 +121,157 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [A stranger's reading](a-strangers-reading.md) | Which words and steps stopped a reader who knew the fields and not the project |
 | [The simplifying pass](simplifying.md) | What a second reading removed, and the bugs that it found |
 | [One typed layer](one-typed-layer.md) | What six programs can share, and why four seam protocols stay apart |
+
+## The bugs of 0.2.0
+
+Each bug has a page: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The README](../README.md#known-issues) lists those that are still open.
+These pages cover many bugs at once:
+
+- [Tests that failed under load](tests-that-failed-under-load.md)
+- [The promise checks](the-promise-checks.md)
+- [The simulator's hardships](the-simulators-hardships.md)
+- [What may be deleted, and why](what-may-be-deleted.md)
+
+### etcd, voters and recovery
+
+- [A1, A2. A disk from the time of a single voter](A1-A2-a-lone-voters-disk.md)
+- [A3, A4. Old disks undid a commit](A3-A4-every-voters-log.md)
+- [A5, A6, A7. A recovery stopped, or ignored, the other side](A5-A6-A7-nobody-is-left-out.md)
+- [A8. A flipped bit in etcd's database was served as the truth](A8-a-flipped-bit-in-etcd.md)
+- [A9. A user's etcd that was restored from a snapshot showed an earlier state](A9-a-restored-snapshot.md)
+- [A11. A node deleted a stranger's folders](A11-a-strangers-folders.md)
+- [A12. Swapped disks cost a voter its data](A12-swapped-disks.md)
+- [A13. A cluster that was killed as it was created needed `recover`](A13-killed-while-created.md)
+- [A14, H1. Restarts during a change of voters paused the cluster for good](A14-H1-restarts-in-a-change.md)
+- [A15. A suspended machine acted on stale reports](A15-stale-reports.md)
+- [A17. A node answered from an old disk](A17-an-old-disk-answers.md)
+- [A18. A majority of voters goes back in time together (open)](A18-a-majority-goes-back.md)
+- [A19. Both sides of a recovery confirm until they meet (open)](A19-two-sides-of-a-recovery.md)
+
+### Rounds, replicas, uploads and results
+
+- [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
+- [R2. A dead disk counted as a replica for ever](R2-a-dead-disk-counted.md)
+- [R5. A leader that could not read the input never recomputed a lost result](R5-a-blind-leader.md)
+- [R6. One node's `--replicas` ruled the cluster](R6-one-nodes-replicas.md)
+- [R7 and K7. With one replica, a node could never leave](R7-a-single-replica-that-leaves.md)
+- [R8. Nodes confirmed an upload that they did not have](R8-an-upload-confirmed-from-memory.md)
+- [R9. A rewound job was out of reach although its copies were back](R9-a-needless-rewind.md)
+- [R10. Outputs that were lost before archiving never got the final refusal](R10-no-final-refusal.md)
+- [R11. A long way to the leader](R11-a-long-way-to-the-leader.md)
+- [R12, H7. A wrong time of day deleted results](R12-H7-the-time-of-day.md)
+- [R13. One process whose disk fails from the start](R13-one-process-and-a-failing-disk.md)
+- [R14. One process went on without its tiles' states](R14-a-shard-without-its-states.md)
+- [R15. A slow upload lost its beginning](R15-a-slow-upload.md)
+- [R16. A refused request took effect later](R16-a-refusal-that-did-not-last.md)
+- [R17. A small node was a replica of shards sized for a large one](R17-shards-for-the-smallest-node.md)
+- [R20. A user's text became a record](R20-forged-records.md)
+- [R22. Two drains at once](R22-two-drains-at-once.md)
+- [R23. A link's queue kept the room of its largest burst](R23-a-links-queue.md)
+- [R24. A node with the remains of a failed job never left](R24-the-remains-of-a-failed-job.md)
+
+### Promises under faults
+
+- [H2, R3. A disk that hangs was never taken for failed](H2-a-disk-that-hangs.md)
+- [H3. A job failed because the holders of its upload were down while it published](H3-an-upload-out-of-reach.md)
+- [H4. A poison tile in the pass that makes a confidence killed nodes for ever](H4-poison-in-the-confidence.md)
+- [H5, R4. Input or output that hung stopped jobs in silence](H5-input-or-output-that-hangs.md)
+- [H6. A stream was silent for longer than a second](H6-a-silent-stream.md)
+- [H8. A job waited a minute for lost copies](H8-a-minute-for-lost-copies.md)
+- [H9. A poison tile that killed the leader was not quarantined](H9-poison-on-the-leader.md)
+
+### What earlier pages had admitted
+
+- [J1. Seams left a trace in the labels](J1-a-trace-along-the-seams.md)
+- [J2. A job whose tiles were all poison killed every node](J2-poison-in-every-tile.md)
+- [J3. A false `resumed`](J3-a-false-resumed.md)
+
+### Memory, disk and the command line
+
+- [K1. Ended jobs made a takeover impossible](K1-a-takeover-of-any-length.md)
+- [K2, A16, R21, S3. Records of jobs filled the nodes and etcd](K2-A16-R21-S3-one-budget-for-records.md)
+- [K3. `cluster leave` deleted a disk that was not handed over](K3-leave-without-a-handover.md)
+- [K5. A damaged `--state` of an ended job never recovered](K5-a-damaged-state.md)
+- [K6. `learn --validate --state` always failed](K6-validating-with-a-state.md)
+- [K8. `cluster up` counted one disk once for each node](K8-one-disk-for-many-nodes.md)
+- [K9, R18. One job's lack of disk stopped everybody](K9-R18-a-job-runs-out-alone.md)
+- [K10, R19. Uploads took a node past `--disk`](K10-R19-uploads-count-against-the-disk.md)
+- [K11. One process waited for ever as `queued`](K11-one-process-that-queued.md)
+- [K12. One process went past the least `--memory` that it admitted](K12-what-one-process-needs.md)
+- [K13. A node's children were not counted in its memory](K13-children-and-memory.md)
+- [K14. `--state` emptied a file named `lock`, and `cluster down` stopped nothing in a moved folder](K14-a-lock-and-a-moved-folder.md)
+- [K15. The marks of forgotten jobs are kept for ever](K15-marks-of-forgotten-jobs.md)
+
+### Access
+
+- [S1. A long reason for failing stopped the cluster](S1-long-reasons.md)
+- [S2. One request of 6 KB aborted a node](S2-a-pattern-that-overflowed-the-stack.md)
+- [S4, S18. A token that was checked once and used later](S4-S18-a-token-that-was-checked-once.md)
+- [S5. A revoked operator could recover from a node that was cut off](S5-a-revoked-operator.md)
+- [S6. An upload that named one blob many times took any memory](S6-one-blob-many-times.md)
+- [S7. A client with no token took gigabytes of a node](S7-a-strangers-streams.md)
+- [S8. A cancelled job kept every thread](S8-a-cancelled-job-kept-its-threads.md)
+- [S9, S17. What open jobs held was counted nowhere, or against everybody](S9-S17-what-open-jobs-hold.md)
+- [S10. The survey of a wide scene took any memory](S10-wide-surveys.md)
+- [S11. A text output was allocated before admission](S11-text-outputs.md)
+- [S12. A viewer filled the leader by listing jobs](S12-lists-of-jobs.md)
+- [S13. Checks went on after their clients had gone](S13-checks-without-clients.md)
+- [S14. A few jobs whose server hung kept all others from starting](S14-two-openers.md)
+- [S15. Any user's job replaced any file under a write root](S15-any-job-replaced-any-file.md)
+- [S16. One user filled the room for uploads for all](S16-owners-of-blobs.md)
+- [S19, S20. The path that was checked was not the one that was used](S19-S20-the-path-that-was-checked.md)
+- [S21. A user read the first operator's token](S21-the-operators-token-as-an-input.md)
+- [S22, S23. One user's text in another's terminal or map](S22-S23-one-users-text-in-anothers-terminal-or-map.md)
+
+### Files and maps
+
+- [F1, F2. A Zarr input was not pinned](F1-F2-a-zarr-that-changes.md)
+- [F3, K4, N1, F19. An output replaced an input](F3-K4-N1-F19-an-output-that-is-an-input.md)
+- [F4. Replacing a `.zarr` deleted the user's arrays](F4-the-users-arrays-in-our-zarr.md)
+- [F5, F22. VRTs that were misread](F5-F22-what-a-vrt-says.md)
+- [F6, N16, F21. A map got another CRS, or none](F6-N16-F21-the-crs-of-a-map.md)
+- [F7, F16. A new map was shown with the old one's sidecars](F7-F16-the-old-maps-sidecars.md)
+- [F8, F9, F10, F11, F13. Late requests to a store](F8-F9-F10-F11-F13-late-requests.md)
+- [F12. A command that froze early replaced a later map](F12-a-command-that-froze-early.md)
+- [F14. A renamed VRT lost its pieces](F14-a-renamed-vrt.md)
+- [F15. OUT as a symbolic link](F15-out-is-a-link.md)
+- [F17, F18. Replacing a `.zarr` in a store could leave a mixture, or nothing](F17-F18-replacing-a-zarr-in-a-store.md)
+- [F20. Folders that were not synced](F20-folders-that-were-not-synced.md)
+- [F23, F24. Places, nodata and scales that were misread](F23-F24-places-nodata-and-scales.md)
+- [F25. A slow detached job replaced the map of a later one](F25-a-slow-detached-job.md)
+- [F26. A detached job replaces the map of a later command](F26-a-detached-job-and-a-later-command.md)
+- [F27. Two late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
+
+### Bounds, labels and marginals
+
+- [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
+- [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)
+- [M4. The marginals of a small robust region were not exact](M4-small-robust-regions.md)
+- [M5. A raster's scale ignored the temperature](M5-a-rasters-temperature.md)
+- [M6. Sums along hard constraints were clamped](M6-sums-along-hard-constraints.md)
+- [M7, M11. Hard constraints across tiles and districts](M7-M11-hard-constraints-across-districts.md)
+- [M8. A region graph's score fell](M8-a-score-that-fell.md)
+- [M9. A certificate did not prove the bound](M9-padding-in-a-certificate.md)
+- [M10. A large robust region was another model](M10-large-robust-regions.md)
+- [M12. A grid that is proven in one tile can stall in several (open)](M12-a-proof-that-tiles-cost.md)
+- [M13. Padding that is ignored was refused](M13-padding.md)
+- [M14. A tree in tiles converged too early](M14-converged-too-early.md)
+- [M15. The gap of a raster is that of its rounded scores (open)](M15-the-gap-of-a-raster.md)
+- [M16, M17. Large robust regions, and large graphs with hard constraints (open)](M16-M17-large-regions-and-large-hard-graphs.md)
+
+### Learning and Python
+
+- [N2. A failed `save` destroyed the earlier file](N2-a-save-that-fails.md)
+- [N3, N5. A warm start changed what was learned](N3-N5-a-warm-start-only-starts.md)
+- [N4, N19. Longer training spoilt the weights, and the documents claimed too much](N4-N19-training-keeps-its-regularisation.md)
+- [N6. `converged` with worse weights than an earlier round had](N6-converged-after-a-rise.md)
+- [N7, N25. `predict` kept another network's or image's output](N7-N25-another-networks-output.md)
+- [N8, N9, N12, N20. An array did not give its file's answer](N8-N9-N12-N20-arrays-as-their-files.md)
+- [N10. A legend gave classes each other's names](N10-a-legend-that-swaps-names.md)
+- [N11, N22. No data spoilt the scores](N11-N22-no-data-in-the-scores.md)
+- [N13, N23. A result read another job's file](N13-N23-a-result-and-its-file.md)
+- [N14. `Grid.save` left an earlier `penalty.npy` in force](N14-a-stale-penalty.md)
+- [N15. Infinite values made learning lose a band](N15-infinite-features.md)
+- [N17. A forked worker hung on any URL](N17-a-forked-worker.md)
+- [N18, N24. The nightly run could not get past last night's weights](N18-N24-a-night-after-a-change.md)
+- [N21. `rasterize` took the last of two classes of one name](N21-two-classes-of-one-name.md)

@@ -4,7 +4,7 @@
 
 **The cause.** Most jobs end with the labels that each seam's first guess hinted at. That guess saw only 8 pixels to each side, and nothing beyond the seam's ends. Counting the seams' gap ten times over changed nothing.
 
-**The fix.** The strip reaches 16 pixels to each side and beyond each end, and has more sweeps. A seam that crosses a flat area keeps the narrow strip, with which three hard scenes close their gap and with the wide one did not.
+**The fix.** The strip reaches 16 pixels to each side and beyond each end, and has more sweeps. A seam that crosses a flat area keeps the narrow strip, with which three hard scenes close their gap and with the wide one did not. So do tiles of less than 16 pixels: with the wide strip, two of the grids of `test_small_grids_against_the_lp` stalled too far from the LP in tiles of one pixel.
 
 **The tests.** `test_splitting.py`. Its old check raised a false alarm on 8% of triples of seeds, and passed by luck. The new one compares with a nearly exact labeling on 24 mosaics, at a tight tolerance and at the default settings. It fails without the fix, and its control without multipliers still fails.
 In `grid-labeling/tests/workspace.rs`, the fog with edges of 500 now takes 88% of its workspace, so it is no longer the worst data. It must still fit, and the check that the worst takes 90% or more has edges of 400.

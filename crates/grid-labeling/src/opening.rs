@@ -18,21 +18,21 @@ use crate::units::Units;
 /// the labels' last errors line up along the seams.
 pub(crate) const REACH: usize = EDGE;
 /// No strip is wide enough for a flat area, which is solved from coarse to fine instead. So a seam that crosses one gets
-/// a strip of one block, which ends where the seam does.
-const FLAT_REACH: usize = EDGE / 2;
+/// a narrow strip of one block, which ends where the seam does. So does that of a tile too small for a wide strip.
+const NARROW_REACH: usize = EDGE / 2;
 
 /// The first side's border, and the highest and the lowest seam messages that will do.
 pub(crate) type Guess<W> = (End, [Vec<Lanes<W>>; 2]);
 
 /// The strip over the seam to the right of a tile or below it, and the tile's pixels along that seam within the strip.
-fn strip(shape: Shape, tile: Rect, side: Side, is_flat: bool) -> (Rect, Vec<(usize, usize)>) {
+fn strip(shape: Shape, tile: Rect, side: Side, is_narrow: bool) -> (Rect, Vec<(usize, usize)>) {
     let (depth, seam) = match side.is_upright() {
         true => (tile.width, Rect { left: tile.right(), width: 0, ..tile }),
         false => (tile.height, Rect { top: tile.bottom(), height: 0, ..tile }),
     };
-    let (reach, room) = match (is_flat, side.is_upright()) {
-        (true, true) => (FLAT_REACH, Rect { top: tile.top, height: tile.height, ..shape.rect() }),
-        (true, false) => (FLAT_REACH, Rect { left: tile.left, width: tile.width, ..shape.rect() }),
+    let (reach, room) = match (is_narrow, side.is_upright()) {
+        (true, true) => (NARROW_REACH, Rect { top: tile.top, height: tile.height, ..shape.rect() }),
+        (true, false) => (NARROW_REACH, Rect { left: tile.left, width: tile.width, ..shape.rect() }),
         (false, _) => (REACH, shape.rect()),
     };
     let strip = seam.grown(reach.min(depth) as u64, room);
@@ -49,14 +49,15 @@ pub(crate) fn guess<W: Word>(
     side: Side,
     schedule: &Schedule,
 ) -> Result<Guess<W>, InputError> {
-    let load = |is_flat| {
-        let (strip, middle) = strip(grid.shape(), tile, side, is_flat);
+    let load = |is_narrow| {
+        let (strip, middle) = strip(grid.shape(), tile, side, is_narrow);
         Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None).map(|loaded| (loaded, strip, middle))
     };
     let narrow = load(true)?;
-    let is_flat = narrow.0.blocks.iter().any(|block| block.input.is_flat);
-    let (mut subproblem, strip, middle) = is_flat.then_some(narrow).map_or_else(|| load(false), Ok)?;
-    let sweeps = if is_flat { schedule.flat_guess_sweeps } else { schedule.guess_sweeps };
+    let is_small = tile.height.max(tile.width) < REACH;
+    let is_narrow = is_small || narrow.0.blocks.iter().any(|block| block.input.is_flat);
+    let (mut subproblem, strip, middle) = is_narrow.then_some(narrow).map_or_else(|| load(false), Ok)?;
+    let sweeps = if is_narrow { schedule.narrow_guess_sweeps } else { schedule.guess_sweeps };
 
     for _ in 1..sweeps {
         subproblem.sweep(Seams::Open);

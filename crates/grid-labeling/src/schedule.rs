@@ -18,11 +18,11 @@ use crate::trust::Trust;
 pub(crate) struct Schedule {
     /// The effort of round 1, which is all that most tiles need.
     pub first_visit: Effort,
-    /// Before its first visit, a tile guesses each seam's multipliers by solving a narrow strip that lies over the
-    /// seam. These are the sweeps of that strip, those if the seam crosses a flat area, and the bits of precision that
+    /// Before its first visit, a tile guesses each seam's multipliers by solving a strip that lies over the
+    /// seam. These are the sweeps of that strip, those of a narrow one, and the bits of precision that
     /// the guess keeps.
     pub guess_sweeps: u32,
-    pub flat_guess_sweeps: u32,
+    pub narrow_guess_sweeps: u32,
     pub guess_bits: u32,
     /// Whether the tolerance is so small that the seams alone may break it, so that every tile expects a second visit.
     pub is_tight: bool,
@@ -125,7 +125,7 @@ impl Schedule {
                 band_rows: Some(3),
             },
             guess_sweeps: if is_tight { 30 } else { 12 },
-            flat_guess_sweeps: if is_tight { 18 } else { 6 },
+            narrow_guess_sweeps: if is_tight { 18 } else { 6 },
             guess_bits: if is_tight { 9 } else { 6 },
             is_tight,
             seam_weight: if is_tight { 3 } else { 1 },

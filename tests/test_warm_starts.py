@@ -140,3 +140,10 @@ def test_learning_does_not_end_with_worse_weights_than_it_has_reported(how, tmp_
     labels, train, _ = annotated.synthetic(**how)
     rounds, done = learn(write(train[:1], tmp_path / "train"), tmp_path / "w.json", "--labels", labels)
     assert done["objective"] == min(event["objective"] for event in rounds)
+
+
+def test_recovering_from_a_bad_step_is_not_convergence(tmp_path):
+    """N29. A bad step costs this job several rounds, and it is then back at 0.69, with much still to gain."""
+    labels, train, _ = annotated.synthetic(seed=46, labels=4, bands=3, size=32, noise=3.0, cell=10, wrong=0.05)
+    _, done = learn(write(train[:2], tmp_path / "train"), tmp_path / "w.json", "--labels", labels, "--lag", 2)
+    assert done["status"] == "converged" and done["objective"] < 0.6

@@ -1,6 +1,7 @@
 """Revoked means revoked, and one user can neither harm another nor learn what lies outside the roots."""
 import contextlib
 import json
+import os
 import resource
 import shutil
 import socket
@@ -17,7 +18,7 @@ import jobs
 import network
 import rig
 import stores
-from users import MIB, ONE_PIXEL, MemoryLimit, add, ask, begin, dead, put_blob, revoke, state, submit, uploaded_grid, within
+from users import MIB, ONE_PIXEL, MemoryLimit, add, ask, begin, dead, held_by, put_blob, revoke, state, submit, uploaded_grid, within
 
 ESCAPES = "x\x1b[2K\x1b]52;c;ZWNobyBoaQo=\x07\x9b2K\u202e\n0123456789abcdef  a forged row"
 
@@ -145,15 +146,15 @@ def http1_requests():
 @pytest.mark.parametrize("is_encrypted", [False, True], ids=["plain", "tls"])
 @pytest.mark.parametrize("requests", [http1_requests, http2_requests])
 def test_a_client_without_a_token_fills_no_node(start, requests, is_encrypted):
-    """S7. It opens more connections than a node keeps, and reads nothing."""
+    """S7, S27. It opens more connections than a node keeps, and reads nothing. It may take a quarter of the node's memory."""
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     cluster, sent = start(1, "--memory", "256MiB"), requests()
     host, port = cluster.addresses()[0].split(":")
     tls = ssl.create_default_context(cafile=cluster.folder / "credentials/ca.pem")
     tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
-    opened = 0
-    with MemoryLimit(cluster, 256 * MIB) as limit, contextlib.ExitStack() as held:
+    opened, at_rest = 0, held_by(cluster.pids["n1"])
+    with MemoryLimit(cluster, min(256 * MIB, at_rest + 64 * MIB)) as limit, contextlib.ExitStack() as held:
         for _ in range(1600):
             with contextlib.suppress(OSError):
                 connection = held.enter_context(socket.create_connection((host, int(port)), timeout=5))
@@ -241,6 +242,14 @@ def test_no_root_opens_a_token_or_a_key(folders, tmp_path, given):
         _, text = ask(address, user, "POST", "check", request)
         first_line = (tmp_path / f"{name}.txt").read_bytes().splitlines()[0]
         assert (first_line in text) == (name == "control"), name
+
+
+@pytest.mark.known_bug("S28")
+def test_a_hard_link_opens_no_file_outside_the_roots(start, tmp_path):
+    jobs.write_mosaic(tmp_path / "private", 16, 16, seed=1)
+    shutil.copytree(tmp_path / "private", tmp_path / "data/model", copy_function=os.link)
+    cluster = start(1, "--allow-read", tmp_path / "data")
+    assert ask(cluster.addresses()[0], add(cluster, "ordinary"), "POST", "check", {"key": "k", "model": f"{tmp_path}/data/model"})[0] == 422
 
 
 def test_no_text_of_one_users_writes_to_anothers_terminal(start, tmp_path):

@@ -1,6 +1,8 @@
 """S15. A job replaces a file under a write root only if the cluster has published that very file for the same user."""
+import contextlib
 import itertools
 import json
+import os
 import threading
 
 import pytest
@@ -124,7 +126,7 @@ def test_owners_outlast_a_restart_and_a_recovery(up, out):
 
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
 def test_an_object_has_an_owner_too(up, monkeypatch, name):
-    with stores.s3("owners") as store:
+    with stores.s3(f"owners-{next(KEYS)}") as store:
         for variable, value in store.env().items():
             monkeypatch.setenv(variable, value)
         cluster = up(1, "--allow-write", store.url)
@@ -134,10 +136,49 @@ def test_an_object_has_an_owner_too(up, monkeypatch, name):
         assert [publish(cluster, alice, url, seed) for seed in (3, 4)] == ["done", "done"]
 
 
-def test_a_file_is_its_users_though_the_leader_dies_right_after_putting_it_in_place(up, monkeypatch):
-    """The store holds back the first request after the commit, so no owner has been recorded."""
+def test_a_sidecar_without_its_map_is_kept_from_all_but_its_user(up, out, tmp_path):
+    """S24. The names of the classes go into a sidecar, which stays when the map is moved away."""
+    cluster = up(1, "--allow-write", out)
+    alice, bob = add(cluster, "alice"), add(cluster, "bob")
+    for name in ("a.tif.aux.xml", "b.vrt.ovr", "c.npy.msk"):
+        (out / name).write_bytes(b"the only copy")
+    before = contents(out)
+    assert {publish(cluster, bob, out / name) for name in ("a.tif", "b.vrt", "c.npy")} == {"refused"}
+    assert contents(out) == before
+
+    jobs.write_mosaic(out / "model", 16, 16, seed=1)
+    (out / "legend.json").write_text(json.dumps({"classes": [{"name": f"class {at}"} for at in range(180)]}))
+    for _ in range(2):
+        request = request_for(out / "map.tif") | {"model": f"{out}/model", "reading": {"legend": f"{out}/legend.json"}}
+        assert ending(cluster, submit(cluster, alice, request)) == "done"
+        (out / "map.tif").rename(tmp_path / "archived.tif")
+        assert publish(cluster, bob, out / "map.tif") == "refused"
+
+
+def test_no_name_makes_a_file_look_absent(up, out):
+    """S25. Weights take any name, and go through links."""
+    cluster = up(1, "--allow-write", out)
+    bob = add(cluster, "bob")
+    for link, name in {"a.json": os.fsdecode(b"th\xe8se.pdf"), "b.json": "notes.zarr", "c.json": "back\\slash "}.items():
+        (out / name).write_bytes(b"the only copy")
+        (out / link).symlink_to(name)
+    (out / "empty.json").touch()
+    assert publish(cluster, add(cluster, "alice"), out / "map.zarr") == "done"
+    (out / "map.zarr").rename(out / "archive")
+    (out / "d.zarr").symlink_to("archive")
+    before = contents(out)
+    for name in ("d.zarr", "a.json", "b.json", "c.json", "empty.json"):
+        status, text = ask(cluster.addresses()[0], bob, "POST", "jobs", request_for(out / name, seed=2))
+        if status == 200:
+            ending(cluster, json.loads(text)["job"])
+    assert [file.name for file, content in contents(out).items() if content != before.get(file)] == []
+
+
+@contextlib.contextmanager
+def leader_dying_at_its_commit(up, monkeypatch):
+    """Alice's map is in place in a store, which holds back all later requests until the leader is killed. So no owner is recorded."""
     is_in_place, is_armed = threading.Event(), threading.Event()
-    with stores.s3("owners") as store:
+    with stores.s3(f"owners-{next(KEYS)}") as store:
 
         def mischief(method, path):
             if is_armed.is_set() and "map.vrt" in store.keys():
@@ -148,13 +189,39 @@ def test_a_file_is_its_users_though_the_leader_dies_right_after_putting_it_in_pl
             for variable, value in store.env(port).items():
                 monkeypatch.setenv(variable, value)
             cluster = up(4, "--allow-write", store.url)
-            alice, bob, url = add(cluster, "alice"), add(cluster, "bob"), f"{store.url}/map.vrt"
+            alice, url = add(cluster, "alice"), f"{store.url}/map.vrt"
             is_armed.set()
             job = submit(cluster, alice, request_for(url))
             assert is_in_place.wait(rig.HANG_SECONDS)
-            leader = cluster.leader()
-            cluster.kill(leader)
-            is_armed.clear()
-            node = next(at for at, name in enumerate(cluster.pids) if name != leader)
-            assert ending(cluster, job, node) == "done"
-            assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]
+
+            def kill_leader():
+                leader = cluster.leader()
+                cluster.kill(leader)
+                is_armed.clear()
+                return next(at for at, name in enumerate(cluster.pids) if name != leader)
+
+            yield cluster, store, alice, job, kill_leader
+
+
+def test_a_file_is_its_users_though_the_leader_dies_right_after_putting_it_in_place(up, monkeypatch):
+    with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, alice, job, kill_leader):
+        bob, url = add(cluster, "bob"), f"{store.url}/map.vrt"
+        node = kill_leader()
+        assert ending(cluster, job, node) == "done"
+        assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]
+
+
+@pytest.mark.known_bug("S26")
+def test_a_file_is_its_users_though_the_job_is_cancelled_and_the_leader_dies_at_its_commit(up, monkeypatch):
+    with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, alice, job, kill_leader):
+        assert ask(cluster.addresses()[0], alice, "POST", f"jobs/{job}/cancel")[0] == 200
+        node = kill_leader()
+        assert publish(cluster, alice, f"{store.url}/map.vrt", seed=2, node=node) == "done"
+
+
+@pytest.mark.known_bug("S26")
+def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_kept(up, monkeypatch, out):
+    (out / "map.vrt").write_bytes(b"the only copy")
+    with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, _, job, kill_leader):
+        store.upload(out)
+        assert ending(cluster, job, kill_leader()) == "failed"

@@ -91,7 +91,8 @@ impl Node {
         if config.disk_bytes.is_none() {
             tasks.spawn(notice_freed_disk(files, neighbours, disk_bytes, driver.clone()));
         }
-        let quotas = Arc::new(Quotas::new(config.memory_bytes, config.threads));
+        let memory_bytes = config.memory_bytes;
+        let quotas = Arc::new(Quotas::new(memory_bytes, config.threads));
         let asked_to_drain = Arc::new(Notify::new());
         let host = http::Host {
             driver: driver.clone(),
@@ -111,7 +112,7 @@ impl Node {
             operator_token,
         ));
         tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
-        tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic));
+        tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic, memory_bytes));
         Ok(Node { data, driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
     }
 

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use seamline_job::{Destination, is_part_of_a_map, real_name, stamp_of};
+use seamline_job::{Destination, is_part_of_a_map, real_name, sidecars_of, stamp_of};
 use seamline_model::InputError;
 use seamline_protocol::{FileVersion, JobId, JobState, Publication};
 
@@ -19,30 +19,44 @@ pub(crate) struct Occupant {
     pub file: FileVersion,
 }
 
-/// What to make of a file that has no owner.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Unowned {
-    Refuse,
-    /// An earlier attempt may have published it, and died before it could record that.
-    TakeAsOwn,
-}
-
-/// What a result would replace. This waits for the storage.
+/// What a result may replace only if it is the user's. Sidecars go with their map, since viewers rewrite them, so they
+/// count only where the map has gone. This waits for the storage.
 pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
-    let unreadable = |why: InputError| Error::Unreadable(why.to_string());
     let mut found = Vec::new();
     for path in to.paths() {
-        let real = real_name(path);
-        if is_part_of_a_map(&real).map_err(unreadable)? {
+        if is_part_of_a_map(&real_name(path)).map_err(unreadable)? {
             return Err(refusal(path, "would be part of a map"));
         }
-        let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
-        let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        if let Some(stamp) = stamp_of(&real).map_err(unreadable)? {
-            found.push(Occupant { path: path.into(), file: FileVersion { name, stamp } });
+        match Occupant::at(path)? {
+            Some(map) => found.push(map),
+            None => found.extend(sidecars(path)?),
         }
     }
     Ok(found)
+}
+
+/// The files of an output that has been published, sidecars included. This waits for the storage.
+pub(crate) fn published(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    let mut found = Vec::new();
+    for path in to.paths() {
+        found.extend(Occupant::at(path)?);
+        found.extend(sidecars(path)?);
+    }
+    Ok(found)
+}
+
+fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
+    sidecars_of(&real_name(output)).filter_map(|path| Occupant::at(&path).transpose()).collect()
+}
+
+impl Occupant {
+    fn at(path: &Path) -> Result<Option<Occupant>, Error> {
+        let real = real_name(path);
+        let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
+        let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        let stamp = stamp_of(&real).map_err(unreadable)?;
+        Ok(stamp.map(|stamp| Occupant { path: path.into(), file: FileVersion { name, stamp } }))
+    }
 }
 
 impl Service {
@@ -55,7 +69,7 @@ impl Service {
                 occupants(&to)
             });
             let found = found.await.map_err(|why| Error::Unavailable(why.to_string()))??;
-            self.check_owned(&self.user.name, &found, Unowned::Refuse).await
+            self.check_owned(&self.user.name, &found).await
         };
         if check().await.is_ok() {
             return Ok(());
@@ -90,13 +104,12 @@ impl Service {
     }
 
     /// Fails unless all these files are the user's.
-    pub async fn check_owned(&self, user: &str, occupants: &[Occupant], unowned: Unowned) -> Result<(), Error> {
+    pub async fn check_owned(&self, user: &str, occupants: &[Occupant]) -> Result<(), Error> {
         for Occupant { path, file } in occupants {
             let owners = self.owners(*file).await?;
             match owners.first() {
                 _ if owners.iter().any(|owner| owner == user) => {}
                 Some(owner) => return Err(refusal(path, &format!("belongs to {owner}"))),
-                None if unowned == Unowned::TakeAsOwn => {}
                 None => {
                     let why = format!("is there already, and is not as the cluster has published it for {user}");
                     return Err(refusal(path, &why));
@@ -105,6 +118,10 @@ impl Service {
         }
         Ok(())
     }
+}
+
+fn unreadable(why: InputError) -> Error {
+    Error::Unreadable(why.to_string())
 }
 
 fn refusal(path: &Path, why: &str) -> Error {

@@ -1,8 +1,8 @@
 //! What is in the place of an output already, for whoever must decide whether it may be replaced.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use seamline_io::access;
+use seamline_io::{access, leftovers};
 use seamline_model::InputError;
 
 use crate::Format;
@@ -14,7 +14,9 @@ const SIDECARS: [&str; 7] = [".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiff
 
 /// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
 pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
-    let place = Place::parse(&output.to_string_lossy()).map_err(InputError::Invalid)?;
+    // A link can lead to such a name, and to spell it otherwise would be to look at another file.
+    let name = output.to_str().ok_or_else(|| InputError::Invalid(format!("{output:?} is not UTF-8")))?;
+    let place = Place::parse(name).map_err(InputError::Invalid)?;
     let files = match Format::of(&place.file_name()) {
         // A group with neither is no result of ours, and its writer refuses to replace it.
         Some(Format::Zarr) => vec![place.join(".zmetadata"), place.join(".zattrs")],
@@ -26,6 +28,15 @@ pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
         }
     }
     Ok(None)
+}
+
+/// The files beside an output that publishing it may replace or remove.
+pub fn sidecars_of(output: &Path) -> impl Iterator<Item = PathBuf> {
+    leftovers::DERIVED.into_iter().chain([".aux.xml"]).map(|suffix| {
+        let mut name = output.as_os_str().to_owned();
+        name.push(suffix);
+        name.into()
+    })
 }
 
 /// Whether a file of this name would belong to a map of another name. A folder is no map merely for ending in `.zarr`.

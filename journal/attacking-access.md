@@ -1,0 +1,17 @@
+# Attacking the fixes to access control
+
+Somebody who did not write the fixes for S2, S4, S7, S15 and S18 to S23 read them and tried them on local clusters.
+
+**What held.**
+- The tests that first showed those bugs.
+- A user's detached job replaced a `.tif`, a `.vrt` and a `.zarr`, each with its confidence, night after night: after forgetting, after GDAL had written statistics beside the map,
+  after a `chmod` and a backup by hard link, after a change of leader, and after a recovery from one node of four. `examples/nightly.py` never detaches, so owners do not concern it.
+- The node's child refused a path outside the roots, a link and `..` to one, `/proc/self/root`, `/proc/self/environ` and its own standard input. A child that replaced a killed one refused a model that had been swapped for a link.
+- In Chromium the page went back to the login after a revocation, and its cookie got 401. It works over TLS too.
+- Links to a renamed Zarr or to a plain file named `.zarr`, and empty files, gave no way past the owners.
+- The launcher for Slurm, with stand-ins for `srun` and `scontrol`.
+
+**What broke.** [S24](S24-a-sidecar-without-its-map.md), [S25](S25-a-name-that-is-not-utf-8.md) and [S27](S27-strangers-on-a-small-node.md) are fixed.
+[S26](S26-a-commit-without-its-record.md) is narrower but open, and [S28](S28-hard-links.md) is open.
+
+**Tests.** The fixes changed no earlier test. The new tests of owners in a store shared one bucket, which outlives a test, so the one of a dying leader failed if it ran in the same process after another. Each now has its own.

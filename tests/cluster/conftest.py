@@ -81,7 +81,7 @@ def up(folders):
 @pytest.fixture
 def relayed(folders):
     """Starts a cluster whose network can be cut: one node for each letter, which names its machine."""
-    return lambda machines: folders(network.Relayed).up(machines)
+    return lambda machines, **options: folders(network.Relayed).up(machines, **options)
 
 
 @pytest.fixture

@@ -90,12 +90,12 @@ class Relayed(ByHand):
         self.loop = asyncio.new_event_loop()
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
-    def up(self, machines):
-        self.launch_all(machines)
+    def up(self, machines, **options):
+        self.launch_all(machines, **options)
         self.create("n1")
         return self.ready()
 
-    def launch_all(self, machines):
+    def launch_all(self, machines, **options):
         """One node for each entry of `machines`, all started at once. The first three are the seeds."""
         ports = {f"n{i + 1}": FIRST_PORT + PORTS_PER_NODE * i for i in range(len(machines))}
         for name, port in ports.items():
@@ -103,7 +103,7 @@ class Relayed(ByHand):
         self.describe({name: f"{self.inner}:{port}" for name, port in ports.items()})
         seeds = ",".join(f"{self.outer}:{port}" for port in list(ports.values())[:3])
         for (name, port), machine in zip(ports.items(), machines):
-            self.launch(name, dict(listen=f"{self.inner}:{port}", advertise=self.outer, join=seeds, machine=machine))
+            self.launch(name, dict(listen=f"{self.inner}:{port}", advertise=self.outer, join=seeds, machine=machine) | options)
         return self
 
     def cut(self, senders, receivers):

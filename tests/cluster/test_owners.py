@@ -8,6 +8,7 @@ import pytest
 import jobs
 import rig
 import stores
+import vouching
 from users import add, ask, revoke, state, submit, within
 
 KEYS = map(str, itertools.count())
@@ -158,3 +159,27 @@ def test_a_file_is_its_users_though_the_leader_dies_right_after_putting_it_in_pl
             node = next(at for at, name in enumerate(cluster.pids) if name != leader)
             assert ending(cluster, job, node) == "done"
             assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]
+
+
+def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(relayed, out):
+    """A20. One side replaces a map, and the other publishes a new one. Each has then made one change of the owners."""
+    cluster = relayed("abcdef", **{"allow-write": out})
+    alice, bob = add(cluster, "alice"), add(cluster, "bob")
+    assert publish(cluster, alice, out / "old.tif") == "done"
+    away = cluster.workers()[-1]
+    cut_off = [away, *[name for name in cluster.voters() if name != away][:2]]
+    node = {f"n{number + 1}": number for number in range(6)}
+    quorum = [name for name in cluster.pids if name not in cut_off]
+    cluster.partition(*cut_off)
+    assert publish(cluster, alice, out / "old.tif", 2, node[quorum[0]]) == "done"
+    assert cluster.recover(at=away)["recovered"]
+    assert publish(cluster, alice, out / "new.tif", 2, node[away]) == "done"
+    jobs_of = lambda name: rig.until(lambda: vouching.confirmed_jobs(cluster, name), "a list of jobs")
+    confirmed = jobs_of(away) | jobs_of(quorum[0])
+    cluster.kill(away)
+    cluster.heal()
+    vouching.all_serve(cluster, *confirmed, names=cut_off[1:] + quorum)
+    cluster.start(away)
+    vouching.all_serve(cluster, *confirmed)
+    for name in ("old.tif", "new.tif"):
+        assert [publish(cluster, token, out / name, 3, node[away]) for token in (bob, alice)] == ["refused", "done"]

@@ -5,6 +5,7 @@ import pytest
 
 import rig
 import users
+from staging import ENDLESS
 from vouching import *
 
 
@@ -82,6 +83,25 @@ def test_one_key_is_one_job_while_two_sides_of_a_recovery_are_apart(relayed):
     cluster, _ = recovered_apart(relayed)
     rig.until(lambda: submit(cluster, "n1", "one key", "mosaic:16x16"), "a job")
     assert not wait(lambda: submit(cluster, "n4", "one key", "mosaic:32x32"), 60)
+
+
+@pytest.mark.known_bug("A22", certain=False)
+def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other(relayed, tmp_path):
+    """A22. The recovered side cancels and archives the job, while the old quorum goes on with it."""
+    cluster = relayed("abcdef")
+    (tmp_path / "model").mkdir()
+    job = cluster.ask("label", rig.write_frustrated(tmp_path / "model", 96, seed=1), "--upload", "--tile", 16, *ENDLESS, "--detach")[0]["job"]
+    quorum = cluster.voters()[:3]
+    recovered = [name for name in cluster.pids if name not in quorum]
+    saved_round = lambda name: rig.until(lambda: (it := call(cluster, name, "GET", f"jobs/{job}")[1] or {}).get("confirmed") and it, "a status")["saved_round"]
+    cluster.partition(*quorum)
+    cluster.recover(at=recovered[0])
+    rig.until(lambda: call(cluster, recovered[0], "POST", f"jobs/{job}/cancel")[0] == 200, "the cancel")
+    rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")
+    further = wait(lambda: (last := saved_round(quorum[0])) > saved_round(recovered[0]) and last, 30) or 0
+    cluster.heal()
+    rig.until(lambda: len(identities(cluster)) == 1, "the sides to meet")
+    assert wait(lambda: saved_round(recovered[0]) >= further, 15)
 
 
 def test_a_revoked_operator_can_only_look_on_a_node_that_is_cut_off(relayed):

@@ -156,11 +156,8 @@ class Saboteur:
             for each in self.cluster.machines:
                 with each.lock:
                     if each.node and (code := each.node.poll()) is not None:
-                        superseded = (each.disk / "superseded").exists()
-                        self.wire.write("death", who=each.number, code=code, superseded=superseded, is_poisoned=self.is_poisoned)
+                        self.wire.write("death", who=each.number, code=code, is_poisoned=self.is_poisoned)
                         each.kill()
-                        if superseded:
-                            each.wipe()
                         if code and self.restarts:
                             self.wire.write("deed", deed="start", who=[each.number], what=[], outcomes=[each.start()])
 

@@ -156,9 +156,9 @@ def the_cluster_comes_back(record, _):
 
 
 def nodes_stay_up(record, _):
-    """A node ends only if it is killed, is retired, meets a poison tile, or was left out of a recovery."""
+    """A node ends only if it is killed, is retired, or meets a poison tile."""
     for entry in record.of("death"):
-        if entry["code"] and not entry["superseded"] and not entry["is_poisoned"]:
+        if entry["code"] and not entry["is_poisoned"]:
             yield f"a node exited with {entry['code']}", entry
 
 

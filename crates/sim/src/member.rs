@@ -60,7 +60,6 @@ impl Data {
         let Membership { voters, former, changes: [changed, horizon], .. } = self.applied.clone();
         Log {
             member: self.id,
-            is_learner: self.last.membership.learners.contains(&self.id),
             position: Position { term: self.term, last_term: self.last.term, last_index: self.last.index },
             former: (changed.1 == self.commit && !former.is_empty()).then_some(former),
             pending: [self.last.membership.voters.clone()].into_iter().filter(|last| *last != voters).collect(),

@@ -32,7 +32,7 @@ pub async fn salvage(
     let copy = tokio::task::spawn_blocking(move || {
         let copy = tempfile::tempdir_in(original.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
         copy_folder(&original, &copy.path().join("data"))?;
-        Wal::read(&copy.path().join("data"))?.commit_all()?;
+        Wal::read(&copy.path().join("data"))?.prepare_to_run_alone()?;
         io::Result::Ok(copy)
     });
     let copy = copy.await??;

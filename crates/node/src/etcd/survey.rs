@@ -10,8 +10,8 @@ use super::supervisor::MemberState;
 pub struct Survey {
     pub own: Log,
     pub others: Vec<Report>,
-    /// The node that has such a log, and one that can be salvaged.
-    pub witness: Option<String>,
+    /// The node that has that log.
+    pub witness: String,
     /// Whether a majority of the voters run, so that they may well elect a leader without this one.
     pub has_running_majority: bool,
 }
@@ -32,8 +32,8 @@ impl Survey {
         if is_outdated || (is_lone && !peers.has_company(answers)) {
             return None;
         }
-        let holder_of = |log: &Log| answers.iter().find(|answer| report(answer).is_some_and(|it| it.log() == log));
-        let witness = voters::witness(&own, &others).and_then(holder_of).map(|answer| answer.address.clone());
+        let witness =
+            answers.iter().find(|answer| report(answer).is_some_and(|it| it.log() == newest))?.address.clone();
         let runs =
             |report: &&Report| !matches!(report, Report::Stopped(_)) && newest.voters.contains(&report.log().member);
         let has_running_majority = 2 * others.iter().filter(runs).count() > newest.voters.len();

@@ -149,7 +149,6 @@ async fn the_wal_tells_the_voters_through_changes_and_snapshots() {
     let three = ids().await;
     let learner = until(async || members.gateway(2).status().await.ok()).await;
     assert!(learner.is_learner && members.log(0).voters == two);
-    until(async || members.log(2).is_learner.then_some(())).await;
     until(async || gateway.promote(learner.header.member_id).await.ok()).await;
     for number in 0..30 {
         members.write(0, &number.to_string()).await;
@@ -191,10 +190,48 @@ async fn what_is_salvaged_includes_entries_that_the_member_did_not_know_to_be_co
     let members = Members::new();
     let write = swap("unset", None, &[("ours/uncommitted", "x")], &[]);
     let leader = leave_uncommitted(&members, async |gateway, _| drop(gateway.apply("", &write).await)).await;
-    Wal::read(&members.data(leader)).unwrap().commit_all().unwrap();
+    Wal::read(&members.data(leader)).unwrap().prepare_to_run_alone().unwrap();
     let _child = members.start(leader, 2, "--force-new-cluster");
     let (values, _) = until(async || members.gateway(leader).apply("ours/", &EtcdOp::Read("".into())).await.ok()).await;
     assert_eq!(values, EtcdReply::Values(vec![("committed".into(), "x".into()), ("uncommitted".into(), "x".into())]));
+}
+
+/// A21. So many keys are written that the member has made snapshots.
+#[tokio::test]
+async fn the_data_of_a_member_without_a_vote_can_be_salvaged() {
+    for (keys, is_learner) in [(1, true), (1, false), (30, true), (30, false)] {
+        let members = Members::new();
+        let mut children = vec![members.start(0, 1, NEW)];
+        members.write(0, "first").await;
+        let leader = members.gateway(0);
+        leader.add_learner(&members.peer_url(1)).await.unwrap();
+        children.push(members.start(1, 2, "--initial-cluster-state=existing"));
+        let id = until(async || members.gateway(1).status().await.ok()).await.header.member_id;
+        if !is_learner {
+            until(async || leader.promote(id).await.ok()).await;
+        }
+        for key in 0..keys {
+            members.write(0, &format!("ours/{key}")).await;
+        }
+        let written = members.log(0).position.last_index;
+        until(async || (members.log(1).position.last_index >= written).then_some(())).await;
+        if !is_learner {
+            // It takes both voters to commit this, and the answer may be lost to a change of leader.
+            let is_removed = || members.log(1).memberships().last().is_some_and(|voters| !voters.contains(&id));
+            until(async || (leader.remove(id).await.is_ok() || is_removed()).then_some(())).await;
+        }
+        for child in &mut children {
+            child.kill().await.unwrap();
+        }
+
+        Wal::read(&members.data(1)).unwrap().prepare_to_run_alone().unwrap();
+        let mut alone = members.start(1, 2, "--force-new-cluster");
+        let read = until(async || members.gateway(1).read_sound("ours/").await.ok());
+        tokio::select! {
+            read = read => assert!(matches!(read, EtcdReply::Values(values) if values.len() == keys)),
+            exit = alone.wait() => panic!("etcd ended with {exit:?} on {keys} keys; a learner's: {is_learner}"),
+        }
+    }
 }
 
 #[tokio::test]

@@ -4,12 +4,14 @@
 //! padding to a multiple of 8. Each record has the CRC-32C of all the data so far.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use prost::Message;
 use seamline_protocol::voters::{Log, MemberId, Position, Voters};
+
+use crate::machine::random;
 
 /// Far more than etcd lets a request have. A greater length is damage.
 const RECORD_BYTES_MAX: u64 = 16 << 20;
@@ -49,7 +51,6 @@ impl Wal {
         let mut members = self.members_at(&snapshot)?;
         let mut log = Log {
             member: self.member,
-            is_learner: false,
             position: self.position(),
             voters: members.voters(),
             former: None,
@@ -70,7 +71,6 @@ impl Wal {
                 log.pending.push(members.voters());
             }
         }
-        log.is_learner = members.learners.contains(&self.member);
         Ok(log)
     }
 
@@ -89,24 +89,48 @@ impl Wal {
         }
     }
 
+    /// Changes a copy of a member's data so that `--force-new-cluster` serves every entry of its log.
+    pub fn prepare_to_run_alone(self) -> io::Result<()> {
+        self.commit_all()?;
+        let has_no_vote = |log: Log| log.memberships().last().is_some_and(|voters| !voters.contains(&log.member));
+        if self.log().is_ok_and(has_no_vote) { self.give_to_stranger() } else { Ok(()) }
+    }
+
     /// Marks every entry as committed, for `--force-new-cluster` drops the others, and clients may have seen them.
-    pub fn commit_all(&self) -> io::Result<()> {
+    fn commit_all(&self) -> io::Result<()> {
         let (path, offset) = &self.end;
         for later in self.files()?.iter().filter(|other| *other > path) {
             fs::remove_file(later)?;
         }
         let position = self.position();
         let data = HardState { term: position.term, commit: position.last_index, ..self.state }.encode_to_vec();
-        let mut record =
-            Record { kind: STATE, checksum: crc32c::crc32c_append(self.checksum, &data), data }.encode_to_vec();
-        let length = record.len() as u64;
-        let padding = length.next_multiple_of(8) - length;
-        let header = if padding == 0 { length } else { length | (0x80 | padding) << 56 };
-        record.resize((length + padding) as usize, 0);
-
+        let record = Record { kind: STATE, checksum: crc32c::crc32c_append(self.checksum, &data), data };
         let file = OpenOptions::new().write(true).open(path)?;
         file.set_len(*offset)?;
-        file.write_all_at(&[&header.to_le_bytes()[..], &record].concat(), *offset)
+        file.write_all_at(&record.frame(), *offset)
+    }
+
+    /// Makes it the log of a member that no entry names, which `--force-new-cluster` adds as the only voter. A learner
+    /// would stay one, and a removed member would stop at its removal.
+    fn give_to_stranger(&self) -> io::Result<()> {
+        let stranger = Metadata { member: random() | 1 }.encode_to_vec();
+        let mut checksum = 0;
+        for path in self.files()? {
+            let mut old = BufReader::new(File::open(&path)?);
+            fs::remove_file(&path)?;
+            let mut new = BufWriter::new(File::create(&path)?);
+            while let Frame::Whole { record, .. } = Frame::read(&mut old) {
+                let Record { kind, mut data, .. } = Record::decode(&record[..])?;
+                if kind == METADATA {
+                    // Of two values for one field, protobuf takes the later.
+                    data.extend(&stranger);
+                }
+                checksum = crc32c::crc32c_append(checksum, &data);
+                new.write_all(&Record { kind, checksum, data }.frame())?;
+            }
+            new.flush()?;
+        }
+        Ok(())
     }
 
     fn files(&self) -> io::Result<Vec<PathBuf>> {
@@ -126,20 +150,11 @@ impl Wal {
         let mut file = BufReader::new(File::open(path)?);
         let mut offset = 0;
         loop {
-            let mut header = [0; 8];
-            if file.read_exact(&mut header).is_err() || header == [0; 8] {
-                return Ok(true);
+            match Frame::read(&mut file) {
+                Frame::Whole { record, bytes } if self.take(&record).is_some() => offset += bytes,
+                Frame::End => return Ok(true),
+                _ => return Ok(false),
             }
-            let length = u64::from_le_bytes(header) & (u64::MAX >> 8);
-            let padding = if header[7] >= 0x80 { u64::from(header[7] & 7) } else { 0 };
-            if length > RECORD_BYTES_MAX {
-                return Ok(false);
-            }
-            let mut frame = vec![0; (length + padding) as usize];
-            if file.read_exact(&mut frame).is_err() || self.take(&frame[..length as usize]).is_none() {
-                return Ok(false);
-            }
-            offset += 8 + length + padding;
             self.end = (path.into(), offset);
         }
     }
@@ -196,6 +211,49 @@ impl Wal {
         let file = SnapshotFile::decode(&fs::read(path)?[..])?;
         let members = file.snapshot.and_then(|snapshot| snapshot.metadata?.members);
         members.ok_or_else(|| io::Error::other("the snapshot names no members"))
+    }
+}
+
+/// What comes next in a file.
+enum Frame {
+    /// An encoded record, and how many bytes of the file it took.
+    Whole {
+        record: Vec<u8>,
+        bytes: u64,
+    },
+    Torn,
+    End,
+}
+
+impl Frame {
+    fn read(file: &mut impl Read) -> Frame {
+        let mut header = [0; 8];
+        if file.read_exact(&mut header).is_err() || header == [0; 8] {
+            return Frame::End;
+        }
+        let length = u64::from_le_bytes(header) & (u64::MAX >> 8);
+        let padding = if header[7] >= 0x80 { u64::from(header[7] & 7) } else { 0 };
+        if length > RECORD_BYTES_MAX {
+            return Frame::Torn;
+        }
+        let mut record = vec![0; (length + padding) as usize];
+        if file.read_exact(&mut record).is_err() {
+            return Frame::Torn;
+        }
+        record.truncate(length as usize);
+        Frame::Whole { record, bytes: 8 + length + padding }
+    }
+}
+
+impl Record {
+    /// The record as a file has it.
+    fn frame(&self) -> Vec<u8> {
+        let mut record = self.encode_to_vec();
+        let length = record.len() as u64;
+        let padding = length.next_multiple_of(8) - length;
+        let header = if padding == 0 { length } else { length | (0x80 | padding) << 56 };
+        record.resize((length + padding) as usize, 0);
+        [&header.to_le_bytes()[..], &record].concat()
     }
 }
 

@@ -59,11 +59,6 @@ impl Owners {
         self.trim();
     }
 
-    /// A number that rises with each new record, and that no merge lowers.
-    pub fn changes(&self) -> u64 {
-        self.0.values().map(|files| last_serial(files) + files.len() as u64).sum()
-    }
-
     fn trim(&mut self) {
         for _ in FILES_MAX..self.0.values().map(Files::len).sum() {
             let files = self.0.values_mut().max_by_key(|files| files.len()).expect("there are records");
@@ -110,9 +105,9 @@ mod tests {
         owners.0.insert("bob".into(), full.collect());
         let mut old = owners.clone();
         for name in [0, 10_000, 10_001] {
-            let before = owners.changes();
+            let before = owners.clone();
             owners.record("bob", file(name, 2));
-            assert!(owners.changes() > before);
+            assert_ne!(owners, before);
         }
         assert_eq!(
             [file(0, 0), file(0, 2), file(1, 1), file(3, 1)].map(|file| owners.of(file).concat()),

@@ -48,7 +48,7 @@ impl Users {
     /// Its rows alone, which is all that it takes to know a token.
     pub(crate) fn without_owners(&self) -> Users {
         let mut users = self.clone();
-        users.change_owners(|owners| *owners = Owners::default());
+        users.set_owners(Owners::default(), 0);
         users
     }
 
@@ -58,16 +58,22 @@ impl Users {
     }
 
     pub(crate) fn record_owner(&mut self, user: &str, file: FileVersion) {
-        self.change_owners(|owners| owners.record(user, file));
+        let mut owners = Owners::clone(&self.owners);
+        owners.record(user, file);
+        let changes = self.changes_up_to(&owners);
+        self.set_owners(owners, changes);
     }
 
-    fn change_owners(&mut self, change: impl FnOnce(&mut Owners)) {
-        let part_of_version = |owners: &Owners| (owners.changes(), hash64(&[&encode(owners)]));
-        let (old_changes, old_hash) = part_of_version(&self.owners);
-        change(Arc::make_mut(&mut self.owners));
-        let (changes, hash) = part_of_version(&self.owners);
-        self.version.rows = self.version.rows - old_changes + changes;
-        self.version.digest = self.version.digest.wrapping_sub(old_hash).wrapping_add(hash);
+    /// The least count of changes that these `owners` must have, for this copy to see that they are no older than its own.
+    fn changes_up_to(&self, owners: &Owners) -> u64 {
+        self.version.rows - self.rows.len() as u64 + u64::from(*owners != *self.owners)
+    }
+
+    fn set_owners(&mut self, owners: Owners, changes: u64) {
+        let hash = |owners: &Owners| hash64(&[&encode(owners)]);
+        self.version.rows = self.rows.len() as u64 + changes;
+        self.version.digest = self.version.digest.wrapping_sub(hash(&self.owners)).wrapping_add(hash(&owners));
+        self.owners = Arc::new(owners);
     }
 
     /// Whether it has every row of the other.
@@ -82,7 +88,10 @@ impl Users {
             self.extend(other.rows().cloned());
         }
         if self.version != other.version && *other.owners != Owners::default() {
-            self.change_owners(|owners| owners.merge(&other.owners));
+            let mut owners = Owners::clone(&self.owners);
+            owners.merge(&other.owners);
+            let changes = self.changes_up_to(&owners).max(other.changes_up_to(&owners));
+            self.set_owners(owners, changes);
         }
         self.version != before
     }
@@ -116,5 +125,27 @@ mod tests {
         assert!(left.version().exceeds(&right.version()) && right.version().exceeds(&left.version()));
         assert!(left.merge(&right) && !left.merge(&right));
         assert_eq!(left, users(&["add bob", "revoke ada", "add ada"]));
+    }
+
+    /// A20. A node that had missed the merge seemed to know more than etcd, and halted it.
+    #[test]
+    fn merged_owners_are_later_than_those_of_either_side() {
+        let publish = |users: &Users, files: &[(u64, u64)]| {
+            let mut users = users.clone();
+            files.iter().for_each(|&(name, stamp)| users.record_owner("ada", FileVersion { name, stamp }));
+            users
+        };
+        let before = publish(&users(&["add ada"]), &[(1, 1)]);
+        let histories: [&[_]; 5] = [&[], &[(1, 2)], &[(1, 3)], &[(2, 1)], &[(1, 2), (1, 4), (2, 2)]];
+        let sides = histories.map(|files| publish(&before, files));
+        for (left, right) in sides.iter().flat_map(|left| sides.iter().map(move |right| (left, right))) {
+            let mut merged = left.clone();
+            merged.merge(right);
+            for mut side in [left.clone(), right.clone()] {
+                assert!(!side.version().exceeds(&merged.version()) && !merged.clone().merge(&side));
+                side.merge(&merged);
+                assert_eq!(side, merged);
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 # A21. The log of a member without a vote could not be salvaged
 
-**How it showed.** By reading. etcd's leader sends an entry while it writes it, so a power cut can leave a member's removal in that member's log alone. Too few of the others may then start, and the automatic recovery had no witness.
-The cluster waited for the operator although every disk was back. `cluster recover` could not read such a log, nor a learner's, though either may have what no other survivor has.
+**How it showed.** etcd's leader sends an entry while it writes it, so a power cut can leave a member's removal in that member's log alone. Too few of the others may then start, and the automatic recovery had no witness.
+Staged on four real nodes, the cluster waited for the operator although every disk was back; with the fix it resumes by itself. `cluster recover` could not read such a log, nor a learner's, though either may have what no other survivor has.
 
 **The cause.** Started alone, a learner never elects itself, and a removed member stops at its removal.
 

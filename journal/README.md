@@ -147,6 +147,10 @@ These pages cover many bugs at once:
 - [A17. A node answered from an old disk](A17-an-old-disk-answers.md)
 - [A18. A majority of voters goes back in time together (open)](A18-a-majority-goes-back.md)
 - [A19. Both sides of a recovery confirm until they meet (open)](A19-two-sides-of-a-recovery.md)
+- [A20. Merging the owners of files could halt the cluster](A20-merged-owners.md)
+- [A21. The log of a member without a vote could not be salvaged](A21-a-log-without-a-vote.md)
+- [A22. A job that one side of a recovery cancelled can lose the other side's rounds (open)](A22-cancelled-on-one-side.md)
+- [Attacking the quorum's fixes](attacking-the-quorum.md)
 
 ### Rounds, replicas, uploads and results
 

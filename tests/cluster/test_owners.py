@@ -166,10 +166,10 @@ def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(r
     cluster = relayed("abcdef", **{"allow-write": out})
     alice, bob = add(cluster, "alice"), add(cluster, "bob")
     assert publish(cluster, alice, out / "old.tif") == "done"
-    away = cluster.workers()[-1]
-    cut_off = [away, *[name for name in cluster.voters() if name != away][:2]]
+    rig.until(lambda: cluster.count_in_logs("is archived"), "the job to be archived")
+    quorum = cluster.voters()[:3]
+    away, *others = cut_off = [name for name in cluster.pids if name not in quorum]
     node = {f"n{number + 1}": number for number in range(6)}
-    quorum = [name for name in cluster.pids if name not in cut_off]
     cluster.partition(*cut_off)
     assert publish(cluster, alice, out / "old.tif", 2, node[quorum[0]]) == "done"
     assert cluster.recover(at=away)["recovered"]
@@ -178,7 +178,7 @@ def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(r
     confirmed = jobs_of(away) | jobs_of(quorum[0])
     cluster.kill(away)
     cluster.heal()
-    vouching.all_serve(cluster, *confirmed, names=cut_off[1:] + quorum)
+    vouching.all_serve(cluster, *confirmed, names=others + quorum)
     cluster.start(away)
     vouching.all_serve(cluster, *confirmed)
     for name in ("old.tif", "new.tif"):

@@ -1,0 +1,34 @@
+# Attacking the quorum's fixes
+
+Somebody who did not write the fixes of A1 to A9, A11 to A15, A17, H1, S5 and R6 tried to break them. The 24 cases that first showed those bugs pass on the merged build.
+
+## What broke
+
+- [A20](A20-merged-owners.md): merging the owners of files could halt the cluster. Fixed.
+- [A21](A21-a-log-without-a-vote.md): a cold start waited for the operator when a member that was being removed had the newest log. Fixed.
+- [A22](A22-cancelled-on-one-side.md): a job that one side cancelled can lose the other side's rounds. Open.
+
+## What held
+
+- Six nodes were split, and one half was recovered. One side then forgot a job, cancelled a running one and finished an uploaded one. Both cancelled another, and both took equal and rival jobs under one key, while one more job ran throughout.
+  With either side in either role, all nodes agreed after the merge and after a power cut, and every result could be fetched.
+- A flipped bit in the keys of a job, in the databases of two voters of three, made no node deny the job. `recover` restored it with its report. It does take the operator, though one voter is sound.
+- Only by reading: revocations merge by union; a full etcd answers the reads of a salvage, and `recover` leaves a full but living etcd to the nodes' own remedy. Damage to the structure of etcd's pages was not tried.
+
+## The two that are said to have no fix
+
+- **A18** stands. The disks that are up are exactly those of an earlier power cut, after which the cluster must resume.
+- **A19** stands for the time that the sides are apart. Afterwards both jobs cannot keep their name, since that is the hash of the key. So a client of the dropped job that fetches by name gets the other's result.
+  The dropped submission could be run again under another name, but no client would know that name. That was not built.
+
+## The changed tests
+
+| Test | Verdict |
+|---|---|
+| The two in `test_authority.py` that waited for a node to exit, and their twin in the simulator | As strict. They no longer compare the sizes of files, but demand that a result which only the returning nodes had is served with the same bits |
+| The model's "resumes though a disk is old or empty" | Right: resuming with an empty disk is A3. Safety is still checked with empty disks, and now with two damaged ones |
+| Two scenarios in `staged/voters.rs` | Right. They allow the operator only after a lost disk, and then allow no loss. Their new twins allow no operator |
+| The referee lets a cancelled job gain rounds | Narrow enough: only after a latecomer, only upwards, and the job must stay ended |
+| `test_an_ended_jobs_reports_...` | As strict. It waits out `unavailable` in the stream as it did in the status, and demands the same events or error |
+
+The check of the promises no longer excuses, or wipes, a node that exits with the file `superseded`, since there is no such file.

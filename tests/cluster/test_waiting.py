@@ -4,6 +4,7 @@ import http.client
 import itertools
 import json
 import select
+import subprocess
 import time
 
 import pytest
@@ -147,3 +148,46 @@ def test_lost_copies_are_recomputed_without_a_long_silence(folders, their_etcd, 
     client.wait_for("recomputed")
     client.advance(1)
     assert longest_silence(client, began) <= PAUSE_SECONDS
+
+
+# Stops the protocol's thread in the process group that has a file of its number in FOLDER, and leaves the other threads alone.
+STUCK_PROTOCOL = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *into) {
+    char name[16], path[4096];
+    if (!prctl(PR_GET_NAME, name) && !strcmp(name, "protocol")) {
+        snprintf(path, sizeof path, "%s/%d", FOLDER, getpgrp());
+        if (!unlink(path)) for (;;) pause();
+    }
+    return syscall(SYS_clock_gettime, clock, into);
+}
+"""
+
+
+def test_a_client_leaves_a_node_that_can_only_say_that_it_waits(up, tmp_path, monkeypatch):
+    """H11. The node's protocol is stuck, as in a line of a log whose disk hangs, while its HTTP server runs."""
+    (tmp_path / "stuck.c").write_text(STUCK_PROTOCOL)
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DFOLDER="{tmp_path}"', "-o", tmp_path / "stuck.so", tmp_path / "stuck.c"], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "stuck.so"))
+    cluster = up(4)
+    monkeypatch.delenv("LD_PRELOAD")
+    victim = cluster.workers()[0]
+    (tmp_path / "model").mkdir()
+    job = cluster.ask("label", rig.write_frustrated(tmp_path / "model", 96, seed=1), "--tile", 16, *ENDLESS, "--detach")[0]["job"]
+    login = ("--cluster", f"https://{cluster.nodes()[victim]['address']}", "--token-file", cluster.credentials / "operator.token")
+    cluster.clients.append(client := rig.Client(None, job, *login, goal="watch"))
+    client.advance(3)
+
+    (order := tmp_path / str(cluster.pids[victim])).touch()
+    rig.until(lambda: not order.exists(), "the protocol to stop")
+    saved = cluster.status(job)["saved_round"] + rig.BEYOND_THE_WINDOW
+    has_gone_on = users.within(PAUSE_SECONDS, lambda: client.seen("round")[-1]["round"] > saved)
+    cluster.kill(victim)
+    assert has_gone_on, client.events[-2:]

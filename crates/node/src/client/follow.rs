@@ -95,7 +95,9 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
                 Err(error) => return Ok(Err(error)),
             };
             match event["event"].as_str() {
-                Some("waiting") => continue,
+                // A timer sends these, so they go on though all else in the node has stopped.
+                Some("waiting") if nodes.ping(node).await.is_some() => continue,
+                Some("waiting") => return Ok(Err(Error::Unavailable(format!("{node} has stopped answering")))),
                 Some("broken") => return Ok(Err(Error::deserialize(&event["cause"]).unwrap_or_else(garbled))),
                 _ => self.failing = None,
             }

@@ -3,7 +3,7 @@ import signal
 import sys
 
 from . import _native, _polygons
-from ._relaunch import RELAUNCH
+from ._relaunch import RELAUNCH, hold_for_children
 
 
 def main() -> None:
@@ -11,6 +11,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     if sys.argv[1:2] == ["rasterize"]:
         sys.exit(_polygons.main(sys.argv[2:]))
+    hold_for_children(_native.__file__)
     sys.exit(_native.main(sys.argv, RELAUNCH))
 
 

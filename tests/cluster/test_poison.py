@@ -154,6 +154,42 @@ def test_a_job_that_publishes_such_a_confidence_fails_and_costs_no_node(up, tmp_
     assert re.search("not published.*confidence.*kills the process", cluster.status(job)["reason"])
 
 
+def on_one_node(folder):
+    """Kills the reader only in the process group that has a file of its number in the folder, and notes that it has."""
+    return f'sprintf(path, "{folder}/%d", getpgrp()); if (!access(path, F_OK)) mkdir("{folder}/struck", 0700), raise(SIGKILL)'
+
+
+@pytest.mark.parametrize("who", ["worker", "leader"])
+def test_one_machine_that_kills_its_processes_fails_no_job(up, tmp_path, monkeypatch, who):
+    """H10. So it is where a neighbour has taken all the memory: the kernel takes a node's children first."""
+    arguments = (plant(tmp_path, monkeypatch, on_one_node(tmp_path), everywhere=True), "--tile", TILE, "--tolerance", 0, "--max-rounds", 20)
+    expected = jobs.label(*arguments)
+    cluster = up(3)
+    monkeypatch.delenv("LD_PRELOAD")
+    (tmp_path / str(cluster.pids[cluster.leader() if who == "leader" else cluster.workers()[0]])).touch()
+    client = cluster.follow(*arguments[:-2], *ENDLESS[2:])
+    client.advance(1)
+    (tmp_path / "armed").touch()
+    rig.until(lambda: cluster.count_in_logs("kills the process"), "the node to give up")
+    client.advance(rig.BEYOND_THE_WINDOW)
+    assert client.seen("round")[:19] == expected.rounds[:19]
+
+
+def test_one_machine_that_kills_its_processes_fails_no_confidence(up, tmp_path, monkeypatch):
+    """H10. Each node is the sick one in turn."""
+    model = plant(tmp_path, monkeypatch, on_one_node(tmp_path), everywhere=True)
+    cluster = up(3)
+    monkeypatch.delenv("LD_PRELOAD")
+    client = cluster.follow(model, "--tile", TILE, "--max-rounds", 3)
+    client.job()
+    (tmp_path / "armed").touch()
+    for pid in cluster.pids.values():
+        (tmp_path / str(pid)).touch()
+        cluster.ask("fetch", client.id(), "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif", at="n1")
+        (tmp_path / str(pid)).unlink()
+    assert (tmp_path / "struck").exists()
+
+
 def children(cluster):
     return [child for pid in cluster.pids.values() for child in rig.processes_running("quarantine", pid)]
 

@@ -51,7 +51,7 @@ impl fmt::Display for Failure {
 impl From<InputError> for Failure {
     fn from(error: InputError) -> Failure {
         match error {
-            InputError::Invalid(why) => Failure::BadInput(why),
+            InputError::Invalid(why) | InputError::Deadly(why) => Failure::BadInput(why),
             InputError::TooLarge(why) => Failure::Refused(why),
             InputError::Changed(why) | InputError::Unreadable(why) => Failure::Failed(why),
         }

@@ -78,7 +78,7 @@ impl From<Refusal> for Error {
 impl From<InputError> for Error {
     fn from(error: InputError) -> Error {
         match error {
-            InputError::Invalid(why) => Error::Invalid(why),
+            InputError::Invalid(why) | InputError::Deadly(why) => Error::Invalid(why),
             InputError::TooLarge(why) => Error::Refused(why),
             InputError::Changed(why) | InputError::Unreadable(why) => Error::Unreadable(why),
         }

@@ -186,7 +186,7 @@ impl seamline_model::Wrapper for Opened {
         assert!(!self.source.bites(Venom::PanicInAdvance, turn.tile, turn.round), "planted poison");
         if self.source.bites(Venom::Abort, turn.tile, turn.round) {
             // This is what a node learns of the death.
-            return Err(InputError::Invalid(format!("tile {} kills the process that runs it", turn.tile.0)));
+            return Err(InputError::Deadly(format!("tile {} kills the process that runs it", turn.tile.0)));
         }
         let Some(mut step) = self.source.program.advance(turn)? else { return Ok(None) };
         self.read()?;

@@ -139,6 +139,9 @@ pub enum InputError {
     /// It has to be held whole, and there is too little memory for that.
     #[error("{0}")]
     TooLarge(String),
+    /// It kills the processes that read it on this machine. That may be the input's fault, or the machine's.
+    #[error("{0}")]
+    Deadly(String),
 }
 
 impl InputError {

@@ -5,7 +5,8 @@
 //!
 //! All jobs share one child, so that they share its memory too. When it dies, each call that was under way is repeated
 //! in a child that only its own job uses, and then alone there. A call is *poison* only if it kills several children in
-//! a row, each of which ran nothing else, while their parent lives. So bad luck never fails a job.
+//! a row, each of which ran nothing else, while their parent lives. So bad luck never fails a job. Nor does
+//! one sick machine, since the leader then has another try the same work.
 //!
 //! One process alone has nobody to protect, and may hold its model in its own memory. It starts no child.
 //!

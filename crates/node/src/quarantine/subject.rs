@@ -86,7 +86,7 @@ impl Setback {
                 "{work} has failed ({message:.200}); unless the job's description was written by hand, that is a bug \
                  in Seamline: please report it"
             )),
-            Setback::Death(cause) => InputError::Invalid(format!(
+            Setback::Death(cause) => InputError::Deadly(format!(
                 "{work} kills the process that runs it ({cause}); if it ran out of memory, try a smaller --tile, and \
                  otherwise please report this as a bug in Seamline"
             )),

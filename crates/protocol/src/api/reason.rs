@@ -15,8 +15,11 @@ pub fn shortened(text: &str) -> String {
 }
 
 pub(crate) fn with_short_reason(mut error: InputError) -> InputError {
-    let (InputError::Invalid(why) | InputError::Unreadable(why) | InputError::Changed(why) | InputError::TooLarge(why)) =
-        &mut error;
+    let (InputError::Invalid(why)
+    | InputError::Unreadable(why)
+    | InputError::Changed(why)
+    | InputError::TooLarge(why)
+    | InputError::Deadly(why)) = &mut error;
     *why = shortened(why);
     error
 }

@@ -49,6 +49,22 @@ fn a_tile_that_kills_its_process_is_named() -> Result<(), Violation> {
     Ok(())
 }
 
+/// No node is left that remembers what has failed where.
+#[test]
+fn a_tile_that_kills_its_process_is_named_after_a_power_cut() -> Result<(), Violation> {
+    for delay in (0..10).map(|step| step * 700 * MILLI) {
+        let mut world = poisoned(Venom::Abort, 41, 5);
+        world.run_until(|world| world.cluster.now() >= delay)?;
+        for host in 0..7 {
+            world.cut_power(host, SECOND)?;
+        }
+        world.calm();
+        assert_eq!(deaths_until_named(&mut world, 41)?, 0);
+        world.conclude()?;
+    }
+    Ok(())
+}
+
 /// One tile takes so long that its node is killed in the middle of it, eight times in a row.
 #[test]
 fn a_tile_whose_nodes_keep_crashing_is_not_taken_for_poison() -> Result<(), Violation> {

@@ -170,6 +170,13 @@ impl Job {
         }
     }
 
+    /// Fails the job for its input, unless it has ended: work done ahead of a job's end does not count against it.
+    pub fn fail_if_at_work(&mut self, cx: &mut Context, error: InputError) {
+        if !self.draft.has_ended() || self.stuck.is_some() || self.draft.is_rewound() {
+            self.fail(cx, error);
+        }
+    }
+
     pub fn diverged(&mut self, cx: &mut Context, round: Round) {
         let title = self.draft.header.as_ref().map_or("", |header| &header.submission.title);
         let message = format!("the input of {title} has changed: round {round} gave different records when run again");

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import bench  # puts tools/ on the path
 import check
+import footprint
 import jobs
 
 IDLE_SECONDS = 10
@@ -23,7 +24,7 @@ def cpu_seconds(pid):
 
 
 def show_idle(folder):
-    """The node's own process, without etcd."""
+    """Without etcd. The memory includes the node's children, though an idle node should have none."""
     nodes = json.loads(jobs.succeed("cluster", "status", folder, "--json"))["nodes"]
     before = [cpu_seconds(node["pid"]) for node in nodes]
     time.sleep(IDLE_SECONDS)
@@ -31,7 +32,7 @@ def show_idle(folder):
     for node, start in zip(nodes, before):
         status = dict(line.split(":", 1) for line in Path(f"/proc/{node['pid']}/status").read_text().splitlines())
         share = (cpu_seconds(node["pid"]) - start) / IDLE_SECONDS
-        costs[node["leader"]].append((100 * share, int(status["RssAnon"].split()[0]) / 1024, int(status["Threads"])))
+        costs[node["leader"]].append((100 * share, footprint.held_by(node["pid"], "RssAnon") / 2**20, int(status["Threads"])))
     bench.header("idle", "% of a core", "private MiB", "threads")
     for leads, name in ((True, "the leader"), (False, "the others, on average")):
         bench.row(name, *(f"{sum(column) / len(column):.2f}" for column in zip(*costs[leads])))

@@ -149,6 +149,17 @@ def test_a_job_says_why_while_the_disk_of_its_output_hangs(faults, up, tmp_path,
     rig.until(lambda: users.state(cluster, job) == "done", "the output")
 
 
+@pytest.mark.known_bug("H13", certain=False)
+def test_another_node_publishes_an_output_whose_disk_hangs_only_for_the_leader(faults, up, tmp_path, work):
+    (out := tmp_path / "out").mkdir()
+    cluster = up(3, "--allow-write", out)
+    leader = cluster.leader()
+    job = cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")[0]["job"]
+    faults.add("hang", out, group=cluster.pids[leader])
+    rig.until(lambda: users.state(cluster, job) == "publishing", "the job to publish")
+    assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job) == "done")
+
+
 def test_a_piece_of_which_nothing_is_heard_goes_to_another_node(faults, up, tmp_path):
     """H5. The map has a piece for each node, and the disk that it goes to hangs for all of them but the leader."""
     (out := tmp_path / "out").mkdir()

@@ -8,7 +8,6 @@ import contextlib
 import json
 import os
 import random
-import re
 import shutil
 import signal
 import socket
@@ -16,6 +15,8 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import footprint
 
 from . import faults
 from .wire import Wire
@@ -94,9 +95,9 @@ class Machine:
                 self.start()
 
     def peak_bytes(self):
-        """The most memory that the node has held since it started, by the kernel's word."""
-        with contextlib.suppress(OSError, AttributeError, TypeError):
-            return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.node.pid}/status").read_text())[1]) * 1024
+        """The most memory that the node has held since it started, by the kernel's word, or what it holds now with its children."""
+        if self.node:
+            return footprint.peak_bytes(self.node.pid)
 
     def signal(self, number):
         if self.node:

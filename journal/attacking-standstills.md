@@ -8,6 +8,7 @@ Somebody who did not write the fixes of H2, H4 to H6, H8, H9, J2, J3, K6, K11, K
 - [H11](H11-a-stream-that-only-waits.md): a client stayed for ever with a node whose protocol was stuck. H6's fix had caused that.
 - [H12](H12-an-upgrade-under-a-node.md): a node of the wheel could start no child once the package had been replaced. J2's fix had caused that.
 - H13 is open, and no fix was tried: an output whose storage hangs only for the leader has a reason, but goes to no other node. A leader that made way after a fixed time would also restart every output that is merely slow.
+- [H14](H14-a-root-that-hangs.md): one root that hung kept jobs from opening files under the others.
 - `tools/history` and `benches/local_cluster.py` read only the memory of the node's own process. They now add its children, by `tools/footprint.py`.
 
 **What held,** on real processes.

@@ -149,6 +149,16 @@ def test_a_job_says_why_while_the_disk_of_its_output_hangs(faults, up, tmp_path,
     rig.until(lambda: users.state(cluster, job) == "done", "the output")
 
 
+def test_a_root_that_hangs_keeps_no_job_from_reading_under_another(faults, up, tmp_path):
+    """H14."""
+    (out := tmp_path / "out").mkdir()
+    (model := tmp_path / "model").mkdir()
+    arguments = (rig.write_frustrated(model, 64, seed=1), "--max-rounds", 2)
+    cluster = up(1, "--allow-write", out)
+    faults.add("hang", out, group=cluster.pids["n1"])
+    assert cluster.follow(*arguments).job().answer == jobs.label(*arguments).answer
+
+
 @pytest.mark.known_bug("H13", certain=False)
 def test_another_node_publishes_an_output_whose_disk_hangs_only_for_the_leader(faults, up, tmp_path, work):
     (out := tmp_path / "out").mkdir()

@@ -1,9 +1,13 @@
-# F26. A detached job replaces the map of a later command
+# F26. A detached job replaced the map of a later command
 
-**Open.** A job that was submitted with `--detach` shows itself at OUT only when it begins to publish, and then counts as the latest writer. So it replaces the map of a command that began later and has ended,
-and stops one that is still solving. [F25](F25-a-slow-detached-job.md) orders only the jobs whose outputs the cluster knows.
+**How it showed.** An operator submitted a job with `--detach`. A command without it began later and published to the same OUT, and then the job replaced that map.
 
-**What was considered.** Comparing the time of OUT with that of the submission fails jobs wrongly whenever clocks differ, or an earlier command ends after the submission. Noting OUT's version at the submission needs no clock, but cannot tell who changed it: a job would lose its output to an earlier command, or to a `fetch` of its own best answer so far. The sound fix is a marker at OUT from the moment of submission,
-with the list of the attempts that came before it. It must survive a repeated submission and a change of leader, and go when a job is cancelled, fails or is refused. That has not been built.
+**Cause.** Such a job shows itself at OUT only when it begins to publish, and [F25](F25-a-slow-detached-job.md) orders only the jobs that the cluster knows. Other users' jobs were safe, since they replace only what the cluster has published for them.
 
-**Test.** `test_a_slow_job_does_not_replace_the_map_of_a_later_command` in `tests/cluster/test_outputs.py`, which is expected to fail.
+**Fix.** The version of each file at OUT is noted at the submission, with the job's description, so a repeated submission does not change it. The cluster now records what it publishes for operators too.
+A job replaces only a file that it has noted or that the cluster has published. Otherwise it fails, and can be fetched. That needs no clock, and no marker that a cancelled job could leave behind.
+
+**Test.** `test_a_slow_job_does_not_replace_the_map_of_a_later_command` in `tests/cluster/test_outputs.py`. It was expected to fail for a `.tif`, and now passes for four formats.
+
+**Cost.** The job cannot tell who has written OUT. So it also loses its output to a command that began earlier and ended after the submission, and to a `fetch` into OUT. An operator's publication takes two more commits to etcd.
+What is left is [F30](F30-a-detached-job-and-a-running-command.md).

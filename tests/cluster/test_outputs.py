@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 
+import numpy as np
 import pytest
 
 pytest.importorskip("rasterio")
@@ -54,6 +55,20 @@ def test_a_cluster_never_overwrites_a_jobs_arrays_or_its_legend(upload, up, tmp_
         succeed("watch", job, *on)
         rasters.refusal("fetch", job, *on, "-o", model / victim)
     assert {path: path.read_bytes() for path in model.iterdir()} == before
+
+
+def test_a_fetch_never_overwrites_a_chunk_of_its_graph(up, tmp_path):
+    """F29."""
+    succeed("export", "regions:400,seed=4,labels=6,features", "--tile", 100, "-o", graph := tmp_path / "graph")
+    (tmp_path / "link.json").symlink_to(graph / "chunk-0.npz")
+    on = ("--cluster", up(1).folder)
+    before = {path: path.read_bytes() for path in graph.iterdir()}
+    job = succeed("learn", graph, "--labels", 6, "--max-rounds", 2, "--detach", *on).strip()
+    succeed("watch", job, *on)
+    for victim in (graph / "chunk-0.npz", tmp_path / "link.json"):
+        assert "part of the model" in rasters.refusal("fetch", job, *on, "-o", victim)
+    assert {path: path.read_bytes() for path in graph.iterdir()} == before
+    succeed("fetch", job, *on, "-o", graph / "weights.json")
 
 
 def slow_command(tmp_path, *options):
@@ -106,6 +121,14 @@ def test_a_command_that_is_overtaken_by_its_own_answer_succeeds(tmp_path):
         assert wake(earlier) == 0
 
 
+def test_a_command_with_the_latest_answer_lets_no_older_one_back_in(tmp_path):
+    """F28. The first and the last of three commands have the same answer, and they end in the order 3, 1, 2."""
+    command = slow_command(tmp_path, "-o", out := tmp_path / "map.npy")
+    with frozen_while_solving(command) as first, frozen_while_solving([*command, "--window", "0,0,96x128"]) as second:
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        assert (wake(first), wake(second), np.load(out).shape) == (0, 1, (128, 128))
+
+
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
 def test_a_command_that_is_stopped_while_it_solves_leaves_nothing(out, endless, tmp_path):
     """F12. It has announced itself to other writers by then."""
@@ -133,16 +156,47 @@ def test_a_slow_job_does_not_replace_the_map_of_a_later_one(labels, up, tmp_path
     assert cluster.fetch(earlier).shape == (256, 256)
 
 
-@pytest.mark.known_bug("F26")
-def test_a_slow_job_does_not_replace_the_map_of_a_later_command(labels, up, tmp_path):
-    (slow := tmp_path / "slow").mkdir(), (maps := tmp_path / "maps").mkdir()
-    cluster = up(3, f"--allow-write={maps}")
-    options = ("--tile", 32, "--tolerance", 0, "--max-rounds", 200, "--patience", 200, "-o", maps / "map.tif")
-    earlier = cluster.ask("label", rig.write_frustrated(slow, 256, seed=1), *options, "--detach")[0]["job"]
+def submit_and_freeze(cluster, tmp_path, out):
+    """A job that owns its output and is far from its end, on nodes that stand still. Gives what submits it again."""
+    (folder := tmp_path / "detached").mkdir()
+    model, options = rig.write_frustrated(folder, 256, seed=1), ("--tile", 32, "--tolerance", 0, "--max-rounds", 200, "--patience", 200)
+    submit = lambda: cluster.ask("label", model, *options, "-o", out, "--key", "slow", "--detach")[0]["job"]
+    submit()
     for name in cluster.pids:
         cluster.freeze(name)
-    succeed("label", LATER, "-o", maps / "map.tif")
+    return submit
+
+
+def thaw(cluster):
     for name in cluster.pids:
         cluster.thaw(name)
-    jobs.run("watch", earlier, "--cluster", cluster.folder)
-    assert holds(maps / "map.tif", labels[LATER])
+
+
+@pytest.mark.parametrize("out, is_first_map", [("map.tif", True), ("map.vrt", False), ("map.zarr", False), ("map.npy", False)])
+def test_a_slow_job_does_not_replace_the_map_of_a_later_command(out, is_first_map, labels, up, tmp_path):
+    """F26. To repeat the submission does not make it a later job."""
+    (maps := tmp_path / "maps").mkdir()
+    if not is_first_map:
+        succeed("label", FIRST, "-o", maps / out)
+    cluster = up(1, f"--allow-write={maps}")
+    submit_again = submit_and_freeze(cluster, tmp_path, maps / out)
+    succeed("label", LATER, "-o", maps / out)
+    thaw(cluster)
+    watched = jobs.run("watch", job := submit_again(), "--cluster", cluster.folder)
+    assert holds(maps / out, labels[LATER]) and not list(maps.glob(".seamline-*"))
+    assert watched.returncode == 1 and "since the job was submitted" in watched.stderr
+    assert cluster.fetch(job).shape == (256, 256)
+    # A job that is submitted now is the later one.
+    succeed("watch", cluster.ask("label", EARLIER, "-o", maps / out, "--detach")[0]["job"], "--cluster", cluster.folder)
+    assert holds(maps / out, labels[EARLIER])
+
+
+@pytest.mark.known_bug("F30")
+def test_a_slow_job_does_not_stop_a_later_command(up, tmp_path):
+    (maps := tmp_path / "maps").mkdir()
+    cluster = up(1, f"--allow-write={maps}")
+    submit_again = submit_and_freeze(cluster, tmp_path, maps / "map.tif")
+    with frozen_while_solving(slow_command(tmp_path, "-o", maps / "map.tif")) as later:
+        thaw(cluster)
+        jobs.run("watch", submit_again(), "--cluster", cluster.folder)
+        assert wake(later) == 0

@@ -269,3 +269,19 @@ def test_a_cancel_removes_the_pieces_even_if_the_leader_dies(cluster, store):
     cluster.kill(leader)
     assert ending(cluster, job)["state"] == "cancelled" and store.s3.keys() == []
     cluster.ask("forget", job)
+
+
+@pytest.mark.parametrize("out, last", [(".tif", "/map.tif"), (".vrt", "/map.vrt"), (".zarr", "map.zarr/.zmetadata")])
+def test_a_job_that_repeats_its_last_step_leaves_a_later_commands_map_alone(cluster, store, expected, tmp_path, out, last):
+    """F26. The leader is frozen at its last request, and the next leader finds a map at OUT that might be the job's own."""
+    store.strike(last)
+    job = detach(cluster, EARLIER, *store.outputs(out))
+    assert store.struck.wait(rig.HANG_SECONDS)
+    for name in cluster.pids:
+        cluster.freeze(name)
+    store.heal()
+    jobs.succeed("label", MODEL, *store.outputs(out), env=store.s3.env())
+    for name in cluster.pids:
+        cluster.thaw(name)
+    assert ending(cluster, job)["state"] == "failed"
+    assert_published(store.s3.download(tmp_path / "later"), expected, out)

@@ -1,12 +1,13 @@
 //! Whose files a job may replace. A node writes with its own rights, so the file system cannot tell users apart.
 //!
 //! A file is a user's if the cluster has published it for them, and nobody has changed it since. An operator's job may
-//! replace any file, and nothing is recorded of it.
+//! replace any file that was there when it was submitted, or that the cluster has published since.
 
 use std::path::{Path, PathBuf};
 
 use seamline_job::{Destination, is_part_of_a_map, real_name, stamp_of};
-use seamline_protocol::{FileVersion, JobId, JobState, Publication};
+use seamline_protocol::{FileVersion, JobId, JobState, JobStatus, Publication};
+use serde::{Deserialize, Serialize};
 
 use crate::api::{Error, JobView, OutputView, State, destination};
 use crate::service::Service;
@@ -26,14 +27,38 @@ pub(crate) enum Unowned {
     TakeAsOwn,
 }
 
+/// What was in the place of a job's output when it was submitted. It is kept with the job's description, which a
+/// repeated submission does not change.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Predecessors {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    predecessors: Vec<FileVersion>,
+}
+
+impl Predecessors {
+    /// This waits for the storage.
+    pub fn find(to: &Destination) -> Result<Predecessors, Error> {
+        Ok(Predecessors { predecessors: occupants(to)?.iter().map(|occupant| occupant.file).collect() })
+    }
+
+    fn of(job: &JobStatus) -> Predecessors {
+        serde_json::from_slice(&job.description).unwrap_or_default()
+    }
+}
+
+/// The same as [`occupants`], for a user who may not write into the maps of others.
+pub(crate) fn occupants_for_a_user(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    match to.paths().find(|path| is_part_of_a_map(&real_name(path))) {
+        Some(path) => Err(refusal(path, "would be part of a map")),
+        None => occupants(to),
+    }
+}
+
 /// What a result would replace. This waits for the storage.
 pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
     let mut found = Vec::new();
     for path in to.paths() {
         let real = real_name(path);
-        if is_part_of_a_map(&real) {
-            return Err(refusal(path, "would be part of a map"));
-        }
         let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
         let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
         if let Some(stamp) = stamp_of(&real).map_err(|why| Error::Unreadable(why.to_string()))? {
@@ -50,7 +75,7 @@ impl Service {
             let (to, turn) = (to.clone(), self.quotas.checks.take(&self.user.name, 1).await);
             let found = tokio::task::spawn_blocking(move || {
                 let _turn = turn;
-                occupants(&to)
+                occupants_for_a_user(&to)
             });
             let found = found.await.map_err(|why| Error::Unavailable(why.to_string()))??;
             self.check_owned(&self.user.name, &found, Unowned::Refuse).await
@@ -82,6 +107,19 @@ impl Service {
             let Some(theirs) = destination(earlier).filter(|_| is_wanted) else { continue };
             if let Some(path) = free.iter().find(|path| theirs.paths().any(|it| real_name(it) == real_name(path))) {
                 return Err(refusal(path, &format!("is kept for job {} of {}", earlier.job, earlier.claim.user)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if anybody but the cluster has written one of these files since the job was submitted. That may have been a
+    /// command which began later, and whose result must stay.
+    pub async fn check_not_overtaken(&self, job: JobId, occupants: &[Occupant]) -> Result<(), Error> {
+        let Predecessors { predecessors } = Predecessors::of(&self.status_as_saved(job).await?);
+        for Occupant { path, file } in occupants.iter().filter(|it| !predecessors.contains(&it.file)) {
+            if self.owners(*file).await?.is_empty() {
+                let why = "has been written by something else since the job was submitted";
+                return Err(Error::Unreadable(format!("{} {why}", path.display())));
             }
         }
         Ok(())

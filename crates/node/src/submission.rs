@@ -6,8 +6,19 @@ use bytes::Bytes;
 use seamline_io::OutputError;
 use seamline_job::{Blobs, Destination, Spec};
 use seamline_protocol::{Claim, Outline, Submission};
+use serde::Serialize;
 
 use crate::api::{Description, Error, JobRequest, Window};
+use crate::ownership::Predecessors;
+
+/// What the protocol carries as a job's description. Each part is read without the other.
+#[derive(Serialize)]
+struct Notes {
+    #[serde(flatten)]
+    description: Description,
+    #[serde(flatten)]
+    predecessors: Predecessors,
+}
 
 /// Opens the request's model, which finds bad input and tells what the job needs.
 pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Submission, Error> {
@@ -17,7 +28,9 @@ pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs
     let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     let output = request.output.as_ref().map(|to| checked_output(to, &spec)).transpose()?;
-    let description = serde_json::to_vec(&Description::new(&request, &spec)?).expect("it is JSON").into();
+    let predecessors = request.output.as_ref().map(Predecessors::find).transpose()?.unwrap_or_default();
+    let notes = Notes { description: Description::new(&request, &spec)?, predecessors };
+    let description = serde_json::to_vec(&notes).expect("it is JSON").into();
     // Hashed, so that nobody can work out a key of their own that would name another user's job.
     let key = blake3::hash(format!("{}/{}", claim.user, request.key).as_bytes()).to_string();
     Ok(Submission { key, claim, title, description, spec: spec.encode(), outline, blobs, shards, window, output })

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use seamline_io::graph::manifest_beside;
 use seamline_io::{OutputError, access, memory};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +55,10 @@ impl Inputs {
         }
         for output in outputs {
             let real = real_name(output);
-            if taken.iter().any(|other| other.starts_with(&real) || real.starts_with(other)) {
+            // A graph's manifest stands for all its chunks, any of which may be a link.
+            let manifests = [manifest_beside(output), manifest_beside(&real)];
+            let is_a_chunk = manifests.iter().flatten().any(|manifest| taken.contains(&real_name(manifest)));
+            if is_a_chunk || taken.iter().any(|other| other.starts_with(&real) || real.starts_with(other)) {
                 let why = "is part of the model, or another output";
                 return Err(OutputError::Unusable(format!("{} {why}; name another output", output.display())));
             }

@@ -59,6 +59,12 @@ fn file_name(chunk: u32) -> String {
     format!("chunk-{chunk}.npz")
 }
 
+/// The manifest of the graph that a file would be a chunk of, if it has the name of one.
+pub fn manifest_beside(file: &Path) -> Option<PathBuf> {
+    let number = file.file_name()?.to_str()?.strip_prefix("chunk-")?.strip_suffix(".npz")?;
+    number.parse::<u32>().ok().map(|_| file.with_file_name(MANIFEST))
+}
+
 /// The files of the graph in `folder`.
 pub fn files(folder: &Path, chunks: u32) -> impl Iterator<Item = PathBuf> {
     (0..chunks).map(file_name).chain([MANIFEST.to_owned()]).map(move |name| folder.join(name))

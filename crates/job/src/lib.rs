@@ -50,7 +50,7 @@ pub use output::{
     Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter, Prepared,
     Sink, claim_plain_file,
 };
-pub use seamline_raster::{is_part_of_a_map, real_name, rects, stamp_of};
+pub use seamline_raster::{has_digest, is_part_of_a_map, is_raster, real_name, rects, stamp_of};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::Task;

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use seamline_job::{Destination, is_part_of_a_map, real_name, stamp_of};
+use seamline_job::{Destination, has_digest, is_part_of_a_map, is_raster, real_name, stamp_of};
 use seamline_protocol::{FileVersion, JobId, JobState, JobStatus, Publication};
 use serde::{Deserialize, Serialize};
 
@@ -19,12 +19,14 @@ pub(crate) struct Occupant {
     pub file: FileVersion,
 }
 
-/// What to make of a file that has no owner.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Unowned {
-    Refuse,
-    /// An earlier attempt may have published it, and died before it could record that.
-    TakeAsOwn,
+impl Occupant {
+    /// Whether it could be the result with this digest. Only a raster says what it holds.
+    pub fn may_hold(&self, digest: &str) -> Result<bool, Error> {
+        if !is_raster(&self.path.to_string_lossy()) {
+            return Ok(true);
+        }
+        has_digest(&real_name(&self.path), digest).map_err(|why| Error::Unreadable(why.to_string()))
+    }
 }
 
 /// What was in the place of a job's output when it was submitted. It is kept with the job's description, which a
@@ -78,7 +80,7 @@ impl Service {
                 occupants_for_a_user(&to)
             });
             let found = found.await.map_err(|why| Error::Unavailable(why.to_string()))??;
-            self.check_owned(&self.user.name, &found, Unowned::Refuse).await
+            self.check_owned(&self.user.name, &found).await
         };
         if check().await.is_ok() {
             return Ok(());
@@ -126,13 +128,12 @@ impl Service {
     }
 
     /// Fails unless all these files are the user's.
-    pub async fn check_owned(&self, user: &str, occupants: &[Occupant], unowned: Unowned) -> Result<(), Error> {
+    pub async fn check_owned(&self, user: &str, occupants: &[Occupant]) -> Result<(), Error> {
         for Occupant { path, file } in occupants {
             let owners = self.owners(*file).await?;
             match owners.first() {
                 _ if owners.iter().any(|owner| owner == user) => {}
                 Some(owner) => return Err(refusal(path, &format!("belongs to {owner}"))),
-                None if unowned == Unowned::TakeAsOwn => {}
                 None => {
                     let why = format!("is there already, and is not as the cluster has published it for {user}");
                     return Err(refusal(path, &why));

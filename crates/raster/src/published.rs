@@ -5,7 +5,7 @@ use std::path::Path;
 use seamline_model::InputError;
 
 use crate::Format;
-use crate::place::Place;
+use crate::place::{Object, Place};
 
 /// The endings of the folders that hold a map's parts, and of the files beside a map that change how it is read.
 const FOLDERS: [&str; 4] = [".zarr", ".vrt.pieces", ".tif.unfinished", ".tiff.unfinished"];
@@ -13,6 +13,24 @@ const SIDECARS: [&str; 7] = [".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiff
 
 /// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
 pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
+    Ok(main_file(output)?.map(|file| file.listed_stamp().into()))
+}
+
+/// Whether the provenance of the map of this name has a digest. Another map is read to its end.
+pub fn has_digest(output: &Path, digest: &str) -> Result<bool, InputError> {
+    const PART_BYTES: u64 = 1 << 20;
+    let Some(file) = main_file(output)?.filter(|_| !digest.is_empty()) else { return Ok(false) };
+    for start in (0..file.size()).step_by(PART_BYTES as usize) {
+        let part = file.read(start..file.size().min(start + PART_BYTES + digest.len() as u64))?;
+        if part.windows(digest.len()).any(|text| text == digest.as_bytes()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The file that is published last, and has the provenance.
+fn main_file(output: &Path) -> Result<Option<Object>, InputError> {
     let place = Place::parse(&output.to_string_lossy()).map_err(InputError::Invalid)?;
     let files = match Format::of(&place.file_name()) {
         // A group with neither is no result of ours, and its writer refuses to replace it.
@@ -21,7 +39,7 @@ pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
     };
     for file in files {
         if let Some(object) = file.open()? {
-            return Ok(Some(object.listed_stamp().into()));
+            return Ok(Some(object));
         }
     }
     Ok(None)

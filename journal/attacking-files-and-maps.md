@@ -1,0 +1,28 @@
+# Attacking the fixes for files and maps
+
+Somebody who did not write the fixes of F1 to F25 tried to break them.
+
+**Dialects.** `tools/dialect_sweep.py` makes 522 rasters with `gdalbuildvrt`, `gdal_translate`, rio-cogeo and xarray, among them overlapping and nested mosaics with masks, alpha and mixed nodata.
+None was misread. 409 gave the map of what GDAL or xarray reads, with holes in the gaps between files. In 100 more, a VRT overrules its files' nodata or masks, and the maps differ only at those files' own holes.
+That is [intended](reading-what-gdal-reads.md), and `docs/rasters.md` now says so. 13 were refused: twelve VRTs of VRTs to which `-addalpha` has added a band, and RGBA compressed with LERC.
+
+**What broke.** [F26](F26-a-detached-job-and-a-later-command.md) is mended, but for [F30](F30-a-detached-job-and-a-running-command.md). [F28](F28-the-same-answer-let-an-older-one-back-in.md) and [F29](F29-a-fetch-onto-a-chunk.md) are new, and mended.
+
+**Found by reading, and left.**
+- If the file system's clock is set back between the beginnings of two overlapping writers of a plain file, they swap their order. Without birth times, the one that publishes second fails.
+- A writer of a `.vrt` that is killed just after it has moved its index leaves its marker. If the user then renames that index, the next writer removes its pieces.
+- F28 remains if the two writers of the same bytes publish at the same moment.
+
+**No regressions.** A command that is killed while it solves leaves a hidden folder, and a `fetch` into the OUT of a running command makes that fail. The contract asks only that OUT be whole or absent, and `docs/rasters.md` promises both behaviours.
+
+**Changed tests.** Each is as strict as before.
+
+| Test | Verdict |
+|---|---|
+| The proxy of `test_publishing.py` | It holds the request that makes a `.tif` appear, as it did before, and each test asserts that it struck |
+| The rewrite of a Zarr in a store | It still makes four failing rewrites. The change of grid is now a refusal that must touch nothing |
+| `test_no_hidden_folder_outlives_the_next_writer` | The folder now exists before the solving, so only a chunk shows that the writing has begun |
+| The two tests of late writers | They have only gained a `.tif` |
+| `tools/stores.py` | It adds two refusals that S3 makes and moto does not. Stores without conditions are still tested |
+
+`test_mosaics[avx512]` failed on a processor with AVX-512 but without `xsaves`, which the kernels' detection also wants. `tools/jobs.py` now asks for that flag too.

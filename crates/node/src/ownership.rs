@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use seamline_job::{Destination, has_digest, is_part_of_a_map, is_raster, real_name, stamp_of};
+use seamline_model::InputError;
 use seamline_protocol::{FileVersion, JobId, JobState, JobStatus, Publication};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ impl Occupant {
         if !is_raster(&self.path.to_string_lossy()) {
             return Ok(true);
         }
-        has_digest(&real_name(&self.path), digest).map_err(|why| Error::Unreadable(why.to_string()))
+        has_digest(&real_name(&self.path), digest).map_err(unreadable)
     }
 }
 
@@ -50,20 +51,23 @@ impl Predecessors {
 
 /// The same as [`occupants`], for a user who may not write into the maps of others.
 pub(crate) fn occupants_for_a_user(to: &Destination) -> Result<Vec<Occupant>, Error> {
-    match to.paths().find(|path| is_part_of_a_map(&real_name(path))) {
-        Some(path) => Err(refusal(path, "would be part of a map")),
-        None => occupants(to),
+    for path in to.paths() {
+        if is_part_of_a_map(&real_name(path)).map_err(unreadable)? {
+            return Err(refusal(path, "would be part of a map"));
+        }
     }
+    occupants(to)
 }
 
 /// What a result would replace. This waits for the storage.
 pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    let unreadable = |why: InputError| Error::Unreadable(why.to_string());
     let mut found = Vec::new();
     for path in to.paths() {
         let real = real_name(path);
         let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
         let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        if let Some(stamp) = stamp_of(&real).map_err(|why| Error::Unreadable(why.to_string()))? {
+        if let Some(stamp) = stamp_of(&real).map_err(unreadable)? {
             found.push(Occupant { path: path.into(), file: FileVersion { name, stamp } });
         }
     }

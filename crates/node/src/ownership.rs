@@ -61,7 +61,6 @@ pub(crate) fn occupants_for_a_user(to: &Destination) -> Result<Vec<Occupant>, Er
 
 /// What a result would replace. This waits for the storage.
 pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
-    let unreadable = |why: InputError| Error::Unreadable(why.to_string());
     let mut found = Vec::new();
     for path in to.paths() {
         let real = real_name(path);
@@ -146,6 +145,10 @@ impl Service {
         }
         Ok(())
     }
+}
+
+fn unreadable(why: InputError) -> Error {
+    Error::Unreadable(why.to_string())
 }
 
 fn refusal(path: &Path, why: &str) -> Error {

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use seamline_job::{Destination, has_digest, is_part_of_a_map, is_raster, real_name, stamp_of};
+use seamline_job::{Destination, has_digest, is_part_of_a_map, is_raster, real_name, sidecars_of, stamp_of};
 use seamline_model::InputError;
 use seamline_protocol::{FileVersion, JobId, JobState, JobStatus, Publication};
 use serde::{Deserialize, Serialize};
@@ -20,16 +20,6 @@ pub(crate) struct Occupant {
     pub file: FileVersion,
 }
 
-impl Occupant {
-    /// Whether it could be the result with this digest. Only a raster says what it holds.
-    pub fn may_hold(&self, digest: &str) -> Result<bool, Error> {
-        if !is_raster(&self.path.to_string_lossy()) {
-            return Ok(true);
-        }
-        has_digest(&real_name(&self.path), digest).map_err(unreadable)
-    }
-}
-
 /// What was in the place of a job's output when it was submitted. It is kept with the job's description, which a
 /// repeated submission does not change.
 #[derive(Default, Serialize, Deserialize)]
@@ -41,7 +31,7 @@ pub(crate) struct Predecessors {
 impl Predecessors {
     /// This waits for the storage.
     pub fn find(to: &Destination) -> Result<Predecessors, Error> {
-        Ok(Predecessors { predecessors: occupants(to)?.iter().map(|occupant| occupant.file).collect() })
+        Ok(Predecessors { predecessors: maps(to)?.iter().map(|occupant| occupant.file).collect() })
     }
 
     fn of(job: &JobStatus) -> Predecessors {
@@ -49,28 +39,57 @@ impl Predecessors {
     }
 }
 
-/// The same as [`occupants`], for a user who may not write into the maps of others.
-pub(crate) fn occupants_for_a_user(to: &Destination) -> Result<Vec<Occupant>, Error> {
+/// What is at the outputs' own names, without sidecars. This waits for the storage.
+pub(crate) fn maps(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    to.paths().filter_map(|path| Occupant::at(path).transpose()).collect()
+}
+
+/// What a result may replace only if it is the user's. Sidecars go with their map, since viewers rewrite them, so they
+/// count only where the map has gone. This waits for the storage.
+pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    let mut found = Vec::new();
     for path in to.paths() {
         if is_part_of_a_map(&real_name(path)).map_err(unreadable)? {
             return Err(refusal(path, "would be part of a map"));
         }
-    }
-    occupants(to)
-}
-
-/// What a result would replace. This waits for the storage.
-pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
-    let mut found = Vec::new();
-    for path in to.paths() {
-        let real = real_name(path);
-        let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
-        let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        if let Some(stamp) = stamp_of(&real).map_err(unreadable)? {
-            found.push(Occupant { path: path.into(), file: FileVersion { name, stamp } });
+        match Occupant::at(path)? {
+            Some(map) => found.push(map),
+            None => found.extend(sidecars(path)?),
         }
     }
     Ok(found)
+}
+
+/// The files of an output that has been published, sidecars included. This waits for the storage.
+pub(crate) fn published(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    let mut found = Vec::new();
+    for path in to.paths() {
+        found.extend(Occupant::at(path)?);
+        found.extend(sidecars(path)?);
+    }
+    Ok(found)
+}
+
+fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
+    sidecars_of(&real_name(output)).filter_map(|path| Occupant::at(&path).transpose()).collect()
+}
+
+impl Occupant {
+    /// Whether it could be the result with this digest. Only a raster says what it holds.
+    pub fn may_hold(&self, digest: &str) -> Result<bool, Error> {
+        if !is_raster(&self.path.to_string_lossy()) {
+            return Ok(true);
+        }
+        has_digest(&real_name(&self.path), digest).map_err(unreadable)
+    }
+
+    fn at(path: &Path) -> Result<Option<Occupant>, Error> {
+        let real = real_name(path);
+        let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
+        let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        let stamp = stamp_of(&real).map_err(unreadable)?;
+        Ok(stamp.map(|stamp| Occupant { path: path.into(), file: FileVersion { name, stamp } }))
+    }
 }
 
 impl Service {
@@ -80,7 +99,7 @@ impl Service {
             let (to, turn) = (to.clone(), self.quotas.checks.take(&self.user.name, 1).await);
             let found = tokio::task::spawn_blocking(move || {
                 let _turn = turn;
-                occupants_for_a_user(&to)
+                occupants(&to)
             });
             let found = found.await.map_err(|why| Error::Unavailable(why.to_string()))??;
             self.check_owned(&self.user.name, &found).await

@@ -21,3 +21,6 @@ The simulator draws old and empty disks together, as long as the old ones are no
 20,000 fresh seeds passed. 560 random bursts of kills, freezes and restarts of three to six real nodes left no lasting pause: the longest took 24 s, and ended in an automatic recovery.
 
 **The cost.** A power cut that also takes a voter or its disk needs `cluster recover`. Before, 4 of 5, 3 of 4, or 3 of 3 with one empty disk would do. What remains is [A18](A18-a-majority-goes-back.md).
+
+`test_a_frozen_worker_a_dead_leader_a_wiped_disk_and_a_power_cut` in `test_graph_faults.py` wiped a voter during a power cut, and expected the job to go on by itself. It keeps its faults and its demands on the answer, and now runs twice: with the cluster's own etcd,
+where the pause must name the machine and `cluster recover`, and with the user's etcd, where the job must still go on with no operator.

@@ -56,9 +56,11 @@ def finish(cluster, client, expected):
     assert status["submitted"] + status["seconds"] > cluster.last_fault, "the job was over before the fault"
 
 
-def test_a_frozen_worker_a_dead_leader_a_wiped_disk_and_a_power_cut(up, graph_work, tmp_path):
+@pytest.mark.parametrize("is_voter", [True, False], ids=["own etcd", "the user's etcd"])
+def test_a_frozen_worker_a_dead_leader_a_wiped_disk_and_a_power_cut(request, up, graph_work, tmp_path, is_voter):
+    """Only a power cut that takes a voter's disk needs the operator, who is told so."""
     goal, arguments, expected = graph_work
-    cluster = up(5)
+    cluster = up(5) if is_voter else up(5, "--etcd", ",".join(request.getfixturevalue("their_etcd").urls))
     leader, (frozen, wiped, *_) = cluster.leader(), cluster.workers()
     client = cluster.follow(*arguments, "--rounds-ahead", 4, goal=goal)
     client.advance(3)
@@ -72,6 +74,10 @@ def test_a_frozen_worker_a_dead_leader_a_wiped_disk_and_a_power_cut(up, graph_wo
     cluster.kill(*(name for name in cluster.pids if name != leader))
     cluster.wipe(wiped)
     cluster.start(*cluster.pids)
+    if is_voter:
+        is_advised = lambda event: f"gone from {wiped}" in event["reason"] and "cluster recover" in event["reason"]
+        rig.until(lambda: any(map(is_advised, client.seen("paused"))), "a pause that names the machine and the command")
+        assert cluster.recover()["recovered"]
     finish(cluster, client, expected)
 
     # A result needs none of its input.

@@ -1,13 +1,14 @@
 //! Whose files a job may replace. A node writes with its own rights, so the file system cannot tell users apart.
 //!
 //! A file is a user's if the cluster has published it for them, and nobody has changed it since. An operator's job may
-//! replace any file, and nothing is recorded of it.
+//! replace any file that was there when it was submitted, or that the cluster has published since.
 
 use std::path::{Path, PathBuf};
 
-use seamline_job::{Destination, is_part_of_a_map, real_name, sidecars_of, stamp_of};
+use seamline_job::{Destination, has_digest, is_part_of_a_map, is_raster, real_name, sidecars_of, stamp_of};
 use seamline_model::InputError;
-use seamline_protocol::{FileVersion, JobId, JobState, Publication};
+use seamline_protocol::{FileVersion, JobId, JobState, JobStatus, Publication};
+use serde::{Deserialize, Serialize};
 
 use crate::api::{Error, JobView, OutputView, State, destination};
 use crate::service::Service;
@@ -17,6 +18,30 @@ use crate::service::Service;
 pub(crate) struct Occupant {
     path: PathBuf,
     pub file: FileVersion,
+}
+
+/// What was in the place of a job's output when it was submitted. It is kept with the job's description, which a
+/// repeated submission does not change.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Predecessors {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    predecessors: Vec<FileVersion>,
+}
+
+impl Predecessors {
+    /// This waits for the storage.
+    pub fn find(to: &Destination) -> Result<Predecessors, Error> {
+        Ok(Predecessors { predecessors: maps(to)?.iter().map(|occupant| occupant.file).collect() })
+    }
+
+    fn of(job: &JobStatus) -> Predecessors {
+        serde_json::from_slice(&job.description).unwrap_or_default()
+    }
+}
+
+/// What is at the outputs' own names, without sidecars. This waits for the storage.
+pub(crate) fn maps(to: &Destination) -> Result<Vec<Occupant>, Error> {
+    to.paths().filter_map(|path| Occupant::at(path).transpose()).collect()
 }
 
 /// What a result may replace only if it is the user's. Sidecars go with their map, since viewers rewrite them, so they
@@ -50,6 +75,14 @@ fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
 }
 
 impl Occupant {
+    /// Whether it could be the result with this digest. Only a raster says what it holds.
+    pub fn may_hold(&self, digest: &str) -> Result<bool, Error> {
+        if !is_raster(&self.path.to_string_lossy()) {
+            return Ok(true);
+        }
+        has_digest(&real_name(&self.path), digest).map_err(unreadable)
+    }
+
     fn at(path: &Path) -> Result<Option<Occupant>, Error> {
         let real = real_name(path);
         let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
@@ -98,6 +131,19 @@ impl Service {
             let Some(theirs) = destination(earlier).filter(|_| is_wanted) else { continue };
             if let Some(path) = free.iter().find(|path| theirs.paths().any(|it| real_name(it) == real_name(path))) {
                 return Err(refusal(path, &format!("is kept for job {} of {}", earlier.job, earlier.claim.user)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if anybody but the cluster has written one of these files since the job was submitted. That may have been a
+    /// command which began later, and whose result must stay.
+    pub async fn check_not_overtaken(&self, job: JobId, occupants: &[Occupant]) -> Result<(), Error> {
+        let Predecessors { predecessors } = Predecessors::of(&self.status_as_saved(job).await?);
+        for Occupant { path, file } in occupants.iter().filter(|it| !predecessors.contains(&it.file)) {
+            if self.owners(*file).await?.is_empty() {
+                let why = "has been written by something else since the job was submitted";
+                return Err(Error::Unreadable(format!("{} {why}", path.display())));
             }
         }
         Ok(())

@@ -336,3 +336,14 @@ def test_a_folder_of_the_last_release_is_refused_and_left_untouched(up):
         process = jobs.run(*command, timeout=rig.HANG_SECONDS)
         assert process.returncode in (1, 2) and "another version of Seamline wrote it" in process.stderr, (command, process.stderr)
     assert listing() == before
+
+
+@pytest.mark.known_bug("R28")
+def test_a_node_starts_though_the_size_of_one_file_cannot_be_read(faults, up, model):
+    """R28. A rule for the bare name also strikes when the folder is listed."""
+    cluster = up(1)
+    archived(cluster, *model)
+    cluster.kill("n1")
+    faults.add("fail", min((cluster.disk("n1") / "files").glob("*.log")).name)
+    cluster.start("n1")
+    assert within(SET_ASIDE_WITHIN_SECONDS, lambda: cluster.count_in_logs("until it can be read"))

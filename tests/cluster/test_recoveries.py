@@ -50,6 +50,33 @@ def test_two_recoveries_at_once_leave_one_cluster(up):
         cluster.voters()
 
 
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
+def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, up, restarts):
+    """R25. Etcd is lost, so the nodes' files have the only record of a job and of a user."""
+    cluster = up(3)
+    token, job = users.add(cluster, "ada"), finish(cluster, "n1", "precious")
+    labels = cluster.fetch(job)
+    rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")
+    cluster.kill(*cluster.pids)
+    segments = list(cluster.folder.glob("n*/files/*.log"))
+    for path in segments:
+        faults.add("fail", path)
+    lose_etcd(cluster)
+    rig.until(lambda: cluster.count_in_logs("until it can be read") >= len(segments), "the files to be set aside")
+    cluster.recover()
+    later = finish(cluster, "n1", "after the recovery")
+    all_serve(cluster, later)
+    assert job not in (confirmed_jobs(cluster, "n1") or ()), "the fault has not struck"
+    if restarts:
+        cluster.kill(*cluster.pids)
+    faults.mend()
+    if restarts:
+        cluster.start(*cluster.pids)
+    all_serve(cluster, job, later)
+    assert cluster.fetch(job).tobytes() == labels.tobytes()
+    rig.until(lambda: all(session(cluster, name, token) == 200 for name in cluster.pids), "the user to be known")
+
+
 def recovered_apart(relayed):
     """Six nodes with two users, of which n1 to n3 and n4 to n6 have each been recovered without the others."""
     cluster = relayed("abcdef")

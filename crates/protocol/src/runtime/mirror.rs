@@ -29,7 +29,7 @@ pub struct Mirror {
     unsaved: BTreeSet<JobId>,
     /// Ledgers of which the leader has to be told.
     pub changed: BTreeSet<JobId>,
-    /// What has been found on disk while starting.
+    /// What has been found on disk and is in no ledger yet. It may follow on from a segment that cannot be read now.
     found: BTreeMap<(JobId, u32), BTreeMap<PartName, Part>>,
 }
 
@@ -38,33 +38,45 @@ impl Mirror {
         self.found.entry((job, nonce)).or_default().extend(decode::<Part>(value).map(|part| (part.name(), part)));
     }
 
-    /// Puts together what was found.
-    pub fn start(&mut self, storage: &mut Storage) {
-        for ((job, nonce), parts) in std::mem::take(&mut self.found) {
-            let mut ledger = Ledger::new(job, nonce);
-            ledger.apply(&Delta { job, nonce, parts: parts.into_values().collect() });
+    /// Puts together what was found, at the start or in a segment that has returned. Gives the jobs that it adds to.
+    pub fn assemble(&mut self, storage: &mut Storage) -> Vec<JobId> {
+        let mut grown = Vec::new();
+        for ((job, nonce), mut parts) in std::mem::take(&mut self.found) {
+            let known = self.ledgers.get(&job).filter(|known| known.nonce == nonce);
+            let mut ledger = known.cloned().unwrap_or_else(|| Ledger::new(job, nonce));
+            ledger.apply(&Delta { job, nonce, parts: parts.values().cloned().collect() });
+            grown.extend(ledger.version().adds_to(&self.version(job)).then_some(job));
             self.merge(storage, &ledger);
-            if self.ledgers.get(&job).map_or(!storage.is_incomplete(), |kept| kept.nonce != nonce) {
+            let kept = self.ledgers.get(&job);
+            if kept.map_or(!storage.is_incomplete(), |kept| kept.nonce != nonce) {
                 // Its header was damaged, or it is of a rival submission.
                 remove_parts(storage, job, nonce);
+                continue;
             }
+            for &part in parts.keys().filter(|&&part| self.has_replaced(job, part)) {
+                storage.remove(&Key::Ledger { job, nonce, part });
+            }
+            parts.retain(|&part, _| !ledger.has(part));
+            if !parts.is_empty() && storage.is_incomplete() {
+                self.found.insert((job, nonce), parts);
+            }
+        }
+        grown
+    }
+
+    /// Whether a part is of no more use, since its job is forgotten or its summary is on disk.
+    fn has_replaced(&self, job: JobId, part: PartName) -> bool {
+        let version = self.version(job);
+        match part {
+            _ if version.is_forgotten() => part != PartName::Fate(version.fate),
+            PartName::Round(_) => self.saved_version(job).fate.archived,
+            PartName::Header | PartName::Fate(_) => false,
         }
     }
 
-    /// Whether a value on the disk is part of the mirror as it is now.
-    pub fn holds(&self, key: Key) -> bool {
-        match key {
-            Key::Ledger { job, nonce, part } => {
-                self.ledgers.get(&job).filter(|ledger| ledger.nonce == nonce).is_some_and(|ledger| match part {
-                    PartName::Header => ledger.header.is_some(),
-                    PartName::Round(round) => (round as usize) < ledger.rounds.len(),
-                    PartName::Fate(fate) => fate == ledger.version().fate,
-                })
-            }
-            Key::Users(rows) => rows == self.users.version().rows,
-            Key::Checked(recoveries, nonce) => self.checked_under == Some((recoveries, nonce)),
-            Key::Entry { .. } | Key::Result(_) | Key::Decision { .. } => false,
-        }
+    /// The mirror has gained something from its own disk, which a leader's check in this life cannot have seen.
+    pub fn revoke_check(&mut self, storage: &Storage) {
+        self.checked_under.take_if(|&mut (recoveries, nonce)| !storage.is_known(&Key::Checked(recoveries, nonce)));
     }
 
     /// Takes what another copy of a ledger adds to this one.
@@ -97,7 +109,8 @@ impl Mirror {
         let (recoveries, nonce) = identity.rank();
         self.checked_under = Some((recoveries, nonce));
         self.has_caught_up = true;
-        if !storage.is_known(&Key::Checked(recoveries, nonce)) {
+        // The check has not seen what is in a segment that cannot be read, so it must not outlast this life.
+        if !storage.is_known(&Key::Checked(recoveries, nonce)) && !storage.is_incomplete() {
             storage.remove_all(Key::Checked(0, 0), Key::Checked(recoveries, nonce));
             storage.put(Key::Checked(recoveries, nonce), bytes::Bytes::new());
         }
@@ -214,7 +227,7 @@ mod tests {
 
         let mut mirror = Mirror::default();
         mirror.found(job, nonce, &encode(&part));
-        mirror.start(&mut storage);
+        mirror.assemble(&mut storage);
         assert!(!storage.is_known(&key));
     }
 }

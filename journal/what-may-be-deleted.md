@@ -26,8 +26,8 @@ The folder is ours because its data folder has our format marker. A folder witho
 | Rescued reports | `control/leader/reports.rs` | The leader has read them back from etcd, or committed them |
 | A ledger's rounds in the mirror | `Mirror::save` | The summary is durable on this disk |
 | Earlier users, and earlier checks of the mirror | `Mirror` | The later users are durable. An earlier check only ever makes the node wait for a leader |
-| Parts of a ledger without its header | `Mirror::start` | Every segment has been read, and none has the header. Or a rival submission has won |
-| Parts of the mirror in a segment that returns | `take_storage_events` | A leader has filled the mirror since, and it does not have them |
+| Parts of a ledger without its header | `Mirror::assemble` | Every segment has been read, and none has the header. Or a rival submission has won |
+| Parts of the mirror in a segment that returns | `Mirror::assemble` | They [have been merged](R25-files-that-a-recovery-could-not-read.md), and their job is forgotten or its summary is durable |
 | A decision's body | `runtime/decisions.rs` | The frontier has passed it. It can also be decided again |
 | A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the leader has said that this node knows every job |
 | A blob that was handed over | `Blobs::flush` | A majority of its replicas, on other machines, have just written it or read it |

@@ -1,0 +1,26 @@
+# Attacking what is saved
+
+Somebody who did not write the fixes read [every place that deletes](what-may-be-deleted.md) in a node's `files` folder, and ran the original tests on the merged code.
+
+**What broke.** [R25](R25-files-that-a-recovery-could-not-read.md), [R26 and R27](R26-R27-appends-and-handovers.md), which are fixed, and [R28](R28-a-file-without-a-size.md), which is open.
+
+**What held.** 33 of the 34 original cases pass. R14's is refused at 20 MiB. That is right: its job peaks at 42 MiB, or 48 with a GeoTIFF, so the 58 that admit it are a fifth more than it can need.
+
+**Read, and left as they are.**
+
+- With one replica, a surplus result may be removed before a dead disk is noticed. That loses no more than the same disk would by dying a moment later.
+- A node whose files are missing may leave. `cluster leave` cannot delete a volume that is away, but what is on it has not been handed over.
+- A refused request can take effect only if its repeat is delayed past 4,096 other refusals in one term.
+
+**The simulator.** Of 1,500 seeds from 7310000000, one failed. In 7310000077 eight disks of ten are wiped, and a client is told that outputs are lost. The check finds them all on one disk, but two of those results had been removed as surplus a minute before, and only their bytes were left in a segment.
+So the check is wrong there: it cannot tell a removed value from a held one. It has not been replaced yet.
+
+**Changed tests.**
+
+| Test | Verdict |
+|---|---|
+| `test_openapi`, `test_security` | They only add the new route |
+| `frame.rs` | Stricter: its values now hold a whole forged frame |
+| `disk.rs` | Stricter: it demands `Missing`, where any error would do |
+| `FastClock` | As strict: the test waits for the expiry itself, and not for a fixed time |
+| The simulator's checks of endings, uploads and refusals | Stricter, by their diff |

@@ -30,5 +30,6 @@ Somebody who did not write the fixes of A1 to A9, A11 to A15, A17, H1, S5 and R6
 | Two scenarios in `staged/voters.rs` | Right. They allow the operator only after a lost disk, and then allow no loss. Their new twins allow no operator |
 | The referee lets a cancelled job gain rounds | Narrow enough: only after a latecomer, only upwards, and the job must stay ended |
 | `test_an_ended_jobs_reports_...` | As strict. It waits out `unavailable` in the stream as it did in the status, and demands the same events or error |
+| `test_a_frozen_worker_a_dead_leader_a_wiped_disk_and_a_power_cut` | Right. With a wiped voter it demands a pause that names the machine and the command, and then the same answer. With the user's etcd it allows no operator, as before |
 
 The check of the promises no longer excuses, or wipes, a node that exits with the file `superseded`, since there is no such file.

@@ -220,8 +220,8 @@ def test_a_file_is_its_users_though_the_job_is_cancelled_and_the_leader_dies_at_
         assert publish(cluster, alice, f"{store.url}/map.vrt", seed=2, node=node) == "done"
 
 
-@pytest.mark.known_bug("S26")
 def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_kept(up, monkeypatch, out):
+    """S26, F26."""
     (out / "map.vrt").write_bytes(b"the only copy")
     with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, _, job, kill_leader):
         store.upload(out)

@@ -10,6 +10,7 @@ import pytest
 import jobs
 import rig
 import stores
+import vouching
 from users import add, ask, revoke, state, submit, within
 
 KEYS = map(str, itertools.count())
@@ -219,9 +220,33 @@ def test_a_file_is_its_users_though_the_job_is_cancelled_and_the_leader_dies_at_
         assert publish(cluster, alice, f"{store.url}/map.vrt", seed=2, node=node) == "done"
 
 
-@pytest.mark.known_bug("S26")
 def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_kept(up, monkeypatch, out):
+    """S26, F26."""
     (out / "map.vrt").write_bytes(b"the only copy")
     with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, _, job, kill_leader):
         store.upload(out)
         assert ending(cluster, job, kill_leader()) == "failed"
+
+
+def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(relayed, out):
+    """A20. One side replaces a map, and the other publishes a new one. Each has then made one change of the owners."""
+    cluster = relayed("abcdef", **{"allow-write": out})
+    alice, bob = add(cluster, "alice"), add(cluster, "bob")
+    assert publish(cluster, alice, out / "old.tif") == "done"
+    rig.until(lambda: cluster.count_in_logs("is archived"), "the job to be archived")
+    quorum = cluster.voters()[:3]
+    away, *others = cut_off = [name for name in cluster.pids if name not in quorum]
+    node = {f"n{number + 1}": number for number in range(6)}
+    cluster.partition(*cut_off)
+    assert publish(cluster, alice, out / "old.tif", 2, node[quorum[0]]) == "done"
+    assert cluster.recover(at=away)["recovered"]
+    assert publish(cluster, alice, out / "new.tif", 2, node[away]) == "done"
+    jobs_of = lambda name: rig.until(lambda: vouching.confirmed_jobs(cluster, name), "a list of jobs")
+    confirmed = jobs_of(away) | jobs_of(quorum[0])
+    cluster.kill(away)
+    cluster.heal()
+    vouching.all_serve(cluster, *confirmed, names=others + quorum)
+    cluster.start(away)
+    vouching.all_serve(cluster, *confirmed)
+    for name in ("old.tif", "new.tif"):
+        assert [publish(cluster, token, out / name, 3, node[away]) for token in (bob, alice)] == ["refused", "done"]

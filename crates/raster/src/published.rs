@@ -6,7 +6,7 @@ use seamline_io::{access, leftovers};
 use seamline_model::InputError;
 
 use crate::Format;
-use crate::place::Place;
+use crate::place::{Object, Place};
 
 /// The endings of the folders that hold a map's parts, and of the files beside a map that change how it is read.
 const FOLDERS: [&str; 3] = [".vrt.pieces", ".tif.unfinished", ".tiff.unfinished"];
@@ -14,6 +14,24 @@ const SIDECARS: [&str; 7] = [".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiff
 
 /// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
 pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
+    Ok(main_file(output)?.map(|file| file.listed_stamp().into()))
+}
+
+/// Whether the provenance of the map of this name has a digest. Another map is read to its end.
+pub fn has_digest(output: &Path, digest: &str) -> Result<bool, InputError> {
+    const PART_BYTES: u64 = 1 << 20;
+    let Some(file) = main_file(output)?.filter(|_| !digest.is_empty()) else { return Ok(false) };
+    for start in (0..file.size()).step_by(PART_BYTES as usize) {
+        let part = file.read(start..file.size().min(start + PART_BYTES + digest.len() as u64))?;
+        if part.windows(digest.len()).any(|text| text == digest.as_bytes()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The file that is published last, and has the provenance.
+fn main_file(output: &Path) -> Result<Option<Object>, InputError> {
     // A link can lead to such a name, and to spell it otherwise would be to look at another file.
     let name = output.to_str().ok_or_else(|| InputError::Invalid(format!("{output:?} is not UTF-8")))?;
     let place = Place::parse(name).map_err(InputError::Invalid)?;
@@ -24,7 +42,7 @@ pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
     };
     for file in files {
         if let Some(object) = file.open()? {
-            return Ok(Some(object.listed_stamp().into()));
+            return Ok(Some(object));
         }
     }
     Ok(None)

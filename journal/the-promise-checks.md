@@ -15,10 +15,33 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 80336a2 | 261612 | 5 | `hung_input` | 83 | 1 | 271 | 6,265 | H5: all jobs stood still for 38 s, with no reason |
 | 80336a2 | 970942 to 970945 | 5, 7 | `make promises FAULT_SECONDS=20`: `holders_restart`, `firewall`, `poison`, `power_cut_twice` | 249 | 4 | 959 | 15,014 | None |
 | 80336a2 | 662313 | 5 | The control: `power_cut_of_all`, `--without-fsync` | 99 | 1 | 333 | 5,195 | `nothing_is_recomputed` 124 times, as it must be. H6: three streams |
+| e40afa5 | 958267 | 7 | `voters`, `uploads`, `crashes`, `cuts` | 817 | 26 | 1,324 | 36,523 | Six silent streams (load). H21: 2,337 exits |
+| e40afa5 | 958268 | 5 | 12 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 811 | 12 | 1,445 | 32,987 | H22: one job seemed to stand still. One silent stream (load). H21: 3,001 exits |
+| e40afa5 | 958269 | 7 | 16 kinds out of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 820 | 18 | 1,634 | 39,164 | Two pauses until `cluster recover`, the cost of A3 and A4. Six silent streams (load). H21: 2,636 exits |
+| e40afa5 | 958270 | 5 | The three kinds of power cut | 782 | 41 | 1,223 | 24,190 | H20: two streams. One more silent stream (load). H21: 2,304 exits |
+
+## The breaches at e40afa5
+
+No data was lost, no answer was wrong, nothing went back, and no power cut made anything be recomputed. The machine had a load of 100 to 150 on 32 cores.
+The last two minutes of each record are idle, because of H21.
+
+- **H20, in the engine.** On a node that had started 4 to 5 s before, a stream's first line came after 1.5 and 1.6 s, while probes took at most 0.4 s. Promise 30 says 1 s.
+  For a token that it does not know yet, `Registry::user` waits for the leader twice, 750 ms each time, and that is before the stream can say `waiting`. Both waits need one deadline.
+- **14 more streams** of 21,666 were silent for 1.5 to 2.3 s. Load is the likely cause, but that is not proven. Twelve fell into the same 30 s in three separate clusters, in which the median `GET /v1/node`, which asks nobody, took ten times as long as before.
+  In 13 the silence ended with an event of the job's, and not with the `waiting` that a node sends after 750 ms. A run on a quiet machine must settle it.
+- **H21, in the check.** `publish_an_upload` has several users publish to one OUT. Since S15 the second is rightly refused, and that client then asked again until the end, when it was killed.
+  That is every breach of `good_requests_are_served`. So these runs hardly tried uploads that publish a confidence. Each user needs an OUT of their own.
+- **H22, in the check.** Under `long_dead_links` a job was followed only at a node that was cut off from the leader, and which said so for 30 s. The job itself ended after 8 s.
+  `a_minority_costs_only_time` takes such a node's word that a job has not moved. The program leaves such a node, but the recorder does not.
+- **Two pauses** followed `old_and_empty` and `slow_return`, in which all machines stop and a voter loses its disk. That breaks promises 10 and 50 as they were frozen, and is [the cost of A3 and A4](A3-A4-every-voters-log.md).
+  Nodes and streams named the machine and `cluster recover`. That took 15 to 16 s, and lost no job, round or revocation.
+
+The poison struck three times, and failed its job with the tile named. The hung input struck too. `quorum_gone_for_good` did not: the leader, whom it takes first, was no voter, so a quorum lived.
+`nodes_keep_to_their_memory` reads only the node's own process, and so misses the child that now runs the tiles.
 
 ## What changed in the check
 
-The first three rows are from before the check joined the project. Since then:
+The first three rows of the table are from before the check joined the project. Since then:
 
 - Five kinds of fault are new: `hung_input`, `hung_output`, `disk_outage`, `troubled_drain` and `needless_recovery`. The first two show H5 in a record, which had needed a staged test.
 - Two checks are new: `a_needless_recovery_changes_nothing` for promise 61, and `no_token_is_on_a_disk` for promise 76.

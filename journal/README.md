@@ -127,6 +127,14 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 Each bug has a page: how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [The README](../README.md#known-issues) lists those that are still open.
 These pages cover many bugs at once:
 
+- [Attacking the fixes to access control](attacking-access.md)
+- [Attacking the fixes for files and maps](attacking-files-and-maps.md)
+- [Attacking the fixes of learning and the Python package](attacking-learning.md)
+- [Attacking the fixes for standstills](attacking-standstills.md)
+- [Attacking the budget](attacking-the-budget.md)
+- [Attacking the quorum's fixes](attacking-the-quorum.md)
+- [Attacking the fixes of bounds, gaps and beliefs](attacking-true-numbers.md)
+- [Attacking what is saved](attacking-what-is-saved.md)
 - [Tests that failed under load](tests-that-failed-under-load.md)
 - [The promise checks](the-promise-checks.md)
 - [The simulator's hardships](the-simulators-hardships.md)
@@ -150,7 +158,6 @@ These pages cover many bugs at once:
 - [A20. Merging the owners of files could halt the cluster](A20-merged-owners.md)
 - [A21. The log of a member without a vote could not be salvaged](A21-a-log-without-a-vote.md)
 - [A22. A job that one side of a recovery cancelled can lose the other side's rounds (open)](A22-cancelled-on-one-side.md)
-- [Attacking the quorum's fixes](attacking-the-quorum.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -173,6 +180,9 @@ These pages cover many bugs at once:
 - [R22. Two drains at once](R22-two-drains-at-once.md)
 - [R23. A link's queue kept the room of its largest burst](R23-a-links-queue.md)
 - [R24. A node with the remains of a failed job never left](R24-the-remains-of-a-failed-job.md)
+- [R25. A recovery lost what was in files that it could not read](R25-files-that-a-recovery-could-not-read.md)
+- [R26, R27. An append to a file that had vanished, and a handover that outlasted its departure](R26-R27-appends-and-handovers.md)
+- [R28. One file whose size cannot be read keeps a node from starting (open)](R28-a-file-without-a-size.md)
 
 ### Promises under faults
 
@@ -183,6 +193,11 @@ These pages cover many bugs at once:
 - [H6. A stream was silent for longer than a second](H6-a-silent-stream.md)
 - [H8. A job waited a minute for lost copies](H8-a-minute-for-lost-copies.md)
 - [H9. A poison tile that killed the leader was not quarantined](H9-poison-on-the-leader.md)
+- [H10. One machine that killed its processes failed a good job](H10-one-sick-machine.md)
+- [H11. A client stayed with a node that could only say `waiting`](H11-a-stream-that-only-waits.md)
+- [H12. A node of the wheel took its children from whatever was installed](H12-an-upgrade-under-a-node.md)
+- [H14. One root that hung kept jobs from reading under the others](H14-a-root-that-hangs.md)
+- [H20. Two waits for one token](H20-two-waits-for-one-token.md)
 
 ### What earlier pages had admitted
 
@@ -205,6 +220,9 @@ These pages cover many bugs at once:
 - [K13. A node's children were not counted in its memory](K13-children-and-memory.md)
 - [K14. `--state` emptied a file named `lock`, and `cluster down` stopped nothing in a moved folder](K14-a-lock-and-a-moved-folder.md)
 - [K15. The marks of forgotten jobs are kept for ever](K15-marks-of-forgotten-jobs.md)
+- [K16, K17. Two fixes went past limits that were promised](K16-K17-two-limits-as-promised.md)
+- [K18. etcd's own log is outside the budget](K18-etcds-own-log.md)
+- [K19. A node that is too small for the records that are there already](K19-a-node-too-small-for-the-records.md)
 
 ### Access
 
@@ -226,6 +244,12 @@ These pages cover many bugs at once:
 - [S19, S20. The path that was checked was not the one that was used](S19-S20-the-path-that-was-checked.md)
 - [S21. A user read the first operator's token](S21-the-operators-token-as-an-input.md)
 - [S22, S23. One user's text in another's terminal or map](S22-S23-one-users-text-in-anothers-terminal-or-map.md)
+- [S24. A job removed somebody else's sidecar](S24-a-sidecar-without-its-map.md)
+- [S25. A job replaced any file whose name is not UTF-8](S25-a-name-that-is-not-utf-8.md)
+- [S26. A leader that dies between a commit and its record (open)](S26-a-commit-without-its-record.md)
+- [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
+- [S28. A hard link under a root (open)](S28-hard-links.md)
+- [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps
 
@@ -243,8 +267,11 @@ These pages cover many bugs at once:
 - [F20. Folders that were not synced](F20-folders-that-were-not-synced.md)
 - [F23, F24. Places, nodata and scales that were misread](F23-F24-places-nodata-and-scales.md)
 - [F25. A slow detached job replaced the map of a later one](F25-a-slow-detached-job.md)
-- [F26. A detached job replaces the map of a later command](F26-a-detached-job-and-a-later-command.md)
+- [F26. A detached job replaced the map of a later command](F26-a-detached-job-and-a-later-command.md)
 - [F27. Two late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
+- [F28. A late writer with the latest answer let an older one back in](F28-the-same-answer-let-an-older-one-back-in.md)
+- [F29. A fetch replaced a chunk of its own graph](F29-a-fetch-onto-a-chunk.md)
+- [F30. A detached job stops a later command](F30-a-detached-job-and-a-running-command.md)
 
 ### Bounds, labels and marginals
 
@@ -260,8 +287,11 @@ These pages cover many bugs at once:
 - [M12. A grid that is proven in one tile can stall in several (open)](M12-a-proof-that-tiles-cost.md)
 - [M13. Padding that is ignored was refused](M13-padding.md)
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
-- [M15. The gap of a raster is that of its rounded scores (open)](M15-the-gap-of-a-raster.md)
+- [M15. The bound of a raster (fixed), and its gap (open)](M15-the-gap-of-a-raster.md)
 - [M16, M17. Large robust regions, and large graphs with hard constraints (open)](M16-M17-large-regions-and-large-hard-graphs.md)
+- [M18. A raster was refused at a low temperature](M18-a-raster-at-a-low-temperature.md)
+- [M19, M20. Large scores in a graph](M19-M20-large-scores-in-a-graph.md)
+- [M21, M22. What 16 bits cannot hold (open)](M21-M22-what-16-bits-cannot-hold.md)
 
 ### Learning and Python
 
@@ -279,3 +309,7 @@ These pages cover many bugs at once:
 - [N17. A forked worker hung on any URL](N17-a-forked-worker.md)
 - [N18, N24. The nightly run could not get past last night's weights](N18-N24-a-night-after-a-change.md)
 - [N21. `rasterize` took the last of two classes of one name](N21-two-classes-of-one-name.md)
+- [N26. An xarray was scaled twice, or not at all](N26-scaled-twice-or-not-at-all.md)
+- [N27. A warm start ignored a small correction to large scenes](N27-a-small-correction.md)
+- [N28. `predict` checked the network on a window without data](N28-a-blank-probe.md)
+- [N29. `converged` while a job only recovered from a bad step](N29-converged-after-a-bad-step.md)

@@ -191,3 +191,19 @@ def test_a_client_leaves_a_node_that_can_only_say_that_it_waits(up, tmp_path, mo
     has_gone_on = users.within(PAUSE_SECONDS, lambda: client.seen("round")[-1]["round"] > saved)
     cluster.kill(victim)
     assert has_gone_on, client.events[-2:]
+
+
+def test_a_request_waits_for_the_leader_once_however_many_are_before_it(up):
+    """H20. A node that has restarted alone knows no token. It may wait 0.75 s, and half a second is allowed for a busy machine."""
+    cluster = up(3)
+    headers = {"Authorization": f"Bearer {users.add(cluster, 'ada')}"}
+    cluster.kill(*cluster.pids)
+    cluster.start("n1")
+
+    def wait_of(delay):
+        time.sleep(delay)
+        began = time.monotonic()
+        assert cluster.call(cluster.addresses()[0], "GET", f"jobs/{'0' * 16}/events", headers=headers)[0].status == 503
+        return time.monotonic() - began
+
+    assert max(rig.side_by_side(wait_of, [0, 0.05])) <= 1.25

@@ -1,0 +1,11 @@
+# H20. Two waits for one token
+
+**How it showed.** In [the check of the promises](the-promise-checks.md), two streams on a node that had just restarted got their first line after 1.5 and 1.6 s. A second is promised.
+
+**The cause.** A request with a token that the node did not know first waited for an earlier request's question to the leader, and then asked again, for 0.75 s each. [The timer of H6](H6-a-silent-stream.md) cannot send a line before the token is checked.
+
+**The fix.** The second question gets only what is left of the 0.75 s. It stays open after that, so a slow answer serves the client's next try.
+
+**The test.** `test_a_request_waits_for_the_leader_once_however_many_are_before_it` in `tests/cluster/test_waiting.py`.
+
+**The cost.** A new token can get one more 503 while the leader is slow.

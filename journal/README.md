@@ -198,6 +198,8 @@ These pages cover many bugs at once:
 - [H12. A node of the wheel took its children from whatever was installed](H12-an-upgrade-under-a-node.md)
 - [H14. One root that hung kept jobs from reading under the others](H14-a-root-that-hangs.md)
 - [H20. Two waits for one token](H20-two-waits-for-one-token.md)
+- [H21. The check had several users publish to one OUT](H21-one-out-for-several-users.md)
+- [H22. The check took a cut-off node's word that a job stood still](H22-the-word-of-a-cut-off-node.md)
 
 ### What earlier pages had admitted
 

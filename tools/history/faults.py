@@ -260,6 +260,8 @@ def timetable(seed, kinds, machines, seconds):
                 return faults
             if kind in (kill_etcd, lost_quorum, flipped_bits_in_etcd):
                 first = ("voters",)
+            elif kind is quorum_gone_for_good:
+                first = draw.choice([("voters", "leader"), ("voters",)])
             else:
                 first = draw.choice([("leader", "voters")] * 4 + [("leader",), ("voters",), ()])
             faults.append(Fault(kind.__name__, at, steps, first, draw.sample(range(machines), machines)))

@@ -50,13 +50,30 @@ class Clients(Recorder):
         self.long_works = [Work("label", "arrays", seed + variant, 48, 48, 16, 150) for variant in range(4)]
         self.models |= {work: work.model(cluster.models, cluster.program) for work in self.long_works}
         self.revoked, self.own_order = collections.deque(maxlen=3), threading.local()
+        self.ended = set()
         self.loops += [self.upload_a_long_job, self.publish_an_upload, self.give_a_lifetime, self.dismiss, self.tidy]
         self.loops += [lambda node=node: self.knock(node) for node in self.nodes]
+        self.loops += [lambda node=node: self.ask_after_slow_jobs(node) for node in self.nodes]
         self.pool = ThreadPoolExecutor(len(self.loops))
 
     def order(self, ways):
         order = super().order(ways)
         return Order(self.draw.choice(self.long_works), "uploaded", *order[2:]) if vars(self.own_order) else order
+
+    def note_finished(self, job):
+        super().note_finished(job)
+        self.ended.add(job)
+
+    def ask_after_slow_jobs(self, node):
+        """A job's follower may be at a node that is cut off and sees no progress. So every node is asked for a second opinion."""
+        earlier = set(self.jobs)
+        self.stopping.wait(5)
+        for job in earlier - self.ended - self.forgotten:
+            entry = self.wire.call("status", self.anybody(), node, "GET", f"jobs/{job}", job=job, is_second_opinion=True)
+            if entry["status"] is None or self.stopping.is_set():
+                return
+            if entry["status"] == 200 and entry["reply"]["state"] in ENDS:
+                self.ended.add(job)
 
     def upload_a_long_job(self):
         self.own_order.is_long = True
@@ -65,7 +82,8 @@ class Clients(Recorder):
     def publish_an_upload(self):
         """The program leaves at once, and the cluster needs the upload once more, for the confidence."""
         self.own_order.is_long = True
-        order, out, began = self.order(("uploaded",)), self.outputs / "uploaded", self.wire.now()
+        order, began = self.order(("uploaded",)), self.wire.now()
+        out = self.outputs / f"uploaded-{order.user}"
         words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--priority", order.priority, "--upload", "--detach"]
         out.mkdir(exist_ok=True)
         events = []

@@ -100,12 +100,12 @@ def a_line_every_second(record, _):
                     yield f"a stream was silent for {silence:.1f} s {'before its first line' if start == watch['began'] else 'between two lines'}", entry
 
 
-def standstills(record):
-    """Each job's stretches of over 30 s in which it showed nothing new, and no machine was harmed or mended."""
+def standstills(record, sights):
+    """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
     is_change = lambda entry: entry["deed"] != "keep_copy" and (entry["deed"] != "start" or any(entry["outcomes"]))
     changes, news = sorted(entry["ended"] for entry in record.of("deed") if is_change(entry)), collections.defaultdict(dict)
-    over, seen = earliest((s.job, s.entry["ended"]) for s in record.sights if s.state in ENDS), collections.defaultdict(list)
-    for sight in record.sights:
+    over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
+    for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
         progress = (sight.status or sight.entry.get("event") or {}).get("progress") or 0
         news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
@@ -124,7 +124,8 @@ def no_job_stands_still_in_silence(record, _):
         statuses[sight.job] += [sight] * bool(sight.status)
     for watch, entries in record.streams():
         streams[watch["job"]].append((watch, entries))
-    for job, start, end in standstills(record):
+    # A client that sees no progress is owed a reason, even if another node knows that the job goes on.
+    for job, start, end in standstills(record, [sight for sight in record.sights if not sight.entry.get("is_second_opinion")]):
         is_due = lambda entry: start + PAUSE_SECONDS < entry["ended"] < end - 2
         silent = [sight.entry for sight in statuses[job] if is_due(sight.entry) and sight.state not in ENDS and not sight.status["reason"]]
         for watch, entries in streams[job]:
@@ -139,7 +140,7 @@ def no_job_stands_still_in_silence(record, _):
 
 def a_minority_costs_only_time(record, _):
     """While one machine of four, or two of five or more, are out of order, the others go on: no job stands still for 30 s."""
-    stretches = list(standstills(record))
+    stretches = list(standstills(record, record.sights))
     for fault in record.of("fault"):
         held = [job for job, start, end in stretches if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS]
         if fault["is_minor"] and held:

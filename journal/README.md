@@ -183,6 +183,8 @@ These pages cover many bugs at once:
 - [R25. A recovery lost what was in files that it could not read](R25-files-that-a-recovery-could-not-read.md)
 - [R26, R27. An append to a file that had vanished, and a handover that outlasted its departure](R26-R27-appends-and-handovers.md)
 - [R28. One file whose size cannot be read keeps a node from starting (open)](R28-a-file-without-a-size.md)
+- [R29. The simulator took the bytes of a removed result for a copy](R29-the-bytes-of-a-surplus-result.md)
+- [R30, R31. A link that crawls, with a message of a forgotten job](R30-R31-a-link-that-crawls.md)
 
 ### Promises under faults
 

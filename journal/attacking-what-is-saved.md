@@ -13,10 +13,10 @@ Somebody who did not write the fixes read [every place that deletes](what-may-be
 - A refused request can take effect only if its repeat is delayed past 4,096 other refusals in one term.
 
 **The simulator.** Of 1,500 seeds from 7310000000, one failed. In 7310000077 eight disks of ten are wiped, and a client is told that outputs are lost. The check finds them all on one disk, but two of those results had been removed as surplus a minute before, and only their bytes were left in a segment.
-So the check is wrong there: it cannot tell a removed value from a held one. It has not been replaced yet.
+So the check is wrong there: it cannot tell a removed value from a held one. [R29](R29-the-bytes-of-a-surplus-result.md) replaces it.
 
-Of 1,500 seeds from 7320000000, with these fixes, 7320000491 and 7320001212 fail, as they do without them. Both have `LongLinks` and decisions of 300 kB, and a node holds about 350 kB, of the 256 KiB allowed, six seconds after the last job was forgotten.
-That looks like one decision still in a link, but the cause has not been shown.
+Of 1,500 seeds from 7320000000, with these fixes, 7320000491 and 7320001212 fail, as they do without them. Both have `LongLinks` and states of 300 kB, and a node holds about 350 kB, of the 256 KiB allowed, six seconds after the last job was forgotten.
+That is one message still in a link: see [R30 and R31](R30-R31-a-link-that-crawls.md).
 
 **Changed tests.**
 

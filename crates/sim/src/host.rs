@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::{Config, DiskOp, Input, Node};
+use seamline_protocol::{Config, DiskOp, Input, JobId, Node, audit};
 
 use crate::agenda::{Micros, SECOND};
 use crate::disk::Disk;
@@ -106,6 +106,8 @@ pub struct Process {
     pub member: Option<Running>,
     /// Clients' requests that it has not answered.
     pub tickets: BTreeSet<u64>,
+    /// The jobs and shards whose results it was rightly ordered to remove, and has not written since.
+    pub surplus: BTreeSet<(JobId, u32)>,
 }
 
 impl Host {
@@ -149,6 +151,18 @@ impl Host {
         self.process.as_ref().is_some_and(is_in)
     }
 
+    /// The shards of a job whose results are on its disk.
+    pub fn results(&self, job: JobId) -> impl Iterator<Item = u32> {
+        let holdings = audit(self.disk.durable()).into_iter();
+        holdings.filter(move |held| held.job == job && held.has_result).map(|held| held.shard)
+    }
+
+    /// Whether its node has removed a result, as it was rightly ordered to. The bytes may stay in a segment for long.
+    /// The node's word alone excuses nothing. It only tells whether the order was carried out, or had become void.
+    pub fn has_removed(&self, job: JobId, shard: u32) -> bool {
+        self.process.as_ref().is_some_and(|it| it.surplus.contains(&(job, shard)) && !it.node.holds_result(job, shard))
+    }
+
     /// Whether its node believes that it leads. Faults aim by this; no check rests on it.
     pub fn leads(&self) -> bool {
         self.process.as_ref().is_some_and(|process| {
@@ -178,6 +192,7 @@ impl Process {
             tasks: 0,
             member: None,
             tickets: BTreeSet::new(),
+            surplus: BTreeSet::new(),
         }
     }
 }

@@ -141,6 +141,21 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// R29. Eight disks of ten are wiped, and all that is left of two results are the bytes of copies that were surplus.
+#[test]
+fn a_result_that_was_rightly_removed_may_be_called_lost() {
+    let passed = run(7_310_000_077, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(passed.reached.contains("a client is told that outputs are lost"));
+}
+
+/// R30. A large message is crawling over a long link when its job is forgotten.
+#[test]
+fn no_link_keeps_a_message_of_a_forgotten_job() {
+    for seed in [7_320_000_491, 7_320_001_212] {
+        run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
+
 #[test]
 fn a_seed_takes_the_same_course_each_time() {
     for seed in 0..20 {

@@ -459,7 +459,7 @@ impl Message {
     pub fn job(&self) -> Option<JobId> {
         let of = match self {
             Message::Borders(seam, _) | Message::WantBorders(seam) => seam.of,
-            Message::Entry(of, _) => *of,
+            Message::Entry(of, _) | Message::Result(of, _) => *of,
             Message::WantLog(request) | Message::Log(LogAnswer { request, .. }) => request.of,
             Message::Loan(Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }) => *of,
             Message::Sums(Sums { run, .. }) | Message::WantSums(SumsRequest { run, .. }) => return Some(run.job),

@@ -1,7 +1,9 @@
 //! What becomes of each thing that a node asks for: packets, tasks, and operations on its disk.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet};
+use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet, audit};
 
 use super::{Cluster, Deed, Event, Local, Notice};
 use crate::agenda::{MILLI, Micros};
@@ -98,10 +100,35 @@ impl<A> Cluster<A> {
         match Packet::decode(garbled.clone().unwrap_or(packet)) {
             Ok(packet) => {
                 self.trace(format_args!("n{to} <- n{from} {packet:?}"));
+                self.note_surplus(to, &packet);
                 self.give(to, Input::Packet(packet));
             }
             Err(_) if garbled.is_some() => self.chronicle.reach("a garbled packet is refused"),
             Err(error) => self.breach(from, format_args!("a packet that its peer cannot read: {error}")),
+        }
+    }
+
+    /// Takes note of the results that a packet has a node remove, if the other disks really have enough copies.
+    fn note_surplus(&mut self, host: usize, packet: &Packet) {
+        let surplus = packet.surplus();
+        for job in surplus.iter().map(|&(job, _)| job).collect::<BTreeSet<_>>() {
+            let others = self.hosts.iter().enumerate().filter(|&(other, it)| other != host && it.disk.can_be_read());
+            let copies: BTreeSet<(u32, &str)> =
+                others.flat_map(|(_, other)| other.results(job).map(|shard| (shard, other.machine()))).collect();
+            let replicas = self.hosts[host].config.replicas();
+            let is_spare = |shard| copies.iter().filter(|copy| copy.0 == shard).count() >= replicas;
+            let spare: Vec<_> = surplus.iter().filter(|&&(of, shard)| of == job && is_spare(shard)).collect();
+            self.process(host).surplus.extend(spare);
+        }
+    }
+
+    /// A result that is written again is no longer surplus.
+    fn note_append(&mut self, host: usize, file: &str, pieces: &[Bytes]) {
+        let surplus = &mut self.process(host).surplus;
+        if !surplus.is_empty() {
+            for held in audit([(file, &pieces.concat()[..])]).into_iter().filter(|held| held.has_result) {
+                surplus.remove(&(held.job, held.shard));
+            }
         }
     }
 
@@ -128,6 +155,9 @@ impl<A> Cluster<A> {
     pub(super) fn use_disk(&mut self, host: usize, number: u64, op: DiskOp) {
         if self.hosts[host].disk.ailment == Some(Ailment::Hung) || !self.process(host).hung_ops.is_empty() {
             return self.process(host).hung_ops.push((number, op));
+        }
+        if let DiskOp::Append(file, pieces) = &op {
+            self.note_append(host, file, pieces);
         }
         let deed = match &op {
             DiskOp::Append(file, _) => Some((Deed::Appended, file)),

@@ -94,6 +94,33 @@ fn a_result_whose_copies_are_back_can_be_fetched_although_its_job_was_rewound() 
     world.conclude()
 }
 
+/// R29. A keeper is away for long, so a fourth copy is made, and one is surplus when it returns. Only that one may be
+/// overlooked by whoever says that the outputs are lost.
+#[test]
+fn only_a_surplus_copy_is_no_proof_against_a_loss() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 4, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+    world.run_until(|world| !world.has_clients())?;
+    world.run_for(40)?;
+    let id = world.scenario.jobs[0].id();
+    let has_result = |world: &World, host: usize| world.cluster.hosts[host].results(id).any(|shard| shard == 0);
+    let keeper = (0..4).find(|&host| has_result(&world, host)).unwrap();
+    world.kill(keeper, FOR_GOOD)?;
+    world.run_until(|world| (0..4).all(|host| has_result(world, host)))?;
+    let disks: Vec<_> = world.cluster.hosts.iter().map(|host| host.disk.clone()).collect();
+    world.cluster.start(keeper);
+    world.run_for(30)?;
+    assert_eq!(world.cluster.hosts.iter().filter(|host| host.has_removed(id, 0)).count(), 1);
+
+    let fetch = Client { job: 0, request: Request::Fetch(id), role: Role::Visitor };
+    for (last, disk) in disks.into_iter().enumerate() {
+        world.cluster.hosts.iter_mut().for_each(|host| host.disk = Default::default());
+        world.cluster.hosts[last].disk = disk;
+        let is_believed = world.check_lost(&fetch, world.cluster.now()).is_ok();
+        assert_eq!(is_believed, world.cluster.hosts[last].has_removed(id, 0));
+    }
+    Ok(())
+}
+
 /// R24. All disks go back to an early round, and the input has changed, so no copy of any shard is ever complete again.
 #[test]
 fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> {

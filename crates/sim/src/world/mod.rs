@@ -7,9 +7,7 @@ mod scars;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{
-    BlobId, JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, audit, shards_with_reports,
-};
+use seamline_protocol::{BlobId, JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, shards_with_reports};
 
 use self::drift::Drift;
 use self::faults::Plots;
@@ -354,12 +352,14 @@ impl World {
     }
 
     /// A client has been told that outputs or reports are lost. Etcd must lack the report that it wanted. And unless a
-    /// fault may have hidden some node from the leader, no node that is up may have what was asked for.
-    fn check_lost(&mut self, client: &Client, asked: Micros) -> Result<(), Violation> {
+    /// fault may have hidden some node from the leader, no node that is up may have what was asked for. A result
+    /// that was rightly removed does not count, though its bytes may be left.
+    pub(crate) fn check_lost(&mut self, client: &Client, asked: Micros) -> Result<(), Violation> {
         let (job, known) = (self.scenario.jobs[client.job].id(), &self.known[client.job]);
         let hosts = self.cluster.hosts.iter().filter(|host| host.is_admitted() && asked >= self.last_storm);
-        let held: Vec<_> = hosts.flat_map(|host| audit(host.disk.durable())).filter(|held| held.job == job).collect();
-        let has_result = |shard| held.iter().any(|held| held.shard == shard && held.has_result);
+        let held: BTreeSet<u32> =
+            hosts.flat_map(|host| host.results(job).filter(|&shard| !host.has_removed(job, shard))).collect();
+        let has_result = |shard| held.contains(&shard);
         let shards = known.shards.unwrap_or(0);
         if let Request::Watch(_, cursor) = client.request {
             let in_etcd = self.reports_in_etcd(client.job);

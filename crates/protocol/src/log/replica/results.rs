@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::api::{Address, JobId};
 use crate::job::entry::Entry;
 use crate::job::ledger::Ledger;
-use crate::job::plan::{RunId, ShardId, queue_bytes};
+use crate::job::plan::{RunId, Shard, ShardId, queue_bytes};
 use crate::job::result::{ShardResult, ShardSet, rescued_reports};
 use crate::runtime::context::Context;
 use crate::runtime::storage::{Key, Storage};
@@ -40,6 +40,10 @@ impl Results {
 
     pub fn holds(&self, of: ShardId) -> bool {
         self.held.get(&of.run).is_some_and(|shards| shards.contains(of.shard))
+    }
+
+    pub fn holds_in_any_run(&self, job: JobId, shard: Shard) -> bool {
+        self.held.range(RunId::all_of(job)).any(|(_, shards)| shards.contains(shard))
     }
 
     pub fn of_run(&self, run: RunId) -> ShardSet {

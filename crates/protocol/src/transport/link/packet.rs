@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::api::Address;
+use crate::api::{Address, JobId};
 use crate::codec::{WIRE_VERSION, append, decode, encoded_len};
 use crate::transport::message::{Lane, Message};
 
@@ -78,6 +78,19 @@ impl Packet {
             },
             _ => Err("the packet fails its checksum".into()),
         }
+    }
+
+    /// The jobs and shards whose results it orders its receiver to remove. For checking from outside what a disk holds.
+    pub fn surplus(&self) -> Vec<(JobId, u32)> {
+        let mut surplus = Vec::new();
+        for message in self.messages.iter().filter(|_| self.onward().is_none()) {
+            if let Message::News(news) = message {
+                for (run, shards) in &news.surplus {
+                    surplus.extend(shards.iter().map(|shard| (run.job, shard)));
+                }
+            }
+        }
+        surplus
     }
 
     /// The node for which a relay has been given it.

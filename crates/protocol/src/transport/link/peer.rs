@@ -97,6 +97,25 @@ impl Link {
         begun.chain(self.large.iter().map(|(message, _)| message)).any(|message| message.job() == Some(job))
     }
 
+    /// Takes some large messages out of the queue, and gives their bytes. Of one that has been begun only the last byte
+    /// is still sent. To the peer that is a loss of fragments, so it soon drops those that it has.
+    pub fn withdraw(&mut self, is_meant: impl Fn(&Message) -> bool) -> usize {
+        if let Some(rest) = self.rest.as_mut().filter(|rest| is_meant(&rest.message)) {
+            rest.sent = rest.length - 1;
+        }
+        let mut withdrawn = 0;
+        self.large.retain(|(message, bytes)| {
+            let stays = !is_meant(message);
+            if !stays {
+                self.subjects.remove(&message.subject());
+                withdrawn += bytes;
+            }
+            stays
+        });
+        self.large_bytes -= withdrawn;
+        withdrawn
+    }
+
     pub fn pack_small(&mut self, packet: &mut Packet) {
         let mut packed = 0;
         while packed < FRAGMENT_BYTES

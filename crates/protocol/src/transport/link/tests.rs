@@ -2,6 +2,8 @@ use bytes::Bytes;
 
 use super::*;
 use crate::api::{BlobId, Mode, Profile};
+use crate::job::entry::{Entry, Head, Kind, Mark};
+use crate::job::plan::RunId;
 
 const NOW: Duration = Duration::ZERO;
 
@@ -189,4 +191,63 @@ fn a_queue_gives_back_the_room_of_a_burst() {
     }
     a.tick(NOW, |_| None);
     assert_eq!(a.links.values().map(|link| link.small.capacity()).max(), Some(16));
+}
+
+/// An entry of a job, which is as long as asked for and a few bytes.
+fn entry(job: JobId, round: u32, length: usize) -> Message {
+    let head = Head { since: round, round, kind: Kind::Plain, parent: 0, mark: Mark::default() };
+    Message::Entry(RunId { job, attempt: 0 }.shard(0), Entry::new(head, &vec![0u8; length]))
+}
+
+/// R30.
+#[test]
+fn the_messages_of_a_forgotten_job_are_dropped_at_both_ends_and_no_others() {
+    let (mut a, mut b, forgotten) = (links("a", 1), links("b", 2), JobId(1));
+    for (job, round) in [(forgotten, 0), (forgotten, 1), (JobId(2), 0)] {
+        assert!(a.send(NOW, &"b".into(), entry(job, round, 300_000)) > 0);
+    }
+    let mut arrived = Vec::new();
+    while let flight @ [_, ..] = &packets(&mut a)[..] {
+        arrived.extend(flight.iter().flat_map(|packet| b.receive(NOW, Packet::decode(packet.clone()).unwrap())));
+        a.give_up_for(NOW, forgotten);
+        b.tick(NOW, |_| None);
+        deliver(&mut a, packets(&mut b));
+    }
+    assert_eq!(arrived.iter().map(Message::job).collect::<Vec<_>>(), [Some(JobId(2))]);
+    b.tick(Duration::from_secs(1), |_| None);
+    assert_eq!(a.queued_bytes, 0);
+    assert!(a.links.values().chain(b.links.values()).all(Link::is_idle));
+}
+
+/// How many round trips of 300 ms it takes to send 2 MiB over a link of any width, whose first was as long as `earlier`.
+fn round_trips_after(earlier: Duration) -> usize {
+    let (mut a, mut b, mut now) = (links("a", 1), links("b", 2), NOW);
+    let pass = |from: &mut Links, to: &mut Links, now: &mut Duration, latency: Duration| {
+        let mut outputs = VecDeque::<Outgoing>::new();
+        from.tick(*now, |_| None);
+        from.flush(*now, Duration::ZERO, &mut outputs);
+        *now += latency;
+        outputs.into_iter().flat_map(|output| to.receive(*now, Packet::decode(output.packet).unwrap())).count()
+    };
+    let mut send = |seed: u8, length: usize, round_trip: Duration| {
+        a.send(now, &"b".into(), blob(seed, length).1);
+        let completes = |_: &usize| {
+            let arrived = pass(&mut a, &mut b, &mut now, round_trip / 2);
+            pass(&mut b, &mut a, &mut now, round_trip / 2);
+            arrived > 0
+        };
+        (1..10_000).find(completes).expect("it arrives")
+    };
+    let round_trip = Duration::from_millis(300);
+    send(0, 10_000, earlier);
+    send(1, 10_000, round_trip);
+    send(2, 2 << 20, round_trip)
+}
+
+// known_bug("R31")
+#[test]
+#[should_panic(expected = "the link crawls")]
+fn a_link_that_has_become_long_is_about_as_quick_as_one_that_always_was() {
+    let [always, lately] = [300, 1].map(|earlier| round_trips_after(Duration::from_millis(earlier)));
+    assert!(lately <= 2 * always, "the link crawls: {lately} round trips, against {always}");
 }

@@ -1,0 +1,65 @@
+# What the fixes cost
+
+Version 0.3.0 only fixes bugs, and a fix was kept even if it had a price. **Labeling the mosaic takes a fifth to a quarter longer, and a folder of floats nearly three times as long.**
+More faults need the operator, the README's learned map is a little worse, and a cluster of 0.2.0 cannot be upgraded in place. Each bug's page has its smaller costs.
+
+## Speed
+0.2.0 (80336a2) and d6e38c8 took turns on a quiet server with 32 cores (AMD EPYC). These are the seconds of the whole command: the median of three runs, and their range. Later fixes and jobs at full size were not measured.
+
+| Job | 0.2.0 | d6e38c8 | New over old |
+|---|---|---|---|
+| 1. Labeling a folder of floats, on one thread | 0.96 (0.90 to 1.00) | 2.73 (2.55 to 2.91) | **2.8** |
+| 2. Labeling the mosaic, on one thread | 5.57 (5.36 to 5.87) | 6.72 (6.66 to 6.90) | **1.21** |
+| 3. Labeling a larger mosaic, on four local nodes | 6.13 (5.87 to 6.67) | 7.63 (7.52 to 7.64) | **1.24** |
+| 4. Ten rounds of marginals, on those nodes | 8.69 (8.34 to 9.63) | 10.24 (9.51 to 10.47) | 1.18; the ranges just overlap |
+| 5. 500 small rounds, on those nodes | 5.25 (4.82 to 5.37) | 5.18 (5.03 to 5.65) | 0.99 |
+| 6. Twenty rounds of learning, on four threads | 14.10 (12.37 to 15.25) | 12.33 (12.09 to 13.32) | 0.87; the ranges overlap, so we claim no gain |
+
+The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md) (job 1). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
+which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.
+Not measured here: [a warm start](N3-N5-a-warm-start-only-starts.md) often saves no time once the scenes have changed, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
+and [under 512 MiB](K12-what-one-process-needs.md) the solver may be up to a quarter slower.
+
+To repeat it, run `make all` at each commit, put its `target/release` on the path, and run this in an empty folder. It needs NumPy. We ran the jobs in the order 2, 6, 1, 3, 5, 4.
+
+```sh
+mkdir hard float && python3 - <<'END'
+import numpy as np
+r, n = np.random.default_rng(1), 2048
+def save(folder, dtype, **arrays):
+    for name, values in arrays.items(): np.save(f"{folder}/{name}.npy", values.astype(dtype))
+save("hard", "i2", scores=r.integers(0, 100, (128, 128, 4)), right=r.integers(0, 4, (128, 127)),
+     down=r.integers(0, 4, (127, 128)), penalty=r.integers(0, 60, (4, 4)) + 60 * np.eye(4))
+truth = r.integers(0, 16, (n // 32, n // 32)).repeat(32, 0).repeat(32, 1)
+save("float", "f4", scores=r.normal(size=(n, n, 16)) + 2 * np.eye(16)[truth], right=np.ones((n, n - 1)), down=np.ones((n - 1, n)))
+END
+time seamline label float --threads 1 -o 1.npy --json
+time seamline label mosaic:4096x4096,seed=1 --threads 1 -o 2.npy --json
+seamline cluster up c --nodes 4 --threads 1 --memory 2GiB && sleep 3
+time seamline label mosaic:8192x8192,seed=1 --cluster c -o 3.npy --json
+time seamline marginals mosaic:384x384,seed=1 --tile 96 --temperature 20 --tolerance 0 --max-rounds 10 --cluster c -o 4.npy --json
+time seamline label hard --tile 32 --tolerance 0 --patience 500 --max-rounds 500 --cluster c -o 5.npy --json
+seamline cluster down c
+time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-rounds 20 --threads 4 -o 6.json --json
+```
+
+## Availability
+- **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job.
+- A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
+- Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).
+  For the worst data, a graph of 100,000 regions [reserves 884 MiB in place of 332](M3-forgotten-messages.md). One process [needs about 55 MiB](K12-what-one-process-needs.md).
+- A detached job [replaces only a file that the cluster published for the same user](S15-any-job-replaced-any-file.md), unless it is an operator's. It [loses its output](F26-a-detached-job-and-a-later-command.md) to any command that writes there after its submission.
+- Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
+- Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
+
+## Accuracy
+- **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,
+  so `benches/learning_maps.py network` now misses two of its bars. In return, longer training no longer spoils the weights.
+- A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph with fractions and an entry beyond 2^24 [cannot reach a gap of 0](M19-M20-large-scores-in-a-graph.md).
+
+## Formats and protocols
+- **The wire format went from 4 to 5, and the disk format from 3 to 4.** Nodes of 0.2.0 cannot join, and their data folders are refused and left untouched. Fetch what matters, and create a new cluster.
+  Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), and [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md).
+- **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
+- Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
+- The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).

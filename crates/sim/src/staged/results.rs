@@ -107,7 +107,7 @@ fn only_a_surplus_copy_is_no_proof_against_a_loss() -> Result<(), Violation> {
     world.kill(keeper, FOR_GOOD)?;
     world.run_until(|world| (0..4).all(|host| has_result(world, host)))?;
     let disks: Vec<_> = world.cluster.hosts.iter().map(|host| host.disk.clone()).collect();
-    world.cluster.start(keeper);
+    world.calm();
     world.run_for(30)?;
     assert_eq!(world.cluster.hosts.iter().filter(|host| host.has_removed(id, 0)).count(), 1);
 

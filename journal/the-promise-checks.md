@@ -19,6 +19,30 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | e40afa5 | 958268 | 5 | 12 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 811 | 12 | 1,445 | 32,987 | H22: one job seemed to stand still. One silent stream (load). H21: 3,001 exits |
 | e40afa5 | 958269 | 7 | 16 kinds out of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 820 | 18 | 1,634 | 39,164 | Two pauses until `cluster recover`, the cost of A3 and A4. Six silent streams (load). H21: 2,636 exits |
 | e40afa5 | 958270 | 5 | The three kinds of power cut | 782 | 41 | 1,223 | 24,190 | H20: two streams. One more silent stream (load). H21: 2,304 exits |
+| 258e3d7 | 694611 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 713 | 29 | 1,609 | 47,162 | One silent stream |
+| 258e3d7 | 694612 | 5 | 14 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 744 | 14 | 2,508 | 52,118 | H23: three jobs |
+| 258e3d7 | 694613 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 742 | 20 | 2,420 | 55,529 | One pause until `cluster recover`, the cost of A3 and A4. Four silent streams |
+| 258e3d7 | 694614 | 5 | The three kinds of power cut | 710 | 54 | 1,545 | 33,694 | Two silent streams |
+| 258e3d7 | 977117 | 5 | `half_frozen`, `packet_loss`, `thin_link` | 299 | 8 | 1,089 | 21,246 | None |
+| 258e3d7 | 636656 | 7 | `quorum_gone_for_good`, `needless_recovery`, `poison`, `hung_output`, `clock_jump` | 345 | 8 | 1,053 | 27,127 | H23: one job |
+
+## The breaches at 258e3d7
+
+These are 59 minutes of record, with 133 faults of every kind, beside the full test suite and at a load of 50 to 95 on 32 cores.
+No data was lost, no answer was wrong, nothing went back, and no power cut made anything be recomputed. Every job ended.
+
+- **One pause** followed `old_and_empty`, and lasted until `cluster recover`, which took 16 s and lost nothing. The nodes named the machine and the command.
+  That still breaks promises 10 and 50 as they were frozen, and is [the cost of A3 and A4](A3-A4-every-voters-log.md).
+- **Seven streams** of 39,071 were silent for 1.5 to 2.0 s. Five fell into the same 25 s in two clusters, and two into the final audit of a third. Each time, requests to the other nodes were slow too.
+  In five the recorder read the first line 0.4 to 0.9 s after the headers, though a node sends them together, so that much was probably the recorder's own delay. None ended with the `waiting` of a node that knows that it is late.
+  That points to the load, but does not prove it: **promise 30 still needs a run on a quiet machine.** H20 did not show again, since no headers came late from one node alone.
+- **H23: four jobs gave no reason just after they had resumed.** `no_job_stands_still_in_silence` counts its 30 s from the last deed or the last progress, and not from a `resumed`. Until then all four had given their reason.
+  - Under `disk_outage`, one full disk took a write again, probably because jobs had been forgotten. The leader resumed the jobs, and paused them 55 ms later with the reason. Three were reported.
+  - Under `quorum_gone_for_good`, a job went on publishing 4 s before `cluster recover` returned, and was done 5 s later. The check dates a deed by its end.
+
+  Promise 16 allows 30 s to tell of a pause, so neither is taken for a fault of the engine. The check stays as it is: if `resumed` restarted its clock, it would pass a job that resumes for ever and never moves.
+
+`quorum_gone_for_good` struck three times, and `cluster recover` took 14 to 21 s. The poison struck four times. All four users published their uploads in every run. No node held more than 266 MiB with its children, of 1,024.
 
 ## The breaches at e40afa5
 
@@ -37,7 +61,7 @@ The last two minutes of each record are idle, because of H21.
   Nodes and streams named the machine and `cluster recover`. That took 15 to 16 s, and lost no job, round or revocation.
 
 The poison struck three times, and failed its job with the tile named. The hung input struck too. `quorum_gone_for_good` did not: the leader, whom it takes first, was no voter, so a quorum lived.
-`nodes_keep_to_their_memory` reads only the node's own process, and so misses the child that now runs the tiles.
+`nodes_keep_to_their_memory` then read only the node's own process, and so missed the child that runs the tiles.
 
 ## What changed in the check
 
@@ -47,6 +71,7 @@ The first three rows of the table are from before the check joined the project. 
 - Two checks are new: `a_needless_recovery_changes_nothing` for promise 61, and `no_token_is_on_a_disk` for promise 76.
 - `fetch` must give up within 63.5 s, and not 75 s. That is the promised minute, the 3 s of a last try, and the recorder's half second.
 - The usual runs now draw from every kind. They had lacked `quorum_gone_for_good` and `hung_disk_and_power_cut`.
+- Since e40afa5, [each user has an OUT of their own](H21-one-out-for-several-users.md), and [every node is asked about slow jobs](H22-the-word-of-a-cut-off-node.md). `quorum_gone_for_good` takes three voters, whoever leads, and a node's memory includes its children's.
 
 ## What the check lacks
 

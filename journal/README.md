@@ -139,6 +139,7 @@ These pages cover many bugs at once:
 - [The promise checks](the-promise-checks.md)
 - [The simulator's hardships](the-simulators-hardships.md)
 - [What may be deleted, and why](what-may-be-deleted.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 
 ### etcd, voters and recovery
 

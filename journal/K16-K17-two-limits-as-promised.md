@@ -14,3 +14,6 @@ A larger input needs more `--disk`, or a root from which the nodes read it.
 
 **A test that changed.** `test_uploads_leave_the_disk_to_jobs` demanded that one user gets more than half of the *disk*, which promise 80 forbids.
 It now demands that of two users together, and that neither gets more than half of the room. So the room is still filled before the test looks for harm.
+
+The uploaded case of `test_a_job_that_outgrows_the_disk_keeps_to_it_and_pauses_alone` uploads a little over 18 MiB, which half of the room on a disk of 48 MiB rightly refuses. Its disk is now 52 MiB, so that the upload still only just fits.
+The job must still outgrow the disk and keep to it, and the test still fails at 80336a2.

@@ -408,12 +408,14 @@ def test_a_job_that_outgrows_the_disk_keeps_to_it_and_pauses_alone(up, tmp_path,
     np.save(model / "scores.npy", np.random.default_rng(0).integers(0, 30, (512, 512, 32), np.int16))
     np.save(model / "right.npy", np.full((512, 511), 300, np.int16))
     np.save(model / "down.npy", np.full((511, 512), 300, np.int16))
-    cluster = up(3, "--disk", 48 * MIB)
+    # One user's uploads get three eighths of the disk, and this one must only just fit.
+    disk = (52 if is_uploaded else 48) * MIB
+    cluster = up(3, "--disk", disk)
     client = cluster.follow(model, "--tile", 16, "--tolerance", 0, *["--upload"] * is_uploaded)
     client.wait_for("paused")
     assert "more bytes of disk" in client.seen("paused")[-1]["reason"]
     for _ in range(3):
         assert small_job_ends(cluster, cluster.token(), 60)
     sizes = subprocess.run(["du", "-sb", *(cluster.disk(name) / "files" for name in cluster.pids)], capture_output=True).stdout
-    assert max(int(line.split()[0]) for line in sizes.splitlines()) <= 48 * MIB
+    assert max(int(line.split()[0]) for line in sizes.splitlines()) <= disk
     assert cluster.ask("cancel", client.id())[0]["state"] == "cancelled"

@@ -29,6 +29,7 @@ mod http;
 mod machine;
 mod net;
 mod node;
+mod occupants;
 mod ownership;
 mod painters;
 mod painting;

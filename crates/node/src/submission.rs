@@ -9,7 +9,7 @@ use seamline_protocol::{Claim, Outline, Submission};
 use serde::Serialize;
 
 use crate::api::{Description, Error, JobRequest, Window};
-use crate::ownership::Predecessors;
+use crate::occupants::Predecessors;
 
 /// What the protocol carries as a job's description. Each part is read without the other.
 #[derive(Serialize)]

@@ -4,7 +4,8 @@
 
 **The cause.** A request with a token that the node did not know first waited for an earlier request's question to the leader, and then asked again, for 0.75 s each. [The timer of H6](H6-a-silent-stream.md) cannot send a line before the token is checked.
 
-**The fix.** The second question gets only what is left of the 0.75 s. It stays open after that, so a slow answer serves the client's next try.
+**The fix.** All of a request's waits for the leader share one limit of 0.8 s. A question stays open after that, so a slow answer serves the client's next try.
+A first fix limited only the second question. Somebody else then showed waits of 1.1 s, with a request every 0.2 s.
 
 **The test.** `test_a_request_waits_for_the_leader_once_however_many_are_before_it` in `tests/cluster/test_waiting.py`.
 

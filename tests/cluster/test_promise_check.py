@@ -60,6 +60,7 @@ def record_of_a_follower_that_sees_no_progress(reason, second_opinions):
         ([(10, 5, "running"), (25, 9, "running"), (40, 12, "running")], False),
         ([(10, 1, "running"), (40, 1, "running")], True),
         ([(6, 5, "running"), (40, 5, "running")], True),
+        ([(20, 0, "running")], True),
         ([], True),
     ],
 )

@@ -108,7 +108,9 @@ def standstills(record, sights):
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
         progress = (sight.status or sight.entry.get("event") or {}).get("progress") or 0
-        news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
+        is_stale = sight.entry.get("is_second_opinion") and (sight.round, progress) < max(news[sight.job], default=(0, 0))
+        if not is_stale:
+            news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
     for job in record.works:
         start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
         times = sorted(time for time in (*news[job].values(), *changes) if start < time < end)
@@ -120,12 +122,13 @@ def standstills(record, sights):
 def no_job_stands_still_in_silence(record, _):
     """Once a job has stood still for 30 s, its status has a reason and its streams have been told, whatever other jobs do."""
     statuses, streams = collections.defaultdict(list), collections.defaultdict(list)
-    for sight in record.sights:
+    # A client that sees no progress is owed a reason, even if another node knows that the job goes on.
+    sights = [sight for sight in record.sights if not sight.entry.get("is_second_opinion")]
+    for sight in sights:
         statuses[sight.job] += [sight] * bool(sight.status)
     for watch, entries in record.streams():
         streams[watch["job"]].append((watch, entries))
-    # A client that sees no progress is owed a reason, even if another node knows that the job goes on.
-    for job, start, end in standstills(record, [sight for sight in record.sights if not sight.entry.get("is_second_opinion")]):
+    for job, start, end in standstills(record, sights):
         is_due = lambda entry: start + PAUSE_SECONDS < entry["ended"] < end - 2
         silent = [sight.entry for sight in statuses[job] if is_due(sight.entry) and sight.state not in ENDS and not sight.status["reason"]]
         for watch, entries in streams[job]:

@@ -176,18 +176,22 @@ def test_one_machine_that_kills_its_processes_fails_no_job(up, tmp_path, monkeyp
 
 
 def test_one_machine_that_kills_its_processes_fails_no_confidence(up, tmp_path, monkeypatch):
-    """H10. Each node is the sick one in turn."""
+    """H10. Each node is the sick one in turn, and every fetch must succeed."""
     model = plant(tmp_path, monkeypatch, on_one_node(tmp_path), everywhere=True)
     cluster = up(3)
     monkeypatch.delenv("LD_PRELOAD")
     client = cluster.follow(model, "--tile", TILE, "--max-rounds", 3)
     client.job()
     (tmp_path / "armed").touch()
-    for pid in cluster.pids.values():
-        (tmp_path / str(pid)).touch()
-        cluster.ask("fetch", client.id(), "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif", at="n1")
-        (tmp_path / str(pid)).unlink()
-    assert (tmp_path / "struck").exists()
+
+    def fetch_beside_each():
+        for pid in cluster.pids.values():
+            (tmp_path / str(pid)).touch()
+            cluster.ask("fetch", client.id(), "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif", at="n1")
+            (tmp_path / str(pid)).unlink()
+        return (tmp_path / "struck").exists()
+
+    rig.until(fetch_beside_each, "the sick node to be dealt the map's only piece")
 
 
 def children(cluster):

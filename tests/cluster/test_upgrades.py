@@ -38,10 +38,12 @@ def engines(cluster):
 
 
 def upgrade(cluster, upgraded, name):
+    """Returns every node's engine once the node has joined. Before that it lists only itself, and the others do not list it."""
     cluster.kill(name)
     jobs.output_of(upgraded("cluster", "start", cluster.folder, name))
     cluster.nodes()
-    rig.until(lambda: engines(cluster).get(name) == NEW, f"{name} to return with the new engine")
+    look = lambda: (found := engines(cluster)).keys() == cluster.pids.keys() and found[name] == NEW and found
+    return rig.until(look, f"{name} to return with the new engine")
 
 
 def test_a_job_finishes_on_the_old_nodes_alone(up, upgraded, old, long_work):
@@ -74,8 +76,7 @@ def test_users_and_results_outlast_an_upgrade_and_a_stranded_job_says_why(up, up
     assert refused.returncode == 3 and NEW in refused.stderr and old in refused.stderr
 
     for number, name in enumerate(cluster.pids.copy()):
-        upgrade(cluster, upgraded, name)
-        assert list(engines(cluster).values()).count(NEW) == number + 1
+        assert list(upgrade(cluster, upgraded, name).values()).count(NEW) == number + 1
 
     def names_both_engines():
         return [event for event in stranded.seen("paused") if old in event["reason"] and NEW in event["reason"]]

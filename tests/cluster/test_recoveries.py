@@ -3,6 +3,7 @@ import shutil
 
 import pytest
 
+import jobs
 import rig
 import users
 from staging import ENDLESS
@@ -112,23 +113,86 @@ def test_one_key_is_one_job_while_two_sides_of_a_recovery_are_apart(relayed):
     assert not wait(lambda: submit(cluster, "n4", "one key", "mosaic:32x32"), 60)
 
 
-@pytest.mark.known_bug("A22", certain=False)
-def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other(relayed, tmp_path):
-    """A22. The recovered side cancels and archives the job, while the old quorum goes on with it."""
-    cluster = relayed("abcdef")
-    (tmp_path / "model").mkdir()
-    job = cluster.ask("label", rig.write_frustrated(tmp_path / "model", 96, seed=1), "--upload", "--tile", 16, *ENDLESS, "--detach")[0]["job"]
-    quorum = cluster.voters()[:3]
-    recovered = [name for name in cluster.pids if name not in quorum]
-    saved_round = lambda name: rig.until(lambda: (it := call(cluster, name, "GET", f"jobs/{job}")[1] or {}).get("confirmed") and it, "a status")["saved_round"]
-    cluster.partition(*quorum)
-    cluster.recover(at=recovered[0])
-    rig.until(lambda: call(cluster, recovered[0], "POST", f"jobs/{job}/cancel")[0] == 200, "the cancel")
-    rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")
-    further = wait(lambda: (last := saved_round(quorum[0])) > saved_round(recovered[0]) and last, 30) or 0
+def status(cluster, name, job):
+    return rig.until(lambda: (it := call(cluster, name, "GET", f"jobs/{job}")[1] or {}).get("confirmed") and it, f"a status from {name}")
+
+
+def cancel(cluster, name, job):
+    rig.until(lambda: call(cluster, name, "POST", f"jobs/{job}/cancel")[0] == 200, "the cancel")
+
+
+def await_archiving(cluster, names, job):
+    logs = [cluster.folder / f"logs/{name}.log" for name in names]
+    rig.until(lambda: any(f"job {job} is archived" in log.read_text() for log in logs), "the job to be archived")
+
+
+def meet(cluster):
     cluster.heal()
     rig.until(lambda: len(identities(cluster)) == 1, "the sides to meet")
-    assert wait(lambda: saved_round(recovered[0]) >= further, 15)
+
+
+@pytest.mark.parametrize("first", ["the recovered side", "the old quorum"])
+@pytest.mark.parametrize("other", ["runs on", "cancels later"])
+def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other(relayed, tmp_path, first, other):
+    """A22. One side cancels and archives the job, while the other goes on with it."""
+    cluster = relayed("abcdef")
+    (tmp_path / "model").mkdir()
+    model = rig.write_frustrated(tmp_path / "model", 96, seed=1), "--tile", 16
+    quorum = cluster.voters()[:3]
+    recovered = [name for name in cluster.pids if name not in quorum]
+    job = cluster.ask("label", *model, *ENDLESS, "--detach")[0]["job"]
+    rig.until(lambda: status(cluster, recovered[0], job)["saved_round"] > 1, "some rounds")
+    cluster.partition(*quorum)
+    short, long = (recovered, quorum) if first == "the recovered side" else (quorum, recovered)
+    if short is quorum:
+        cancel(cluster, short[0], job)
+    cluster.recover(at=recovered[0])
+    cancel(cluster, short[0], job)
+    await_archiving(cluster, short, job)
+    end = status(cluster, short[0], job)["saved_round"]
+    rig.until(lambda: status(cluster, long[0], job)["saved_round"] > end + rig.BEYOND_THE_WINDOW, "the other side to get further")
+    if other == "cancels later":
+        cancel(cluster, long[0], job)
+        await_archiving(cluster, long, job)
+    further = status(cluster, long[0], job)["saved_round"]
+    meet(cluster)
+
+    def merged():
+        ends = {(it["state"], it["saved_round"]) for it in rig.side_by_side(lambda name: status(cluster, name, job), list(cluster.pids))}
+        return len(ends) == 1 and (end := ends.pop())[0] == "cancelled" and end[1] >= further and end[1]
+
+    last = rig.until(merged, "every node to have the cancel and the rounds")
+    expected = jobs.label(*model, "--tolerance", 0, "--max-rounds", last, "--patience", 100_000).labels.tobytes()
+    assert cluster.fetch(job).tobytes() == expected
+    cluster.kill(*cluster.pids)
+    cluster.start(*cluster.pids)
+    assert rig.until(merged, "the same after a power cut") == last and cluster.fetch(job).tobytes() == expected
+
+
+def test_of_two_jobs_under_one_key_none_is_lost_when_the_sides_of_a_recovery_meet(relayed, tmp_path):
+    """A23. Under one key the sides take different jobs. Under another they take the same, and one cancels it sooner."""
+    cluster, _ = recovered_apart(relayed)
+    sides = {"n1": "mosaic:48x48,seed=1", "n4": "mosaic:64x64,seed=2"}
+    for side, model in sides.items():
+        job = rig.until(lambda: (it := submit(cluster, side, "one key", model)) and it["done"] and it["job"], "a job")
+    config = {"tile": 16, "tolerance": 0, "max_rounds": 100_000, "patience": 100_000}
+    endless = {"key": "another key", "model": str(rig.write_frustrated(tmp_path, 96, seed=1)), "config": config}
+    for side in sides:
+        same = rig.until(lambda: (call(cluster, side, "POST", "jobs", endless)[1] or {}).get("job"), "the same job")
+    cancel(cluster, "n1", same)
+    end = status(cluster, "n1", same)["saved_round"]
+    further = rig.until(lambda: (last := status(cluster, "n4", same)["saved_round"]) > end and last, "the other side to get further")
+    meet(cluster)
+
+    for restarts in (False, True):
+        if restarts:
+            cluster.kill(*cluster.pids)
+            cluster.start(*cluster.pids)
+        rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == 4 for name in cluster.pids), "all four jobs")
+        twins = [it for it in cluster.get("jobs") if it["key"] == "one key"]
+        assert sorted(f"was job {job}" in it["model"] for it in twins) == [False, True]
+        assert {cluster.fetch(it["job"]).tobytes() for it in twins} == {jobs.label(model).labels.tobytes() for model in sides.values()}
+        assert (it := status(cluster, "n1", same))["state"] == "cancelled" and it["saved_round"] >= further
 
 
 def test_a_revoked_operator_can_only_look_on_a_node_that_is_cut_off(relayed):

@@ -69,7 +69,7 @@ impl Mirror {
         let version = self.version(job);
         match part {
             _ if version.is_forgotten() => part != PartName::Fate(version.fate),
-            PartName::Round(_) => self.saved_version(job).fate.archived,
+            PartName::Round(_) => self.saved_version(job).is_archived() && version.is_archived(),
             PartName::Header | PartName::Fate(_) => false,
         }
     }
@@ -176,14 +176,15 @@ impl Mirror {
             match part.name() {
                 _ if !unbroken => {}
                 PartName::Header => durable.header = true,
-                PartName::Round(round) => durable.rounds = round + 1,
+                PartName::Round(round) if durable.is_archived() && round < durable.rounds => durable.refilled = round + 1,
+                PartName::Round(round) => (durable.rounds, durable.refilled) = (round + 1, round + 1),
                 PartName::Fate(fate) => durable.fate = fate,
             }
         }
-        if durable.fate.archived && !before.fate.archived {
+        if ledger.is_archived() && durable.fate == ledger.version().fate && durable.fate != before.fate {
             let key = |round| Key::Ledger { job, nonce: ledger.nonce, part: PartName::Round(round) };
             storage.remove_all(key(0), key(Round::MAX));
-            durable.rounds = ledger.len();
+            (durable.rounds, durable.refilled) = (ledger.len(), 0);
         }
         if unbroken {
             self.unsaved.remove(&job)
@@ -220,7 +221,7 @@ mod tests {
     #[test]
     fn parts_whose_header_was_damaged_are_removed_at_the_start() {
         let (job, nonce) = (JobId(1), 2);
-        let part = Part::Fate(3, Fate { cancelled: true, ..Fate::default() });
+        let part = Part::Fate(3, Fate::default());
         let key = Key::Ledger { job, nonce, part: part.name() };
         let mut storage = Storage::default();
         storage.put(key, encode(&part));

@@ -229,8 +229,8 @@ pub struct Report {
     /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
     pub copies: Vec<CopyReport>,
-    /// All the results that it has of each of these runs.
-    pub results: Vec<(RunId, ShardSet)>,
+    /// All the results that it has of each of these runs, and after how many rounds they were made.
+    pub results: Vec<(RunId, Round, ShardSet)>,
     /// All the rounds whose decisions' bodies it has on disk.
     pub decisions: Vec<(RunId, Range<Round>)>,
     pub loads: Vec<(RunId, Load)>,

@@ -9,7 +9,7 @@ use super::nodes::{Board, Nodes, Peer};
 use super::scheduler::Backlogs;
 use crate::api::{Address, JobId};
 use crate::control::follower::gap;
-use crate::job::ledger::{Delta, Version};
+use crate::job::ledger::Delta;
 use crate::job::view::Place;
 use crate::runtime::context::Context;
 use crate::transport::message::{Message, News, ViewNews};
@@ -142,7 +142,13 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     let lender = backlogs.lender_for(peer);
     peer.has_lender = lender.is_some();
     let lacking = super::recovery::lacking(peer, jobs);
-    let ledgers = ledger_news(cx, peer, to, jobs, &lacking);
+    let mut kept: Vec<JobId> = lacking.iter().map(|&(id, _)| id).collect();
+    if committer.leadership.is_merging() {
+        // The node's may be the only copy of a rival, until all that the merge has made of it is committed.
+        let is_rival = |id: &JobId| jobs.get(*id).is_some_and(|job| peer.known(*id).is_rival_of(&job.draft.version()));
+        kept.extend(peer.unequal.iter().copied().filter(is_rival));
+    }
+    let ledgers = ledger_news(cx, peer, to, jobs, &kept);
     if peer.users_version != jobs.users.version() && jobs.users.version().rows > 0 {
         cx.send(to, Message::Users(peer.ticket, jobs.users.clone()));
     }
@@ -167,20 +173,21 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     cx.send(to, Message::News(Box::new(news)));
 }
 
-/// Gives the parts of ledgers that a node lacks, as far as they fit in the news, and sends the others as parcels.
+/// Gives the parts of ledgers that a node lacks, as far as they fit in the news, and sends the others as parcels. The
+/// node's ledgers of the `kept` jobs are left as they are.
 fn ledger_news(
     cx: &mut Context,
     peer: &mut Peer,
     to: &Address,
     jobs: &Jobs,
-    ahead: &[(JobId, Option<Version>)],
+    kept: &[JobId],
 ) -> Vec<Delta> {
     peer.parcels.retain(|_, (_, sent)| cx.since(*sent) < 2 * cx.config.heartbeat);
     let mut deltas = Vec::new();
     let mut room = NEWS_BYTES_MAX;
     for id in std::mem::take(&mut peer.unequal) {
         let known = peer.known(id);
-        if ahead.iter().any(|(job, _)| *job == id) {
+        if kept.contains(&id) {
             peer.unequal.insert(id);
             continue;
         }

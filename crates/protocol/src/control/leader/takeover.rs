@@ -86,7 +86,7 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
         match jobs.edit(standing.run.job).filter(|job| job.committed.run() == standing.run && job.plan().is_some()) {
             Some(job) => {
                 job.frontier = job.frontier.max(standing.frontier.min(job.committed.len()));
-                job.retired |= standing.retired;
+                job.retired |= standing.retired && standing.saved == job.committed.len();
             }
             None => nodes.board.post(Change::Remove(standing.run.job)),
         }

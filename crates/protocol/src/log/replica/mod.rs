@@ -51,7 +51,7 @@ pub struct Replica {
     /// A result is a copy like any other too, until its job is archived.
     pub results: Results,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
-    found: Vec<(ShardId, Head, u64)>,
+    found: BTreeMap<ShardId, (Head, u64)>,
 }
 
 impl Replica {
@@ -74,6 +74,7 @@ impl Replica {
         let Some(ledger) = world.ledger(job) else { return };
         let run = ledger.run();
         let runs = RunId::all_of(job);
+        self.discard_short_results(storage, job, ledger.len());
         let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
         for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
             // Only a view vouches that our ledger is the present one.
@@ -98,6 +99,13 @@ impl Replica {
         for id in (0..).zip(slots).filter(|(_, slot)| world.is_replica(slot)).map(|(shard, _)| run.shard(shard)) {
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
+        }
+    }
+
+    /// One side of a recovery may have stopped a job, and made its results, at an earlier round than the other.
+    fn discard_short_results(&mut self, storage: &mut Storage, job: JobId, rounds: Round) {
+        for of in self.results.shorter_than(job, rounds) {
+            self.discard(storage, of);
         }
     }
 
@@ -217,14 +225,14 @@ impl Replica {
     pub fn found(&mut self, storage: &mut Storage, of: ShardId, value: Bytes) {
         let Ok(Entry { head, bytes }) = Entry::try_from(value) else { return };
         match head.kind {
-            Kind::Results => self.found.push((of, head, bytes.len() as u64)),
+            Kind::Results => _ = self.found.insert(of, (head, bytes.len() as u64)),
             _ => self.add_to_copy(storage, of, head, bytes.len() as u64),
         }
     }
 
     /// The ledgers are known now.
     pub fn start(&mut self, world: &World, storage: &mut Storage) {
-        for (of, head, bytes) in std::mem::take(&mut self.found) {
+        for (of, (head, bytes)) in std::mem::take(&mut self.found) {
             self.add(world, storage, of, head, bytes);
         }
     }
@@ -239,11 +247,16 @@ impl Replica {
     fn add(&mut self, world: &World, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
         let ledger = world.ledger(of.run.job);
         let is_result = head.kind == Kind::Results && !ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
+        if is_result && of.shard == RESCUED_SHARD {
+            return self.results.note_durable(of, Round::MAX);
+        }
         if is_result {
-            self.results.note_durable(of);
-            if of.shard == RESCUED_SHARD {
-                return;
+            let rounds = head.round + 1;
+            if rounds < self.results.rounds(of.run).max(ledger.map_or(0, Ledger::len)) {
+                return storage.remove(&Key::Result(of));
             }
+            self.discard_short_results(storage, of.run.job, rounds);
+            self.results.note_durable(of, rounds);
         }
         if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
             self.add_to_copy(storage, of, head, bytes);

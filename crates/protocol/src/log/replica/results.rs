@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use seamline_model::Round;
 
 use crate::api::{Address, JobId};
 use crate::job::entry::Entry;
@@ -21,6 +22,8 @@ const ASKED_MAX: u64 = 16;
 pub struct Results {
     /// Those on disk.
     held: BTreeMap<RunId, ShardSet>,
+    /// For each of those runs, how many rounds the job had when they were made.
+    rounds: BTreeMap<RunId, Round>,
     /// The runs of which the leader has to be told.
     pub changed: BTreeSet<RunId>,
     /// Those still to be asked for, by the node that has them. The leader repeats its order until they are here.
@@ -50,6 +53,17 @@ impl Results {
         self.held.get(&run).cloned().unwrap_or_default()
     }
 
+    /// After how many rounds those of a run were made, or 0 if none is here.
+    pub fn rounds(&self, run: RunId) -> Round {
+        self.rounds.get(&run).copied().unwrap_or(0)
+    }
+
+    /// Those of a job that were made after fewer rounds than these.
+    pub fn shorter_than(&self, job: JobId, rounds: Round) -> Vec<ShardId> {
+        let short = self.held.range(RunId::all_of(job)).filter(|(run, _)| self.rounds(**run) < rounds);
+        short.flat_map(|(run, shards)| shards.iter().map(|shard| run.shard(shard))).collect()
+    }
+
     /// A new leader knows of none of them.
     pub fn report_all(&mut self) {
         self.changed = self.held.keys().copied().collect();
@@ -71,7 +85,8 @@ impl Results {
         }
     }
 
-    pub fn note_durable(&mut self, of: ShardId) {
+    pub fn note_durable(&mut self, of: ShardId, rounds: Round) {
+        self.rounds.insert(of.run, rounds);
         self.unsaved.remove(&of);
         self.held.entry(of.run).or_default().insert(of.shard);
         self.changed.insert(of.run);
@@ -83,6 +98,7 @@ impl Results {
         shards.remove(of.shard);
         if shards.is_empty() {
             self.held.remove(&of.run);
+            self.rounds.remove(&of.run);
         }
         self.changed.insert(of.run);
     }
@@ -103,6 +119,7 @@ impl Results {
             for shard in shards.iter() {
                 storage.remove(&Key::Result(run.shard(shard)));
             }
+            self.rounds.remove(&run);
             self.changed.insert(run);
         }
     }

@@ -20,7 +20,7 @@ use seamline_model::Round;
 use super::budget::Budget;
 use super::nodes::Nodes;
 use crate::api::{JobId, JobState, Users};
-use crate::job::ledger::{Delta, Ledger, Version};
+use crate::job::ledger::{Delta, Ledger, Version, displaced_key};
 use crate::job::plan::{RunId, SHARDS_MAX};
 use crate::job::view::{Place, View};
 use crate::runtime::context::Context;
@@ -38,6 +38,10 @@ pub struct Jobs {
     /// The users as they are committed, and as they are to be.
     pub users: Users,
     pub drafted_users: Users,
+    /// The [rivals](Version::is_rival_of) that a merge is reading from the nodes, by their nonces.
+    pub rivals: BTreeMap<(JobId, u32), Ledger>,
+    /// A merge has added rounds to a job of which the leader had seen an end or results, or has put a rival in its place.
+    pub has_moved_an_end: bool,
     /// As of the last [count](Jobs::recount).
     pub budget: Budget,
 }
@@ -53,6 +57,11 @@ impl Index<JobId> for Jobs {
 impl Jobs {
     pub fn get(&self, id: JobId) -> Option<&Job> {
         self.jobs.get(&id)
+    }
+
+    /// That of a job's draft.
+    pub fn version(&self, id: JobId) -> Version {
+        self.get(id).map(|job| job.draft.version()).unwrap_or_default()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
@@ -104,14 +113,55 @@ impl Jobs {
     pub fn load(&mut self, cx: &Context, ledgers: Vec<Ledger>, users: Users) {
         self.drafted_users = users.clone();
         self.users = users;
-        for ledger in ledgers {
-            let job = self.jobs.entry(ledger.job).or_insert_with(|| Job::new(cx, ledger.job, ledger.nonce));
-            if ledger.version().adds_to(&job.draft.version()) {
-                let all = ledger.since(&Version::default());
-                job.draft = ledger;
+        // Etcd keeps a rival that has lost. One that was displaced must not win now, whoever else has come since.
+        let ids: BTreeSet<JobId> = ledgers.iter().map(|ledger| ledger.job).collect();
+        let is_displaced = |ledger: &Ledger| ids.contains(&JobId::of(&displaced_key(ledger.job, ledger.nonce)));
+        let (displaced, others): (Vec<Ledger>, Vec<Ledger>) = ledgers.into_iter().partition(is_displaced);
+        for ledger in others.into_iter().chain(displaced) {
+            if self.get(ledger.job).is_none() {
+                self.add(cx, ledger.job, ledger.nonce);
+            }
+            let (id, all) = (ledger.job, ledger.since(&Version::default()));
+            if ledger.version().is_rival_of(&self.version(id)) {
+                if self.settle_rivalry(cx, ledger) {
+                    self.note_commit(&all);
+                }
+            } else if ledger.version().adds_to(&self.version(id)) {
+                self.edit(id).expect("it has been added").draft = ledger;
                 self.note_commit(&all);
             }
         }
+    }
+
+    /// Decides between a job's draft and its whole rival, and says whether the rival has won.
+    ///
+    /// If they ask for the same, the winner has all the rounds of the loser, and takes over how that has ended. Otherwise
+    /// the loser goes on under another key.
+    pub fn settle_rivalry(&mut self, cx: &Context, mut rival: Ledger) -> bool {
+        let (id, theirs) = (rival.job, rival.version());
+        let ours = self.version(id);
+        let was_displaced = self.get(JobId::of(&displaced_key(id, rival.nonce))).is_some();
+        let is_same_work = theirs.fingerprint == ours.fingerprint;
+        let has_won = theirs.adds_to(&ours) && (is_same_work || theirs.is_forgotten() || !was_displaced);
+        let Some(job) = self.edit(id) else { return false };
+        if has_won {
+            std::mem::swap(&mut job.draft, &mut rival);
+        }
+        let loser = rival;
+        if is_same_work {
+            if !job.draft.fate.forgotten {
+                job.draft.fate.merge_outcome(&loser.fate);
+            }
+        } else if let Some(displaced) = loser.displaced() {
+            let known = self.version(displaced.job);
+            if self.get(displaced.job).is_none() {
+                self.add(cx, displaced.job, displaced.nonce);
+            }
+            if let Some(job) = self.edit(displaced.job).filter(|_| displaced.version().adds_to(&known)) {
+                job.draft.apply(&displaced.since(&known));
+            }
+        }
+        has_won
     }
 
     /// See [`Ledger::repacked`].
@@ -148,8 +198,12 @@ impl Jobs {
     pub fn note_commit(&mut self, delta: &Delta) {
         let Some(job) = self.edit(delta.job) else { return };
         let run = job.committed.run();
+        let was_over = job.is_over();
         job.committed.apply(delta);
         job.note_commit(run);
+        if was_over && !job.is_over() {
+            job.retired = false;
+        }
         if job.is_over() {
             job.put_to_rest();
             self.copies.extract_if(RunId::all_of(delta.job), |_, _| true).for_each(drop);

@@ -1,0 +1,121 @@
+//! Every pair and triple of states in which the sides of a recovery can have one job.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_model::{Decision, InputError, Round};
+use serde::Deserialize;
+
+use super::sampler::Sampler;
+use crate::api::{JobId, JobState, Publication, Submission};
+use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, submission_nonce};
+use crate::job::plan::Plan;
+
+/// The round with which the job is done.
+const LAST: Round = 5;
+
+fn ledger(nonce: u32, spec: &'static str, rounds: Round) -> Ledger {
+    let mut sampler = Sampler::new();
+    let submission = Submission { spec: spec.into(), ..Submission::deserialize(&mut sampler).unwrap() };
+    let header = Header::new(submission, Plan::deserialize(&mut sampler).unwrap(), Duration::ZERO);
+    let saved = |round: Round| {
+        let decision = Decision {
+            controller_state: Default::default(),
+            directive: Default::default(),
+            report: Some(round.to_string()),
+            best_round: round,
+            ending: (round == LAST).then(|| "done".into()),
+        };
+        Arc::new(SavedRound { decision, digest: round.into(), elapsed: Duration::ZERO, wire_bytes: 0 })
+    };
+    Ledger { header: Some(Arc::new(header)), rounds: (0..rounds).map(saved).collect(), ..Ledger::new(JobId(1), nonce) }
+}
+
+fn states() -> Vec<Ledger> {
+    let changes: [fn(&mut Ledger); 5] = [
+        |_| {},
+        Ledger::cancel,
+        |it| it.fate.failure = Some(InputError::Changed("its input".into())),
+        |it| it.fate.publication = Publication::Published("its map".into()),
+        Ledger::forget,
+    ];
+    let mut states = Vec::new();
+    for rounds in [0, 2, 4, LAST + 1] {
+        for change in changes {
+            let mut state = ledger(1, "one", rounds);
+            change(&mut state);
+            states.push(state.clone());
+            if state.has_ended() && !state.fate.forgotten {
+                state.archive();
+                states.push(state);
+            }
+        }
+    }
+    states
+}
+
+/// Takes one part at a time, as if each filled a message, and is never shorter for that. Also gives what a mirror writes.
+fn merge(left: &Ledger, right: &Ledger) -> (Ledger, Vec<Delta>) {
+    let mut merged = left.clone();
+    let mut deltas = Vec::new();
+    while right.version().adds_to(&merged.version()) {
+        let mut delta = right.since(&merged.version());
+        delta.truncate(1);
+        merged.apply(&delta);
+        assert!(merged.version().covers(&left.version()) && deltas.len() < 20, "{left:?} takes {right:?}");
+        deltas.push(merged.since(&Version::default()));
+    }
+    (merged, deltas)
+}
+
+fn state(ledger: &Ledger) -> Option<JobState> {
+    ledger.status(&ledger.version(), JobState::Running, 0.0).map(|status| status.state)
+}
+
+/// A22.
+#[test]
+fn a_merge_takes_back_no_round_and_no_end_in_any_order() {
+    let states = states();
+    for (left, right) in states.iter().flat_map(|left| states.iter().map(move |right| (left, right))) {
+        let (merged, deltas) = merge(left, right);
+        assert_eq!(merged.version(), merge(right, left).0.version());
+        assert!(merged.version().covers(&right.version()) && merged.has_ended() >= right.has_ended());
+        if !merged.fate.forgotten {
+            assert_eq!(merged.len(), left.len().max(right.len()));
+            assert!(merged.is_archived() || merged.rounds.len() == merged.len() as usize);
+            assert_eq!(merged.last_round().map(|last| last.digest + 1).unwrap_or(0), u64::from(merged.len()));
+            assert_eq!(matches!(state(&merged), Some(JobState::Done(_))), merged.len() > LAST);
+        }
+        // A disk may keep every part that it was ever given, and is read in the order of their names.
+        let mut all = left.since(&Version::default());
+        all.parts.extend(deltas.into_iter().flat_map(|delta| delta.parts));
+        all.parts.sort_by_key(|part| part.name());
+        assert_eq!(assemble([all])[0].version(), merged.version());
+        for third in &states {
+            assert_eq!(merge(&merged, third).0.version(), merge(left, &merge(right, third).0).0.version());
+        }
+    }
+}
+
+#[test]
+fn the_results_of_the_longer_side_count_though_the_shorter_was_rewound() {
+    let (mut short, mut long) = (ledger(1, "one", 2), ledger(1, "one", LAST + 1));
+    (short.fate.rewinds, short.fate.caught_up, short.fate.cancelled) = (1, 1, true);
+    short.archive();
+    long.archive();
+    for (merged, _) in [merge(&short, &long), merge(&long, &short)] {
+        assert_eq!(merged.run_with_results(), long.run_with_results());
+        assert!(!merged.has_replaced(long.run_with_results()));
+    }
+}
+
+/// Seed 8009154787: an old disk brought back a submission that a recovery had lost, in place of its successor.
+#[test]
+fn a_submission_from_after_a_recovery_keeps_its_key_unless_the_lost_one_is_the_same_and_further() {
+    let later = ledger(submission_nonce(2, 0), "one", 2).version();
+    let lost = |spec, rounds| ledger(submission_nonce(1, u64::MAX), spec, rounds).version();
+    for loser in [lost("another", 4), lost("one", 1), lost("one", 2)] {
+        assert!(later.adds_to(&loser) && !loser.adds_to(&later));
+    }
+    assert!(lost("one", 4).adds_to(&later) && !later.adds_to(&lost("one", 4)));
+}

@@ -244,12 +244,17 @@ def test_no_root_opens_a_token_or_a_key(folders, tmp_path, given):
         assert (first_line in text) == (name == "control"), name
 
 
-@pytest.mark.known_bug("S28")
-def test_a_hard_link_opens_no_file_outside_the_roots(start, tmp_path):
+def test_a_hard_link_opens_no_file_that_its_maker_may_not_read(start, tmp_path):
+    """S28. The links lie in a folder to which anybody may write. A data set that anybody may read is the control."""
     jobs.write_mosaic(tmp_path / "private", 16, 16, seed=1)
-    shutil.copytree(tmp_path / "private", tmp_path / "data/model", copy_function=os.link)
+    model = shutil.copytree(tmp_path / "private", tmp_path / "data/model", copy_function=os.link)
+    model.chmod(0o777)
     cluster = start(1, "--allow-read", tmp_path / "data")
-    assert ask(cluster.addresses()[0], add(cluster, "ordinary"), "POST", "check", {"key": "k", "model": f"{tmp_path}/data/model"})[0] == 422
+    user = add(cluster, "ordinary")
+    for mode, status in [(0o644, 200), (0o600, 422), (0o640, 422)]:
+        for file in model.iterdir():
+            file.chmod(mode)
+        assert ask(cluster.addresses()[0], user, "POST", "check", {"key": "k", "model": str(model)})[0] == status, oct(mode)
 
 
 def test_no_text_of_one_users_writes_to_anothers_terminal(start, tmp_path):

@@ -6,9 +6,16 @@
 
 **The fix.** The plan holds a digest of the whole array, and of the weights of an ONNX file or a PyTorch module. Every later call first makes one stored window again, and is refused if a byte differs by more than 2.
 That window is the one, of [16 that are not blank](N28-a-blank-probe.md), that compresses worst, since networks agree on a blank. A run makes its first window alone, and checks every chunk that another writer has stored meanwhile. If two networks have both written chunks, the store is marked, and is never finished.
-A plain function that differs from the earlier one only outside the checked window still passes (N25, open). To see that would take running it everywhere, which is what resuming is there to spare, and a function's code does not say which weights it loads. The digest of a PyTorch module has not been run, for want of PyTorch.
 
-**The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file.
+**N25, narrowed.** A plain function or an ONNX session that differed from the earlier one only outside that window still passed, as a network does whose head was tuned for a rare class.
+The plan now also holds digests of the arrays, tensors, fractions, ONNX models and named code that the network refers to, through closures, defaults, globals and attributes. If any has been replaced, every stored window is made again and compared. So a false alarm costs only time.
+If such a network agrees everywhere and goes on, the store is marked, and is checked wholly from then on.
+
+**What stays open, and why no fix is possible.** Whether two functions are equal cannot be decided from their text, and a function may read its weights from anywhere. So the only complete check is to make every stored window again on every call.
+That is to give up resuming, which is promised too, and is tested with a function that is worded differently from the first. What a `lambda` itself says, whole numbers, and weights that a function fetches while it runs are therefore not seen.
+The digest of a PyTorch module has not been run, for want of PyTorch.
+
+**The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file, and other weights or code in six places.
 Seven cases there resumed or raced with a network that was random on purpose, which is this bug. They now use one network whose output differs by rounding alone, so they still show that a stored chunk is never rewritten and that the first writer wins. They count exactly one more call, and the race is also run with another network, which must be refused.
 
-**The cost.** A resumed or finished run calls the network once more. The first window has no others beside it. An array is read once more. A network that is random, as under dropout, cannot be resumed.
+**The cost.** A resumed or finished run calls the network once more. The first window has no others beside it. An array is read once more, and the network's weights are hashed. A network that is random, as under dropout, cannot be resumed.

@@ -1,4 +1,5 @@
 """A network's output is stored once, window by window, as bytes that `label` reads."""
+import functools
 import itertools
 import os
 import signal
@@ -16,6 +17,7 @@ from scipy import ndimage
 import rasters
 import seamline
 import stores
+from seamline._networks import Contents
 
 GRID = dict(window=48, halo=4)
 WINDOWS = 3 * 4
@@ -200,6 +202,64 @@ def test_another_network_is_refused_on_a_mosaic_with_empty_margins(tmp_path, dat
         seamline.predict(np.negative, image, tmp_path / "out.zarr", 8, 0)
 
 
+def favouring_blanks(bias, kind):
+    """Networks that differ only on pixels that are 0, and keep their bias in one of the usual places."""
+    weights = np.array([[[bias]], [[0]], [[0]]], np.float32)
+
+    def with_weights(window, weights):
+        return window / 64 + (window == 0) * weights
+
+    class Model:
+        def __init__(self, layers):
+            self.layers = layers
+
+        def forward(self, window):
+            return with_weights(window, self.layers["head"][0])
+
+    notebook = {"weights": weights, "__name__": "notebook"}
+    exec("def by_global(window): return window / 64 + (window == 0) * weights", notebook)
+    exec(f"def by_code(window): return window / 64 + (window == 0) * [[[{bias}]], [[0]], [[0]]]", notebook)
+    return {
+        "closure": lambda window: with_weights(window, weights),
+        "number": lambda window, bias=float(bias): with_weights(window, [[[bias]], [[0]], [[0]]]),
+        "partial": functools.partial(with_weights, weights=weights),
+        "method": Model({"head": [weights]}).forward,
+        "global": notebook["by_global"],
+        "code": notebook["by_code"],
+    }[kind]
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize("kind", ["closure", "number", "partial", "method", "global", "code"])
+def test_other_weights_or_code_are_checked_on_every_stored_window(image, tmp_path, kind, is_finished):
+    """N25. The networks differ only in a blank window, which is never the one that is checked alone."""
+    image, store = image.copy(), tmp_path / "out.zarr"
+    image[:, :40, 50:90] = 0
+    if is_finished:
+        seamline.predict(favouring_blanks(0, kind), image, store, **GRID)
+    else:
+        interrupted(favouring_blanks(0, kind), image, store)
+    before = chunks(store)
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(favouring_blanks(9, kind), image, store, **GRID)
+    assert chunks(store) == before
+    same, again = favouring_blanks(0, kind), []
+    seamline.predict(lambda it: again.append(1) or same(it), image, store, **GRID)
+    assert len(again) == WINDOWS - len(before) + 1
+
+
+def test_a_store_that_other_weights_have_finished_is_theirs(image, tmp_path):
+    """N25. The networks agree on all that the first has stored, so the second may go on."""
+    image, store = image.copy(), tmp_path / "out.zarr"
+    image[:, 105:, 150:] = 0
+    interrupted(favouring_blanks(0, "closure"), image, store)
+    other = favouring_blanks(9, "closure")
+    resumed, fresh = (zarr.open(seamline.predict(other, image, output, **GRID))[:] for output in (store, tmp_path / "fresh.zarr"))
+    assert (resumed == fresh).all()
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(favouring_blanks(0, "closure"), image, store, **GRID)
+
+
 @pytest.mark.known_bug("N25")
 def test_a_function_that_differs_in_one_window_is_refused(image, tmp_path):
     """N25. The two differ only on pixels that are 0, and those lie in a blank window, which is never the one checked."""
@@ -217,6 +277,14 @@ def test_an_onnx_file_is_known_by_its_bytes(test_data, image, tmp_path):
         seamline.predict(first, image, tmp_path / "out.zarr", 96, 16)
     with pytest.raises(seamline.BadInput, match="network_version"):
         seamline.predict(second, image, tmp_path / "out.zarr", 96, 16)
+
+
+def test_an_onnx_session_is_known_by_its_model(test_data):
+    import onnxruntime
+
+    names = ("unet.onnx", "unet.onnx", "unet180.onnx")
+    first, same, other = (Contents.of(onnxruntime.InferenceSession(test_data / "dubai-network" / name)) for name in names)
+    assert first.contradicts(other) and not first.contradicts(same)
 
 
 def test_a_real_network_in_windows_agrees_with_one_pass(test_data, tmp_path):

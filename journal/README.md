@@ -253,7 +253,7 @@ These pages cover many bugs at once:
 - [S25. A job replaced any file whose name is not UTF-8](S25-a-name-that-is-not-utf-8.md)
 - [S26. A leader that dies between a commit and its record (open)](S26-a-commit-without-its-record.md)
 - [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
-- [S28. A hard link under a root (open)](S28-hard-links.md)
+- [S28. A hard link under a root](S28-hard-links.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps

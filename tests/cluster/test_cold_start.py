@@ -337,6 +337,54 @@ def test_a_flipped_bit_in_one_voters_database_changes_no_report_and_that_voter_i
     all_serve(cluster, job)
 
 
+@pytest.mark.parametrize("key", [b"/leader", b"/state/job/"], ids=["the leader", "a job"])
+def test_a_voter_whose_database_has_lost_a_key_is_replaced(up, key):
+    """A25. After a power cut one voter of three has that key under another name, so no read finds the damaged value."""
+    cluster = up(3)
+    job, truth = archived_job(cluster)
+    time.sleep(1)
+    cluster.freeze(*cluster.pids)
+    cluster.kill(*cluster.pids)
+    (database,) = cluster.disk("n1").glob("etcd/*/data/member/snap/db")
+    assert key in (content := database.read_bytes())
+    database.write_bytes(content.replace(key, b"/z" + key[2:]))
+    cluster.start(*cluster.pids)
+    rig.until(lambda: cluster.count_in_logs("promote the learner on n1"), "the damaged member to be replaced")
+
+    def serves(name):
+        """A leader that has read that member before it was found out halts etcd, which is safe too."""
+        status, body = call(cluster, name, "GET", f"jobs/{job}", seconds=20)
+        assert status != 404
+        if "gone backwards" in str(body):
+            cluster.recover()
+        return status == 200 and body["confirmed"] and body["report"]
+
+    assert all(rig.until(lambda: serves(name), f"{name} to confirm the job") == truth for name in cluster.pids)
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_logs_that_have_all_lost_their_ends_take_nothing_back(up, count):
+    """A26. Each voter's log has a zeroed page before the job, and only its database has what followed."""
+    cluster = up(count)
+    finish(cluster, "n1", "before")
+    logs = list(cluster.folder.glob("n*/etcd/*/data/member/wal/*.wal"))
+    with cluster.held():
+        ends = [len(log.read_bytes().rstrip(b"\0")) for log in logs]
+    (job, truth), before = archived_job(cluster), identities(cluster)
+    time.sleep(1)
+    cluster.freeze(*cluster.pids)
+    cluster.kill(*cluster.pids)
+    for log, end in zip(logs, ends):
+        with open(log, "r+b") as file:
+            file.seek(-(-end // 512) * 512)
+            file.write(bytes(4096))
+    cluster.start(*cluster.pids)
+    all_serve(cluster, job)
+    assert identities(cluster) != before, "a member has started on such a log"
+    assert all(confirmed_report(cluster, name, job) == truth for name in cluster.pids)
+    finish(cluster, "n1", "after")
+
+
 def test_a_flipped_bit_in_the_only_voters_database_is_mended_by_a_recovery(up):
     """A8. No member has a sound value, but the node's own copy of the job does."""
     cluster = up(1)

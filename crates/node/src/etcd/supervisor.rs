@@ -3,7 +3,7 @@
 use std::io;
 use std::process::ExitStatus;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use seamline_protocol::voters::{Log, MemberId};
@@ -85,6 +85,7 @@ pub struct Supervisor {
     state: Mutex<MemberState>,
     is_damaged: AtomicBool,
     is_steady: AtomicBool,
+    restarts: AtomicU64,
     rest_until: Mutex<Instant>,
     process: tokio::sync::Mutex<Process>,
 }
@@ -119,6 +120,7 @@ impl Supervisor {
             state: Mutex::new(log.map_or(MemberState::Absent, MemberState::Stopped)),
             is_damaged: AtomicBool::new(false),
             is_steady: AtomicBool::new(false),
+            restarts: AtomicU64::new(0),
             rest_until: Mutex::new(Instant::now()),
             process: tokio::sync::Mutex::new(Process { identity, ..Process::default() }),
         }
@@ -137,7 +139,12 @@ impl Supervisor {
         self.is_steady.load(Relaxed)
     }
 
-    /// Whether the member's database has shown a damaged value.
+    /// How often a member has been started on its own data.
+    pub fn restarts(&self) -> u64 {
+        self.restarts.load(Relaxed)
+    }
+
+    /// Whether the member's database has shown a damaged value, or [differs](super::comparison) from the others'.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Relaxed)
     }
@@ -183,6 +190,7 @@ impl Supervisor {
         if self.state() != MemberState::Stopped(log) {
             return Err(io::Error::other("the member has changed meanwhile"));
         }
+        self.restarts.fetch_add(1, Relaxed);
         self.spawn(&mut process, identity, Start::Restart)
     }
 

@@ -417,7 +417,7 @@ impl World {
         let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);
         let is_bygone = self.is_recovering() || self.cluster.hosts[host].disk.identity != self.cluster.identity;
         let (job, known) = (&self.scenario.jobs[client.job], &mut self.known[client.job]);
-        if is_bygone && known.was_recovered {
+        if is_bygone && known.may_have_lost {
             // What a node says of the cluster as it was must be true, but binds nobody.
             let mut aside = Known {
                 round: 0,

@@ -3,6 +3,9 @@
 //! A recovery may lose what no survivor had on disk, and nothing else. So at that moment the checks read the survivors'
 //! disks, and hold every later answer to what they find there, even where no client had seen as much.
 
+use std::collections::BTreeSet;
+
+use seamline_protocol::voters::MemberId;
 use seamline_protocol::{EtcdHealth, JobState, JobStatus, Mode, audit_mirror};
 
 use crate::agenda::{Micros, SECOND};
@@ -76,16 +79,21 @@ impl World {
         }
     }
 
-    /// Whether etcd does not owe it to come back by itself. It does if every voter still has a log, however old.
+    /// Whether etcd does not owe it to come back by itself. It does if every voter still has a log, however old, and
+    /// if enough have never stopped.
     fn has_lost_its_voters(&self) -> bool {
         let (Some(members), Some(identity)) = (&self.cluster.store.members, &self.cluster.identity) else {
             return false;
         };
         let hosts = &self.cluster.hosts;
-        let is_current = |data: &Data| members.is_up_to_date(identity.nonce, data);
-        let has_every_commit =
-            hosts.iter().filter(|host| !host.retired).flat_map(|host| &host.disk.member).any(is_current);
-        !has_every_commit || members.memberships(hosts, identity.nonce).iter().any(|it| members.lacks_a_log(hosts, it))
+        let memberships = members.memberships(hosts, identity.nonce);
+        let is_settled = memberships.iter().all(|voters| *voters == memberships[0]);
+        let can_go_on = |voters: &BTreeSet<MemberId>| {
+            let (steady, with_logs) = members.count_logs(hosts, voters);
+            let has_steady_half = is_settled && 2 * steady == voters.len() && with_logs > steady;
+            with_logs == voters.len() || (is_settled && 2 * steady > voters.len()) || has_steady_half
+        };
+        !memberships.iter().all(can_go_on)
     }
 
     /// A node recovers the cluster by itself. That may lose nothing, unless a survivor loses its disk before it is over.
@@ -162,6 +170,7 @@ impl World {
                 // A job that is lost altogether may be submitted anew.
                 round_before_recovery: best.map_or(0, |_| known.round_before_recovery.max(known.round)),
                 was_recovered: true,
+                may_have_lost: true,
                 is_making_room: false,
                 ..known.clone()
             };

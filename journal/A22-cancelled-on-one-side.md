@@ -1,11 +1,23 @@
-# A22. A job that one side of a recovery cancelled can lose the other side's rounds (open)
+# A22. A job that one side of a recovery cancelled lost the other side's rounds
 
 **How it showed.** After `cluster recover` beside a living quorum, the recovered side cancelled a job at round 17, while the quorum went on to round 344. After the merge every node said "cancelled at round 17", and gave that round's result.
-By reading, the same happens if the other side has finished the job.
 
-**The cause.** An ended job is soon archived, and an archived ledger's rounds are final.
+**The cause.** An ended job is soon archived, and an archived ledger's rounds were final. Results also did not say after which round they were made, so those of round 17 would have passed for those of round 344.
 
-**What a fix needs.** Of two ledgers the longer would have to win, archived or not. But the name of a fate, on disk and in a version, does not say how many rounds its summary has, and a node drops the results of rounds beyond the end.
-It was found too late to change both. Nothing is wrong in the result that is kept, and the same job under a new key gives the lost rounds again.
+**The fix.** The longer ledger wins, and a summary counts only while no round lies beyond it. An archived ledger takes the longer one's rounds from round 0, beside its summary, so it is never shorter on the way.
+A node reports after how many rounds it made its results. The leader ignores those that are too short, and the node drops them once it has the longer ledger. If a merge has moved a job's end, all nodes show their copies again.
 
-**Test.** `test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other`, which is expected to fail.
+| One side | The other | The merge |
+|---|---|---|
+| Cancelled, or failed | Running or paused, or stopped too | Stopped, at the later round of the two |
+| Cancelled, or failed | Done | Done. If it was cancelled, an output that is not in place yet is abandoned, and the result can still be fetched |
+| Publishing, or abandoned | Published | Published |
+| Rewound | Archived at a later round | That side's results count, and nothing is recomputed |
+| Forgotten | Anything | Forgotten |
+| Another submission under its key | | See [A23](A23-two-jobs-under-one-key.md) |
+| A user's token revoked | That token in force, or given again | Revoked. If each side gave the name a token, both hold, and the list shows the stronger role |
+
+**Tests.** `test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other`, with either side cancelling first, and with the input removed. `a_merge_takes_back_no_round_and_no_end_in_any_order` goes through all pairs and triples of 33 states.
+It takes the place of `a_round_beyond_the_end_of_an_archived_job_adds_nothing`, which demanded the bug. What that test guarded against, a merge that never ends, the new one checks for every pair.
+
+**The cost.** The formats of headers, fates, versions and reports have changed. A round that a survivor's etcd had logged but never committed now also counts for a job that was cancelled and archived, as it did before the archiving. That job's result is then recomputed for the later round.

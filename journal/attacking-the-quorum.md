@@ -6,7 +6,7 @@ Somebody who did not write the fixes of A1 to A9, A11 to A15, A17, H1, S5 and R6
 
 - [A20](A20-merged-owners.md): merging the owners of files could halt the cluster. Fixed.
 - [A21](A21-a-log-without-a-vote.md): a cold start waited for the operator when a member that was being removed had the newest log. Fixed.
-- [A22](A22-cancelled-on-one-side.md): a job that one side cancelled can lose the other side's rounds. Open.
+- [A22](A22-cancelled-on-one-side.md): a job that one side cancelled can lose the other side's rounds. Fixed later.
 
 ## What held
 

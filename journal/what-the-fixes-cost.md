@@ -44,6 +44,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 ```
 
 ## Availability
+- **Lifetimes start again after a recovery or a merge** ([A24](A24-lifetimes-after-a-merge.md)), and after a cold start each voter lists the keys of all the others once ([A25](A25-a-voter-that-lost-a-key.md)).
 - **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job.
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
 - Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).

@@ -1,4 +1,5 @@
 """A recovery leaves nobody out for good. What either side has confirmed is merged when they meet."""
+import functools
 import shutil
 
 import pytest
@@ -155,6 +156,11 @@ def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other
         cancel(cluster, long[0], job)
         await_archiving(cluster, long, job)
     further = status(cluster, long[0], job)["saved_round"]
+    labels_at = functools.cache(lambda last: jobs.label(*model, "--tolerance", 0, "--max-rounds", last, "--patience", 100_000).labels.tobytes())
+    if other == "cancels later":
+        # Nothing can be recomputed from here on.
+        labels_at(further)
+        shutil.rmtree(tmp_path / "model")
     meet(cluster)
 
     def merged():
@@ -162,19 +168,27 @@ def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other
         return len(ends) == 1 and (end := ends.pop())[0] == "cancelled" and end[1] >= further and end[1]
 
     last = rig.until(merged, "every node to have the cancel and the rounds")
-    expected = jobs.label(*model, "--tolerance", 0, "--max-rounds", last, "--patience", 100_000).labels.tobytes()
-    assert cluster.fetch(job).tobytes() == expected
+    assert cluster.fetch(job).tobytes() == labels_at(last)
     cluster.kill(*cluster.pids)
     cluster.start(*cluster.pids)
-    assert rig.until(merged, "the same after a power cut") == last and cluster.fetch(job).tobytes() == expected
+    assert rig.until(merged, "the same after a power cut") == last and cluster.fetch(job).tobytes() == labels_at(last)
 
 
 def test_of_two_jobs_under_one_key_none_is_lost_when_the_sides_of_a_recovery_meet(relayed, tmp_path):
-    """A23. Under one key the sides take different jobs. Under another they take the same, and one cancels it sooner."""
+    """A23. Under one key the sides finish different jobs, whose input is then removed.
+
+    Under another key they take the same job, and one side cancels it sooner."""
     cluster, _ = recovered_apart(relayed)
-    sides = {"n1": "mosaic:48x48,seed=1", "n4": "mosaic:64x64,seed=2"}
-    for side, model in sides.items():
-        job = rig.until(lambda: (it := submit(cluster, side, "one key", model)) and it["done"] and it["job"], "a job")
+    sides, labels = {"n1": ["n1", "n2", "n3"], "n4": ["n4", "n5", "n6"]}, set()
+    for rounds, side in enumerate(sides, 2):
+        (tmp_path / side).mkdir()
+        model = rig.write_frustrated(tmp_path / side, 48, seed=rounds)
+        labels.add(jobs.label(model, "--tile", 16, "--max-rounds", rounds).labels.tobytes())
+        request = {"key": "one key", "model": str(model), "config": {"tile": 16, "max_rounds": rounds}}
+        job = rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
+    for side, names in sides.items():
+        await_archiving(cluster, names, job)
+        shutil.rmtree(tmp_path / side)
     config = {"tile": 16, "tolerance": 0, "max_rounds": 100_000, "patience": 100_000}
     endless = {"key": "another key", "model": str(rig.write_frustrated(tmp_path, 96, seed=1)), "config": config}
     for side in sides:
@@ -191,7 +205,7 @@ def test_of_two_jobs_under_one_key_none_is_lost_when_the_sides_of_a_recovery_mee
         rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == 4 for name in cluster.pids), "all four jobs")
         twins = [it for it in cluster.get("jobs") if it["key"] == "one key"]
         assert sorted(f"was job {job}" in it["model"] for it in twins) == [False, True]
-        assert {cluster.fetch(it["job"]).tobytes() for it in twins} == {jobs.label(model).labels.tobytes() for model in sides.values()}
+        assert {cluster.fetch(it["job"]).tobytes() for it in twins} == labels
         assert (it := status(cluster, "n1", same))["state"] == "cancelled" and it["saved_round"] >= further
 
 

@@ -136,6 +136,10 @@ fn seeds_that_once_failed_pass() {
         627_680,
         4_009_104_399,
         1_011_046_164,
+        // A job that was submitted again after a recovery beat its earlier, longer submission (A23).
+        20_270_107_205,
+        20_270_107_266,
+        20_270_107_504,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

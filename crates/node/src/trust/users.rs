@@ -144,10 +144,11 @@ impl Table {
         Ok(in_force.map(|(hash, _)| Row::Revoked(hash.clone())).collect())
     }
 
-    /// Each name once, with its token that is in force if it has one.
+    /// Each name once, with its token that is in force if it has one. Two sides of a recovery may each have given it
+    /// one, and then the stronger is shown.
     pub fn list(&self) -> Vec<User> {
         let mut users: Vec<User> = self.0.values().cloned().chain([User::first_operator()]).collect();
-        users.sort_by(|a, b| (&a.name, a.revoked).cmp(&(&b.name, b.revoked)));
+        users.sort_by(|a, b| (&a.name, a.revoked, b.role).cmp(&(&b.name, b.revoked, a.role)));
         users.dedup_by(|a, b| a.name == b.name);
         users
     }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use seamline_protocol::{Bug, Cursor, EtcdHealth, MemoryEtcd, Request};
 
 use super::{FOR_GOOD, config, job};
-use crate::agenda::{Micros, SECOND};
+use crate::agenda::{MILLI, Micros, SECOND};
 use crate::client::{Client, Role};
 use crate::cluster::Tamper;
 use crate::fault::Fault;
 use crate::host::Host;
 use crate::referee::{Promise, Violation};
+use crate::scenario::Job;
 use crate::store::Health;
 use crate::toy::Toy;
 use crate::world::Remedy;
@@ -125,6 +126,28 @@ fn what_a_recovery_lost_is_merged_in_from_a_survivors_old_disk() -> Result<(), V
     assert!(world.has_reached("a node that a recovery has missed is merged in"));
     assert!(world.has_reached("a job is restored from a survivor"));
     assert_eq!(world.cluster.etcd_health(), EtcdHealth::Serving);
+    world.conclude()
+}
+
+/// A24. The old disk brings a job that ended late by the old clock, and the new clock had started from zero.
+#[test]
+fn a_merge_makes_no_job_older_than_it_is() -> Result<(), Violation> {
+    let starting_at = |key, seconds| Job { start: seconds * SECOND, ..job(key, Toy::in_a_row(3, 2), MILLI) };
+    let mut world = World::staged(config(3), 3, vec![starting_at("old", 300), starting_at("new", 350)]);
+    world.run_for(330)?;
+    let old_disk = world.cluster.hosts[0].disk.clone();
+    world.put_in_etcd(MemoryEtcd::default());
+    for host in 0..3 {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    world.run_for(2)?;
+    assert!(world.recover());
+    world.run_until(|world| world.known[1].ending.is_some())?;
+    world.replace_disk(Fault::OldDisk, 0, old_disk, 0)?;
+    world.run_for(20)?;
+    let ended = world.cluster.hosts[world.leader()].process.as_ref().unwrap().node.ended_jobs();
+    assert_eq!(ended.len(), 2);
+    assert!(ended.iter().all(|(_, age)| age.as_secs() < 100), "{ended:?}");
     world.conclude()
 }
 

@@ -28,6 +28,8 @@ use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
 use crate::transport::message::{CopyReport, LogAnswer, LogRequest, Message, Role};
 
+const RENAMED_AT_ONCE: usize = 16;
+
 /// A shard whose log this node has to keep up with.
 #[derive(Default)]
 struct Duty {
@@ -50,6 +52,8 @@ pub struct Replica {
     reads: BTreeMap<u64, Purpose>,
     /// A result is a copy like any other too, until its job is archived.
     pub results: Results,
+    /// The runs whose results may have to be given another job's id, and that id.
+    renamings: BTreeMap<RunId, JobId>,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
     found: BTreeMap<ShardId, (Head, u64)>,
 }
@@ -74,7 +78,12 @@ impl Replica {
         let Some(ledger) = world.ledger(job) else { return };
         let run = ledger.run();
         let runs = RunId::all_of(job);
-        self.discard_short_results(storage, job, ledger.len());
+        for run in [run, ledger.run_with_results()] {
+            self.discard_short_results(storage, run, ledger.len());
+        }
+        if let Some(former_id) = ledger.header.as_ref().and_then(|header| header.former_id) {
+            self.renamings.insert(RunId { job: former_id, ..ledger.run_with_results() }, job);
+        }
         let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
         for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
             // Only a view vouches that our ledger is the present one.
@@ -103,9 +112,29 @@ impl Replica {
     }
 
     /// One side of a recovery may have stopped a job, and made its results, at an earlier round than the other.
-    fn discard_short_results(&mut self, storage: &mut Storage, job: JobId, rounds: Round) {
-        for of in self.results.shorter_than(job, rounds) {
-            self.discard(storage, of);
+    fn discard_short_results(&mut self, storage: &mut Storage, run: RunId, rounds: Round) {
+        if self.results.rounds(run) < rounds {
+            for shard in self.results.of_run(run).iter() {
+                self.discard(storage, run.shard(shard));
+            }
+        }
+    }
+
+    /// Gives a few results of a [displaced](Ledger::displaced) job its new id. Each goes only once its copy is on disk.
+    fn rename_results(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
+        let Some((&run, &job)) = self.renamings.first_key_value() else { return };
+        let ledger = world.ledger(job).filter(|ledger| ledger.has_ended() && ledger.len() == self.results.rounds(run));
+        if ledger.is_none() || self.results.of_run(run).is_empty() {
+            self.renamings.remove(&run);
+            return;
+        }
+        for shard in self.results.of_run(run).iter().take(RENAMED_AT_ONCE) {
+            let (old, new) = (run.shard(shard), RunId { job, ..run }.shard(shard));
+            if self.results.holds(new) {
+                self.discard(storage, old);
+            } else if !storage.is_known(&Key::Result(new)) && !storage.is_congested(cx) {
+                self.read(cx, storage, vec![Key::Result(old)], Purpose::Rename { old, new });
+            }
         }
     }
 
@@ -252,10 +281,11 @@ impl Replica {
         }
         if is_result {
             let rounds = head.round + 1;
-            if rounds < self.results.rounds(of.run).max(ledger.map_or(0, Ledger::len)) {
+            let saved = ledger.filter(|ledger| !ledger.has_outlived(of.run)).map_or(0, Ledger::len);
+            if rounds < self.results.rounds(of.run).max(saved) {
                 return storage.remove(&Key::Result(of));
             }
-            self.discard_short_results(storage, of.run.job, rounds);
+            self.discard_short_results(storage, of.run, rounds);
             self.results.note_durable(of, rounds);
         }
         if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
@@ -298,6 +328,7 @@ impl Replica {
             }
         }
         self.fold_next(cx, world, storage);
+        self.rename_results(cx, world, storage);
         self.results.save_rescued(storage);
         self.results.ask(cx, storage);
     }

@@ -58,12 +58,6 @@ impl Results {
         self.rounds.get(&run).copied().unwrap_or(0)
     }
 
-    /// Those of a job that were made after fewer rounds than these.
-    pub fn shorter_than(&self, job: JobId, rounds: Round) -> Vec<ShardId> {
-        let short = self.held.range(RunId::all_of(job)).filter(|(run, _)| self.rounds(**run) < rounds);
-        short.flat_map(|(run, shards)| shards.iter().map(|shard| run.shard(shard))).collect()
-    }
-
     /// A new leader knows of none of them.
     pub fn report_all(&mut self) {
         self.changed = self.held.keys().copied().collect();

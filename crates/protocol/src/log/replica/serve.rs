@@ -32,6 +32,10 @@ pub enum Purpose {
     OutputsOfResult(Address, OutputsRequest),
     Reports(Address, ReportsRequest),
     Result(Address, ShardId),
+    Rename {
+        old: ShardId,
+        new: ShardId,
+    },
     Fold {
         of: ShardId,
         round: Round,
@@ -130,6 +134,11 @@ impl Replica {
             Purpose::Result(to, of) => {
                 if self.open_result(cx, storage, of, &log[0]).is_some() {
                     cx.send(&to, Message::Result(of, log[0].clone()));
+                }
+            }
+            Purpose::Rename { old, new } => {
+                if let Some(result) = self.open_result(cx, storage, old, &log[0]) {
+                    storage.put(Key::Result(new), result.seal(new, log[0].head.clone()).bytes);
                 }
             }
             Purpose::Fold { of, round, best, kind } => {

@@ -202,8 +202,8 @@ class Proxy(http.server.ThreadingHTTPServer):
 
     request_queue_size = 128
 
-    def __init__(self, port, mischief):
-        super().__init__(("127.0.0.1", 0), Relay)
+    def __init__(self, port, mischief, address=("127.0.0.1", 0)):
+        super().__init__(address, Relay)
         self.port, self.mischief, self.done, self.lock = port, mischief, collections.Counter(), threading.Lock()
         self.passed = collections.Counter()
 

@@ -7,9 +7,11 @@ from pathlib import Path
 
 import pytest
 
+import jobs
 from history import faults, promises
 from history.record import Record
-from promise_check import more_faults, strict
+from history.work import Reference, Work, strips
+from promise_check import errands, more_faults, strict, tap
 
 FOLDER = Path(strict.__file__).parent
 LIST = (FOLDER / "PROMISES.md").read_text().partition("## The result at")[0]
@@ -74,6 +76,87 @@ def test_a_second_opinion_does_not_excuse_a_node_that_gives_no_reason():
     """H22."""
     record = record_of_a_follower_that_sees_no_progress(None, [(10, 150, "done")])
     assert list(strict.no_job_stands_still_in_silence(record, None))
+
+
+def record_of(*entries):
+    start = {"op": "start", "nodes": ["first", "second"], "unix_time": 1000}
+    return Record([{"began": 0, "ended": 0} | entry for entry in (start, *entries, {"op": "end", "ended": 100})])
+
+
+def silent_streams(folder, greeting=0.01, headers=0.01, first=0, second=0.5, stalls=(), deeds=()):
+    """The breaches in one stream whose node takes so long for each of its packets. The recorder dawdles for 2 s at every step."""
+    time, sequence, packets = 1010, 2**32 - 700, []
+    steps = [(0, False, tap.SYN, 0), (0, True, tap.SYN, 0), (2, False, 0, 200), (greeting, True, 0, 600), (2, False, 0, 300)]
+    steps += [(headers, True, 0, 150), (first, True, 0, 50), (second, True, 0, 50), (3, False, tap.FIN, 0), (2, True, 0, 24)]
+    for delay, is_from_node, flags, length in steps:
+        time += delay + 1e-6
+        packets.append(tap.PACKET.pack(time, 1, 40000, is_from_node, flags, sequence % 2**32, length))
+        sequence += (length or 1) * is_from_node
+    (folder / "packets").write_bytes(b"".join(packets))
+    (folder / "stalls").write_bytes(b"".join(tap.STALL.pack(1000 + began, 1000 + ended) for began, ended in stalls))
+    stream = {"began": 10, "node": "second", "job": "j", "stream": 7}
+    lines = [{"op": "event", **stream, "ended": ended, "received": 800, "event": {"event": "waiting"}} for ended in (18, 20)]
+    record = record_of({"op": "watch", **stream, "ended": 16, "status": 200, "port": 40000}, *lines, *deeds)
+    record = record.with_entries(tap.timed_streams(record, folder))
+    assert record.of("timed stream")
+    return [complaint for complaint, _ in strict.a_line_every_second(record, None)]
+
+
+def test_a_stream_is_held_to_one_second_of_its_nodes_own_time(tmp_path):
+    assert not silent_streams(tmp_path, headers=0.95, second=0.99)
+    assert silent_streams(tmp_path, second=1.05) == ["a node sent nothing for 1.05 s between two lines"]
+    assert silent_streams(tmp_path, greeting=0.4, headers=0.4, first=0.4) == ["a node sent nothing for 1.20 s before its first line"]
+
+
+def test_a_silence_is_excused_only_for_as_long_as_the_machine_or_the_node_stood_still(tmp_path):
+    assert not silent_streams(tmp_path, second=1.5, stalls=[(14.5, 15.1)])
+    assert silent_streams(tmp_path, second=1.5, stalls=[(14.5, 14.9), (11, 14)])
+    freeze = lambda who: [{"op": "deed", "began": 14.5, "deed": "freeze", "who": [who], "outcomes": [None]}]
+    assert not silent_streams(tmp_path, second=1.5, deeds=freeze(1))
+    assert silent_streams(tmp_path, second=1.5, deeds=freeze(0))
+
+
+def catches(promise, entry, *forgeries):
+    """The entry keeps the promise, and breaks it with each of these changes."""
+    reference = Reference(jobs.binary())
+    assert not list(promise(record_of(entry), reference))
+    for forgery in forgeries:
+        assert list(promise(record_of(entry | forgery), reference)), forgery
+
+
+def test_a_wrong_request_that_is_taken_is_a_breach():
+    catches(errands.wrong_requests_get_their_error, {"op": "wrong", "promise": 79, "allowed": errands.FENCED, "status": 422}, {"status": 200}, {"status": 500})
+
+
+def test_a_job_that_goes_on_with_a_changed_input_is_a_breach():
+    work = Work("label", "arrays", 1, 16, 16, 8, 3)
+    report, failure = Reference(jobs.binary()).rounds(work)[2], {"state": "failed", "reason": "scores.npy has changed"}
+    forgeries = {"last": failure | {"state": "running"}}, {"last": failure | {"reason": "no reason"}}, {"reports": [report | {"bound": report["bound"] + 1}]}
+    catches(errands.a_changed_input_stops_its_job, {"op": "changed input", "work": work, "last": failure, "reports": [report]}, *forgeries)
+
+
+def test_a_map_of_the_wrong_one_of_two_rivals_is_a_breach():
+    reference, works, failed = Reference(jobs.binary()), strips(1)[:2], {"state": "failed"}
+    (early, late), (early_map, late_map) = [{"state": "done", "done": reference.whole(work).done} for work in works], [reference.maps(work, ".vrt") for work in works]
+    one_user = {"op": "rivals", "out": "a.vrt", "works": works, "users": ["ida", "ida"], "admissions": [200, 200], "ends": [failed, late], "readings": [late_map] * 2}
+    forgeries = [{"readings": [late_map, early_map]}, {"readings": [early_map, late_map]}, {"readings": [late_map, late_map | {"sure": early_map["sure"]}]}]
+    forgeries += [{"ends": [early, failed]}, {"ends": [failed, early]}, {"ends": [{"state": "publishing"}, late]}]
+    catches(errands.the_later_job_keeps_its_out, one_user, *forgeries)
+    two_users = one_user | {"users": ["ida", "jon"], "ends": [early, failed], "readings": [{}, early_map]}
+    catches(errands.the_later_job_keeps_its_out, two_users, {"readings": [{}, late_map]}, {"ends": [early, late]}, {"ends": [failed, late]})
+
+
+def test_a_fault_that_does_not_strike_or_an_errand_that_is_not_run_is_reported():
+    catches(strict.every_fault_struck, {"op": "full etcd", "is_full": True}, {"is_full": False})
+    catches(strict.every_fault_struck, {"op": "recovery apart", "code": 0, "stdout": '{"recovered":true}'}, {"code": 1}, {"stdout": '{"recovered":false}'})
+    assert len(list(errands.every_errand_was_run(record_of(), None))) == 5
+
+
+def test_only_a_node_whose_input_fails_may_call_a_model_unreadable():
+    fault = [{"op": "deed", "began": time, "ended": time, "deed": deed, "who": [1], "outcomes": [None]} for time, deed in ((10, "fail_input"), (20, "mend_input"))]
+    for node, time, is_breach in (("second", 15, False), ("first", 15, True), ("second", 25, True)):
+        record = strict.without_rightful_failures(record_of(*fault, {"op": "submit", "began": time, "ended": time, "node": node, "status": 422}))
+        assert bool(list(promises.good_requests_are_served(record, None))) == is_breach
 
 
 def test_the_check_says_why_it_cannot_run_and_does_not_pass(tmp_path):

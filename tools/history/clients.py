@@ -103,9 +103,9 @@ class Recorder:
         self.wire.write("calm")
         self.stop(patience)
         self.deadline = time.monotonic() + patience
-        for ending in list(self.latest_out):
-            self.publish(ending, may_cancel=False)
-            self.wire.write("leftovers", files=maps.leftovers(self.outputs / self.latest_out[ending]))
+        for prefix, ending in list(self.latest_out):
+            self.publish(ending, may_cancel=False, prefix=prefix)
+            self.wire.write("leftovers", files=self.leftovers(self.latest_out[prefix, ending]))
         self.wire.write("audit")
         list(self.pool.map(self.audit, set(self.jobs) - self.forgotten))
         for node in self.nodes:
@@ -192,18 +192,16 @@ class Recorder:
             # Only after 3 s of silence does the program leave a submission behind, unanswered.
             self.perhaps_forget(outcome["job"], may_go_now=self.wire.now() - began < 3)
 
-    def publish(self, ending, may_cancel=True):
+    def publish(self, ending, may_cancel=True, prefix=""):
         """One job that writes its own map, over that of the job before. A .tif gets a name of its own, as the guarantees advise."""
-        user, number = next(iter(self.users)), next(self.keys[ending])
+        user, number = next(iter(self.users)), next(self.keys[prefix + ending])
         work = self.strips[number % len(self.strips)]
-        order = Order(work, "named", user, f"{number}{ending}", "normal")
-        out = f"{self.suffix}-{number if ending == '.tif' else 'nightly'}{ending}"
-        labels, confidence = (f"{self.outputs_url}/{out}/{layer}{ending}" for layer in maps.LAYERS)
+        order = Order(work, "named", user, f"{prefix}{number}{ending}", "normal")
+        out = f"{prefix}{self.suffix}-{number if ending == '.tif' else 'nightly'}{ending}"
         body = {"key": order.key, "priority": order.priority, "model": work.model(None, None), "config": work.config()}
-        body["output"] = {"path": labels, "confidence": confidence}
-        (self.outputs / out).mkdir(exist_ok=True)
+        body["output"] = self.output(out)
         self.wire.write("publish", out=out, user=user, key=order.key)
-        self.latest_out[ending] = out
+        self.latest_out[prefix, ending] = out
         entry = self.insist("submit", user, "POST", "jobs", body, **order.fields())
         if entry["status"] != 200:
             return
@@ -213,12 +211,23 @@ class Recorder:
         if self.look(out):
             self.unpublished.discard(ending)
 
+    def output(self, out):
+        """Makes the folder `out`, and gives the `output` of a job that is to publish there."""
+        (self.outputs / out).mkdir(exist_ok=True)
+        return maps.output(self.outputs_url, out)
+
+    def read_map(self, out, layer):
+        return maps.read(self.outputs / out / (layer + Path(out).suffix))
+
+    def leftovers(self, out):
+        return maps.leftovers(self.outputs / out)
+
     def look(self, out):
         """Says whether both layers are there."""
         readings = []
         for layer in maps.LAYERS:
             began = self.wire.now()
-            readings.append(maps.read(self.outputs / out / (layer + Path(out).suffix)))
+            readings.append(self.read_map(out, layer))
             self.wire.write("look", began, out=out, layer=layer, map=readings[-1])
         return all(readings)
 

@@ -16,6 +16,11 @@ ENDINGS = (".zarr", ".vrt", ".tif")
 LAYERS = ("map", "sure")
 
 
+def output(root, out):
+    labels, confidence = (f"{root}/{out}/{layer}{Path(out).suffix}" for layer in LAYERS)
+    return {"path": labels, "confidence": confidence}
+
+
 def read_zarr(path):
     """Goes by the consolidated metadata, as xarray does."""
     metadata = json.loads((path / ".zmetadata").read_text())["metadata"]
@@ -39,7 +44,7 @@ def read_once(path):
     if not (path / ".zmetadata" if path.suffix == ".zarr" else path).exists():
         return None
     try:
-        return fingerprint({".zarr": read_zarr, ".vrt": read_vrt, ".tif": Path.read_bytes}[path.suffix](path))
+        return fingerprint({".zarr": read_zarr, ".vrt": read_vrt, ".tif": type(path).read_bytes}[path.suffix](path))
     except (OSError, EOFError, ValueError, TypeError, zlib.error) as error:
         return f"broken: {error!r}"
 

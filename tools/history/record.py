@@ -48,6 +48,10 @@ class Record:
         end = self.entries[-1]["ended"]
         return Record(self.entries + [{"op": "log", "began": end, "ended": end, "file": str(file), "line": line} for file, line in lines])
 
+    def with_entries(self, entries):
+        """The same, with more entries before its last."""
+        return Record([*self.entries[:-1], *entries, self.entries[-1]])
+
     def finished(self):
         """How many jobs of each kind ended with a result before the faults were over."""
         calm, orders = min((entry["ended"] for entry in self.of("calm")), default=0), dict(self.admissions)

@@ -5,10 +5,14 @@ The record has one JSON object a line. Times are seconds on the recorder's monot
 Of each token the record keeps the last few characters, which let nobody in, but by which it can be recognised.
 """
 import contextlib
+import fcntl
 import http.client
 import itertools
 import json
+import socket
 import ssl
+import struct
+import termios
 import threading
 import time
 from pathlib import Path
@@ -18,6 +22,16 @@ from .digests import fingerprint
 SILENCE_SECONDS = 6
 BROKEN_OFF = (OSError, http.client.HTTPException)
 TAIL = 12
+
+
+def bytes_read(connection):
+    """How much of what a TCP connection has received has been taken from the kernel. With it a line can be found among the packets."""
+    received = lambda: struct.unpack_from("Q", connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 136), 128)[0]
+    while True:
+        before = received()
+        [unread] = struct.unpack("i", fcntl.ioctl(connection, termios.FIONREAD, bytes(4)))
+        if received() == before:
+            return before - unread
 
 
 class Wire:
@@ -53,9 +67,12 @@ class Wire:
         try:
             with self.request(user, node, "GET", f"jobs/{job}/events?{query}") as response:
                 reply = None if response.status == 200 else self.reply_of(response, "watch", about)
-                self.write("watch", began, **about, user=user, first=first, paused=paused, status=response.status, reply=reply)
+                self.write("watch", began, **about, user=user, first=first, paused=paused, status=response.status, reply=reply, port=response.port)
+                is_first = True
                 while reply is None and (line := response.readline()).endswith(b"\n"):
-                    yield self.write("event", began, **about, event=json.loads(line))["event"]
+                    place = {"received": bytes_read(response.socket)} if is_first and not response.isclosed() else {}
+                    is_first = False
+                    yield self.write("event", began, **about, **place, event=json.loads(line))["event"]
         except BROKEN_OFF as error:
             self.write("broken", began, **about, reply=repr(error))
 
@@ -63,8 +80,11 @@ class Wire:
     def request(self, user, node, method, path, body=None, timeout=SILENCE_SECONDS):
         headers = {"Authorization": f"Bearer {self.tokens[user]}"} if user in self.tokens else {}
         with contextlib.closing(http.client.HTTPSConnection(node, timeout=timeout, context=self.tls)) as connection:
-            connection.request(method, f"/v1/{path}", None if body is None else json.dumps(body), headers)
-            yield connection.getresponse()
+            connection.request(method, f"/v1/{path}", body if body is None or isinstance(body, bytes) else json.dumps(body), headers)
+            ends = {"socket": connection.sock, "port": connection.sock.getsockname()[1]}
+            response = connection.getresponse()
+            vars(response).update(ends)
+            yield response
 
     def reply_of(self, response, op, fields):
         """The body, cut down to what is checked. One that shows a token which was not asked for is kept whole."""

@@ -2,6 +2,8 @@
 from history import faults
 from history.faults import Step, down, frozen, severed
 
+from . import bucket
+
 # Longer than a job may wait without a reason.
 LONG = 42
 
@@ -160,6 +162,50 @@ def hung_output(draw, everyone):
     return [Step(0, "hang_output", []), Step(LONG, "mend_output", [])]
 
 
+def failing_input(draw, everyone):
+    """On one or two machines, every read from the shared folder of models gives an error."""
+    who = one_or_two(draw, everyone)
+    return [Step(0, "fail_input", who), Step(LONG, "mend_input", who)]
+
+
+def hung_output_of_one(draw, everyone):
+    """The folder to which jobs publish hangs on one machine, which is mostly the leader's."""
+    return [Step(0, "hang_own_output", everyone[:1]), Step(LONG, "mend_input", everyone[:1])]
+
+
+def store_out_of_reach(draw, everyone):
+    """The object store never answers one machine, which is mostly the leader's."""
+    return [Step(0, "bar_router", everyone[:1], bucket.PORT), Step(LONG, "heal", everyone[:1])]
+
+
+def troubled_store(draw, everyone):
+    """The object store throttles, cuts off and drops requests. Meanwhile the leader may die or freeze."""
+    trouble = draw.choice([down, frozen])(everyone[:1], 6, draw.uniform(1, 8)) * draw.randint(0, 1)
+    return [Step(0, "trouble_store", []), *trouble, Step(20, "mend_store", [])]
+
+
+def power_cut_with_the_outputs(draw, everyone):
+    """The disk to which jobs publish loses its power together with all machines."""
+    return [Step(0, "power_cut", everyone), Step(0, "cut_output_power", []), Step(1, "start", everyone)]
+
+
+def full_etcd(draw, everyone):
+    """Old revisions fill etcd until it refuses every write. Then the leader may die, or all machines, so that an election is needed too."""
+    return [Step(0, "fill_etcd", []), *down(draw.choice([[], everyone[:1], everyone]), 1, at=0.1), Step(20, "start", everyone)]
+
+
+def recovery_beside_a_quorum(draw, everyone):
+    """The operator is cut off with a minority, takes the others for dead, recovers, and goes on working. The clients stay with the quorum."""
+    most = (len(everyone) - 1) // 2
+    count = draw.choice([most, most, 1])
+    # At most two of them are among the first five, who are the voters.
+    small = draw.sample(everyone[:5], min(count, draw.choice([1, 2, 2])))
+    small += everyone[5:][: count - len(small)]
+    large = [machine for machine in everyone if machine not in small]
+    apart = [Step(0, "hide", small), *severed(small, large), Step(draw.choice([1, 6]), "recover_apart", small)]
+    return [*apart, Step(50, "heal", everyone), Step(65, "reveal", small), Step(65, "claim", [])]
+
+
 def troubled_drain(draw, everyone):
     """While one or two nodes hand over their work, their copies and their votes, one of them or another node crashes or freezes."""
     leaving, victim = draw.sample(everyone[:3], draw.choice([1, 2])), draw.sample(everyone[:4], 1)
@@ -182,9 +228,14 @@ VOTERS = (power_cut_in_a_change_of_voters, rolling_power_cut, rolling_restart, v
 UPLOADS = (holders_die, holders_restart)
 # While one of these lasts, so many machines are well that jobs must go on.
 MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_frozen, firewall, long_dead_links, hung_input)
+# The same holds while storage fails for one or two machines only.
+STORAGE = (failing_input, hung_output_of_one, store_out_of_reach)
+# These strike only a cluster that is whole.
+AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, full_etcd, recovery_beside_a_quorum)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output), "operators": (troubled_drain, needless_recovery)}
+GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
 GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN}
 GROUPS["all"] = (*dict.fromkeys(kind for group in GROUPS.values() for kind in group), poison, faults.quorum_gone_for_good)
 KINDS = {kind.__name__: kind for kind in GROUPS["all"]}
@@ -204,5 +255,6 @@ USUAL_RUNS = {
     "crashes": (7, "voters,uploads,crashes,cuts"),
     "minorities": (5, "minority,slow,outages,hung_disk_and_power_cut"),
     "disks": (7, "disks,harder_disks,machines,operators,quorum_gone_for_good,poison,poison,poison"),
+    "storage": (7, "storage,authority"),
     "power": (5, "power_cut_of_one,power_cut_of_all,power_cut_twice"),
 }

@@ -1,12 +1,19 @@
 """Makes a record: a cluster in the sandbox, clients that load it, and a saboteur that follows a timetable of faults."""
+import base64
 import collections
+import contextlib
+import fcntl
+import http.client
 import json
 import os
 import shutil
+import signal
+import ssl
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -14,16 +21,18 @@ import file_faults
 import jobs
 import sandbox
 import test_poison
-from history import faults
+from history import faults, maps
 from history.clients import Order, Recorder
 from history.record import ENDS
-from history.wire import TAIL
+from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import more_faults, strict
+from . import bucket, errands, more_faults, strict, tap
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
+# etcd's quota in runs that fill it. The records of a run take far less than the quarter of it that they may.
+SMALL_QUOTA = 192 << 20
 # A library for the control, under which a node does not sync its shards' logs.
 NO_SYNC = r"""
 #include <stdio.h>
@@ -44,17 +53,73 @@ int fdatasync(int file) { return fsync(file); }
 class Clients(Recorder):
     """The project's clients, and some more: long uploaded jobs that every fault meets, and a watch on each node's door."""
 
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, shared):
         super().__init__(cluster.folder / "record.jsonl", cluster.nodes, cluster.credentials, cluster.program, seed, side=64,
                          clients=2 * len(cluster.nodes) + 17, pace=0.15, shared=cluster.models, outputs=cluster.outputs)
         self.long_works = [Work("label", "arrays", seed + variant, 48, 48, 16, 150) for variant in range(4)]
         self.models |= {work: work.model(cluster.models, cluster.program) for work in self.long_works}
         self.revoked, self.own_order = collections.deque(maxlen=3), threading.local()
-        self.ended = set()
+        self.ended, self.shared, self.errands = set(), shared, errands.Errands(self, cluster, seed)
+        self.stored_work = next(work for work in self.models if work.source == "zarr")
+        self.stored_model = shared.store.upload(Path(self.models[self.stored_work]))
+        self.loops += [*self.errands.loops, self.publish_to_the_store, self.label_from_the_store, self.interrupt]
         self.loops += [self.upload_a_long_job, self.publish_an_upload, self.give_a_lifetime, self.dismiss, self.tidy]
         self.loops += [lambda node=node: self.knock(node) for node in self.nodes]
         self.loops += [lambda node=node: self.ask_after_slow_jobs(node) for node in self.nodes]
         self.pool = ThreadPoolExecutor(len(self.loops))
+
+    def start(self):
+        for name in errands.USERS:
+            self.enrol(name)
+        return super().start()
+
+    def output(self, out):
+        if out.startswith("store-"):
+            return maps.output(f"{bucket.URL}/maps", out)
+        with self.shared.using_outputs():
+            return super().output(out)
+
+    def read_map(self, out, layer):
+        if out.startswith("store-"):
+            return maps.read(self.shared.store / "maps" / out / (layer + Path(out).suffix))
+        with self.shared.using_outputs():
+            return super().read_map(out, layer)
+
+    def leftovers(self, out):
+        if out.startswith("store-"):
+            return [key for key in self.shared.store.keys(f"maps/{out}/") if "unfinished" in key]
+        return super().leftovers(out)
+
+    def read_maps(self):
+        """Less often, since the store is slow."""
+        super().read_maps()
+        self.stopping.wait(0.3)
+
+    def publish_to_the_store(self):
+        self.publish(self.draw.choice(maps.ENDINGS), prefix="store-")
+
+    def label_from_the_store(self):
+        order = Order(self.stored_work, "shared", *self.order(("named",))[2:])
+        body = {"key": order.key, "model": self.stored_model, "reading": order.work.reading(None), "config": order.work.config(), "priority": order.priority}
+        entry = self.insist("submit", order.user, "POST", "jobs", body, **order.fields())
+        if entry["status"] == 200:
+            self.jobs[entry["reply"]["job"]] = order
+            self.follow(entry["reply"]["job"])
+        self.stopping.wait(2)
+
+    def interrupt(self):
+        """Ctrl-C, which must not cancel the job."""
+        order, began, job = Order(self.draw.choice(self.long_works), "shared", *self.order(("named",))[2:]), self.wire.now(), None
+        words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--priority", order.priority]
+        while not job and self.has_time():
+            with self.program.start(order.user, "label", *words, "-o", Path(self.scratch.name, "interrupted.npy")) as (child, _):
+                job = next((event["job"] for event in map(json.loads, child.stdout) if event["event"] == "submitted"), None)
+                child.send_signal(signal.SIGINT)
+                child.stdout.read()
+        if job:
+            self.jobs[self.wire.write("submitted", began, **order.fields(), user=order.user, job=job)["job"]] = order
+            self.follow(job)
+        self.stopping.wait(10)
 
     def order(self, ways):
         order = super().order(ways)
@@ -85,7 +150,7 @@ class Clients(Recorder):
         order, began = self.order(("uploaded",)), self.wire.now()
         out = self.outputs / f"uploaded-{order.user}"
         words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--priority", order.priority, "--upload", "--detach"]
-        out.mkdir(exist_ok=True)
+        self.output(out.name)
         events = []
         while not events and self.has_time():
             with self.program.start(order.user, "label", *words, "-o", out / "map.zarr", "--confidence", out / "sure.zarr") as (child, end):
@@ -129,18 +194,49 @@ class Clients(Recorder):
 
 
 class SharedFolders:
-    """The folders from which all nodes read models and to which they publish. Either can hang, as a network file system does."""
+    """The folders from which all nodes read models and to which they publish. Either can hang, as a network file system does. And the object store."""
 
-    DEEDS = ("hang_input", "mend_input", "hang_output", "mend_output")
+    DEEDS = ("hang_input", "fail_input", "hang_own_output", "mend_input", "hang_output", "mend_output", "cut_output_power", "trouble_store", "mend_store")
 
-    def __init__(self, cluster, read_faults):
-        self.cluster, self.read_faults = cluster, read_faults
+    def __init__(self, cluster, read_faults, store):
+        self.cluster, self.read_faults, self.store = cluster, read_faults, store
         cluster.outputs.rmdir()
         self.output_disk = sandbox.Disk(cluster.outputs)
 
-    def hang_input(self, who):
+    def harm(self, how, folder, who):
         for node in filter(None, (self.cluster.machines[number].node for number in who)):
-            self.read_faults.add("hang", f"{self.cluster.models}/", group=node.pid)
+            self.read_faults.add(how, f"{folder}/", group=node.pid)
+
+    def hang_input(self, who):
+        self.harm("hang", self.cluster.models, who)
+
+    def fail_input(self, who):
+        self.harm("fail", self.cluster.models, who)
+
+    def hang_own_output(self, who):
+        self.harm("hang", self.cluster.outputs, who)
+
+    @contextlib.contextmanager
+    def using_outputs(self, how=fcntl.LOCK_SH):
+        """The clients keep off the outputs' disk while it has no power."""
+        with open(self.cluster.scratch / "outputs.lock", "w") as lock:
+            fcntl.flock(lock, how)
+            yield
+
+    def cut_output_power(self, _):
+        """The clients' own folders are made again, since they did not sync them."""
+        with self.using_outputs(fcntl.LOCK_EX):
+            folders = list(self.cluster.outputs.iterdir())
+            self.output_disk.lose_power()
+            self.output_disk.regain_power()
+            for folder in folders:
+                folder.mkdir(exist_ok=True)
+
+    def trouble_store(self, _):
+        self.store.trouble.touch()
+
+    def mend_store(self, _):
+        self.store.trouble.unlink()
 
     def mend_input(self, _):
         self.read_faults.mend()
@@ -165,9 +261,58 @@ class Saboteur:
         if deed in SharedFolders.DEEDS:
             getattr(self.shared, deed)(who)
             outcomes = [None] * len(who)
+        elif deed in ("fill_etcd", "recover_apart", "claim"):
+            getattr(self, deed)(who)
+            outcomes = [None] * len(who)
         else:
             outcomes = self.cluster.do(deed, who, *what)
         self.wire.write("deed", began, deed=deed, who=list(who), what=what, outcomes=outcomes)
+
+    def fill_etcd(self, _):
+        """Writes one key of its own again and again, with a node's certificate, until etcd says that it is full."""
+        began, reply = self.wire.now(), b""
+        voter = self.cluster.machines[self.cluster.wait(lambda: self.cluster.offices()[1], 30)[0]]
+        tls = ssl.create_default_context(cafile=self.cluster.credentials / "ca.pem")
+        tls.check_hostname = False
+        tls.load_cert_chain(voter.disk / "etcd/member.pem")
+
+        def call(method, **fields):
+            with contextlib.closing(http.client.HTTPSConnection(voter.address, sandbox.PORT + 1, timeout=10, context=tls)) as connection:
+                connection.request("POST", f"/v3/kv/{method}", json.dumps({name: base64.b64encode(value).decode() for name, value in fields.items()}))
+                return connection.getresponse().read()
+
+        while b"space exceeded" not in reply and self.wire.now() < began + 90:
+            with contextlib.suppress(*BROKEN_OFF):
+                reply = call("put", key=b"ballast", value=bytes(1 << 20))
+        self.wire.write("full etcd", began, is_full=b"space exceeded" in reply)
+
+    def recover_apart(self, who):
+        """On the hidden side the operator recovers, adds a user, revokes one who was added before, and submits a job, as far as that side takes them."""
+        began, machine, node = self.wire.now(), self.cluster.machines[who[0]], self.cluster.nodes[who[0]]
+        command = [*machine.enter, self.cluster.program, "cluster", "recover", f"https://{node}", "--json"]
+        done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"SEAMLINE_TOKEN": self.wire.tokens["operator"]})
+        self.wire.write("recovery apart", began, code=done.returncode, stdout=done.stdout[:300], stderr=done.stderr[-1000:])
+        name, order = f"stranded-{began:.0f}", self.clients.order(("named",))
+        body = {"key": order.key, "goal": order.work.goal, "model": self.clients.models[order.work], "config": order.work.config(), "priority": order.priority}
+
+        def ask(op, user, *request, **fields):
+            attempt = lambda: machine.inside(lambda: self.wire.call(op, user, node, *request, **fields))
+            return self.cluster.wait(lambda: (entry := attempt())["status"] in (200, 204) and entry, 3)
+
+        self.stranded = {
+            "added": ask("enrol", "operator", "POST", "users", {"key": name, "name": name}, name=name) and name,
+            "revoked": ask("revoke", "operator", "DELETE", f"users/{self.spare_user}", name=self.spare_user) and self.spare_user,
+            "job": len(who) >= 3 and (entry := ask("aside", order.user, "POST", "jobs", body)) and (entry["reply"]["job"], order),
+        }
+
+    def claim(self, _):
+        """The sides have met. From now on all that the hidden one confirmed is owed to every client."""
+        self.wire.write("claim", **self.stranded)
+        self.clients.guests += filter(None, [self.stranded["added"]])
+        self.clients.revoked += filter(None, [self.stranded["revoked"]])
+        if self.stranded["job"]:
+            job, order = self.stranded["job"]
+            self.clients.jobs[self.wire.write("submitted", **order.fields(), user=order.user, job=job)["job"]] = order
 
     def supervise(self):
         while not self.is_over.wait(0.2):
@@ -180,6 +325,9 @@ class Saboteur:
                             self.wire.write("deed", deed="start", who=[each.number], what=[], outcomes=[each.start()])
 
     def strike(self, fault):
+        if fault.kind == "recovery_beside_a_quorum":
+            self.spare_user = self.clients.enrol(f"spare-{self.wire.now():.0f}")["name"]
+            time.sleep(2)
         leader, voters = self.cluster.offices()
         line, began = fault.line_up(leader, voters), self.wire.now()
         self.wire.write("memory", peaks=[each.peak_bytes() for each in self.cluster.machines], limit=sandbox.MEMORY)
@@ -193,7 +341,7 @@ class Saboteur:
                 self.poison(**step.what)
             else:
                 self.do(step.deed, [line[place] for place in step.who], *what)
-        is_minor = more_faults.KINDS[fault.kind] in more_faults.MINORITY and len(line) > 3
+        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE) and len(line) > 3
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 
     def poison(self, first_round, restarts):
@@ -249,7 +397,7 @@ class Saboteur:
             self.strike(fault)
             # Half of the faults that harm no disk leave the cluster no more time than the timetable does.
             forgets, gap = more_faults.forgets(fault), following.at - fault.at - fault.steps[-1].at
-            needs_calm = more_faults.forgets(following) or more_faults.KINDS[following.kind] in (*more_faults.MINORITY, more_faults.poison, more_faults.needless_recovery)
+            needs_calm = more_faults.forgets(following) or more_faults.KINDS[following.kind] in more_faults.AFTER_A_CALM
             if is_patient or forgets or needs_calm or gap > 5:
                 self.await_comeback(fault)
                 gap = faults.REPAIR_SECONDS if forgets else 3
@@ -269,7 +417,7 @@ def preloads(options, folder, read_faults):
     if faults.clock_jump in options.faults:
         environment = sandbox.false_clocks()
         libraries.append(environment["LD_PRELOAD"])
-    if more_faults.hung_input in options.faults:
+    if {more_faults.hung_input, more_faults.failing_input, more_faults.hung_output_of_one} & set(options.faults):
         libraries.append(read_faults.path.with_name("faults.so"))
         environment["FAULT_RULES"] = read_faults.path
     if options.without_fsync:
@@ -278,18 +426,29 @@ def preloads(options, folder, read_faults):
     return environment | {"LD_PRELOAD": ":".join(map(str, libraries))}
 
 
+def flags(options, folder):
+    """What the nodes are told beyond the sandbox's own flags."""
+    roots = [f"--allow-read={bucket.URL}/models", f"--allow-write={bucket.URL}/maps"]
+    if more_faults.full_etcd not in options.faults:
+        return roots
+    (folder / "small-etcd").write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes={SMALL_QUOTA}\n')
+    (folder / "small-etcd").chmod(0o755)
+    return [*roots, f"--etcd-program={folder}/small-etcd"]
+
+
 def record(options, folder):
     folder.mkdir(parents=True)
     sandbox.isolate()
     with pytest.MonkeyPatch.context() as passing_environment:
         read_faults = file_faults.Faults(folder / "read-faults", passing_environment)
-    cluster = sandbox.Cluster(folder, options.nodes, jobs.binary(), preloads(options, folder, read_faults))
-    shared = SharedFolders(cluster, read_faults)
-    with cluster:
+    store = bucket.Bucket(folder)
+    cluster = sandbox.Cluster(folder, options.nodes, jobs.binary(), preloads(options, folder, read_faults) | store.environment, flags(options, folder))
+    shared = SharedFolders(cluster, read_faults, store)
+    with store.serving(), tap.listening(folder), cluster:
         print("A power cut kept a synced write, and lost two that were not synced.", flush=True)
         if (folder / "venom").exists():
             shutil.move(folder / "venom/poisoned", cluster.models)
-        clients = Clients(cluster, options.seed)
+        clients = Clients(cluster, options.seed, shared)
         saboteur = Saboteur(cluster, clients, shared)
         supervisor = threading.Thread(target=saboteur.supervise)
         supervisor.start()

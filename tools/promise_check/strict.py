@@ -9,21 +9,27 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
+from . import errands
+
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
 SLACK_SECONDS = 0.5
 # Each deed that begins something, what that is, and the deeds that end it.
 SPELLS = {"kill": ("down", "start"), "power_cut": ("down", "start"), "retire": ("down", "start"), "freeze": ("down", "thaw", "start")}
-SPELLS |= {"freeze_node": ("down", "thaw"), "thin": ("thin", "widen")} | dict.fromkeys(("cut", "bar", "lose"), ("cut", "heal"))
+SPELLS |= {"freeze_node": ("down", "thaw"), "hide": ("down", "reveal"), "thin": ("thin", "widen")} | dict.fromkeys(("cut", "bar", "lose"), ("cut", "heal"))
+SPELLS |= {"fail_input": ("failing input", "mend_input")}
 
 
-def without_poison(record):
-    """A poisoned job rightly fails, and no client of the project's knows it."""
-    jobs, entries = {entry["job"] for entry in record.of("poison")}, []
-    for entry in record.entries if jobs else ():
-        is_list = entry["op"] == "list" and entry["status"] == 200
-        entries.append(entry | {"reply": [status for status in entry["reply"] if status["job"] not in jobs]} if is_list else entry)
-    return Record(entries) if jobs else record
+def without_rightful_failures(record):
+    """Takes out the jobs that have checks of their own since they may fail, and the 422 of a node whose input gives errors."""
+    jobs, failing, entries = {entry["job"] for entry in record.of("poison")}, spells(record, "failing input"), []
+    is_ordinary = lambda status: status["job"] not in jobs and status["user"] not in errands.USERS
+    for entry in record.entries:
+        if entry["op"] == "list" and entry["status"] == 200:
+            entries.append(entry | {"reply": list(filter(is_ordinary, entry["reply"]))})
+        elif entry["op"] != "submit" or entry["status"] != 422 or not overlaps(failing[entry["node"]], entry["began"], entry["ended"]):
+            entries.append(entry)
+    return Record(entries)
 
 
 def fault_at(record, entries):
@@ -60,7 +66,7 @@ def overlaps(spans, start, end):
 
 def hiccups(record):
     """When the recorder itself stood still: with so many clients, it writes something every moment."""
-    times = [entry["ended"] for entry in record.entries]
+    times = [entry["ended"] for entry in record.entries if entry["op"] != "timed stream"]
     return [(a, b) for a, b in itertools.pairwise(times) if b - a > SLACK_SECONDS]
 
 
@@ -83,15 +89,30 @@ def users_change_within_two_seconds(record, _):
                 yield f"a node with a leader took a token {late:.1f} s after it was revoked", entry
 
 
+def long_silences(record):
+    """Those of over a second that the tap saw, on nodes that were neither down, frozen nor cut off."""
+    away = spells(record, "down", "cut", "thin")
+    for entry in record.of("timed stream"):
+        for silence in entry["silences"]:
+            if silence["seconds"] > LINE_SECONDS and not overlaps(away[entry["node"]], silence["from"], silence["to"]):
+                yield entry, silence
+
+
 def a_line_every_second(record, _):
-    """From the request on, a stream on a node that is neither down, frozen nor cut off has a line every second."""
+    """From the request on, a stream on a node that is neither down, frozen nor cut off has a line every second.
+
+    A stream that the tap has timed gets no slack, but for the time in which the canary was not run either. Any other goes by the recorder's clock."""
     away, stood_still, busy = spells(record, "down", "cut", "thin"), hiccups(record), collections.defaultdict(list)
     for entry in record.of("cancel"):
         busy[entry["job"]].append((entry["began"], entry["ended"]))
     broken = {entry["stream"]: entry for entry in record.of("broken") if "timed out" in entry["reply"]}
     answered = {watch["stream"] for watch in record.of("watch")}
+    timed = {entry["stream"] for entry in record.of("timed stream")} - set(broken)
+    for entry, silence in long_silences(record):
+        if silence["seconds"] - silence["stalled"] > LINE_SECONDS:
+            yield f"a node sent nothing for {silence['seconds']:.2f} s {'before its first line' if silence['is_first'] else 'between two lines'}", entry
     for watch, entries in record.streams() + [(entry, []) for stream, entry in broken.items() if stream not in answered]:
-        if "node" not in watch:
+        if "node" not in watch or watch["stream"] in timed:
             continue
         entries = entries + [broken[watch["stream"]]] if watch["stream"] in broken else entries
         for start, entry in zip([watch["began"], *(entry["ended"] for entry in entries)], entries):
@@ -193,6 +214,14 @@ def a_needless_recovery_changes_nothing(record, _):
                 yield "`cluster recover` failed, or replaced a quorum that lived", entry
 
 
+def every_fault_struck(record, _):
+    """Otherwise the run shows less than it seems to."""
+    yield from (("etcd could not be filled", entry) for entry in record.of("full etcd") if not entry["is_full"])
+    for entry in record.of("recovery apart"):
+        if entry["code"] or '"recovered":true' not in entry["stdout"]:
+            yield "a minority that was cut off could not be recovered", entry
+
+
 def commands_give_up_in_time(record, _):
     """A command gives up after a minute. Its last try may just have begun by then, at a node that is silent."""
     for entry in record.of("fetch"):
@@ -219,7 +248,9 @@ ALWAYS = (
     a_live_node_answers,
     poison_takes_two_nodes_at_most,
     a_needless_recovery_changes_nothing,
+    every_fault_struck,
     commands_give_up_in_time,
     no_token_is_on_a_disk,
     nodes_keep_to_their_memory,
+    *errands.ALWAYS,
 )

@@ -9,13 +9,13 @@ from history import promises
 from history.record import Record
 from history.work import Reference
 
-from . import more_faults, strict
+from . import more_faults, strict, tap
 
 
 def check(folder, show):
     """Writes the verdict on the record in `folder`. Returns 1 if a promise is broken, 2 if the record is cut short, and else 0."""
     whole, reference = Record.read(next(folder.glob("record.jsonl*"))).with_logs(sorted(folder.glob("logs/*"))), Reference(jobs.binary())
-    record = strict.without_poison(whole)
+    record = strict.without_rightful_failures(whole).with_entries(tap.timed_streams(whole, folder))
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(reference.whole, set(record.works.values())))
         list(pool.map(lambda run: reference.run(*run), {(record.works[e["job"]], e["reply"]["round"]) for e in record.answered("fetch")}))
@@ -28,6 +28,9 @@ def check(folder, show):
     lines = [f"{program}: seed {record.entries[0]['seed']}, {len(record.entries[0]['nodes'])} nodes, {record.entries[-1]['ended']:.0f} s, {len(record.works)} jobs, "
              f"{sum('status' in entry for entry in record.entries)} requests, {len(record.of('event'))} events, {struck.total()} faults",
              "faults: " + ", ".join(f"{count} {kind}" for kind, count in struck.most_common())]
+    silences = [silence for _, silence in strict.long_silences(record)]
+    lines.append(f"streams: {len(record.of('timed stream'))} timed by the tap, with {len(silences)} silences of over a second, "
+                 f"of which the machine's own stalls explain {sum(each['seconds'] - each['stalled'] <= strict.LINE_SECONDS for each in silences)}")
     for name in (promise.__name__ for promise in chosen):
         found = [(strict.fault_at(record, entries), complaint, entries) for complaint, *entries in broken.get(name, [])]
         lines.append(f"{name}: BROKEN {len(found)} times, at {dict(collections.Counter(fault for fault, *_ in found))}" if found else f"{name}: holds")

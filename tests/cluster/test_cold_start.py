@@ -426,3 +426,15 @@ def test_a_node_deletes_nothing_that_it_did_not_write(folders, when):
         finish(cluster, "n1", "first")
         wait(lambda: not theirs.exists(), 3)
     assert theirs.read_text() == "somebody's database"
+
+
+@pytest.mark.known_bug("H36")
+def test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator(up):
+    """H36. Every machine is back, so there is nothing more to wait for."""
+    cluster = up(5)
+    cluster.voters()
+    job = finish(cluster, "n1", "precious")
+    cluster.kill(*cluster.pids)
+    cluster.wipe("n5")
+    cluster.start(*cluster.pids)
+    assert wait(lambda: job in (confirmed_jobs(cluster, "n1") or ()), 45), etcd(cluster, "n1")

@@ -236,3 +236,14 @@ def test_jobs_whose_server_hangs_keep_no_other_from_starting(folders, tmp_path):
         has_ended = users.small_job_ends(cluster, cluster.token(), 45)
         cluster.kill(*cluster.pids)
     assert has_ended, "a job that needs no file waits for another's server"
+
+
+@pytest.mark.known_bug("H38")
+def test_a_node_that_gives_errors_for_a_folder_does_not_call_the_request_wrong(faults, up, tmp_path):
+    """H38. A client takes 400 for final, and asks no other node."""
+    cluster = up(1)
+    (tmp_path / "model").mkdir()
+    request = {"key": "right", "model": str(rig.write_frustrated(tmp_path / "model", 32, seed=1))}
+    faults.add("fail", request["model"])
+    status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "jobs", request)
+    assert status in (422, 503), text

@@ -250,3 +250,32 @@ def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(r
     vouching.all_serve(cluster, *confirmed)
     for name in ("old.tif", "new.tif"):
         assert [publish(cluster, token, out / name, 3, node[away]) for token in (bob, alice)] == ["refused", "done"]
+
+
+@pytest.mark.known_bug("H37")
+def test_a_recovery_beside_a_quorum_leaves_a_published_map_to_its_user(relayed, monkeypatch):
+    """H37. The minority last saw the job while its map was being put in place."""
+    is_in_place, may_go_on = threading.Event(), threading.Event()
+
+    def mischief(method, path):
+        if not may_go_on.is_set() and "map.vrt" in store.keys():
+            is_in_place.set()
+            return may_go_on
+
+    with stores.s3(f"owners-{next(KEYS)}") as store, stores.serving(stores.Proxy(store.port, mischief)) as port:
+        for variable, value in store.env(port).items():
+            monkeypatch.setenv(variable, value)
+        cluster, url = relayed("abcdefg", **{"allow-write": store.url}), f"{store.url}/map.vrt"
+        alice, voters, leader = add(cluster, "alice"), cluster.voters(), cluster.leader()
+        minority = sorted(set(cluster.pids) - {leader}, key=lambda name: name in voters)[:3]
+        here, there = (list(cluster.pids).index(name) for name in (leader, minority[0]))
+        job = submit(cluster, alice, request_for(url))
+        assert is_in_place.wait(rig.HANG_SECONDS)
+        # Every node has heard of the commit once it knows of a later job.
+        vouching.all_serve(cluster, vouching.finish(cluster, leader, "later"))
+        cluster.partition(*minority)
+        may_go_on.set()
+        assert ending(cluster, job, here) == "done"
+        assert cluster.recover(at=minority[0])["recovered"]
+        ending(cluster, job, there)
+        assert publish(cluster, alice, url, seed=2, node=here) == "done"

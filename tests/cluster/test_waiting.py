@@ -4,7 +4,9 @@ import http.client
 import itertools
 import json
 import select
+import shutil
 import subprocess
+import threading
 import time
 
 import pytest
@@ -207,3 +209,40 @@ def test_a_request_waits_for_the_leader_once_however_many_are_before_it(up):
         return time.monotonic() - began
 
     assert max(rig.side_by_side(wait_of, [0, 0.05])) <= 1.25
+
+
+@pytest.mark.known_bug("H35")
+def test_a_known_users_stream_begins_in_time_while_others_make_the_node_ask_for_its_leader(up, folders):
+    """H35. It may wait 0.8 s, and the fault doubled that. The median of five streams counts, so that a busy machine does not."""
+    cluster = up(3)
+    node, known = cluster.nodes()["n1"]["address"], users.add(cluster, "ada")
+    rig.until(lambda: users.ask(node, known, "GET", "session")[0] == 200, "the node to know the user")
+    # To the node this token looks like that of a user who was added a moment ago.
+    twin = folders()
+    shutil.copytree(cluster.credentials, twin.credentials)
+    unknown = users.add(twin.up("--nodes", 1), "ben")
+    cluster.freeze("n2", "n3")
+    is_over, answers = threading.Event(), set()
+
+    def knock(pause):
+        while not is_over.wait(pause):
+            answers.add(users.ask(node, unknown, "GET", "session")[0])
+
+    def first_line():
+        began = time.monotonic()
+        with contextlib.closing(http.client.HTTPConnection(node, timeout=rig.HANG_SECONDS)) as connection:
+            connection.request("GET", f"/v1/jobs/{'0' * 16}/events", headers={"Authorization": f"Bearer {known}"})
+            connection.getresponse().readline()
+        return time.monotonic() - began
+
+    knockers = [threading.Thread(target=knock, args=(0.03 * number,)) for number in range(12)]
+    for knocker in knockers:
+        knocker.start()
+    try:
+        waits = [first_line() for _ in range(7)][2:]
+    finally:
+        is_over.set()
+        for knocker in knockers:
+            knocker.join()
+    assert 503 in answers, "the fault did not strike"
+    assert sorted(waits)[2] <= 1.25, waits

@@ -32,7 +32,7 @@ from . import bucket, errands, more_faults, strict, tap
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
 # etcd's quota in runs that fill it. The records of a run take far less than the quarter of it that they may.
-SMALL_QUOTA = 192 << 20
+SMALL_QUOTA = 128 << 20
 # A library for the control, under which a node does not sync its shards' logs.
 NO_SYNC = r"""
 #include <stdio.h>
@@ -72,6 +72,13 @@ class Clients(Recorder):
         for name in errands.USERS:
             self.enrol(name)
         return super().start()
+
+    def retry(self, attempt):
+        """A node whose input gives errors turns a submission down, and another takes it."""
+        while True:
+            was_failing, entry = self.shared.is_input_failing, super().retry(attempt)
+            if entry["op"] != "submit" or entry["status"] == 200 or not (was_failing or self.shared.is_input_failing) or not self.has_time():
+                return entry
 
     def output(self, out):
         if out.startswith("store-"):
@@ -200,6 +207,7 @@ class SharedFolders:
 
     def __init__(self, cluster, read_faults, store):
         self.cluster, self.read_faults, self.store = cluster, read_faults, store
+        self.is_input_failing = False
         cluster.outputs.rmdir()
         self.output_disk = sandbox.Disk(cluster.outputs)
 
@@ -211,6 +219,7 @@ class SharedFolders:
         self.harm("hang", self.cluster.models, who)
 
     def fail_input(self, who):
+        self.is_input_failing = True
         self.harm("fail", self.cluster.models, who)
 
     def hang_own_output(self, who):
@@ -240,6 +249,7 @@ class SharedFolders:
 
     def mend_input(self, _):
         self.read_faults.mend()
+        self.is_input_failing = False
 
     def hang_output(self, _):
         self.output_disk.hang()
@@ -332,8 +342,9 @@ class Saboteur:
         line, began = fault.line_up(leader, voters), self.wire.now()
         self.wire.write("memory", peaks=[each.peak_bytes() for each in self.cluster.machines], limit=sandbox.MEMORY)
         print(f"{began:5.0f} s  {fault.kind}", flush=True)
+        origin = began
         for step in fault.steps:
-            time.sleep(max(0, began + step.at - self.wire.now()))
+            time.sleep(max(0, origin + step.at - self.wire.now()))
             what = [] if step.what is None else [step.what] if step.deed not in ("bar", "lose") else list(step.what)
             if step.deed in ("cut", "bar", "lose"):
                 what[0] = [line[place] for place in what[0]]
@@ -341,6 +352,8 @@ class Saboteur:
                 self.poison(**step.what)
             else:
                 self.do(step.deed, [line[place] for place in step.who], *what)
+            if step.deed == "fill_etcd":
+                origin = self.wire.now()
         is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE) and len(line) > 3
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 

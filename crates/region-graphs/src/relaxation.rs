@@ -14,7 +14,7 @@ use seamline_model::graph::{Header, Piece, Region, Score, Table};
 use seamline_model::{Needs, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::factor_graph::{Factor, FactorGraph, Kernel, Scratch};
+use crate::factor_graph::{Factor, FactorGraph, Kernel, Robust, Scratch};
 use crate::projection::{each_labeling, entries};
 use crate::scores::{Heat, distance, extra_bits};
 use crate::seam::Seam;
@@ -26,6 +26,8 @@ use crate::vectors::{LANE_BYTES, Vectors};
 const COUNT_MIN: f64 = 0.01;
 /// A robust region with no more entries than this is written out, which makes its beliefs exact.
 const ROBUST_ENTRIES_MAX: u64 = 1 << 10;
+/// The most work in an exact message of a larger one. It cannot follow a budget, which would depend on the tiles.
+const ROBUST_WORK_MAX: u64 = 1 << 20;
 /// Messages are rounded to this share of the temperature.
 pub(crate) const GRAIN: f64 = 1.0 / (1u64 << 22) as f64;
 
@@ -63,6 +65,8 @@ pub struct Relaxed {
     pub variables: Vec<f32>,
     /// For each region that the tile owns, in their order.
     pub regions: Vec<RegionBelief>,
+    /// Whether some robust region is summed over its common label.
+    pub has_stars: bool,
     /// For each own variable, the most that a region or a copy disputes its belief in any label.
     pub disagreement: Vec<f32>,
     /// The most of that at any node: copies and child regions too.
@@ -112,11 +116,19 @@ pub fn relax_needs(header: &Header) -> Needs {
 
 /// Runs a round of a tile.
 pub fn relax(visit: Visit<'_>) -> Relaxed {
-    relax_finely(visit, extra_bits(visit.fraction_bits))
+    relax_for(Purpose::Learning, visit, extra_bits(visit.fraction_bits))
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// It needs the regions' beliefs. In its objective, a large robust region has its common label as a latent variable.
+    Learning,
+    /// They need the variables' beliefs alone, under the regions as they were given.
+    Marginals,
 }
 
 /// The same, with messages that have so many more bits than the scores.
-pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
+pub(crate) fn relax_for(purpose: Purpose, visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     let Visit { piece, neighbours, borders: own, inbox: others, .. } = visit;
     let nothing = Border::default();
     let seam =
@@ -126,7 +138,8 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     let is_small = |region: &Region| {
         matches!(region.table, Table::Robust { .. }) && entries(piece.sizes(region)) <= ROBUST_ENTRIES_MAX
     };
-    let firsts = subproblem.add_regions(&joints, neighbours, is_small);
+    let exact = |region: &Region| Robust::of(piece, region, ROBUST_WORK_MAX).filter(|_| purpose == Purpose::Marginals);
+    let firsts = subproblem.add_regions(&joints, neighbours, is_small, exact);
     subproblem.graph.connect();
     let counts = share_counts(&mut subproblem, &firsts, &joints, others);
     subproblem.set_lanes(subproblem.all_lanes(), &seams);
@@ -159,7 +172,8 @@ pub(crate) fn relax_finely(visit: Visit<'_>, extra_bits: u32) -> Relaxed {
     Relaxed {
         borders,
         dual: subproblem.graph.dual(temperature, |node| !subproblem.is_idle(node)).map(|dual| dual as f64 / unit),
-        regions: piece.own_regions().zip(firsts).map(believe).collect(),
+        regions: piece.own_regions().zip(firsts).filter(|_| purpose == Purpose::Learning).map(believe).collect(),
+        has_stars: subproblem.first_joint > piece.variables.len(),
         variables: beliefs[..piece.own].iter().flatten().map(|&belief| belief as f32).collect(),
         worst_disagreement: disagreement.iter().copied().fold(0.0, f32::max),
         disagreement: disagreement[..piece.own].to_vec(),
@@ -228,6 +242,7 @@ fn region_belief(subproblem: &Subproblem<'_>, region: &Region, first: usize, tem
             cost: graph.factors[first..][..region.scope.len()].iter().map(differing).sum(),
             cap: graph.node_probabilities(centre_of(graph, factor), heat)[0],
         },
+        (Kernel::Robust(_), _) => unreachable!("learning has stars instead"),
         (Kernel::Dense(table), Table::Dense(_)) => RegionBelief::Entries(
             graph.entry_probabilities(factor, table, heat).into_iter().map(|belief| belief as f32).collect(),
         ),

@@ -12,11 +12,11 @@ use std::collections::BTreeMap;
 use seamline_model::TileId;
 use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Table};
 
-use crate::factor_graph::{FactorGraph, Kernel};
+use crate::factor_graph::{FactorGraph, Kernel, Robust};
 use crate::lanes::REST;
 use crate::projection::{each_labeling, entries};
 use crate::ragged::Ragged;
-use crate::scores::{Heat, max, widen};
+use crate::scores::{max, widen};
 use crate::ties::{Cycle, Joint};
 
 /// One end of a link.
@@ -32,12 +32,6 @@ pub(crate) enum Source<'a> {
     Variable(&'a [Score]),
     Centre {
         cap: Score,
-    },
-    /// The centre of a [plain P^n region](Subproblem::add_exact_star): its scores for giving up and for each label, in
-    /// the solver's units.
-    ExactCentre {
-        given_up: Score,
-        agreed: Score,
     },
     /// None, and no entropy either.
     Separator,
@@ -97,12 +91,14 @@ impl<'a> Subproblem<'a> {
         }
     }
 
-    /// Adds the regions that the tile owns, and the joints. Gives each owned region's first factor.
+    /// Adds the regions that the tile owns, and the joints. Gives each owned region's first factor. A robust region that
+    /// is not written out becomes a star, unless it has an `exact` form.
     pub fn add_regions(
         &mut self,
         joints: &[Joint],
         neighbours: &[TileId],
         tabulates: impl Fn(&Region) -> bool,
+        exact: impl Fn(&Region) -> Option<Robust>,
     ) -> Vec<u32> {
         let piece = self.piece;
         let mut tied: BTreeMap<u64, Vec<usize>> = BTreeMap::new();
@@ -111,8 +107,10 @@ impl<'a> Subproblem<'a> {
         }
         let is_dense = |region: &Region| tied.contains_key(&region.number) || tabulates(region);
 
-        let centres =
-            piece.own_regions().filter(|region| matches!(region.table, Table::Robust { .. }) && !is_dense(region));
+        let is_star = |region: &&Region| {
+            matches!(region.table, Table::Robust { .. }) && !is_dense(region) && exact(region).is_none()
+        };
+        let centres = piece.own_regions().filter(is_star);
         self.first_joint = self.graph.nodes.len() + centres.count();
 
         let mut firsts = Vec::new();
@@ -120,7 +118,10 @@ impl<'a> Subproblem<'a> {
             firsts.push(self.graph.factors.len() as u32);
             match region.table {
                 Table::Potts { cost } if !is_dense(region) => self.add_potts(&region.scope, cost),
-                Table::Robust { cost, cap } if !is_dense(region) => _ = self.add_star(region, cost, cap),
+                Table::Robust { cost, cap } if !is_dense(region) => match exact(region) {
+                    Some(robust) => self.graph.add_robust(robust.widened(self.extra_bits), &region.scope),
+                    None => _ = self.add_star(region, cost, cap),
+                },
                 _ => self.add_dense(region, tied.get(&region.number).map_or(&[], |tied| tied), joints),
             }
         }
@@ -148,25 +149,9 @@ impl<'a> Subproblem<'a> {
 
     /// Adds a centre, which it gives, and a spoke for each variable of the region.
     pub fn add_star(&mut self, region: &Region, cost: Score, cap: Score) -> u32 {
-        self.add_spokes(region, cost << self.extra_bits, Source::Centre { cap })
-    }
-
-    /// The same for marginals, if one stray member already costs the cap. The region's weight is then `exp(-cap)`, and
-    /// `1 - exp(-cap)` more if all agree. So a centre with those weights, whose spokes all but forbid straying, gives
-    /// exactly that when it is summed over.
-    pub fn add_exact_star(&mut self, region: &Region, cap: Score, heat: Heat) -> u32 {
-        /// A stray's weight is so many nats below that of giving up.
-        const STRAY_NATS: f64 = 48.0;
-        let cap = cap << self.extra_bits;
-        let agreed = if cap == 0 { FORBIDDEN } else { heat.score(1.0 - heat.weight(cap)) };
-        let cost = cap + (STRAY_NATS * heat.temperature).ceil() as Score;
-        self.add_spokes(region, cost, Source::ExactCentre { given_up: -cap, agreed })
-    }
-
-    fn add_spokes(&mut self, region: &Region, cost: Score, centre: Source<'a>) -> u32 {
-        let centre = self.add_node(self.piece.sizes(region).max().unwrap_or(1) + 1, centre);
+        let centre = self.add_node(self.piece.sizes(region).max().unwrap_or(1) + 1, Source::Centre { cap });
         for &member in &region.scope {
-            self.graph.add_factor(Kernel::Spoke(cost));
+            self.graph.add_factor(Kernel::Spoke(cost << self.extra_bits));
             self.graph.add_port(member);
             self.graph.add_port(centre);
         }
@@ -245,8 +230,6 @@ impl<'a> Subproblem<'a> {
                 Source::Variable(scores) if label == REST => widened(best_outside(scores, &lanes[..lanes.len() - 1])),
                 Source::Variable(scores) => widened(scores[label as usize]),
                 Source::Centre { cap } if label == 0 => widened(-cap),
-                Source::ExactCentre { given_up, .. } if label == 0 => given_up,
-                Source::ExactCentre { agreed, .. } => agreed,
                 Source::Centre { .. } | Source::Separator | Source::Nothing => 0,
             }));
         }

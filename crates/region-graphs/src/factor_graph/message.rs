@@ -25,7 +25,7 @@ pub(crate) struct Scratch {
 }
 
 impl FactorGraph<'_> {
-    /// What a port's factor believes of its node, leaving out the port's own message.
+    /// What a port's factor believes of its node, leaving out the port's own message and any [offset](Self::offset).
     pub fn belief(&self, port: usize, heat: Heat, scratch: &mut Scratch, out: &mut Vec<Score>) {
         let factor = self.factor_of(port);
         out.resize(self.span(port).len(), 0);
@@ -35,6 +35,7 @@ impl FactorGraph<'_> {
                 let projection = &self.projections[self.ports[port].projection as usize];
                 projection.gather(&scratch.table, heat, out, &mut scratch.sums);
             }
+            Kernel::Robust(index) => self.robust_belief(index, port, heat, out),
             Kernel::Potts(cost) | Kernel::Spoke(cost) if self.is_wide_and_warm(port, cost, heat) => {
                 let isa = *scratch.isa.get_or_insert_with(Isa::best);
                 isa.run(
@@ -124,7 +125,7 @@ impl FactorGraph<'_> {
         }
     }
 
-    /// The soft maximum of a factor's residual.
+    /// The soft maximum of a factor's residual, less the offset at its first port.
     pub fn term(&self, factor: &Factor, heat: Heat, scratch: &mut Scratch) -> Score {
         if let Kernel::Dense(table) = factor.kernel {
             self.fill(table, factor.ports.clone(), &mut scratch.table);

@@ -14,6 +14,7 @@
 
 mod message;
 mod pass;
+mod robust;
 mod rounding;
 
 use std::borrow::Cow;
@@ -23,6 +24,8 @@ use std::ops::Range;
 use seamline_model::graph::{FORBIDDEN, Score};
 
 pub(crate) use self::message::Scratch;
+use self::robust::RobustFactor;
+pub(crate) use self::robust::{MESSAGE_BYTES_MAX, MESSAGE_WORK_MAX, Robust};
 
 use crate::lanes::align;
 use crate::projection::Projection;
@@ -47,6 +50,8 @@ pub(crate) enum Kernel {
     Potts(Score),
     /// The same, but the second node's first lane agrees with everything, and its label `l + 1` stands for `l`.
     Spoke(Score),
+    /// One of the factor graph's [robust regions](robust), above temperature 0. Its nodes have all their labels in play.
+    Robust(u32),
 }
 
 #[derive(Clone, Debug)]
@@ -57,6 +62,12 @@ pub(crate) struct Factor {
     pub ports: Range<usize>,
     /// Its first and last node in the order of a pass.
     ends: [u32; 2],
+}
+
+impl Factor {
+    pub fn is_robust(&self) -> bool {
+        matches!(self.kernel, Kernel::Robust(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,6 +103,7 @@ pub(crate) struct FactorGraph<'a> {
     pub lanes: Ragged<u32>,
     pub scores: Vec<Score>,
     pub messages: Vec<Score>,
+    robust: Vec<RobustFactor>,
     projections: Vec<Projection>,
     known_projections: BTreeMap<(Vec<u32>, Vec<usize>), u32>,
 }
@@ -154,6 +166,7 @@ impl FactorGraph<'_> {
     pub fn resume(&mut self, mut messages: Vec<Score>) {
         messages.resize(self.ports.last().map_or(0, |port| port.at + self.lanes[port.node as usize].len()), 0);
         self.messages = messages;
+        self.note_changes();
         if !self.messages.iter().any(|&message| is_forbidden(message)) {
             return;
         }
@@ -239,7 +252,8 @@ impl FactorGraph<'_> {
             dual += allowed(Heat::new(temperature * node.count).soft_max(&residual))?;
         }
         for factor in &self.factors {
-            dual += allowed(self.term(factor, Heat::new(temperature * factor.count), &mut scratch))?;
+            let heat = Heat::new(temperature * factor.count);
+            dual += allowed(self.term(factor, heat, &mut scratch))? + self.offset(factor.ports.start, heat);
         }
         Some(dual)
     }

@@ -76,6 +76,7 @@ impl FactorGraph<'_> {
         for at in self.ports_of.range(node) {
             let port = self.ports_of.items[at] as usize;
             self.push(port, self.factor_of(port).count / total, &buffers.belief);
+            self.note_change(port);
         }
     }
 

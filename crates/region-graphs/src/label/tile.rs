@@ -44,7 +44,7 @@ impl Labeling {
         let effort = Effort { temperature, round: turn.round, is_alone: neighbours.is_empty(), state_bytes };
 
         let mut subproblem = Subproblem::bare(&piece, &neighbours, self.policy.extra_bits);
-        subproblem.add_regions(&ties.joints, &neighbours, |_| false);
+        subproblem.add_regions(&ties.joints, &neighbours, |_| false, |_| None);
         let sweeps = kept.solve(&mut subproblem, &ties, &seams, effort);
         if turn.directive.tightens {
             kept.add_frustrated(&subproblem, &ties, temperature);

@@ -36,7 +36,8 @@ use self::packing::{Cost, Plan};
 use self::policy::{MarginalsPolicy, PartialSums};
 use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
-use crate::relaxation::{Visit, relax_finely, relax_needs};
+use crate::factor_graph::MESSAGE_BYTES_MAX;
+use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
 use crate::scores::{extra_bits, spare_bits};
 use crate::vectors::LANE_BYTES;
 
@@ -166,7 +167,7 @@ impl Marginals {
         let [borders, inbox]: &[Vec<_>; 2] =
             &[turn.record.borders, turn.inbox].map(|all| all.into_iter().map(|border| border.counted).collect());
         let visit = Visit { piece, neighbours, fraction_bits, temperature, sweeps: 4, messages, borders, inbox };
-        let relaxed = relax_finely(visit, self.scale.extra_bits);
+        let relaxed = relax_for(Purpose::Marginals, visit, self.scale.extra_bits);
         let extent = piece.extent();
         let mut note = Note::default();
         note.sums = PartialSums {
@@ -174,6 +175,7 @@ impl Marginals {
             terms: extent.link_labels + piece.regions.len() as u64 * extent.table_max,
             is_infeasible: relaxed.dual.is_none(),
             disagreement: relaxed.worst_disagreement.into(),
+            summed_looseness: if relaxed.has_stars { 1.0 } else { 0.0 },
             links: neighbours.len() as u64,
             ..PartialSums::default()
         };
@@ -206,6 +208,7 @@ impl Marginals {
         let message_bytes = if is_exact { 0 } else { LANE_BYTES * lanes_with(kept_entries) };
         let state_bytes = 2 * message_bytes + 5 * (piece.own + piece.ghosts) + 64;
         let planning_bytes = self.districts.bytes(self.graph.header());
+        let has_robust = self.cost.map_or(piece.links > 2 * piece.regions, |cost| cost.robust > 0);
         let border_bytes = 2 * LANE_BYTES * piece.cut_link_labels + 32 * piece.cut_links + 1024;
         let output_bytes = OUTPUT_BYTES_PER_VARIABLE * piece.own + 4 * piece.labels + border_bytes;
         Needs {
@@ -217,6 +220,7 @@ impl Marginals {
                 + state_bytes
                 + 2 * message_bytes
                 + planning_bytes
+                + u64::from(has_robust) * MESSAGE_BYTES_MAX
                 + 4 * output_bytes,
             open_bytes: self.districts.recent_bytes(self.graph.header()),
             state_bytes,

@@ -293,7 +293,8 @@ These pages cover many bugs at once:
 - [M13. Padding that is ignored was refused](M13-padding.md)
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
 - [M15. The bound of a raster (fixed), and its gap (open)](M15-the-gap-of-a-raster.md)
-- [M16, M17. Large robust regions, and large graphs with hard constraints (open)](M16-M17-large-regions-and-large-hard-graphs.md)
+- [M16, M33. Exact marginals of large robust regions](M16-M33-exact-robust-regions.md)
+- [M17. A large graph with hard constraints (open)](M17-a-hard-graph-in-parts.md)
 - [M18. A raster was refused at a low temperature](M18-a-raster-at-a-low-temperature.md)
 - [M19, M20. Large scores in a graph](M19-M20-large-scores-in-a-graph.md)
 - [M21, M22. What 16 bits cannot hold (open)](M21-M22-what-16-bits-cannot-hold.md)

@@ -191,12 +191,26 @@ def test_a_slow_job_does_not_replace_the_map_of_a_later_command(out, is_first_ma
     assert holds(maps / out, labels[EARLIER])
 
 
-@pytest.mark.known_bug("F30")
-def test_a_slow_job_does_not_stop_a_later_command(up, tmp_path):
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_a_slow_job_does_not_stop_a_later_command(out, up, tmp_path):
+    """F30."""
     (maps := tmp_path / "maps").mkdir()
     cluster = up(1, f"--allow-write={maps}")
-    submit_again = submit_and_freeze(cluster, tmp_path, maps / "map.tif")
-    with frozen_while_solving(slow_command(tmp_path, "-o", maps / "map.tif")) as later:
+    submit_again = submit_and_freeze(cluster, tmp_path, maps / out)
+    with frozen_while_solving(slow_command(tmp_path, "-o", maps / out)) as later:
         thaw(cluster)
-        jobs.run("watch", submit_again(), "--cluster", cluster.folder)
+        jobs.run("watch", job := submit_again(), "--cluster", cluster.folder)
         assert wake(later) == 0
+    assert views(maps / out)[0].shape == (128, 128) and cluster.fetch(job).shape == (256, 256)
+    assert not [path for path in maps.rglob("*") if "unfinished" in path.name or "seamline" in path.name]
+
+
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_a_command_does_not_replace_the_map_of_a_later_job(out, labels, up, tmp_path):
+    """F30."""
+    (maps := tmp_path / "maps").mkdir()
+    cluster = up(1, f"--allow-write={maps}")
+    with frozen_while_solving(slow_command(tmp_path, "-o", maps / out)) as earlier:
+        succeed("watch", cluster.ask("label", LATER, "-o", maps / out, "--detach")[0]["job"], "--cluster", cluster.folder)
+        assert wake(earlier) == 1
+    assert holds(maps / out, labels[LATER])

@@ -212,8 +212,8 @@ def test_a_file_is_its_users_though_the_leader_dies_right_after_putting_it_in_pl
         assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]
 
 
-@pytest.mark.known_bug("S26")
 def test_a_file_is_its_users_though_the_job_is_cancelled_and_the_leader_dies_at_its_commit(up, monkeypatch):
+    """S26."""
     with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, alice, job, kill_leader):
         assert ask(cluster.addresses()[0], alice, "POST", f"jobs/{job}/cancel")[0] == 200
         node = kill_leader()
@@ -226,6 +226,80 @@ def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_
     with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, _, job, kill_leader):
         store.upload(out)
         assert ending(cluster, job, kill_leader()) == "failed"
+
+
+@contextlib.contextmanager
+def watched_store(monkeypatch, mischief):
+    """A bucket whose every request is first shown to `mischief(store, method, path)`."""
+    with stores.s3(f"owners-{next(KEYS)}") as store, stores.serving(stores.Proxy(store.port, lambda *it: mischief(store, *it))) as port:
+        for variable, value in store.env(port).items():
+            monkeypatch.setenv(variable, value)
+        yield store
+
+
+@pytest.mark.parametrize("role", ["user", "operator"])
+def test_the_next_leader_takes_no_plain_file_for_the_jobs_own(up, monkeypatch, out, role):
+    """S26, F30. The confidence is put in place just before OUT, and the leader is killed while it waits for that."""
+    struck, is_over = threading.Event(), threading.Event()
+
+    def mischief(store, method, path):
+        if "sure.vrt" in store.keys() and not is_over.is_set():
+            struck.set()
+            return "hang"
+
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(4, "--allow-write", store.url, "--allow-write", out)
+        token = add(cluster, "alice", *(("--role", role) if role == "operator" else ()))
+        job = submit(cluster, token, request_for(out / "map.npy", confidence=f"{store.url}/sure.vrt"))
+        assert struck.wait(rig.HANG_SECONDS) and not (out / "map.npy").exists()
+        (out / "map.npy").write_bytes(b"the only copy")
+        cluster.kill(leader := cluster.leader())
+        is_over.set()
+        assert ending(cluster, job, next(at for at, name in enumerate(cluster.pids) if name != leader)) == "failed"
+        assert (out / "map.npy").read_bytes() == b"the only copy"
+
+
+@pytest.mark.parametrize("name, last", [("map.tif", "map.tif"), ("map.zarr", "map.zarr/.zattrs"), ("map.zarr", "map.zarr/.zmetadata")])
+def test_the_next_leader_knows_the_jobs_own_map(up, monkeypatch, name, last):
+    """S26."""
+    struck, is_over = threading.Event(), threading.Event()
+
+    def mischief(store, method, path):
+        if last in store.keys() and not is_over.is_set():
+            struck.set()
+            return "hang"
+
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(4, "--allow-write", store.url)
+        alice, bob, url = add(cluster, "alice"), add(cluster, "bob"), f"{store.url}/{name}"
+        job = submit(cluster, alice, request_for(url))
+        assert struck.wait(rig.HANG_SECONDS)
+        cluster.kill(leader := cluster.leader())
+        is_over.set()
+        node = next(at for at, name in enumerate(cluster.pids) if name != leader)
+        assert ending(cluster, job, node) == "done"
+        assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]
+
+
+@pytest.mark.parametrize("moment", ["after the last check", "after the commit"])
+def test_a_file_that_is_put_there_while_the_leader_waits_is_kept(up, monkeypatch, out, moment):
+    """S29, S30. The last thing that a check of a free name asks for is the sidecar."""
+    struck = threading.Event()
+    (out / "map.vrt").write_bytes(b"the only copy")
+
+    def mischief(store, method, path):
+        keys = store.keys()
+        is_checked = path.endswith("map.vrt.aux.xml") and any(key.endswith("unfinished-index") for key in keys)
+        if not struck.is_set() and ("map.vrt" in keys if moment == "after the commit" else is_checked):
+            store.upload(out)
+            struck.set()
+
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(1, "--allow-write", store.url)
+        alice, url = add(cluster, "alice"), f"{store.url}/map.vrt"
+        publish(cluster, alice, url)
+        assert struck.is_set() and publish(cluster, alice, url, seed=2) == "refused"
+        assert store.client.get_object(Bucket=store.bucket, Key="map.vrt")["Body"].read() == b"the only copy"
 
 
 def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(relayed, out):

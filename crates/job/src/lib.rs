@@ -48,9 +48,9 @@ pub use model::{
 };
 pub use output::{
     Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter, Prepared,
-    Sink, claim_plain_file,
+    Sink, Turn, claim_plain_file,
 };
-pub use seamline_raster::{has_digest, is_part_of_a_map, is_raster, real_name, rects, sidecars_of, stamp_of};
+pub use seamline_raster::{Proof, is_blank, is_part_of_a_map, is_raster, real_name, rects, sidecars_of, stamp_of};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::Task;

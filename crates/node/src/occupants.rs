@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use seamline_job::{Destination, has_digest, is_part_of_a_map, is_raster, real_name, sidecars_of, stamp_of};
+use seamline_job::{Destination, Proof, Turn, is_blank, is_part_of_a_map, real_name, sidecars_of, stamp_of};
 use seamline_model::InputError;
 use seamline_protocol::{FileVersion, JobStatus};
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::Error;
 
 /// A file that is in the place of an output.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Occupant {
     pub path: PathBuf,
     pub file: FileVersion,
@@ -22,12 +22,14 @@ pub(crate) struct Occupant {
 pub(crate) struct Predecessors {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predecessors: Vec<FileVersion>,
+    #[serde(default)]
+    pub turn: Turn,
 }
 
 impl Predecessors {
     /// This waits for the storage.
-    pub fn find(to: &Destination) -> Result<Predecessors, Error> {
-        Ok(Predecessors { predecessors: maps(to)?.iter().map(|occupant| occupant.file).collect() })
+    pub fn find(to: &Destination, turn: Turn) -> Result<Predecessors, Error> {
+        Ok(Predecessors { predecessors: maps(to)?.iter().map(|occupant| occupant.file).collect(), turn })
     }
 
     pub fn of(job: &JobStatus) -> Predecessors {
@@ -56,34 +58,34 @@ pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
     Ok(found)
 }
 
-/// The files of an output that has been published, sidecars included. This waits for the storage.
-pub(crate) fn published(to: &Destination) -> Result<Vec<Occupant>, Error> {
+/// This waits for the storage.
+pub(crate) fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
     let mut found = Vec::new();
-    for path in to.paths() {
-        found.extend(Occupant::at(path)?);
-        found.extend(sidecars(path)?);
+    for path in sidecars_of(&real_name(output)) {
+        if let Some(sidecar) = Occupant::at(&path)?
+            && !is_blank(&path).map_err(unreadable)?
+        {
+            found.push(sidecar);
+        }
     }
     Ok(found)
 }
 
-fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
-    sidecars_of(&real_name(output)).filter_map(|path| Occupant::at(&path).transpose()).collect()
+/// What the records of owners call a path.
+pub(crate) fn name_of(path: &Path) -> u64 {
+    let hash = blake3::hash(real_name(path).as_os_str().as_encoded_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
 }
 
 impl Occupant {
-    /// Whether it could be the result with this digest. Only a raster says what it holds.
-    pub fn may_hold(&self, digest: &str) -> Result<bool, Error> {
-        if !is_raster(&self.path.to_string_lossy()) {
-            return Ok(true);
-        }
-        has_digest(&real_name(&self.path), digest).map_err(unreadable)
+    /// It has none once it has been replaced. This waits for the storage, and reads an object to its end.
+    pub fn proof(&self) -> Result<Option<Proof>, Error> {
+        Proof::of_published(&real_name(&self.path), self.file.stamp).map_err(unreadable)
     }
 
     fn at(path: &Path) -> Result<Option<Occupant>, Error> {
-        let real = real_name(path);
-        let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
-        let name = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        let stamp = stamp_of(&real).map_err(unreadable)?;
+        let name = name_of(path);
+        let stamp = stamp_of(&real_name(path)).map_err(unreadable)?;
         Ok(stamp.map(|stamp| Occupant { path: path.into(), file: FileVersion { name, stamp } }))
     }
 }

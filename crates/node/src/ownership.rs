@@ -3,23 +3,20 @@
 //! A file is a user's if the cluster has published it for them, and nobody has changed it since. An operator's job may
 //! replace any file that was there when it was submitted, or that the cluster has published since.
 
-use seamline_job::{Destination, real_name};
-use seamline_protocol::{JobId, JobState, Publication};
+use seamline_job::{Destination, Proof, real_name};
+use seamline_protocol::{Deed, JobId, JobState, Ownership, Publication};
 
 use crate::api::{Error, JobView, OutputView, State, destination};
-use crate::occupants::{Occupant, Predecessors, occupants, refusal};
+use crate::occupants::{Occupant, Predecessors, occupants, refusal, sidecars};
 use crate::service::Service;
+use crate::trust::Role;
 
 impl Service {
     /// Refuses a job at its submission, if it could not publish its output as things stand.
     pub async fn check_own_output(&self, job: JobId, to: &Destination) -> Result<(), Error> {
         let check = async || {
-            let (to, turn) = (to.clone(), self.quotas.checks.take(&self.user.name, 1).await);
-            let found = tokio::task::spawn_blocking(move || {
-                let _turn = turn;
-                occupants(&to)
-            });
-            let found = found.await.map_err(|why| Error::Unavailable(why.to_string()))??;
+            let to = to.clone();
+            let found = self.look(move || occupants(&to)).await?;
             self.check_owned(&self.user.name, &found).await
         };
         if check().await.is_ok() {
@@ -57,9 +54,9 @@ impl Service {
     /// Fails if anybody but the cluster has written one of these files since the job was submitted. That may have been a
     /// command which began later, and whose result must stay.
     pub async fn check_not_overtaken(&self, job: JobId, occupants: &[Occupant]) -> Result<(), Error> {
-        let Predecessors { predecessors } = Predecessors::of(&self.status_as_saved(job).await?);
-        for Occupant { path, file } in occupants.iter().filter(|it| !predecessors.contains(&it.file)) {
-            if self.owners(*file).await?.is_empty() {
+        let Predecessors { predecessors, .. } = Predecessors::of(&self.status_as_saved(job).await?);
+        for occupant @ Occupant { path, .. } in occupants.iter().filter(|it| !predecessors.contains(&it.file)) {
+            if self.owners_of(occupant).await?.is_empty() {
                 let why = "has been written by something else since the job was submitted";
                 return Err(Error::Unreadable(format!("{} {why}", path.display())));
             }
@@ -69,8 +66,8 @@ impl Service {
 
     /// Fails unless all these files are the user's.
     pub async fn check_owned(&self, user: &str, occupants: &[Occupant]) -> Result<(), Error> {
-        for Occupant { path, file } in occupants {
-            let owners = self.owners(*file).await?;
+        for occupant @ Occupant { path, .. } in occupants {
+            let owners = self.owners_of(occupant).await?;
             match owners.first() {
                 _ if owners.iter().any(|owner| owner == user) => {}
                 Some(owner) => return Err(refusal(path, &format!("belongs to {owner}"))),
@@ -81,5 +78,46 @@ impl Service {
             }
         }
         Ok(())
+    }
+
+    /// The users for whom the cluster has published a file, though it may have got only as far as to announce that.
+    async fn owners_of(&self, occupant: &Occupant) -> Result<Vec<String>, Error> {
+        let ownership = self.owners(occupant.file).await?;
+        if ownership.users.is_empty() { self.proven_owners(occupant, ownership).await } else { Ok(ownership.users) }
+    }
+
+    async fn proven_owners(&self, occupant: &Occupant, ownership: Ownership) -> Result<Vec<String>, Error> {
+        if ownership.announced.is_empty() {
+            return Ok(Vec::new());
+        }
+        let occupant = occupant.clone();
+        let found = self.look(move || occupant.proof()).await?;
+        let proven = ownership.announced.into_iter().filter(|&(_, proof)| found == Some(Proof(proof)));
+        Ok(proven.map(|(user, _)| user).collect())
+    }
+
+    /// Records the stamp of a map that was only announced, and those of the sidecars that go with it.
+    pub async fn settle_owner(&self, map: &Occupant) -> Result<(), Error> {
+        for user in self.proven_owners(map, self.owners(map.file).await?).await? {
+            let path = map.path.clone();
+            for occupant in self.look(move || sidecars(&path)).await?.iter().chain([map]) {
+                self.record_owner(&user, Deed::Published(occupant.file)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for the storage, on a thread that may.
+    async fn look<T: Send + 'static>(&self, look: impl FnOnce() -> Result<T, Error> + Send + 'static) -> Result<T, Error> {
+        // The publisher is nobody's client, and a disk that hangs for one of its jobs must not hold up the others.
+        let mut turn = None;
+        if self.user.role < Role::Operator {
+            turn = Some(self.quotas.checks.take(&self.user.name, 1).await);
+        }
+        let found = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            look()
+        });
+        found.await.map_err(|why| Error::Unavailable(why.to_string()))?
     }
 }

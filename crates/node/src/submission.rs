@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use seamline_io::OutputError;
-use seamline_job::{Blobs, Destination, Spec};
+use seamline_job::{Blobs, Destination, Spec, Turn};
 use seamline_protocol::{Claim, Outline, Submission};
 use serde::Serialize;
 
@@ -27,8 +26,12 @@ pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs
     let outline = Outline::of(&*spec.program(blobs)?);
     let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
-    let output = request.output.as_ref().map(|to| checked_output(to, &spec)).transpose()?;
-    let predecessors = request.output.as_ref().map(Predecessors::find).transpose()?.unwrap_or_default();
+    let mut output = None;
+    let mut predecessors = Predecessors::default();
+    if let Some(to) = &request.output {
+        predecessors = Predecessors::find(to, check_output(to, &spec)?)?;
+        output = Some(serde_json::to_vec(to).expect("it came as JSON").into());
+    }
     let notes = Notes { description: Description::new(&request, &spec)?, predecessors };
     let description = serde_json::to_vec(&notes).expect("it is JSON").into();
     // Hashed, so that nobody can work out a key of their own that would name another user's job.
@@ -36,15 +39,15 @@ pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs
     Ok(Submission { key, claim, title, description, spec: spec.encode(), outline, blobs, shards, window, output })
 }
 
-/// Makes sure that this node could publish a job's output, and gives that as the protocol carries it.
-fn checked_output(to: &Destination, spec: &Spec) -> Result<Bytes, Error> {
+/// Makes sure that this node could publish a job's output, and gives the job its turn there.
+fn check_output(to: &Destination, spec: &Spec) -> Result<Turn, Error> {
     if to.absolute() != *to {
         return Err(Error::Invalid("an output must be an absolute path or a URL".into()));
     }
     let about = spec.source.about();
     to.window.map(|window| Window(window).within(&about)).transpose()?;
-    match to.claim(&spec.task, &about) {
-        Ok(_) => Ok(serde_json::to_vec(to).expect("it came as JSON").into()),
+    match to.claim(&spec.task, &about).and_then(|draft| draft.turn()) {
+        Ok(turn) => Ok(turn),
         Err(full @ (OutputError::NoRoom { .. } | OutputError::NoMemory(_))) => Err(Error::Refused(full.to_string())),
         Err(why) => Err(Error::Unreadable(why.to_string())),
     }

@@ -1,5 +1,6 @@
 //! What is in the place of an output already, for whoever must decide whether it may be replaced.
 
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use seamline_io::{access, leftovers};
@@ -12,22 +13,76 @@ use crate::place::{Object, Place};
 const FOLDERS: [&str; 3] = [".vrt.pieces", ".tif.unfinished", ".tiff.unfinished"];
 const SIDECARS: [&str; 7] = [".aux.xml", ".ovr", ".msk", ".tfw", ".tifw", ".tiffw", ".wld"];
 
+/// The length of the line that [signs](crate::write) a Zarr's metadata.
+pub(crate) const SIGNATURE_BYTES: usize = u64::BITS as usize;
+
+/// What takes the place of the old map's sidecar in a store, where a deletion could come late.
+pub(crate) const BLANK: &[u8] = b"<PAMDataset/>\n";
+
 /// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
 pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
     Ok(main_file(output)?.map(|file| file.listed_stamp().into()))
 }
 
-/// Whether the provenance of the map of this name has a digest. Another map is read to its end.
-pub fn has_digest(output: &Path, digest: &str) -> Result<bool, InputError> {
-    const PART_BYTES: u64 = 1 << 20;
-    let Some(file) = main_file(output)?.filter(|_| !digest.is_empty()) else { return Ok(false) };
-    for start in (0..file.size()).step_by(PART_BYTES as usize) {
-        let part = file.read(start..file.size().min(start + PART_BYTES + digest.len() as u64))?;
-        if part.windows(digest.len()).any(|text| text == digest.as_bytes()) {
-            return Ok(true);
-        }
+/// What a writer knows of its file before that is in place, and anybody can check afterwards.
+///
+/// On a disk it is the file's stamp, which a rename keeps. A store gives an object its stamp only once it is in place, so
+/// there it is a hash of the content. The metadata of a Zarr is put in place file by file, so there only the signature
+/// is hashed, which they all end in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Proof(pub u64);
+
+impl Proof {
+    /// That of a file on a disk which is to be renamed.
+    pub fn of_staged(file: &Path) -> io::Result<Proof> {
+        let file = Place::Path(file.into()).open().map_err(io::Error::other)?.ok_or(ErrorKind::NotFound)?;
+        Ok(Proof(file.listed_stamp().into()))
     }
-    Ok(false)
+
+    pub(crate) fn of_bytes(bytes: &[u8]) -> Proof {
+        Proof::of_hash(blake3::hash(bytes))
+    }
+
+    fn of_hash(hash: blake3::Hash) -> Proof {
+        Proof(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    }
+
+    /// That of the file or the map of this name, if it still has this [stamp](stamp_of).
+    pub fn of_published(output: &Path, stamp: u64) -> Result<Option<Proof>, InputError> {
+        const PART_BYTES: u64 = 8 << 20;
+        let Some(file) = main_file(output)?.filter(|file| stamp == u64::from(file.listed_stamp())) else { return Ok(None) };
+        if let Place::Path(_) = file.place {
+            return Ok(Some(Proof(stamp)));
+        }
+        let is_zarr = Format::of(output.to_string_lossy().trim_end_matches('/')) == Some(Format::Zarr);
+        let first = if is_zarr { file.size().saturating_sub(SIGNATURE_BYTES as u64 + 1) } else { 0 };
+        let mut hasher = blake3::Hasher::new();
+        for start in (first..file.size()).step_by(PART_BYTES as usize) {
+            hasher.update(&file.read(start..file.size().min(start + PART_BYTES))?);
+        }
+        Ok(Some(Proof::of_hash(hasher.finalize())))
+    }
+}
+
+/// Finds the [`Proof`] of an object while it is sent.
+pub(crate) struct Hashing<Content>(Content, blake3::Hasher);
+
+impl<Content> Hashing<Content> {
+    pub fn new(content: Content) -> Self {
+        Hashing(content, blake3::Hasher::new())
+    }
+
+    pub fn proof(&self) -> Proof {
+        Proof::of_hash(self.1.finalize())
+    }
+}
+
+impl<Content: Read> Read for Hashing<Content> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(into)?;
+        self.1.update(&into[..length]);
+        Ok(length)
+    }
 }
 
 /// The file that is published last, and has the provenance.
@@ -55,6 +110,14 @@ pub fn sidecars_of(output: &Path) -> impl Iterator<Item = PathBuf> {
         name.push(suffix);
         name.into()
     })
+}
+
+/// Whether a sidecar says nothing, so that nobody loses anything with it.
+pub fn is_blank(sidecar: &Path) -> Result<bool, InputError> {
+    match main_file(sidecar)? {
+        Some(file) if file.size() == BLANK.len() as u64 => Ok(file.read(0..file.size())? == BLANK),
+        _ => Ok(false),
+    }
 }
 
 /// Whether a file of this name would belong to a map of another name. A folder is no map merely for ending in `.zarr`.

@@ -18,7 +18,7 @@ impl fmt::Display for Exchange<'_> {
             Request::SetUsers(users) => write!(f, "set users {}", users.version().rows),
             Request::Authorized(rows, change) => write!(f, "{change:?}, by {rows} rows of the users"),
             Request::Owners(file) => write!(f, "owners of {file:?}"),
-            Request::RecordOwner(user, file) => write!(f, "{user} owns {file:?}"),
+            Request::RecordOwner(user, deed) => write!(f, "{user} owns {deed:?}"),
             Request::Recovery => write!(f, "recovery"),
             Request::Usage => write!(f, "usage"),
             Request::Cancel(job) => write!(f, "cancel {job}"),

@@ -8,6 +8,7 @@ mod export;
 mod graph;
 mod labels;
 pub mod leftovers;
+mod order;
 mod picture;
 mod staged;
 

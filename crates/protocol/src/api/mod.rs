@@ -11,7 +11,7 @@ mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
-pub use owners::FileVersion;
+pub use owners::{Deed, FileVersion, Ownership};
 pub use publication::Publication;
 pub use reason::shortened;
 pub(crate) use reason::with_short_reason;

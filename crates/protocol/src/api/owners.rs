@@ -1,5 +1,8 @@
 //! Who has had the cluster publish which file. It outlasts the jobs, so that a user can replace their own map later.
 //!
+//! The storage and etcd share no transaction. So a file is announced before it is put in place, with a proof by which it
+//! can be known, and is its user's from then on, though the publisher may die before it records the file's stamp.
+//!
 //! Each user has records of their own, and of two for one name the later counts. Beyond a limit, whoever has the most
 //! loses their oldest. A record that has been dropped would be dropped again from any merge, so all copies converge.
 
@@ -19,6 +22,29 @@ pub struct FileVersion {
     pub stamp: u64,
 }
 
+/// What a publisher has to say of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deed {
+    /// It is about to take the place of this file, which stays the user's until then.
+    Announced {
+        /// The hash of its path or URL.
+        name: u64,
+        /// What it can be known by.
+        proof: u64,
+    },
+    /// It is in place.
+    Published(FileVersion),
+}
+
+/// What is known of a file.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// The users who have published it as it is.
+    pub users: Vec<String>,
+    /// Those who have announced a file of its name, with that file's proof.
+    pub announced: Vec<(String, u64)>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Owners(BTreeMap<String, Files>);
 
@@ -29,22 +55,36 @@ type Files = BTreeMap<u64, Record>;
 struct Record {
     /// Counts the user's publications.
     serial: u64,
-    stamp: u64,
+    stamp: Option<u64>,
+    /// That of a file which may have taken its place.
+    proof: Option<u64>,
 }
 
 impl Owners {
-    /// The users who have published a file as it is.
-    pub fn of(&self, file: FileVersion) -> Vec<String> {
-        let has_it = |files: &Files| files.get(&file.name).is_some_and(|record| record.stamp == file.stamp);
-        self.0.iter().filter(|(_, files)| has_it(files)).map(|(user, _)| user.clone()).collect()
+    pub fn of(&self, file: FileVersion) -> Ownership {
+        let mut ownership = Ownership::default();
+        for (user, files) in &self.0 {
+            let Some(record) = files.get(&file.name) else { continue };
+            if record.stamp == Some(file.stamp) {
+                ownership.users.push(user.clone());
+            }
+            if let Some(proof) = record.proof {
+                ownership.announced.push((user.clone(), proof));
+            }
+        }
+        ownership
     }
 
     /// To repeat it changes nothing.
-    pub fn record(&mut self, user: &str, file: FileVersion) {
+    pub fn record(&mut self, user: &str, deed: Deed) {
         let files = self.0.entry(user.to_owned()).or_default();
         let serial = last_serial(files);
-        if files.get(&file.name) != Some(&Record { serial, stamp: file.stamp }) {
-            files.insert(file.name, Record { serial: serial + 1, stamp: file.stamp });
+        let (name, stamp, proof) = match deed {
+            Deed::Announced { name, proof } => (name, files.get(&name).and_then(|old| old.stamp), Some(proof)),
+            Deed::Published(file) => (file.name, Some(file.stamp), None),
+        };
+        if files.get(&name) != Some(&Record { serial, stamp, proof }) {
+            files.insert(name, Record { serial: serial + 1, stamp, proof });
             self.trim();
         }
     }
@@ -83,16 +123,16 @@ mod tests {
     #[test]
     fn the_two_sides_of_a_recovery_keep_each_others_owners() {
         let mut left = Owners::default();
-        left.record("ada", file(1, 1));
+        left.record("ada", Deed::Published(file(1, 1)));
         let mut right = left.clone();
-        left.record("ada", file(1, 2));
-        right.record("ada", file(2, 1));
-        right.record("bob", file(3, 1));
+        left.record("ada", Deed::Published(file(1, 2)));
+        right.record("ada", Deed::Published(file(2, 1)));
+        right.record("bob", Deed::Published(file(3, 1)));
         left.merge(&right);
         right.merge(&left);
         assert_eq!(left, right);
         assert_eq!(
-            [file(1, 1), file(1, 2), file(2, 1), file(3, 1)].map(|file| left.of(file).concat()),
+            [file(1, 1), file(1, 2), file(2, 1), file(3, 1)].map(|file| left.of(file).users.concat()),
             ["", "ada", "ada", "bob"]
         );
     }
@@ -100,17 +140,17 @@ mod tests {
     #[test]
     fn a_user_who_publishes_without_end_costs_no_other_a_file_and_an_old_copy_still_catches_up() {
         let mut owners = Owners::default();
-        owners.record("ada", file(0, 0));
-        let full = (0..FILES_MAX as u64 - 1).map(|name| (name, Record { serial: name + 1, stamp: 1 }));
+        owners.record("ada", Deed::Published(file(0, 0)));
+        let full = (0..FILES_MAX as u64 - 1).map(|name| (name, Record { serial: name + 1, stamp: Some(1), proof: None }));
         owners.0.insert("bob".into(), full.collect());
         let mut old = owners.clone();
         for name in [0, 10_000, 10_001] {
             let before = owners.clone();
-            owners.record("bob", file(name, 2));
+            owners.record("bob", Deed::Published(file(name, 2)));
             assert_ne!(owners, before);
         }
         assert_eq!(
-            [file(0, 0), file(0, 2), file(1, 1), file(3, 1)].map(|file| owners.of(file).concat()),
+            [file(0, 0), file(0, 2), file(1, 1), file(3, 1)].map(|file| owners.of(file).users.concat()),
             ["ada", "bob", "", "bob"]
         );
         old.merge(&owners);

@@ -27,9 +27,6 @@ impl Default for Publication {
 }
 
 impl Publication {
-    /// All has been written, and may be in place already.
-    pub const COMMITTING: Publication = Publication::Pending(100);
-
     /// Whether nothing is left to do.
     pub fn has_ended(&self) -> bool {
         matches!(self, Publication::Abandoned(_) | Publication::Published(_))

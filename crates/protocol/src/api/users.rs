@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::owners::{FileVersion, Owners};
+use super::owners::{Deed, FileVersion, Owners, Ownership};
 use crate::codec::{encode, hash64};
 
 /// Every change that was made to the users, each in a row. The protocol does not look inside the rows.
@@ -53,13 +53,13 @@ impl Users {
     }
 
     /// The users who have had this file published.
-    pub(crate) fn owners(&self, file: FileVersion) -> Vec<String> {
+    pub(crate) fn owners(&self, file: FileVersion) -> Ownership {
         self.owners.of(file)
     }
 
-    pub(crate) fn record_owner(&mut self, user: &str, file: FileVersion) {
+    pub(crate) fn record_owner(&mut self, user: &str, deed: Deed) {
         let mut owners = Owners::clone(&self.owners);
-        owners.record(user, file);
+        owners.record(user, deed);
         let changes = self.changes_up_to(&owners);
         self.set_owners(owners, changes);
     }
@@ -132,7 +132,7 @@ mod tests {
     fn merged_owners_are_later_than_those_of_either_side() {
         let publish = |users: &Users, files: &[(u64, u64)]| {
             let mut users = users.clone();
-            files.iter().for_each(|&(name, stamp)| users.record_owner("ada", FileVersion { name, stamp }));
+            files.iter().for_each(|&(name, stamp)| users.record_owner("ada", Deed::Published(FileVersion { name, stamp })));
             users
         };
         let before = publish(&users(&["add ada"]), &[(1, 1)]);

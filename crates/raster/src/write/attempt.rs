@@ -8,6 +8,7 @@
 //! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier. A
 //!    command does that before it solves anything.
 //! 2. Once it has a result, its owner confirms that it is still wanted, and it revokes those that it has listed.
+//!    A job that a cluster publishes began when it was submitted, so it gives way to a command that has come since.
 //! 3. It writes all its files, checks its marker, and moves them.
 //!
 //! Revoking removes the marker first. So either the check in step 3 fails, or the files were written before the
@@ -30,6 +31,7 @@ pub(super) const MARKER: &str = "unfinished";
 pub struct Attempt {
     /// The same for all attempts of one job, so that one process can clear up after another.
     pub(super) writer: u32,
+    /// It is odd if the writer may make more attempts.
     nonce: u32,
 }
 
@@ -37,7 +39,12 @@ impl Attempt {
     /// A new attempt of this writer's, or of one that makes no other.
     pub fn new(writer: Option<u32>) -> Attempt {
         let random = || getrandom::u32().expect("the system has randomness");
-        Attempt { writer: writer.unwrap_or_else(random), nonce: random() }
+        Attempt { writer: writer.unwrap_or_else(random), nonce: random() & !1 | u32::from(writer.is_some()) }
+    }
+
+    /// Whether it is the one attempt of a command, which no cluster knows of.
+    pub(super) fn is_a_commands(self) -> bool {
+        self.nonce & 1 == 0
     }
 
     pub(super) fn number(self) -> u64 {

@@ -10,6 +10,7 @@ use seamline_io::leftovers;
 use super::attempt::{self, MARKER};
 use super::zarr::{self, Separator, check_replaceable, variable};
 use super::{Attempt, Commit, Output, Provenance};
+use crate::Proof;
 
 pub(super) fn folder(store: &Path, attempt: Attempt) -> PathBuf {
     leftovers::hidden_beside(store, &attempt.to_string())
@@ -21,19 +22,21 @@ pub(super) fn announce(output: &Output) -> io::Result<()> {
     attempt::put_marker(&output.folder(), output.pass)
 }
 
-pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) -> io::Result<Commit> {
+pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) -> io::Result<(Proof, Commit)> {
     let hidden = folder(store, output.attempt);
     attempt::check_marker(&output.folder())?;
     // A node that was killed may have left a chunk on its way to its name.
     leftovers::clear_folder(&hidden.join(variable(output.product.content)))?;
     zarr::Metadata::new(output, provenance, Separator::Dot).write(&output.folder())?;
+    let proof = Proof::of_staged(&hidden.join(".zmetadata")).map_err(attempt::explain)?;
     let output = output.clone();
     let store = store.to_owned();
-    Ok(Box::new(move || {
+    let commit = move || {
         // If the folder was taken away meanwhile, the metadata has made a new one, which has no marker.
         attempt::check_marker(&output.folder())?;
         check_replaceable(&output.place).map_err(io::Error::other)?;
         output.folder().join(MARKER).remove()?;
         leftovers::replace_folder(&hidden, &store).map_err(attempt::explain)
-    }))
+    };
+    Ok((proof, Box::new(commit)))
 }

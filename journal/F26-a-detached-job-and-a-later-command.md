@@ -6,9 +6,9 @@
 
 **Fix.** The version of each file at OUT is noted at the submission, with the job's description, so a repeated submission does not change it. The cluster now records what it publishes for operators too.
 A job replaces only a file that it has noted or that the cluster has published. Otherwise it fails, and can be fetched. That needs no clock, and no marker that a cancelled job could leave behind.
-A job of any user's that repeats its last step used to take whatever was at OUT for its own first try. It now does so only if the raster has the job's digest.
+A job of any user's that repeats its last step used to take whatever was at OUT for its own first try. It now [knows its own file by proof](S26-a-commit-without-its-record.md).
 
 **Test.** `test_a_slow_job_does_not_replace_the_map_of_a_later_command` in `tests/cluster/test_outputs.py`. It was expected to fail for a `.tif`, and now passes for four formats. `test_a_job_that_repeats_its_last_step_leaves_a_later_commands_map_alone` in `tests/cluster/test_publishing.py`.
 
-**Cost.** The job cannot tell who has written OUT. So it also loses its output to a command that began earlier and ended after the submission, and to a `fetch` into OUT. It can also lose it to an earlier job that was cancelled while its leader died in mid-commit (S26). An operator's publication takes two more commits to etcd.
-What is left is [F30](F30-a-detached-job-and-a-running-command.md).
+**Cost.** The job cannot tell who has written OUT. So it also loses its output to a command that began earlier and ended after the submission, and to a `fetch` into OUT. An operator's publication takes two more commits to etcd.
+A command that is still running is the subject of [F30](F30-a-detached-job-and-a-running-command.md).

@@ -1,9 +1,16 @@
-# F30. A detached job stops a later command
+# F30. A detached job stopped a later command
 
-**Open.** This is what is left of [F26](F26-a-detached-job-and-a-later-command.md). A job that begins to publish revokes every attempt at OUT, also that of a command which began after its submission. That command fails and says why.
+**How it showed.** A job that began to publish revoked every attempt at OUT, also that of a command which had begun after its submission. That command failed, and the older map stayed.
+A job that repeated its last step also replaced a `.npy` that a command had published in between.
 
-Also, once a job has recorded that it is about to put its files in place, it takes any file there that is no raster for its own, since only a raster has its digest. So if the leader dies in those milliseconds, the next one replaces a `.npy` that a command has published in between.
+**Cause.** The job took its place among the writers when it began to publish, and not when it was submitted.
 
-Both need the job to know who wrote a file or an attempt. A map names no writer, since it must have the same bytes wherever it is made.
+**Fix.** The submission notes the commands that are writing a raster at OUT, and an attempt's name says whether it is a command's. A job that finds any other command there gives way, before it revokes anything.
+A command that comes after that look sees the job's attempt, and revokes it as usual.
+For a plain file the submission notes the time by the file system's clock, and the job's file carries it as its time of modification. So a later command replaces that file, and an earlier one does not.
+The second case went with [S26](S26-a-commit-without-its-record.md).
 
-**Test.** `test_a_slow_job_does_not_stop_a_later_command` in `tests/cluster/test_outputs.py`, which is expected to fail. The second case has no test.
+**Tests.** Those that name this ID in `tests/cluster/test_outputs.py` and `test_owners.py`.
+
+**Cost.** A job cannot tell a killed command from a slow one. So it also loses its raster to a later command that was killed, or that fails afterwards. It can still be fetched, and the next job publishes.
+A job's `.npy`, `.png` or `.json` shows the time of its submission.

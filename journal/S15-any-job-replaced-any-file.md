@@ -9,8 +9,7 @@ The records are part of the users in etcd, so they outlast the job, are mirrored
 So a file that was put there by hand is safe, even under a name that the user once had. This is checked at submission, before publishing begins, and right before the commit.
 A name that is free goes to the job that was submitted first, so a quick job cannot take it from another user's slow one.
 
-A publication is marked as 100% written just before its commit. If the leader dies before it has recorded the owner, the next one knows by that mark that a file without an owner is the job's own.
-What that leaves open is [S26](S26-a-commit-without-its-record.md).
+A file is [announced before its commit](S26-a-commit-without-its-record.md), so it has its owner whenever the leader dies.
 
 There were two other ways into somebody's map. An output could lie inside a `.zarr` or a `.vrt.pieces`, or be a sidecar such as `.aux.xml`; only operators may name those now.
 And `POST .../pieces` stored a piece in any unfinished map whose folder the caller could name. A piece now carries a secret of its publisher's, whose hash is in that folder's marker.

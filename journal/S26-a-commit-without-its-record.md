@@ -1,15 +1,14 @@
-# S26. A leader that dies between a commit and its record (open)
+# S26. A leader that died between a commit and its record
 
-**How it shows.** A map is put in place, and its owner is recorded a moment later. If the leader dies in between, the next one cannot tell the job's file from one that was put there by hand since, and replaces either.
-If the job is also cancelled, nobody records the file, and its user's next job is refused.
+**How it showed.** A file was put in place, and its owner was recorded a moment later. If the leader died in between, the next one took any file without an owner at that name for the job's own, unless it was a raster, and replaced it.
+If the job was also cancelled, nobody recorded the file, and its user's next job was refused.
 
 **Cause.** The storage and etcd share no transaction, and a file does not say which job wrote it, since it must have the same bytes wherever it is made.
 
-**What was done.** The next leader now records such a file as the user's before it writes anything, and afterwards trusts no file without an owner. Before, both faults were open for the whole of its rewrite, which can take hours.
-They remain from the commit until the next leader begins. Since [F26](F26-a-detached-job-and-a-later-command.md), a raster is taken for the job's own only if it has the job's digest.
+**Fix.** The publisher announces each file in etcd before it puts it in place, with a proof by which anybody can know it later. On a disk that is the stamp of the staged file, which a rename keeps.
+In a store it is a hash of the content, or of the signature of a Zarr's metadata. A file belongs to a user if it has the recorded stamp or the announced proof.
+The announcement is kept with the owners and not with the job, so it outlasts a cancel and a `forget`. The guess from a raster's digest is gone, and so is the mark of 100%.
 
-**What would close it.** To record the new file's stamp before the commit. On a disk each writer would have to give that of its staged file. A store names an object's ETag only once it is in place, so there it would take a hash of the content.
+**Tests.** Those that name this ID in `tests/cluster/test_owners.py`.
 
-**Tests.** The two that name this ID in `tests/cluster/test_owners.py`.
-
-**Cost.** One more transaction in etcd for each file, after such a death.
+**Cost.** The records of owners have changed, on the wire and on disk. A job's `.tif` in a store is read back once after its commit, and again by each check while it is known only by its announcement.

@@ -108,7 +108,10 @@ impl Service {
     }
 
     /// Waits for the storage, on a thread that may.
-    async fn look<T: Send + 'static>(&self, look: impl FnOnce() -> Result<T, Error> + Send + 'static) -> Result<T, Error> {
+    async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce() -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
         // The publisher is nobody's client, and a disk that hangs for one of its jobs must not hold up the others.
         let mut turn = None;
         if self.user.role < Role::Operator {

@@ -50,7 +50,9 @@ impl Proof {
     /// That of the file or the map of this name, if it still has this [stamp](stamp_of).
     pub fn of_published(output: &Path, stamp: u64) -> Result<Option<Proof>, InputError> {
         const PART_BYTES: u64 = 8 << 20;
-        let Some(file) = main_file(output)?.filter(|file| stamp == u64::from(file.listed_stamp())) else { return Ok(None) };
+        let Some(file) = main_file(output)?.filter(|file| stamp == u64::from(file.listed_stamp())) else {
+            return Ok(None);
+        };
         if let Place::Path(_) = file.place {
             return Ok(Some(Proof(stamp)));
         }

@@ -141,7 +141,8 @@ mod tests {
     fn a_user_who_publishes_without_end_costs_no_other_a_file_and_an_old_copy_still_catches_up() {
         let mut owners = Owners::default();
         owners.record("ada", Deed::Published(file(0, 0)));
-        let full = (0..FILES_MAX as u64 - 1).map(|name| (name, Record { serial: name + 1, stamp: Some(1), proof: None }));
+        let full =
+            (0..FILES_MAX as u64 - 1).map(|name| (name, Record { serial: name + 1, stamp: Some(1), proof: None }));
         owners.0.insert("bob".into(), full.collect());
         let mut old = owners.clone();
         for name in [0, 10_000, 10_001] {

@@ -132,7 +132,9 @@ mod tests {
     fn merged_owners_are_later_than_those_of_either_side() {
         let publish = |users: &Users, files: &[(u64, u64)]| {
             let mut users = users.clone();
-            files.iter().for_each(|&(name, stamp)| users.record_owner("ada", Deed::Published(FileVersion { name, stamp })));
+            files
+                .iter()
+                .for_each(|&(name, stamp)| users.record_owner("ada", Deed::Published(FileVersion { name, stamp })));
             users
         };
         let before = publish(&users(&["add ada"]), &[(1, 1)]);

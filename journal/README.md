@@ -251,9 +251,10 @@ These pages cover many bugs at once:
 - [S22, S23. One user's text in another's terminal or map](S22-S23-one-users-text-in-anothers-terminal-or-map.md)
 - [S24. A job removed somebody else's sidecar](S24-a-sidecar-without-its-map.md)
 - [S25. A job replaced any file whose name is not UTF-8](S25-a-name-that-is-not-utf-8.md)
-- [S26. A leader that dies between a commit and its record (open)](S26-a-commit-without-its-record.md)
+- [S26. A leader that died between a commit and its record](S26-a-commit-without-its-record.md)
 - [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
 - [S28. A hard link under a root](S28-hard-links.md)
+- [S29, S30. A file that came while the leader waited](S29-S30-a-file-that-came-while-the-leader-waited.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps
@@ -276,7 +277,8 @@ These pages cover many bugs at once:
 - [F27. Two late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
 - [F28. A late writer with the latest answer let an older one back in](F28-the-same-answer-let-an-older-one-back-in.md)
 - [F29. A fetch replaced a chunk of its own graph](F29-a-fetch-onto-a-chunk.md)
-- [F30. A detached job stops a later command](F30-a-detached-job-and-a-running-command.md)
+- [F30. A detached job stopped a later command](F30-a-detached-job-and-a-running-command.md)
+- [F32, F33, F34. The order of the writers of a plain file](F32-F33-F34-the-order-of-plain-files.md)
 
 ### Bounds, labels and marginals
 

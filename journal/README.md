@@ -203,6 +203,10 @@ These pages cover many bugs at once:
 - [H20. Two waits for one token](H20-two-waits-for-one-token.md)
 - [H21. The check had several users publish to one OUT](H21-one-out-for-several-users.md)
 - [H22. The check took a cut-off node's word that a job stood still](H22-the-word-of-a-cut-off-node.md)
+- [H35. A request's token is looked at twice, and each look may wait (open)](H35-two-looks-at-one-token.md)
+- [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
+- [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)
+- [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)
 
 ### What earlier pages had admitted
 

@@ -48,8 +48,12 @@ pub struct Ownership {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Owners(BTreeMap<String, Files>);
 
-/// One user's records, by the files' names.
-type Files = BTreeMap<u64, Record>;
+/// One user's records, by the files' names and the sides that made them.
+type Files = BTreeMap<(u64, Side), Record>;
+
+/// Some bits of the cluster's identity. Nothing says which of two sides of a recovery has replaced a file last, so the
+/// records of both are kept, and the file's stamp decides.
+pub(crate) type Side = u16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Record {
@@ -64,27 +68,25 @@ impl Owners {
     pub fn of(&self, file: FileVersion) -> Ownership {
         let mut ownership = Ownership::default();
         for (user, files) in &self.0 {
-            let Some(record) = files.get(&file.name) else { continue };
-            if record.stamp == Some(file.stamp) {
+            let records = || files.range((file.name, 0)..=(file.name, Side::MAX)).map(|(_, record)| record);
+            if records().any(|record| record.stamp == Some(file.stamp)) {
                 ownership.users.push(user.clone());
             }
-            if let Some(proof) = record.proof {
-                ownership.announced.push((user.clone(), proof));
-            }
+            ownership.announced.extend(records().filter_map(|record| Some((user.clone(), record.proof?))));
         }
         ownership
     }
 
     /// To repeat it changes nothing.
-    pub fn record(&mut self, user: &str, deed: Deed) {
+    pub fn record(&mut self, side: Side, user: &str, deed: Deed) {
         let files = self.0.entry(user.to_owned()).or_default();
         let serial = last_serial(files);
         let (name, stamp, proof) = match deed {
-            Deed::Announced { name, proof } => (name, files.get(&name).and_then(|old| old.stamp), Some(proof)),
+            Deed::Announced { name, proof } => (name, files.get(&(name, side)).and_then(|old| old.stamp), Some(proof)),
             Deed::Published(file) => (file.name, Some(file.stamp), None),
         };
-        if files.get(&name) != Some(&Record { serial, stamp, proof }) {
-            files.insert(name, Record { serial: serial + 1, stamp, proof });
+        if files.get(&(name, side)) != Some(&Record { serial, stamp, proof }) {
+            files.insert((name, side), Record { serial: serial + 1, stamp, proof });
             self.trim();
         }
     }
@@ -123,11 +125,11 @@ mod tests {
     #[test]
     fn the_two_sides_of_a_recovery_keep_each_others_owners() {
         let mut left = Owners::default();
-        left.record("ada", Deed::Published(file(1, 1)));
+        left.record(0, "ada", Deed::Published(file(1, 1)));
         let mut right = left.clone();
-        left.record("ada", Deed::Published(file(1, 2)));
-        right.record("ada", Deed::Published(file(2, 1)));
-        right.record("bob", Deed::Published(file(3, 1)));
+        left.record(0, "ada", Deed::Published(file(1, 2)));
+        right.record(0, "ada", Deed::Published(file(2, 1)));
+        right.record(0, "bob", Deed::Published(file(3, 1)));
         left.merge(&right);
         right.merge(&left);
         assert_eq!(left, right);
@@ -137,17 +139,28 @@ mod tests {
         );
     }
 
+    /// A27. The side that has published more is not the one that has published last.
+    #[test]
+    fn a_file_that_both_sides_have_replaced_is_still_its_users() {
+        let (mut left, mut right) = (Owners::default(), Owners::default());
+        left.record(1, "ada", Deed::Published(file(1, 1)));
+        left.record(1, "ada", Deed::Published(file(1, 2)));
+        right.record(2, "ada", Deed::Published(file(1, 3)));
+        left.merge(&right);
+        assert_eq!(left.of(file(1, 3)).users, ["ada"]);
+    }
+
     #[test]
     fn a_user_who_publishes_without_end_costs_no_other_a_file_and_an_old_copy_still_catches_up() {
         let mut owners = Owners::default();
-        owners.record("ada", Deed::Published(file(0, 0)));
+        owners.record(0, "ada", Deed::Published(file(0, 0)));
         let full =
-            (0..FILES_MAX as u64 - 1).map(|name| (name, Record { serial: name + 1, stamp: Some(1), proof: None }));
+            (0..FILES_MAX as u64 - 1).map(|name| ((name, 0), Record { serial: name + 1, stamp: Some(1), proof: None }));
         owners.0.insert("bob".into(), full.collect());
         let mut old = owners.clone();
         for name in [0, 10_000, 10_001] {
             let before = owners.clone();
-            owners.record("bob", Deed::Published(file(name, 2)));
+            owners.record(0, "bob", Deed::Published(file(name, 2)));
             assert_ne!(owners, before);
         }
         assert_eq!(

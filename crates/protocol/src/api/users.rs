@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::owners::{Deed, FileVersion, Owners, Ownership};
+use super::owners::{Deed, FileVersion, Owners, Ownership, Side};
 use crate::codec::{encode, hash64};
 
 /// Every change that was made to the users, each in a row. The protocol does not look inside the rows.
@@ -57,9 +57,9 @@ impl Users {
         self.owners.of(file)
     }
 
-    pub(crate) fn record_owner(&mut self, user: &str, deed: Deed) {
+    pub(crate) fn record_owner(&mut self, side: Side, user: &str, deed: Deed) {
         let mut owners = Owners::clone(&self.owners);
-        owners.record(user, deed);
+        owners.record(side, user, deed);
         let changes = self.changes_up_to(&owners);
         self.set_owners(owners, changes);
     }
@@ -134,7 +134,7 @@ mod tests {
             let mut users = users.clone();
             files
                 .iter()
-                .for_each(|&(name, stamp)| users.record_owner("ada", Deed::Published(FileVersion { name, stamp })));
+                .for_each(|&(name, stamp)| users.record_owner(0, "ada", Deed::Published(FileVersion { name, stamp })));
             users
         };
         let before = publish(&users(&["add ada"]), &[(1, 1)]);
@@ -147,6 +147,15 @@ mod tests {
                 assert!(!side.version().exceeds(&merged.version()) && !merged.clone().merge(&side));
                 side.merge(&merged);
                 assert_eq!(side, merged);
+            }
+            // A third side may meet either of the two first. Whoever has merged more is never taken to be behind.
+            for third in &sides {
+                let (mut all, mut two) = (merged.clone(), third.clone());
+                two.merge(right);
+                all.merge(&two);
+                assert!([&merged, &two, third].iter().all(|part| !part.version().exceeds(&all.version())));
+                two.merge(&all);
+                assert_eq!(two, all);
             }
         }
     }

@@ -209,6 +209,27 @@ def test_of_two_jobs_under_one_key_none_is_lost_when_the_sides_of_a_recovery_mee
         assert (it := status(cluster, "n1", same))["state"] == "cancelled" and it["saved_round"] >= further
 
 
+def test_two_jobs_that_run_under_one_key_each_keep_their_own_model_when_the_sides_meet(relayed, tmp_path):
+    """A28. The models have one shape, and each side's nodes have theirs open under the one id."""
+    cluster, _ = recovered_apart(relayed)
+    config = {"tile": 16, "tolerance": 0, "max_rounds": 100_000, "patience": 100_000}
+    for seed, side in enumerate(["n1", "n4"]):
+        (tmp_path / side).mkdir()
+        request = {"key": "one key", "name": side, "model": str(rig.write_frustrated(tmp_path / side, 96, seed)), "config": config}
+        job = rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
+        rig.until(lambda: status(cluster, side, job)["saved_round"] > 1, "some rounds")
+    meet(cluster)
+    rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == 3 for name in cluster.pids), "all three jobs")
+    for twin in [it for it in cluster.jobs() if it["key"] == "one key"]:
+        job, wanted = twin["job"], twin["saved_round"] + 2 * rig.BEYOND_THE_WINDOW
+        rig.until(lambda: (it := status(cluster, "n1", job))["saved_round"] > wanted or it["state"] == "failed", "more rounds")
+        cancel(cluster, "n1", job)
+        end = status(cluster, "n1", job)
+        assert end["state"] == "cancelled"
+        expected = jobs.label(tmp_path / twin["name"], "--tile", 16, "--tolerance", 0, "--max-rounds", end["saved_round"], "--patience", 100_000)
+        assert cluster.fetch(job).tobytes() == expected.labels.tobytes() and end["report"]["digest"] == expected.rounds[-1]["digest"]
+
+
 def test_a_revoked_operator_can_only_look_on_a_node_that_is_cut_off(relayed):
     """S5. The node has not heard of the revocation."""
     cluster = relayed("abcde")

@@ -1,6 +1,6 @@
 # A28. After a merge, nodes could run a job on its rival's model
 
-**How it showed.** By reading, and then with six real nodes. Each side of a recovery runs a different job under one key, and the models have one shape. After the merge, the nodes of one side computed the remaining job's tiles with the other job's model.
+**How it showed.** By reading, and then with six real nodes. Each side of a recovery runs a different job under one key, and the models have one shape. After the merge, the nodes of one side computed the remaining job's tiles with the other job's model. In the run that we saw, the digests differed and the job failed, as if its input had changed.
 
 **The cause.** A node kept its open programs by the job's id alone.
 

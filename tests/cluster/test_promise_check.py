@@ -11,7 +11,7 @@ import jobs
 from history import faults, promises
 from history.record import Record
 from history.work import Reference, Work, strips
-from promise_check import errands, more_faults, strict, tap
+from promise_check import errands, greed, more_faults, strict, tap
 
 FOLDER = Path(strict.__file__).parent
 LIST = (FOLDER / "PROMISES.md").read_text().partition("## The result at")[0]
@@ -146,9 +146,16 @@ def test_a_map_of_the_wrong_one_of_two_rivals_is_a_breach():
     catches(errands.the_later_job_keeps_its_out, two_users, {"readings": [{}, late_map]}, {"ends": [early, late]}, {"ends": [failed, late]})
 
 
+def test_a_hoarder_who_is_not_refused_or_loses_a_job_is_a_breach():
+    promise, hoard = greed.a_hoarder_is_refused_and_loses_nothing, {"op": "hoard", "jobs": 9, "last_status": 507, "last_reply": "1 MB are available"}
+    catches(promise, hoard, {"last_status": 200}, {"last_reply": "no"}, {"jobs": 0})
+    catches(promise, {"op": "release", "states": ["done"], "next_status": 200}, {"states": ["None", "done"]}, {"next_status": 507})
+
+
 def test_a_fault_that_does_not_strike_or_an_errand_that_is_not_run_is_reported():
     catches(strict.every_fault_struck, {"op": "full etcd", "is_full": True}, {"is_full": False})
     catches(strict.every_fault_struck, {"op": "recovery apart", "code": 0, "stdout": '{"recovered":true}'}, {"code": 1}, {"stdout": '{"recovered":false}'})
+    catches(greed.every_flood_struck, {"op": "flood", "connections": 2800}, {"connections": 900})
     assert len(list(errands.every_errand_was_run(record_of(), None))) == 5
 
 

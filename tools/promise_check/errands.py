@@ -2,6 +2,8 @@
 
 The checks of tools/history let no job fail. So these jobs belong to users of their own, and are kept from those checks.
 """
+import contextlib
+import http.client
 import itertools
 import os
 import shutil
@@ -10,9 +12,11 @@ import time
 from history import maps
 from history.promises import essence
 from history.record import ENDS
+from history.wire import BROKEN_OFF
 from history.work import Work
 
-USERS = ("aside-ida", "aside-jon")
+GREEDY_USER = "aside-midas"
+USERS = ("aside-ida", "aside-jon", GREEDY_USER)
 # For how long a job may go on saving rounds once its input has changed.
 NOTICE_SECONDS = 30
 SMALL = {"key": "wrong", "model": "mosaic:8x8,seed=1"}
@@ -49,7 +53,7 @@ class Errands:
         self.original = self.endless.model(cluster.models, cluster.program)
         shutil.copytree(self.original, cluster.scratch / "secret")
         (cluster.models / "link").symlink_to(cluster.scratch / "secret")
-        self.loops = [self.ask_wrongly, self.change_an_input, self.race_for_one_out]
+        self.loops = [self.ask_wrongly, self.pry, self.change_an_input, self.race_for_one_out]
 
     def submit(self, user, work, model, **more):
         body = {"key": os.urandom(8).hex(), "model": model, "config": work.config(), **more}
@@ -74,6 +78,35 @@ class Errands:
         promise, allowed, *request = self.draw.choice(self.wrong)
         self.wire.call("wrong", USERS[0], self.clients.any_node(), *request, promise=promise, allowed=allowed, asked=repr(request)[:300])
         self.clients.stopping.wait(0.3)
+
+    def pry(self):
+        """Tries a door that is closed to clients, to strangers or to browsers."""
+        host, port = self.clients.any_node().split(":")
+        bearer = {"Authorization": f"Bearer {self.wire.tokens['operator']}"}
+
+        def ask(method, path, headers, port=int(port), is_plain=False):
+            how = {"timeout": 3} if is_plain else {"timeout": 3, "context": self.wire.tls}
+            with contextlib.closing((http.client.HTTPConnection if is_plain else http.client.HTTPSConnection)(host, port, **how)) as connection:
+                connection.request(method, path, None, headers)
+                return connection.getresponse()
+
+        def as_a_browser(method, path):
+            session = ask("POST", "/v1/session", bearer)
+            return ask(method, path, {"Cookie": session.headers["Set-Cookie"].split(";")[0]}) if session.status == 200 else session
+
+        attempts = {
+            "77: plain HTTP from another machine": lambda: ask("GET", "/v1/node", bearer, is_plain=True),
+            "77: etcd": lambda: ask("GET", "/version", bearer, int(port) + self.draw.randint(1, 2)),
+            "77: the nodes' own protocol": lambda: ask("POST", "/seamline.v1.Peer/Deliver", bearer),
+            "78: a session that forgets": lambda: as_a_browser("DELETE", "/v1/jobs/0123456789abcdef"),
+            "78: a session that cancels without its csrf token": lambda: as_a_browser("POST", "/v1/jobs/0123456789abcdef/cancel"),
+            "82: metrics without a token": lambda: ask("GET", "/metrics", {}),
+        }
+        began, asked, status = self.wire.now(), self.draw.choice(list(attempts)), None
+        with contextlib.suppress(*BROKEN_OFF):
+            status = attempts[asked]().status
+        self.wire.write("wrong", began, promise=int(asked[:2]), allowed=(401, 403), asked=asked, status=status)
+        self.clients.stopping.wait(1)
 
     def change_an_input(self):
         """A job's scores are overwritten in place, at once or after its first round."""
@@ -119,7 +152,7 @@ class Errands:
 
 
 def wrong_requests_get_their_error(record, _):
-    """Promises 40, 42, 79 and 83."""
+    """Promises 40, 42, 77 to 79, 82 and 83."""
     for entry in record.of("wrong"):
         if entry["status"] not in (None, 503, *entry["allowed"]):
             yield f"a request that concerns promise {entry['promise']} got {entry['status']}", entry

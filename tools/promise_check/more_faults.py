@@ -206,6 +206,16 @@ def recovery_beside_a_quorum(draw, everyone):
     return [*apart, Step(50, "heal", everyone), Step(65, "reveal", small), Step(65, "claim", [])]
 
 
+def flood(draw, everyone):
+    """One user opens more requests and connections at one node than it may hold."""
+    return [Step(0, "flood", everyone[:1]), Step(20, "ebb", everyone[:1])]
+
+
+def full_room(draw, everyone):
+    """One user takes all of their room for records. Then the leader dies, or all machines."""
+    return [Step(0, "hoard", []), *draw.choice([down, dark])(draw.choice([everyone[:1], everyone]), 1, at=0.1), Step(15, "release", [])]
+
+
 def troubled_drain(draw, everyone):
     """While one or two nodes hand over their work, their copies and their votes, one of them or another node crashes or freezes."""
     leaving, victim = draw.sample(everyone[:3], draw.choice([1, 2])), draw.sample(everyone[:4], 1)
@@ -231,11 +241,12 @@ MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_f
 # The same holds while storage fails for one or two machines only.
 STORAGE = (failing_input, hung_output_of_one, store_out_of_reach)
 # These strike only a cluster that is whole.
-AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, full_etcd, recovery_beside_a_quorum)
+AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output), "operators": (troubled_drain, needless_recovery)}
 GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
+GROUPS |= {"greed": (flood, full_room)}
 GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN}
 GROUPS["all"] = (*dict.fromkeys(kind for group in GROUPS.values() for kind in group), poison, faults.quorum_gone_for_good)
 KINDS = {kind.__name__: kind for kind in GROUPS["all"]}
@@ -255,6 +266,6 @@ USUAL_RUNS = {
     "crashes": (7, "voters,uploads,crashes,cuts"),
     "minorities": (5, "minority,slow,outages,hung_disk_and_power_cut"),
     "disks": (7, "disks,harder_disks,machines,operators,quorum_gone_for_good,poison,poison,poison"),
-    "storage": (7, "storage,authority"),
+    "storage": (7, "storage,authority,greed"),
     "power": (5, "power_cut_of_one,power_cut_of_all,power_cut_twice"),
 }

@@ -7,6 +7,7 @@ import http.client
 import json
 import os
 import shutil
+import resource
 import signal
 import ssl
 import subprocess
@@ -27,7 +28,7 @@ from history.record import ENDS
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, more_faults, strict, tap
+from . import bucket, errands, greed, more_faults, strict, tap
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -265,14 +266,15 @@ class Saboteur:
         self.cluster, self.clients, self.wire, self.shared = cluster, clients, clients.wire, shared
         self.everyone, self.is_over = range(len(cluster.nodes)), threading.Event()
         self.is_poisoned, self.is_hopeless, self.restarts = False, False, True
+        self.greed = greed.Greed(clients)
 
     def do(self, deed, who, *what):
         began = self.wire.now()
         if deed in SharedFolders.DEEDS:
             getattr(self.shared, deed)(who)
             outcomes = [None] * len(who)
-        elif deed in ("fill_etcd", "recover_apart", "claim"):
-            getattr(self, deed)(who)
+        elif deed in ("fill_etcd", "recover_apart", "claim", *greed.Greed.DEEDS):
+            getattr(self.greed if deed in greed.Greed.DEEDS else self, deed)(who)
             outcomes = [None] * len(who)
         else:
             outcomes = self.cluster.do(deed, who, *what)
@@ -334,13 +336,16 @@ class Saboteur:
                         if code and self.restarts:
                             self.wire.write("deed", deed="start", who=[each.number], what=[], outcomes=[each.start()])
 
+    def note_memory(self):
+        self.wire.write("memory", peaks=[each.peak_bytes() for each in self.cluster.machines], limit=sandbox.MEMORY)
+
     def strike(self, fault):
         if fault.kind == "recovery_beside_a_quorum":
             self.spare_user = self.clients.enrol(f"spare-{self.wire.now():.0f}")["name"]
             time.sleep(2)
         leader, voters = self.cluster.offices()
         line, began = fault.line_up(leader, voters), self.wire.now()
-        self.wire.write("memory", peaks=[each.peak_bytes() for each in self.cluster.machines], limit=sandbox.MEMORY)
+        self.note_memory()
         print(f"{began:5.0f} s  {fault.kind}", flush=True)
         origin = began
         for step in fault.steps:
@@ -352,8 +357,10 @@ class Saboteur:
                 self.poison(**step.what)
             else:
                 self.do(step.deed, [line[place] for place in step.who], *what)
-            if step.deed == "fill_etcd":
+            # These take as long as they take, so the later steps count from their end.
+            if step.deed in ("fill_etcd", "hoard", "flood"):
                 origin = self.wire.now()
+                self.note_memory()
         is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE) and len(line) > 3
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 
@@ -452,6 +459,7 @@ def flags(options, folder):
 def record(options, folder):
     folder.mkdir(parents=True)
     sandbox.isolate()
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with pytest.MonkeyPatch.context() as passing_environment:
         read_faults = file_faults.Faults(folder / "read-faults", passing_environment)
     store = bucket.Bucket(folder)

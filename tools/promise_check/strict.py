@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands
+from . import errands, greed
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -253,4 +253,5 @@ ALWAYS = (
     no_token_is_on_a_disk,
     nodes_keep_to_their_memory,
     *errands.ALWAYS,
+    *greed.ALWAYS,
 )

@@ -11,7 +11,7 @@ use crate::fault::Fault;
 pub enum Hardship {
     /// Faults last for minutes.
     LongFaults,
-    /// So they do, and disks fail every operation meanwhile, or hang.
+    /// So they do, and disks fail every operation meanwhile, or hang, often many together.
     LongOutages,
     /// Nodes leave often.
     Departures,
@@ -52,11 +52,15 @@ impl Hardship {
     /// That of a seed. It is drawn with dice of its own, so it shifts no other throw of a seed that has none.
     pub(crate) fn of(seed: u64, mode: Mode) -> Option<Hardship> {
         let mut dice = Dice::new(!seed);
+        let kinds = match mode {
+            Mode::Cluster { .. } => Hardship::value_variants(),
+            Mode::Alone | Mode::Scratch => &[Hardship::LongFaults, Hardship::LongOutages],
+        };
         if let Ok(name) = std::env::var("HARDSHIP") {
-            return Hardship::from_str(&name, true).ok().filter(|_| matches!(mode, Mode::Cluster { .. }));
+            let chosen = Hardship::from_str(&name, true).expect("HARDSHIP names a hardship");
+            return kinds.contains(&chosen).then_some(chosen);
         }
-        let is_drawn = dice.percent(50) && matches!(mode, Mode::Cluster { .. });
-        is_drawn.then(|| dice.one_of(Hardship::value_variants()))
+        dice.percent(50).then(|| dice.one_of(kinds))
     }
 
     /// The fault that is sure to be among the seed's, if it can strike at all.

@@ -220,6 +220,24 @@ fn recovering_without_all_survivors_is_caught() {
     is_caught(Bug::RecoverWithoutWaiting, Promise::Durability, 0);
 }
 
+/// R1.
+#[test]
+fn deleting_files_that_cannot_be_read_is_caught() {
+    is_caught(Bug::DeleteUnreadableFiles, Promise::Durability, 0);
+}
+
+/// R2.
+#[test]
+fn counting_a_dead_disk_is_caught() {
+    is_caught(Bug::CountSickReplica, Promise::Repair, 0);
+}
+
+/// R14.
+#[test]
+fn going_on_without_the_states_of_tiles_is_caught() {
+    is_caught(Bug::RestoreWithoutStates, Promise::SameBits, 0);
+}
+
 /// R8.
 #[test]
 fn confirming_an_upload_without_reading_it_is_caught() {

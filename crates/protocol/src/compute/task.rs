@@ -10,6 +10,7 @@ use seamline_model::{InputError, OwnedTurn, Program, Record, Round, Step, TileId
 
 use super::loan::{Loan, Repayment};
 use super::shard::{self, Activity, Index, Layout, LogState, Restored, Tile};
+use crate::api::Bug;
 use crate::job::entry::Entry;
 use crate::job::plan::{Plan, Shard};
 
@@ -38,7 +39,7 @@ pub enum Work {
         log: Vec<Entry>,
         /// For the rounds since the last snapshot.
         directives: BTreeMap<Round, Bytes>,
-        stale: bool,
+        bug: Option<Bug>,
     },
     /// Asks tiles in turn, until `awake_max` of them have been awake. That keeps tasks short whoever sleeps, so that
     /// more urgent work never waits long.
@@ -158,9 +159,9 @@ impl Work {
     fn run(self, program: &dyn Program) -> Result<Outcome, InputError> {
         match self {
             Work::Retry(_, turn) => program.advance(turn.as_turn()).map(|_| Outcome::Retried),
-            Work::Restore { plan, shard, log, directives, stale } => {
+            Work::Restore { plan, shard, log, directives, bug } => {
                 let layout = Arc::new(Layout::new(program, plan, shard));
-                let restored = shard::restore(program, &layout, &log, &directives, stale)?;
+                let restored = shard::restore(program, &layout, &log, &directives, bug)?;
                 Ok(Outcome::Restored(layout, restored))
             }
             Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max, upcoming } => {

@@ -125,8 +125,8 @@ impl Runner {
         let directives = replayed.map(|(&round, _)| Some((round, world.directive(self.id.run, round)?)));
         let directives = directives.collect::<Option<_>>()?;
         let log = self.kept.values().cloned().collect();
-        let stale = cx.has_bug(Bug::StaleMultiplier);
+        let bug = [Bug::StaleMultiplier, Bug::RestoreWithoutStates].into_iter().find(|&bug| cx.has_bug(bug));
         self.tasks += 1;
-        Some(Work::Restore { plan: self.plan, shard: self.id.shard, log, directives, stale })
+        Some(Work::Restore { plan: self.plan, shard: self.id.shard, log, directives, bug })
     }
 }

@@ -338,7 +338,6 @@ def test_a_folder_of_the_last_release_is_refused_and_left_untouched(up):
     assert listing() == before
 
 
-@pytest.mark.known_bug("R28")
 def test_a_node_starts_though_the_size_of_one_file_cannot_be_read(faults, up, model):
     """R28. A rule for the bare name also strikes when the folder is listed."""
     cluster = up(1)
@@ -347,3 +346,33 @@ def test_a_node_starts_though_the_size_of_one_file_cannot_be_read(faults, up, mo
     faults.add("fail", min((cluster.disk("n1") / "files").glob("*.log")).name)
     cluster.start("n1")
     assert within(SET_ASIDE_WITHIN_SECONDS, lambda: cluster.count_in_logs("until it can be read"))
+
+
+def test_files_whose_sizes_could_not_be_read_are_whole_once_the_error_passes(faults, up, model):
+    """R28."""
+    cluster = up(1)
+    job, labels = archived(cluster, *model, "--upload")
+    cluster.kill("n1")
+    blobs = blobs_of(cluster, "n1")
+    for path in (cluster.disk("n1") / "files").iterdir():
+        faults.add("fail", path.name)
+    cluster.start("n1")
+    rig.until(lambda: cluster.count_in_logs("the leader is") > 1, "the node to take part")
+    faults.mend()
+    assert cluster.fetch(job).tobytes() == labels.tobytes()
+    assert cluster.count_in_logs("can be read again") and not cluster.count_in_logs("is damaged")
+    assert blobs_of(cluster, "n1") == blobs
+
+
+def test_files_that_were_moved_and_linked_are_still_read(up, model, tmp_path):
+    """R36. A listing gives the length of the link."""
+    cluster = up(1)
+    job, labels = archived(cluster, *model, "--upload")
+    cluster.kill("n1")
+    blobs = blobs_of(cluster, "n1")
+    for path in list((cluster.disk("n1") / "files").iterdir()):
+        path.symlink_to(shutil.move(path, tmp_path / path.name))
+    cluster.start("n1")
+    assert cluster.fetch(job).tobytes() == labels.tobytes()
+    assert blobs_of(cluster, "n1") == blobs and not cluster.count_in_logs("is damaged")
+    assert not cluster.count_in_logs("recomputed")

@@ -86,7 +86,8 @@ impl From<Outgoing> for Output {
 /// An operation on one flat folder. Names consist of letters, digits, `-` and `.`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskOp {
-    /// Every file and its length: [`DiskReply::Files`].
+    /// Every file and its length, or 0 if that cannot be told: [`DiskReply::Files`]. The lengths only count the room that
+    /// is used. A file is read to its end before anything is concluded about it.
     List,
     /// Adds these pieces to the end of a file, which is made if need be. A crash may keep any part of them.
     Append(String, Vec<Bytes>),

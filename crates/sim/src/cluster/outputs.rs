@@ -138,7 +138,7 @@ impl<A> Cluster<A> {
         match op {
             DiskOp::Sync(_) => self.dice.among(hardware.sync / 4..=hardware.sync),
             DiskOp::Append(_, pieces) => moving(pieces.iter().map(|piece| piece.len() as u64).sum()),
-            DiskOp::Read { length, .. } => moving((*length).min(self.hosts[host].disk.used())),
+            DiskOp::Read { file, length, .. } => moving((*length).min(self.hosts[host].disk.length_of(file))),
             DiskOp::List | DiskOp::Delete(_) => moving(0),
         }
     }

@@ -72,6 +72,10 @@ pub enum Message {
     Located(u64, Location),
     /// The leader to a node: get these results from these nodes, and keep them.
     CopyResults(RunId, Vec<(Address, ShardSet)>),
+    /// The leader to a node: read these results, since other copies are to go.
+    CheckResults(RunId, ShardSet),
+    /// The answer for one that has just been read, and is intact.
+    SoundResult(ShardId),
     WantResult(ShardId),
     Result(ShardId, Entry),
 
@@ -402,7 +406,7 @@ impl Message {
         use Message::*;
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
-            Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
+            Locate(..) | Located(..) | CopyResults(..) | CheckResults(..) | SoundResult(_) => Lane::Control,
             _ => Lane::Bulk,
         }
     }

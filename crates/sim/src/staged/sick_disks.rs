@@ -54,6 +54,42 @@ fn results_on_a_disk_that_stays_dead_are_copied_again() {
     });
 }
 
+/// Two nodes with one replica, an archived job of one shard whose input cannot be read, and the host with its result.
+fn one_copy_of_a_result() -> Result<(World, usize), Violation> {
+    let mut world = World::staged(config(1), 2, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(20)?;
+    world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+    let keeper = (0..2).find(|&host| holds_result(&world, host)).unwrap();
+    Ok((world, keeper))
+}
+
+fn holds_result(world: &World, host: usize) -> bool {
+    let process = world.cluster.hosts[host].process.as_ref();
+    process.is_some_and(|process| process.node.holds_result(world.scenario.jobs[0].id(), 0))
+}
+
+/// R32. A node comes back with a second copy, just as one of the two disks dies under its idle node.
+#[test]
+fn a_surplus_result_stays_unless_the_other_copy_can_be_read() -> Result<(), Violation> {
+    for dead in 0..2 {
+        for delay in 0..4 {
+            let (mut world, keeper) = one_copy_of_a_result()?;
+            world.run_for(2 * delay)?;
+            world.kill(1 - keeper, MILLI)?;
+            world.cluster.hosts[1 - keeper].disk = world.cluster.hosts[keeper].disk.clone();
+            world.run_until(|world| holds_result(world, 1 - keeper))?;
+            if !holds_result(&world, 1 - dead) {
+                continue;
+            }
+            world.cluster.hosts[dead].disk.ailment = Some(Ailment::Dead);
+            world.run_for(60)?;
+            assert!(holds_result(&world, 1 - dead), "the last copy that could be read was removed");
+        }
+    }
+    Ok(())
+}
+
 /// R14. The input is unreadable for a moment, so shards start again from logs that hold no states.
 #[test]
 fn one_process_without_states_gives_the_same_bits_after_a_fault() {

@@ -22,7 +22,7 @@ use crate::api::{Address, JobId};
 use crate::job::entry::{Entry, Head, Kind};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId};
-use crate::job::result::RESCUED_SHARD;
+use crate::job::result::{RESCUED_SHARD, ShardSet};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
@@ -48,6 +48,8 @@ pub struct Replica {
     /// When to look again at the logs that should have become results.
     next_review: Duration,
     reads: BTreeMap<u64, Purpose>,
+    /// The results that a leader wants to be read, and that leader.
+    unchecked: BTreeMap<RunId, (Address, ShardSet)>,
     /// A result is a copy like any other too, until its job is archived.
     pub results: Results,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
@@ -285,6 +287,7 @@ impl Replica {
             }
         }
         self.fold_next(cx, world, storage);
+        self.check_next(cx, storage);
         self.results.save_rescued(storage);
         self.results.ask(cx, storage);
     }

@@ -8,8 +8,8 @@ use seamline_model::{Round, TileId};
 use super::{LogCopy, Replica, key};
 use crate::api::{Address, Update};
 use crate::job::entry::{self, Entry, Head, Kind};
-use crate::job::plan::ShardId;
-use crate::job::result::{ShardResult, shards_with_reports};
+use crate::job::plan::{RunId, ShardId};
+use crate::job::result::{ShardResult, ShardSet, shards_with_reports};
 use crate::runtime::context::Context;
 use crate::runtime::storage::{Key, Storage};
 use crate::runtime::world::World;
@@ -18,6 +18,8 @@ use crate::transport::message::{
 };
 
 const READS_MAX: usize = 4096;
+/// So few results are read at a time for the leader, so that clients' reads do not wait behind them.
+const CHECKS_MAX: usize = 4;
 const BORDER_ROUNDS_MAX: Round = 16;
 
 /// Why part of a log is being read.
@@ -32,6 +34,7 @@ pub enum Purpose {
     OutputsOfResult(Address, OutputsRequest),
     Reports(Address, ReportsRequest),
     Result(Address, ShardId),
+    Check(Address, ShardId),
     Fold {
         of: ShardId,
         round: Round,
@@ -88,6 +91,28 @@ impl Replica {
         self.read(cx, storage, vec![Key::Result(of)], Purpose::Result(to, of));
     }
 
+    /// Takes the leader's order to read some results, in place of any earlier one for that run.
+    pub fn check_results(&mut self, cx: &mut Context, storage: &mut Storage, leader: Address, run: RunId, shards: ShardSet) {
+        self.unchecked.insert(run, (leader, shards));
+        self.check_next(cx, storage);
+    }
+
+    pub(super) fn check_next(&mut self, cx: &mut Context, storage: &mut Storage) {
+        while let Some(mut first) = self.unchecked.first_entry()
+            && self.reads.values().filter(|purpose| matches!(purpose, Purpose::Check(..))).count() < CHECKS_MAX
+        {
+            let run = *first.key();
+            let (leader, shards) = first.get_mut();
+            let Some(shard) = shards.iter().next() else {
+                first.remove();
+                continue;
+            };
+            shards.remove(shard);
+            let purpose = Purpose::Check(leader.clone(), run.shard(shard));
+            self.read(cx, storage, vec![Key::Result(run.shard(shard))], purpose);
+        }
+    }
+
     pub(super) fn read(&mut self, cx: &mut Context, storage: &mut Storage, keys: Vec<Key>, purpose: Purpose) {
         if self.reads.len() < READS_MAX && !self.reads.values().any(|other| *other == purpose) {
             let id = cx.new_id();
@@ -131,6 +156,12 @@ impl Replica {
                 if self.open_result(cx, storage, of, &log[0]).is_some() {
                     cx.send(&to, Message::Result(of, log[0].clone()));
                 }
+            }
+            Purpose::Check(leader, of) => {
+                if self.open_result(cx, storage, of, &log[0]).is_some() {
+                    cx.send(&leader, Message::SoundResult(of));
+                }
+                self.check_next(cx, storage);
             }
             Purpose::Fold { of, round, best, kind } => {
                 let folded = match kind {

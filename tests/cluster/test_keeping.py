@@ -210,6 +210,26 @@ def test_a_node_that_has_handed_nothing_over_keeps_its_disk(up, model):
     assert cluster.fetch(job).tobytes() == labels.tobytes()
 
 
+@pytest.mark.parametrize("files", ["*.log", "blob-*"])
+def test_a_node_whose_last_copies_are_away_keeps_its_disk(up, model, tmp_path, files):
+    """R33. With one replica, the node's files vanish as on a volume that is unmounted, and come back later."""
+    cluster = up(4, "--replicas", 1)
+    job, labels = archived(cluster, *model, "--upload")
+    name = max(cluster.pids, key=copies(cluster).get if files == "*.log" else lambda name: len(blobs_of(cluster, name)))
+    blobs = set().union(*(blobs_of(cluster, name) for name in cluster.pids))
+    cluster.freeze(name)
+    away = {path: shutil.move(path, tmp_path / path.name) for path in list((cluster.disk(name) / "files").glob(files))}
+    cluster.thaw(name)
+    refused = jobs.run("cluster", "leave", cluster.folder, name, timeout=rig.HANG_SECONDS)
+    assert away and refused.returncode == 1 and "its disk is kept" in refused.stderr
+    for path, moved in away.items():
+        shutil.move(moved, path)
+    cluster.start(name)
+    cluster.leave(name)
+    assert set().union(*(blobs_of(cluster, name) for name in cluster.pids)) == blobs
+    assert cluster.fetch(job).tobytes() == labels.tobytes()
+
+
 def test_a_stopped_node_whose_disk_is_gone_can_be_removed(up):
     """K3."""
     cluster = up(4)

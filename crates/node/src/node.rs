@@ -127,7 +127,7 @@ impl Node {
         self.driver.leave().await;
         self.etcd.leave(HANDOVER_LIMIT).await;
         let data = self.data.display();
-        if self.driver.look(|node| node.has_unreadable_copies()).await != Some(false) {
+        if self.driver.look(|node| node.has_handed_over()).await != Some(true) {
             return Err(format!(
                 "the node has left, but could not read some files in {data}, and did not hand those over"
             ));

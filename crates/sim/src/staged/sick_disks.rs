@@ -7,7 +7,7 @@ use seamline_protocol::{Bug, Config, Mode};
 use super::{config, job};
 use crate::agenda::MILLI;
 use crate::cluster::Tamper;
-use crate::disk::Ailment;
+use crate::disk::{Ailment, Disk};
 use crate::hardship::Hardship;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::{Promise, Violation};
@@ -87,6 +87,23 @@ fn a_surplus_result_stays_unless_the_other_copy_can_be_read() -> Result<(), Viol
             assert!(holds_result(&world, 1 - dead), "the last copy that could be read was removed");
         }
     }
+    Ok(())
+}
+
+/// R33. The node's files are away when it is asked to leave, and come back the moment that it has left.
+#[test]
+fn a_node_whose_volume_is_away_does_not_say_that_it_has_handed_over() -> Result<(), Violation> {
+    let (mut world, keeper) = one_copy_of_a_result()?;
+    let empty = Disk::default();
+    let volume = std::mem::replace(&mut world.cluster.hosts[keeper].disk, empty);
+    world.cluster.hosts[keeper].disk.identity = volume.identity.clone();
+    world.cluster.ask_to_leave(keeper);
+    world.run_until(|world| world.cluster.hosts[keeper].process.as_ref().is_none_or(|it| it.node.has_left()))?;
+    assert!(!world.cluster.hosts[keeper].retired, "the only copy is scrapped");
+
+    world.cluster.hosts[keeper].disk = volume;
+    world.run_until(|world| world.cluster.hosts[keeper].retired)?;
+    assert!(holds_result(&world, 1 - keeper));
     Ok(())
 }
 

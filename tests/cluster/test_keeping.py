@@ -254,7 +254,7 @@ def forged_frame(salt):
     """Text that is also a whole frame of a node's log, if that has this salt. It holds version 100 of the users."""
     for number in range(1000):
         value = f"{number:04}".encode()
-        rest = struct.pack("<II", 2, len(value)) + salt + bytes([2, 100]) + value
+        rest = struct.pack("<II", 3, len(value)) + salt + bytes([2, 100, 0]) + value
         frame = b"sEaM" + struct.pack("<I", zlib.crc32(rest)) + rest
         if frame.isascii():
             return frame.decode()

@@ -52,8 +52,9 @@ def test_two_recoveries_at_once_leave_one_cluster(up):
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
-def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, up, restarts):
-    """R25. Etcd is lost, so the nodes' files have the only record of a job and of a user."""
+@pytest.mark.parametrize("new_users", [(), ("bob",)], ids=["no new user", "as many users again"])
+def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, up, restarts, new_users):
+    """R25, R35. Etcd is lost, so the nodes' files have the only record of a job and of a user."""
     cluster = up(3)
     token, job = users.add(cluster, "ada"), finish(cluster, "n1", "precious")
     labels = cluster.fetch(job)
@@ -65,6 +66,7 @@ def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, 
     lose_etcd(cluster)
     rig.until(lambda: cluster.count_in_logs("until it can be read") >= len(segments), "the files to be set aside")
     cluster.recover()
+    tokens = [token, *(users.add(cluster, name) for name in new_users)]
     later = finish(cluster, "n1", "after the recovery")
     all_serve(cluster, later)
     assert job not in (confirmed_jobs(cluster, "n1") or ()), "the fault has not struck"
@@ -75,7 +77,7 @@ def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, 
         cluster.start(*cluster.pids)
     all_serve(cluster, job, later)
     assert cluster.fetch(job).tobytes() == labels.tobytes()
-    rig.until(lambda: all(session(cluster, name, token) == 200 for name in cluster.pids), "the user to be known")
+    rig.until(lambda: all(session(cluster, name, token) == 200 for name in cluster.pids for token in tokens), "the users to be known")
 
 
 def recovered_apart(relayed):

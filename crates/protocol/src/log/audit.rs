@@ -77,7 +77,7 @@ pub fn audit_mirror<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) ->
                 (Key::Ledger { job, nonce, part: name }, Some(part)) => {
                     parts.insert((job, nonce, name), Delta { job, nonce, parts: vec![part] });
                 }
-                (Key::Users(rows), _) => users_version = users_version.max(rows),
+                (Key::Users(rows, _), _) => users_version = users_version.max(rows),
                 _ => {}
             }
         }

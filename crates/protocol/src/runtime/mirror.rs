@@ -96,12 +96,17 @@ impl Mirror {
     /// Writes the users if the disk lacks them, and else drops their earlier versions.
     pub fn save_users(&self, storage: &mut Storage) {
         let Some(earlier) = self.users.version().rows.checked_sub(1) else { return };
-        let key = Key::Users(earlier + 1);
+        let key = self.users_key();
         if storage.is_durable(&key) {
-            storage.remove_all(Key::Users(0), Key::Users(earlier));
+            storage.remove_all(Key::Users(0, 0), Key::Users(earlier, u64::MAX));
         } else if !storage.is_known(&key) {
             storage.put(key, encode(&self.users));
         }
+    }
+
+    fn users_key(&self) -> Key {
+        let version = self.users.version();
+        Key::Users(version.rows, version.digest)
     }
 
     /// A leader has found that the etcd of this identity has all that the mirror has.
@@ -129,7 +134,7 @@ impl Mirror {
     /// Whether all of it is on disk.
     pub fn is_saved(&self, storage: &Storage) -> bool {
         let rows = self.users.version().rows;
-        self.unsaved.is_empty() && (rows == 0 || storage.is_durable(&Key::Users(rows)))
+        self.unsaved.is_empty() && (rows == 0 || storage.is_durable(&self.users_key()))
     }
 
     /// How much of a ledger is on disk.

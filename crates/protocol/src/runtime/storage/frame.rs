@@ -72,7 +72,7 @@ mod tests {
         let key = |round| Key::Ledger { job: JobId(1), nonce: 2, part: PartName::Round(round) };
         // R20: the values contain the marker and a whole frame, to mislead the search for the next one.
         let (salt, guessed_salt) = (7, 0);
-        let value = &[b"..sEaM..", &prefix(guessed_salt, &Key::Users(100), b"forged")[..], b"forged.."].concat()[..];
+        let value = &[b"..sEaM..", &prefix(guessed_salt, &Key::Users(100, 0), b"forged")[..], b"forged.."].concat()[..];
         let frame = |round| [&prefix(salt, &key(round), value)[..], value].concat();
         let frames: Vec<Vec<u8>> = (0..3).map(frame).collect();
         let (file, length) = (frames.concat(), frames[0].len());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::packet::{Ack, Fragment, Packet};
 use super::route::Route;
-use super::window::{self, RttSample, Window};
+use super::window::{RoundTrip, Window};
 use crate::api::JobId;
 use crate::codec::{decode, encode_part};
 use crate::transport::message::{Message, Subject};
@@ -29,8 +29,7 @@ pub struct Link {
     pub in_flight: VecDeque<SentPacket>,
     pub bytes_in_flight: usize,
     pub window: Window,
-    /// The least round-trip time so far.
-    min_rtt: Option<Duration>,
+    pub round_trip: RoundTrip,
     pub last_sent: Duration,
     /// An empty packet is to ask for an acknowledgement.
     pub probe: bool,
@@ -170,13 +169,6 @@ impl Link {
         self.bytes_in_flight -= sent.bytes;
         self.window.delivered += sent.bytes;
         Some(sent)
-    }
-
-    /// Takes a sample of the round-trip time. The first has nothing to be held against.
-    pub fn sample_rtt(&mut self, took: Duration) -> Option<RttSample> {
-        let before = self.min_rtt;
-        self.min_rtt = Some(before.map_or(took, |min_rtt| min_rtt.min(took)));
-        Some(RttSample { took, allowed: before? + window::QUEUE_TIME })
     }
 
     /// Drops the messages that will never be whole. A fragment may be `late` by so much, and a sender `silent` so long.

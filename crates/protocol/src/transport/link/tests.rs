@@ -244,10 +244,17 @@ fn round_trips_after(earlier: Duration) -> usize {
     send(2, 2 << 20, round_trip)
 }
 
-// known_bug("R31")
+/// R31.
 #[test]
-#[should_panic(expected = "the link crawls")]
 fn a_link_that_has_become_long_is_about_as_quick_as_one_that_always_was() {
     let [always, lately] = [300, 1].map(|earlier| round_trips_after(Duration::from_millis(earlier)));
     assert!(lately <= 2 * always, "the link crawls: {lately} round trips, against {always}");
+}
+
+/// R31. The link is so thin that even the least windows of all peers queue for longer than they should.
+#[test]
+fn a_queue_that_passes_for_distance_does_not_keep_growing() {
+    let (took, longest) = send_through(2.5e5, Duration::ZERO, 0);
+    println!("{took:?} {longest:?}");
+    assert!(longest < Duration::from_millis(800), "a packet queued for {longest:?}");
 }

@@ -10,6 +10,8 @@
 //! That is the bandwidth-delay product, with the delivery rate measured as in BBR (Cardwell and others, 2016).
 //! A prompt packet can only widen the window, and a late one only narrow it, so a lull changes nothing. Each link has a
 //! window, for a thin link at the far end, and all of a node's links share another, for its own.
+//!
+//! A path can also become longer, and the least time ever is then no guide: see [`RoundTrip`].
 
 use std::time::Duration;
 
@@ -45,10 +47,62 @@ impl Default for Window {
 }
 
 impl Window {
+    /// What has narrowed it was distance, and no queue.
+    pub fn reopen(&mut self) {
+        self.bytes = self.bytes.max(BYTES_AT_FIRST);
+    }
+
     /// A packet has arrived that was sent when so much had been `delivered`.
     pub fn adapt(&mut self, delivered: usize, RttSample { took, allowed }: RttSample) {
         let carried = self.delivered - delivered;
         let fitting = (carried as f64 * allowed.div_duration_f64(took).min(GROWTH as f64)) as usize;
         self.bytes = if took <= allowed { self.bytes.max(fitting) } else { self.bytes.min(fitting).max(2 * BYTES_MIN) };
+    }
+}
+
+/// A path counts as longer after so many late round trips, and each further time after [`DOUBT`] times as many.
+const LATE_ROUND_TRIPS: u32 = 3;
+const DOUBT: u32 = 8;
+
+/// The bare round trip of a link.
+///
+/// It is the least that has been seen, until packets are late again and again although next to nothing else of the link
+/// is in flight. The path has then become longer, or others keep a queue full. Nodes that took each other's queue for
+/// distance would lengthen it in turns, so each further step needs far more evidence than the last.
+#[derive(Default)]
+pub struct RoundTrip {
+    least: Option<Duration>,
+    /// The late round trips in a row, the least of them, and when the last ended.
+    late: Option<(u32, Duration, Duration)>,
+    /// How often the path has become longer, since it last became shorter.
+    lengthenings: u32,
+}
+
+impl RoundTrip {
+    /// Takes a sample. The first has nothing to be held against.
+    pub fn sample(&mut self, took: Duration) -> Option<RttSample> {
+        let before = self.least;
+        self.least = Some(before.map_or(took, |least| least.min(took)));
+        if took + QUEUE_TIME < before? {
+            self.lengthenings = 0;
+        }
+        let allowed = before? + QUEUE_TIME;
+        self.late.take_if(|_| took <= allowed);
+        Some(RttSample { took, allowed })
+    }
+
+    /// Whether the path has become longer, given a sample whose packet was `sent` with `carried` bytes in flight.
+    pub fn has_grown(&mut self, sent: Duration, carried: usize, RttSample { took, allowed }: RttSample) -> bool {
+        let (count, least, ended) = self.late.unwrap_or((0, took, sent));
+        if took <= allowed || carried > 2 * BYTES_MIN || sent < ended {
+            return false;
+        }
+        let (count, least) = (count + 1, least.min(took));
+        if count < LATE_ROUND_TRIPS.saturating_mul(DOUBT.saturating_pow(self.lengthenings)) {
+            self.late = Some((count, least, sent + took));
+            return false;
+        }
+        *self = RoundTrip { least: Some(least), late: None, lengthenings: self.lengthenings + 1 };
+        true
     }
 }

@@ -78,7 +78,7 @@ impl Job<'_> {
     fn restore(&self, layout: &Layout, log: &[Entry]) -> Running {
         let rounds = log.iter().map(|entry| entry.head.round);
         let directives: BTreeMap<Round, Bytes> = rounds.map(|round| (round, self.directive(round))).collect();
-        let restored = shard::restore(self.program, layout, log, &directives, false).expect("replay is exact");
+        let restored = shard::restore(self.program, layout, log, &directives, None).expect("replay is exact");
         Running { tiles: restored.tiles, log_state: restored.log_state, directive: Bytes::new() }
     }
 

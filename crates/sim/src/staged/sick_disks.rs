@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seamline_protocol::{Bug, Config, Mode};
 
-use super::{config, job};
+use super::{FOR_GOOD, config, job};
 use crate::agenda::MILLI;
 use crate::cluster::Tamper;
 use crate::disk::{Ailment, Disk};
@@ -69,20 +69,18 @@ fn holds_result(world: &World, host: usize) -> bool {
     process.is_some_and(|process| process.node.holds_result(world.scenario.jobs[0].id(), 0))
 }
 
-/// R32. A node comes back with a second copy, just as one of the two disks dies under its idle node.
+/// R32. A node comes back with a second copy, just as the disk with the first dies under its idle node.
 #[test]
 fn a_surplus_result_stays_unless_the_other_copy_can_be_read() -> Result<(), Violation> {
     for dead in 0..2 {
         for delay in 0..4 {
             let (mut world, keeper) = one_copy_of_a_result()?;
-            world.run_for(2 * delay)?;
-            world.kill(1 - keeper, MILLI)?;
+            (0..2).try_for_each(|host| world.kill(host, FOR_GOOD).map(drop))?;
             world.cluster.hosts[1 - keeper].disk = world.cluster.hosts[keeper].disk.clone();
-            world.run_until(|world| holds_result(world, 1 - keeper))?;
-            if !holds_result(&world, 1 - dead) {
-                continue;
-            }
+            world.cluster.start(dead);
+            world.run_for(30 + 2 * delay)?;
             world.cluster.hosts[dead].disk.ailment = Some(Ailment::Dead);
+            world.cluster.start(1 - dead);
             world.run_for(60)?;
             assert!(holds_result(&world, 1 - dead), "the last copy that could be read was removed");
         }

@@ -92,7 +92,14 @@ impl Replica {
     }
 
     /// Takes the leader's order to read some results, in place of any earlier one for that run.
-    pub fn check_results(&mut self, cx: &mut Context, storage: &mut Storage, leader: Address, run: RunId, shards: ShardSet) {
+    pub fn check_results(
+        &mut self,
+        cx: &mut Context,
+        storage: &mut Storage,
+        leader: Address,
+        run: RunId,
+        shards: ShardSet,
+    ) {
         self.unchecked.insert(run, (leader, shards));
         self.check_next(cx, storage);
     }

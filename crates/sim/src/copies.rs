@@ -75,7 +75,7 @@ impl Copies {
 /// For each shard of a job, the machines whose disks could resume it from a round now. Nothing is excused.
 pub fn present(hosts: &[Host], job: JobId, shards: u32, round: Round) -> Vec<BTreeSet<&str>> {
     let on_disk = |host: usize| audit(hosts[host].disk.durable()).into_iter().map(move |held| (host, held));
-    let readable = (0..hosts.len()).filter(|&host| hosts[host].disk.can_be_read());
+    let readable = (0..hosts.len()).filter(|&host| hosts[host].has_usable_disk());
     machines(hosts, readable.flat_map(on_disk), job, shards, round)
 }
 

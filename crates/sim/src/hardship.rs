@@ -19,7 +19,7 @@ pub enum Hardship {
     Forgetting,
     /// Inputs change often.
     ChangingInputs,
-    /// No disk is harmed, and the inputs are removed once all jobs have ended.
+    /// Too few disks are harmed to lose anything, and the inputs are removed once all jobs have ended.
     RemovedInputs,
     /// After the storm the files of the uploads vanish under running nodes, and are uploaded again.
     VanishedUploads,

@@ -151,6 +151,11 @@ impl Host {
         self.process.as_ref().is_some_and(is_in)
     }
 
+    /// Whether what its disk holds is of any use now. A host that was scrapped may have been given an old disk since.
+    pub fn has_usable_disk(&self) -> bool {
+        !self.retired && self.disk.can_be_read()
+    }
+
     /// The shards of a job whose results are on its disk.
     pub fn results(&self, job: JobId) -> impl Iterator<Item = u32> {
         let holdings = audit(self.disk.durable()).into_iter();

@@ -112,7 +112,7 @@ impl<A> Cluster<A> {
     fn note_surplus(&mut self, host: usize, packet: &Packet) {
         let surplus = packet.surplus();
         for job in surplus.iter().map(|&(job, _)| job).collect::<BTreeSet<_>>() {
-            let others = self.hosts.iter().enumerate().filter(|&(other, it)| other != host && it.disk.can_be_read());
+            let others = self.hosts.iter().enumerate().filter(|&(other, it)| other != host && it.has_usable_disk());
             let copies: BTreeSet<(u32, &str)> =
                 others.flat_map(|(_, other)| other.results(job).map(|shard| (shard, other.machine()))).collect();
             let replicas = self.hosts[host].config.replicas();

@@ -140,6 +140,32 @@ fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> 
     world.conclude()
 }
 
+/// R37. A recovery misses the only node that knows a job, which is submitted and run again. Then that node returns.
+#[test]
+fn a_node_with_the_results_of_a_rival_submission_can_leave() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.kill(0, FOR_GOOD)?;
+    for host in 1..3 {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    world.add_host();
+    world.put_in_etcd(Default::default());
+    world.run_for(5)?;
+    assert!(world.recover());
+    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
+    world.run_until(|world| !world.has_clients())?;
+    world.run_for(40)?;
+    world.cluster.start(0);
+    (0..3).for_each(|_| world.add_host());
+    world.run_for(30)?;
+
+    // Whichever submission has won, one of these has the other's results.
+    (0..2).for_each(|host| world.cluster.ask_to_leave(host));
+    world.run_until(|world| world.cluster.hosts[..2].iter().all(|host| host.retired))?;
+    world.conclude()
+}
+
 /// The leader holds copies too, as one of three nodes. Before jobs were archived it kept 2 KB for each shard.
 #[test]
 fn ended_jobs_cost_little_memory_and_a_new_leader_reads_none_of_their_rounds() -> Result<(), Violation> {

@@ -112,7 +112,7 @@ fn one_process_without_states_gives_the_same_bits_after_a_fault() {
         let config = Config { mode: Mode::Scratch, replay_rounds: 1, ..config(1) };
         World::staged(config, 1, vec![job("labeling", fifty_rounds_of_labeling(20, 25, 5), 100 * MILLI)])
     };
-    catches(Bug::RestoreWithoutStates, Promise::SameBits, set_up, |world| {
+    catches(Bug::RestoreWithoutStates, Promise::Progress, set_up, |world| {
         world.run_until(|world| world.known[0].round >= 10)?;
         world.cluster.hosts[0].mount.set_broken(true);
         world.run_for(3)

@@ -342,7 +342,7 @@ impl World {
 
     /// A blob that has been confirmed is on most of its replicas, unless a fault may have struck since it was asked for.
     fn check_stored(&self, blob: BlobId, asked: Micros) -> Result<(), Violation> {
-        let keepers = self.cluster.hosts.iter().filter(|host| host.disk.can_be_read() && host.disk.has_blob(blob));
+        let keepers = self.cluster.hosts.iter().filter(|host| host.has_usable_disk() && host.disk.has_blob(blob));
         let machines: BTreeSet<_> = keepers.map(Host::machine).collect();
         let is_one_leaving = self.cluster.hosts.iter().any(|it| it.leaving && !it.retired);
         let is_excused = asked < self.last_storm.max(self.uploads_lost_at) || is_one_leaving;

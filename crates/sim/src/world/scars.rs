@@ -20,6 +20,8 @@ impl World {
     /// Does the harm that outlasts a storm. It is done to the leader, and only if the other machines are enough.
     pub(crate) fn leave_scars(&mut self) {
         let Some(hardship) = self.scenario.hardship else { return };
+        // A cut that opens a host at a time wipes disks too, and what they had can only be made again from the inputs.
+        let may_remove_inputs = self.known.iter().all(|known| known.ending.is_some()) && !self.blobs_lost();
         let hosts = &mut self.cluster.hosts;
         let leader = hosts.iter().position(Host::leads);
         let staying = hosts.iter().enumerate().filter(|&(at, it)| Some(at) != leader && !it.retired && !it.leaving);
@@ -35,7 +37,7 @@ impl World {
             (Hardship::LongLinks, _) => weather.latency = 300 * MILLI,
             (Hardship::LossyLinks, _) => weather.loss_percent = 10,
             (Hardship::ThinLinks, _) => weather.bytes_per_second = 200_000,
-            (Hardship::RemovedInputs, _) if self.known.iter().all(|known| known.ending.is_some()) => {
+            (Hardship::RemovedInputs, _) if may_remove_inputs => {
                 hosts.iter().for_each(|host| host.mount.set_broken(true));
             }
             _ => return,

@@ -253,8 +253,7 @@ fn a_link_that_has_become_long_is_about_as_quick_as_one_that_always_was() {
 
 /// R31. The link is so thin that even the least windows of all peers queue for longer than they should.
 #[test]
-fn a_queue_that_passes_for_distance_does_not_keep_growing() {
-    let (took, longest) = send_through(2.5e5, Duration::ZERO, 0);
-    println!("{took:?} {longest:?}");
-    assert!(longest < Duration::from_millis(800), "a packet queued for {longest:?}");
+fn a_nodes_own_queue_does_not_pass_for_distance() {
+    let (_, longest) = send_through(2.5e5, Duration::ZERO, 0);
+    assert!(longest < Duration::from_millis(600), "a packet queued for {longest:?}");
 }

@@ -31,6 +31,8 @@ pub struct Window {
     pub bytes: usize,
     /// All that has ever arrived.
     pub delivered: usize,
+    /// The most bytes a second that it has been seen to carry.
+    peak_rate: f64,
 }
 
 /// How long a packet took, and how long it may take.
@@ -42,11 +44,17 @@ pub struct RttSample {
 
 impl Default for Window {
     fn default() -> Window {
-        Window { bytes: BYTES_AT_FIRST, delivered: 0 }
+        Window { bytes: BYTES_AT_FIRST, delivered: 0, peak_rate: 1.0 }
     }
 }
 
 impl Window {
+    /// The longest that a packet can have queued behind this window's own bytes, given what had been `delivered` when it
+    /// was sent.
+    pub fn own_queue(&self, delivered: usize) -> Duration {
+        Duration::from_secs_f64((self.delivered - delivered) as f64 / self.peak_rate)
+    }
+
     /// What has narrowed it was distance, and no queue.
     pub fn reopen(&mut self) {
         self.bytes = self.bytes.max(BYTES_AT_FIRST);
@@ -55,6 +63,7 @@ impl Window {
     /// A packet has arrived that was sent when so much had been `delivered`.
     pub fn adapt(&mut self, delivered: usize, RttSample { took, allowed }: RttSample) {
         let carried = self.delivered - delivered;
+        self.peak_rate = self.peak_rate.max(carried as f64 / took.as_secs_f64().max(1e-3));
         let fitting = (carried as f64 * allowed.div_duration_f64(took).min(GROWTH as f64)) as usize;
         self.bytes = if took <= allowed { self.bytes.max(fitting) } else { self.bytes.min(fitting).max(2 * BYTES_MIN) };
     }
@@ -66,9 +75,10 @@ const DOUBT: u32 = 8;
 
 /// The bare round trip of a link.
 ///
-/// It is the least that has been seen, until packets are late again and again although next to nothing else of the link
-/// is in flight. The path has then become longer, or others keep a queue full. Nodes that took each other's queue for
-/// distance would lengthen it in turns, so each further step needs far more evidence than the last.
+/// It is the least that has been seen, until packets are late again and again although the link's window is at its
+/// least, and by more than this node's own packets can explain. The path has then become longer, or others keep a queue
+/// full. Nodes that took each other's queue for distance would lengthen it in turns, so each further step needs far more
+/// evidence than the last.
 #[derive(Default)]
 pub struct RoundTrip {
     least: Option<Duration>,
@@ -91,10 +101,10 @@ impl RoundTrip {
         Some(RttSample { took, allowed })
     }
 
-    /// Whether the path has become longer, given a sample whose packet was `sent` with `carried` bytes in flight.
-    pub fn has_grown(&mut self, sent: Duration, carried: usize, RttSample { took, allowed }: RttSample) -> bool {
+    /// Whether the path has become longer, given one more such packet.
+    pub fn has_grown(&mut self, sent: Duration, took: Duration) -> bool {
         let (count, least, ended) = self.late.unwrap_or((0, took, sent));
-        if took <= allowed || carried > 2 * BYTES_MIN || sent < ended {
+        if sent < ended {
             return false;
         }
         let (count, least) = (count + 1, least.min(took));
@@ -104,5 +114,27 @@ impl RoundTrip {
         }
         *self = RoundTrip { least: Some(least), late: None, lengthenings: self.lengthenings + 1 };
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// R31. Others lengthen the queue whenever this link has got used to it.
+    #[test]
+    fn a_queue_that_passes_for_distance_grows_ever_more_slowly() {
+        let mut round_trip = RoundTrip::default();
+        let (mut now, mut took) = (Duration::ZERO, 2 * QUEUE_TIME);
+        round_trip.sample(Duration::ZERO);
+        while now < Duration::from_secs(1000) {
+            round_trip.sample(took);
+            let has_grown = round_trip.has_grown(now, took);
+            now += took;
+            if has_grown {
+                took += 2 * QUEUE_TIME;
+            }
+        }
+        assert_eq!(round_trip.lengthenings, 3);
     }
 }

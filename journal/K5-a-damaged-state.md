@@ -6,6 +6,6 @@
 
 **The fix.** One process waits for as long as the outputs are being made again.
 
-**Test.** `test_own_disk`: a damaged state. It damages every entry of one shard, so that the fault always strikes.
+**Test.** `test_own_disk`: a damaged state. It damages every entry of one shard, so that the fault always strikes, and it fails when only this fix is taken out.
 
 **The cost.** None.

@@ -7,4 +7,6 @@ Now an append fails unless the file is there and as long as the node left it, an
 
 **R27.** The leader takes a departure back if too few nodes stay. A handover of a blob that was under way went on, could count the node's own confirmation to a client, and would then remove that very copy. Now handovers end with the departure. The test is `a_handover_ends_when_its_node_stays_after_all`, in `protocol/src/log/blobs.rs`.
 
+Each test was seen to fail with only its fix taken out.
+
 **The cost.** One length in memory for each file that a node has written.

@@ -1,9 +1,12 @@
-# R28. One file whose size cannot be read keeps a node from starting (open)
+# R28, R36. A listing's lengths were taken for the truth
 
-**How it shows.** The node logs `cannot list the disk` until the error passes. Nothing is deleted.
+**How it showed.** If the size of one file could not be read, its node logged `cannot list the disk` and did not start (R28).
+A file that an operator had moved elsewhere and linked was read only as far as the link's own length, taken for damaged, and unlinked (R36).
 
-**The cause.** The listing gives every file's length, and fails as a whole.
+**The cause.** The listing gave every file's length or failed as a whole, and reads went only as far as that length.
 
-**Why it is open.** To leave the file out would let `cluster leave` delete it, and to give it the length 0 would make it look empty. The listing has to say that a length is unknown, and the segment be set aside until it is known.
+**The fix.** A listing's lengths now only count the room that is used, and one that cannot be told is 0. A file that was found at the start, or was set aside, is read to its end. One that cannot be read is set aside like any other.
 
-**The test.** `test_keeping.py::test_a_node_starts_though_the_size_of_one_file_cannot_be_read`, which is expected to fail.
+**Tests.** `test_keeping`: the size of one file; files whose sizes could not be read; files that were moved and linked.
+
+**The cost.** A file without a size does not count against `--disk` until it has been read.

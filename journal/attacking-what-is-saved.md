@@ -2,15 +2,13 @@
 
 Somebody who did not write the fixes read [every place that deletes](what-may-be-deleted.md) in a node's `files` folder, and ran the original tests on the merged code.
 
-**What broke.** [R25](R25-files-that-a-recovery-could-not-read.md), [R26 and R27](R26-R27-appends-and-handovers.md), which are fixed, and [R28](R28-a-file-without-a-size.md), which is open.
+**What broke.** [R25](R25-files-that-a-recovery-could-not-read.md), [R26 and R27](R26-R27-appends-and-handovers.md), and [R28](R28-a-file-without-a-size.md). All are fixed.
 
 **What held.** 33 of the 34 original cases pass. R14's is refused at 20 MiB. That is right: its job peaks at 42 MiB, or 48 with a GeoTIFF, so the 58 that admit it are a fifth more than it can need.
 
-**Read, and left as they are.**
+**Suspected, and since shown and fixed.** [A surplus result that was the last](R32-a-surplus-copy-was-the-last.md), [a volume that is away when its node leaves](R33-a-volume-that-is-away.md), and [a repeat after 4,096 refusals](R34-more-refusals-than-are-remembered.md).
 
-- With one replica, a surplus result may be removed before a dead disk is noticed. That loses no more than the same disk would by dying a moment later.
-- A node whose files are missing may leave. `cluster leave` cannot delete a volume that is away, but what is on it has not been handed over.
-- A refused request can take effect only if its repeat is delayed past 4,096 other refusals in one term.
+**The fixes above were attacked in turn.** R25's had [a hole](R35-two-sets-of-users-of-one-length.md). None was found in those of R26, R27 and R30, by reading.
 
 **The simulator.** Of 1,500 seeds from 7310000000, one failed. In 7310000077 eight disks of ten are wiped, and a client is told that outputs are lost. The check finds them all on one disk, but two of those results had been removed as surplus a minute before, and only their bytes were left in a segment.
 So the check is wrong there: it cannot tell a removed value from a held one. [R29](R29-the-bytes-of-a-surplus-result.md) replaces it.

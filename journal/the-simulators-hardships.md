@@ -2,8 +2,8 @@
 
 Most of the bugs from R1 to R23 had one root. The simulator's faults lasted 20 s at most, were always mended, never hung and never struck a process that ran alone, and its nodes were all alike.
 
-Half of the seeds with a cluster now draw one *hardship* (`crates/sim/src/hardship.rs`): faults that last for minutes, disks that fail or hang meanwhile, harm that outlasts the storm, uploads that vanish, inputs that are removed, or unequal nodes.
-One process gets sick disks and unreadable inputs. Set `HARDSHIP=dead-disk`, or the like, to give every seed the same one.
+Half of the seeds now draw one *hardship* (`crates/sim/src/hardship.rs`): faults that last for minutes, disks that fail or hang meanwhile, harm that outlasts the storm, uploads that vanish, inputs that are removed, or unequal nodes.
+One process gets sick disks and unreadable inputs, also for minutes. Set `HARDSHIP=dead-disk`, or the like, to give every seed the same one.
 
 These checks are new or restored, for all seeds:
 
@@ -12,6 +12,14 @@ These checks are new or restored, for all seeds:
 - A forgotten job stays so, and no ending ever changes.
 - A client gives up on outputs only at a final refusal.
 
-R1, R2, R8 and R14 can be planted again. An ordinary seed catches R8 within the first hundred. The others are caught by scenarios in `staged/sick_disks.rs`: R1 needs two disks of three to fail together for long, which few seeds have, and a short search of ordinary seeds caught neither it nor R14.
+R1, R2, R8 and R14 can be planted again, and `tests/seeds.rs` demands that ordinary seeds catch each. R1 needs most copies to fail together for long, so an outage often strikes many disks at once.
+R14 needs a shard to start again in a process without a state, so each such seed has unreadable inputs. When this was written, seeds 36, 17 and 573 caught R1, R2 and R14, the last by its wrong bits. Scenarios in `staged/sick_disks.rs` catch them too.
 
 Two hardships were left out as unfair. A link that stays cut blames a node that cannot be reached for keeping its files, and `timing.rs` has dead links already. A corrupted disk of one process loses what only it had.
+
+**A review** by somebody who had not written them found the checks of 80336a2 all kept, but for two. A disk that stays sick need not be cleaned, and a stopped job may gain rounds from a node that a recovery had missed. It mended these:
+
+- Inputs were removed although a cut that opens a host at a time had wiped most copies of a result, which no system could survive (seeds 20270105424 and 20270112239). They now stay in that case.
+- A host that had been scrapped could be given an old disk, and its copies counted. That blamed the cluster for a blob that only it had (seeds 20270107063 and 20270116204), and could have hidden a missing replica.
+- A confirmed upload was not checked once any node had left, and a copy on a dead disk did count for it.
+- One process never had a long fault. It does now, which found [R38](R38-a-silent-wait-on-a-dead-disk.md).

@@ -18,7 +18,8 @@ The folder is ours because its data folder has our format marker. A folder witho
 | Entries under a fold or a result | `LogCopy::insert` | The entry that replaces them is durable on this disk |
 | A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left |
 | A copy that the leader rejects | `Jobs::take_copy` | It contradicts the digest that etcd has committed |
-| A surplus result | `control/leader/archive.rs` | As many machines as there are replicas hold it, on disks that work, and no earlier order is still open |
+| A surplus result | `control/leader/archive.rs` | As many machines as there are replicas hold it, [have just read it](R32-a-surplus-copy-was-the-last.md), and no earlier order is still open |
+| A result on a node that leaves | the same | Etcd has committed [another submission](R37-the-results-of-a-rival.md) under its key, or a later run |
 | The logs of an archived job | `Replica::reconcile` | Etcd has committed the summary, which needs every result on all its replicas |
 | The logs and results of an earlier run | the same | Etcd has committed that a later run has caught up, or that this one was given up |
 | All of a forgotten job | the same, and `Mirror::apply` | Etcd has committed that it is forgotten |

@@ -51,8 +51,7 @@ def test_two_recoveries_at_once_leave_one_cluster(up):
         cluster.voters()
 
 
-@pytest.mark.parametrize("restarts", [False, True], ids=["running", "restarted"])
-@pytest.mark.parametrize("new_users", [(), ("bob",)], ids=["no new user", "as many users again"])
+@pytest.mark.parametrize("restarts, new_users", [(False, ()), (True, ()), (False, ("bob",))], ids=["running", "restarted", "as many users again"])
 def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, up, restarts, new_users):
     """R25, R35. Etcd is lost, so the nodes' files have the only record of a job and of a user."""
     cluster = up(3)

@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use seamline_protocol::{Bug, Config, Mode};
+use seamline_model::{Round, TileId};
+use seamline_protocol::{Bug, Config, Mode, Request};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::MILLI;
+use crate::client::{Client, Role};
 use crate::cluster::Tamper;
 use crate::disk::{Ailment, Disk};
 use crate::hardship::Hardship;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::{Promise, Violation};
 use crate::toy::Toy;
-use crate::world::{Remedy, World};
+use crate::world::{Alarm, IDLE_MEMORY_BYTES, Remedy, World};
 
 fn catches(bug: Bug, promise: Promise, set_up: impl Fn() -> World, play: fn(&mut World) -> Result<(), Violation>) {
     let outcome = |tamper: Option<Tamper>| {
@@ -102,6 +104,43 @@ fn a_node_whose_volume_is_away_does_not_say_that_it_has_handed_over() -> Result<
     world.cluster.hosts[keeper].disk = volume;
     world.run_until(|world| world.cluster.hosts[keeper].retired)?;
     assert!(holds_result(&world, 1 - keeper));
+    Ok(())
+}
+
+/// R38. The results seem to be gone, but nothing can be made again while the disk is dead.
+#[test]
+fn one_process_tells_a_client_that_fetches_of_its_dead_disk() -> Result<(), Violation> {
+    let mut world = World::staged(Config { mode: Mode::Alone, ..config(1) }, 1, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(10)?;
+    world.cluster.hosts[0].disk.ailment = Some(Ailment::Dead);
+    let request = Request::Outputs(world.scenario.jobs[0].id(), best_round(&world), vec![TileId(0)]);
+    world.employ(0, Client { job: 0, request, role: Role::Owner });
+    world.run_for(120)?;
+    world.conclude()
+}
+
+fn best_round(world: &World) -> Round {
+    let truth = &world.scenario.jobs[0].truth;
+    truth.decision(truth.last_round()).unwrap().best_round
+}
+
+/// R39. Many clients fetch from a disk that has just begun to hang, and it never comes back.
+#[test]
+fn a_disk_that_hangs_keeps_no_memory_for_its_reads() -> Result<(), Violation> {
+    let mut world = World::staged(config(1), 1, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(10)?;
+    world.cluster.hosts[0].disk.ailment = Some(Ailment::Hung);
+    let request = Request::Outputs(world.scenario.jobs[0].id(), best_round(&world), vec![TileId(0), TileId(1)]);
+    for number in 0..1000 {
+        let client = Client { job: 0, request: request.clone(), role: Role::Visitor };
+        world.cluster.alarm(number * 10 * MILLI, Alarm::Ask(Box::new(client)));
+    }
+    world.run_for(60)?;
+    let node = world.cluster.kill(0).unwrap();
+    let bytes = world.weigh(0, node)?;
+    assert!(bytes <= IDLE_MEMORY_BYTES, "the node holds {bytes} bytes");
     Ok(())
 }
 

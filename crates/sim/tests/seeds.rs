@@ -141,11 +141,12 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
-/// R29. Eight disks of ten are wiped, and all that is left of two results are the bytes of copies that were surplus.
+/// R29, R37, and two for each check that was unfair: of inputs that are removed, and of uploads on a scrapped host.
 #[test]
-fn a_result_that_was_rightly_removed_may_be_called_lost() {
-    let passed = run(7_310_000_077, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
-    assert!(passed.reached.contains("a client is told that outputs are lost"));
+fn seeds_that_once_found_a_wrong_check_or_a_node_that_never_left_pass() {
+    for seed in [7_310_000_077, 20_270_105_146, 20_270_105_424, 20_270_112_239, 20_270_107_063, 20_270_116_204] {
+        run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }
 
 /// R30. A large message is crawling over a long link when its job is forgotten.

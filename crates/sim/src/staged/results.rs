@@ -8,6 +8,7 @@ use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
 use crate::copies::present;
+use crate::disk::Ailment;
 use crate::fault::Fault;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::Violation;
@@ -119,6 +120,32 @@ fn only_a_surplus_copy_is_no_proof_against_a_loss() -> Result<(), Violation> {
         assert_eq!(is_believed, world.cluster.hosts[last].has_removed(id, 0));
     }
     Ok(())
+}
+
+/// R29. All that is left of a result are the bytes of a copy that was surplus, on a disk that is too full to clean up.
+#[test]
+fn a_result_that_was_rightly_removed_may_be_called_lost() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 4, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+    world.run_until(|world| !world.has_clients())?;
+    world.run_for(40)?;
+    let id = world.scenario.jobs[0].id();
+    let has_result = |world: &World, host: usize| world.cluster.hosts[host].results(id).any(|shard| shard == 0);
+    let keeper = (0..4).find(|&host| has_result(&world, host)).unwrap();
+    world.kill(keeper, FOR_GOOD)?;
+    world.run_until(|world| (0..4).all(|host| has_result(world, host)))?;
+    world.calm();
+    world.cluster.hosts.iter_mut().for_each(|host| host.disk.ailment = Some(Ailment::Full));
+    world.run_until(|world| world.cluster.hosts.iter().any(|host| host.has_removed(id, 0)))?;
+    let last = world.cluster.hosts.iter().position(|host| host.has_removed(id, 0)).unwrap();
+
+    world.scenario.jobs[0].source.change();
+    for host in (0..4).filter(|&host| host != last) {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    world.employ(0, Client { job: 0, request: Request::Fetch(id), role: Role::Owner });
+    world.run_until(|world| world.has_reached("a client is told that outputs are lost"))?;
+    assert!(has_result(&world, last) && world.cluster.hosts[last].is_admitted());
+    world.conclude()
 }
 
 /// R24. All disks go back to an early round, and the input has changed, so no copy of any shard is ever complete again.

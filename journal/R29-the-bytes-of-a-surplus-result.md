@@ -14,6 +14,6 @@ At 137 s the other copies were wiped. `check_lost` read n0's disk, and counted t
 
 So a copy that a node overlooks, removes unasked, or removes on a wrong order still fails the check. No seed, limit or timing has changed, and the bookkeeping throws no dice.
 
-**Tests.** `a_result_that_was_rightly_removed_may_be_called_lost` has the seed. `only_a_surplus_copy_is_no_proof_against_a_loss` shows that of four copies only the surplus one is excused.
+**Tests.** `a_result_that_was_rightly_removed_may_be_called_lost` stages the case, since the seed takes another course whenever the protocol changes. `only_a_surplus_copy_is_no_proof_against_a_loss` shows that of four copies only the surplus one is excused.
 
 **The cost.** None. The protocol has two more functions that only read: `Packet::surplus` and `Node::holds_result`.

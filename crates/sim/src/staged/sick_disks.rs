@@ -110,7 +110,8 @@ fn a_node_whose_volume_is_away_does_not_say_that_it_has_handed_over() -> Result<
 /// R38. The results seem to be gone, but nothing can be made again while the disk is dead.
 #[test]
 fn one_process_tells_a_client_that_fetches_of_its_dead_disk() -> Result<(), Violation> {
-    let mut world = World::staged(Config { mode: Mode::Alone, ..config(1) }, 1, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);
+    let mut world =
+        World::staged(Config { mode: Mode::Alone, ..config(1) }, 1, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);
     world.run_until(|world| world.has_reached("a job is archived"))?;
     world.run_for(10)?;
     world.cluster.hosts[0].disk.ailment = Some(Ailment::Dead);

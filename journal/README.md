@@ -183,9 +183,15 @@ These pages cover many bugs at once:
 - [R24. A node with the remains of a failed job never left](R24-the-remains-of-a-failed-job.md)
 - [R25. A recovery lost what was in files that it could not read](R25-files-that-a-recovery-could-not-read.md)
 - [R26, R27. An append to a file that had vanished, and a handover that outlasted its departure](R26-R27-appends-and-handovers.md)
-- [R28. One file whose size cannot be read keeps a node from starting (open)](R28-a-file-without-a-size.md)
+- [R28, R36. A listing's lengths were taken for the truth](R28-a-file-without-a-size.md)
 - [R29. The simulator took the bytes of a removed result for a copy](R29-the-bytes-of-a-surplus-result.md)
 - [R30, R31. A link that crawls, with a message of a forgotten job](R30-R31-a-link-that-crawls.md)
+- [R32. A surplus result was the last that could be read](R32-a-surplus-copy-was-the-last.md)
+- [R33. A node whose files were away said that it had handed over](R33-a-volume-that-is-away.md)
+- [R34. A refused request could take effect after 4,096 other refusals](R34-more-refusals-than-are-remembered.md)
+- [R35. Users in a file that came back were dropped if there were as many again](R35-two-sets-of-users-of-one-length.md)
+- [R37. A node with the results of a rival submission could never leave](R37-the-results-of-a-rival.md)
+- [R38. One process kept a fetch waiting in silence while its disk was dead](R38-a-silent-wait-on-a-dead-disk.md)
 
 ### Promises under faults
 

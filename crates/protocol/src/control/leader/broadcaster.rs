@@ -175,13 +175,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
 
 /// Gives the parts of ledgers that a node lacks, as far as they fit in the news, and sends the others as parcels. The
 /// node's ledgers of the `kept` jobs are left as they are.
-fn ledger_news(
-    cx: &mut Context,
-    peer: &mut Peer,
-    to: &Address,
-    jobs: &Jobs,
-    kept: &[JobId],
-) -> Vec<Delta> {
+fn ledger_news(cx: &mut Context, peer: &mut Peer, to: &Address, jobs: &Jobs, kept: &[JobId]) -> Vec<Delta> {
     peer.parcels.retain(|_, (_, sent)| cx.since(*sent) < 2 * cx.config.heartbeat);
     let mut deltas = Vec::new();
     let mut room = NEWS_BYTES_MAX;

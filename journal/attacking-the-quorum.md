@@ -32,4 +32,16 @@ Somebody who did not write the fixes of A1 to A9, A11 to A15, A17, H1, S5 and R6
 | `test_an_ended_jobs_reports_...` | As strict. It waits out `unavailable` in the stream as it did in the status, and demands the same events or error |
 | `test_a_frozen_worker_a_dead_leader_a_wiped_disk_and_a_power_cut` | Right. With a wiped voter it demands a pause that names the machine and the command, and then the same answer. With the user's etcd it allows no operator, as before |
 
+## The simulator's operator
+
+Somebody who did not write them compared the checks in `crates/sim/src/world/operator.rs` with those at 80336a2. Two were weaker than the new rules require, and are strict again.
+
+| Change | Verdict |
+|---|---|
+| A pause is excused if any voter's log is gone | **Weaker.** The rule pauses only a cold start, but this also excused a cluster in which most voters had never stopped. Now it must go on if more than half are steady, or half with one more log, unless the voters are changing. That any old logs must do is stricter than before |
+| A pause is excused if no log has every commit | **Needless.** The faults never make old disks a majority, so the excuse could only have hidden a lost commit. It is gone |
+| An automatic recovery counts as a recovery | **Weaker.** It may lose nothing, yet it allowed a forgotten job to come back, and answers during it bound nobody. Now only an operator's recovery, or a disk that is lost during one, allows that |
+| A node that a recovery has missed is merged in, and no longer stopped and wiped | As strict. It still needs a recovery before it. What that node had confirmed was compared with the truth once, and is now compared whenever a client is shown it |
+| `begin_recovery` | The same code, moved |
+
 The check of the promises no longer excuses, or wipes, a node that exits with the file `superseded`, since there is no such file.

@@ -61,6 +61,22 @@ def test_a_job_finishes_although_one_nodes_input_hangs(faults, up, work, tmp_pat
     assert longest_silence(bystander, began) <= PAUSE_SECONDS
 
 
+@pytest.mark.known_bug("H39", certain=False)
+def test_a_new_job_begins_within_half_a_minute_although_the_leaders_input_hangs(faults, up, work):
+    """H39."""
+    cluster = up(5)
+    faults.add("hang", work.arguments[0], group=cluster.pids[cluster.leader()])
+    node = list(cluster.pids).index(cluster.workers()[0])
+    job = users.submit(cluster, cluster.token(), {"key": "k", "model": str(work.arguments[0])}, node)
+
+    def has_begun():
+        status, text = users.ask(cluster.addresses()[node], cluster.token(), "GET", f"jobs/{job}")
+        return status == 200 and json.loads(text)["saved_round"]
+
+    assert users.within(PAUSE_SECONDS, has_begun)
+    assert cluster.count_in_logs("the input does not answer"), "the fault did not strike"
+
+
 def test_a_node_whose_input_hangs_sends_a_submission_elsewhere(faults, up, work):
     """H5."""
     cluster = up(3)

@@ -282,21 +282,26 @@ class Saboteur:
 
     def fill_etcd(self, _):
         """Writes one key of its own again and again, with a node's certificate, until etcd says that it is full."""
-        began, reply = self.wire.now(), b""
-        voter = self.cluster.machines[self.cluster.wait(lambda: self.cluster.offices()[1], 30)[0]]
+        began, is_full = self.wire.now(), threading.Event()
+        voters = [self.cluster.machines[number] for number in self.cluster.wait(lambda: self.cluster.offices()[1], 30)]
         tls = ssl.create_default_context(cafile=self.cluster.credentials / "ca.pem")
         tls.check_hostname = False
-        tls.load_cert_chain(voter.disk / "etcd/member.pem")
+        tls.load_cert_chain(voters[0].disk / "etcd/member.pem")
 
-        def call(method, **fields):
-            with contextlib.closing(http.client.HTTPSConnection(voter.address, sandbox.PORT + 1, timeout=10, context=tls)) as connection:
-                connection.request("POST", f"/v3/kv/{method}", json.dumps({name: base64.b64encode(value).decode() for name, value in fields.items()}))
-                return connection.getresponse().read()
+        put = json.dumps({"key": base64.b64encode(b"ballast").decode(), "value": base64.b64encode(bytes(1 << 20)).decode()}).encode()
 
-        while b"space exceeded" not in reply and self.wire.now() < began + 90:
-            with contextlib.suppress(*BROKEN_OFF):
-                reply = call("put", key=b"ballast", value=bytes(1 << 20))
-        self.wire.write("full etcd", began, is_full=b"space exceeded" in reply)
+        def fill(machine):
+            while not is_full.is_set() and self.wire.now() < began + 150:
+                connection = http.client.HTTPSConnection(machine.address, sandbox.PORT + 1, timeout=10, context=tls)
+                with contextlib.suppress(*BROKEN_OFF), contextlib.closing(connection):
+                    connection.request("POST", "/v3/kv/put", put)
+                    if b"space exceeded" in connection.getresponse().read():
+                        is_full.set()
+                time.sleep(0.01)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(fill, voters))
+        self.wire.write("full etcd", began, is_full=is_full.is_set())
 
     def recover_apart(self, who):
         """On the hidden side the operator recovers, adds a user, revokes one who was added before, and submits a job, as far as that side takes them."""

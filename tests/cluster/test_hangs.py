@@ -1,4 +1,5 @@
 """Work that hangs goes to other nodes, work that nobody wants is stopped, and a job that stands still says what it waits for."""
+import concurrent.futures
 import json
 import os
 import select
@@ -8,6 +9,7 @@ import time
 
 import pytest
 
+import annotated
 import jobs
 import rasters
 import rig
@@ -70,6 +72,48 @@ def test_a_node_whose_input_hangs_sends_a_submission_elsewhere(faults, up, work)
     assert status == 503 and b"the input does not answer" in text
 
 
+@pytest.mark.parametrize("kind", ["arrays", "raster", "graph", "scenes"])
+def test_a_nodes_own_process_never_touches_a_jobs_input(faults, up, tmp_path, kind):
+    """H24. The input hangs for the node, and not for its child. It would be the same if it turned to poison between the two."""
+    (folder := tmp_path / "input").mkdir()
+    goal, arguments = "label", (folder,)
+    if kind == "arrays":
+        rig.write_frustrated(folder, 64, seed=1)
+    elif kind == "raster":
+        rasters.write(folder / "scores.tif", rasters.speckled(1, 64, 64)[1])
+        arguments = (folder / "scores.tif", "--scores", "logits")
+    elif kind == "graph":
+        rig.succeed("export", "regions:900,seed=4,labels=6", "--tile", 100, "-o", folder)
+    else:
+        labels, scenes, _ = annotated.synthetic(seed=2, labels=4, bands=3, size=48, noise=2.0, drawn="patches")
+        goal, arguments = "learn", (annotated.write(scenes, folder), "--labels", labels)
+    arguments += ("--max-rounds", 5)
+    out = tmp_path / ("alone.json" if goal == "learn" else "alone.npy")
+    rig.succeed(goal, *arguments, "-o", out)
+    cluster = up(1)
+    faults.add("hang", folder, group=-cluster.pids["n1"])
+    jobs.succeed(goal, *arguments, "--cluster", cluster.folder, "--dry-run", "-o", out, timeout=PAUSE_SECONDS)
+    client = cluster.follow(*arguments, goal=goal)
+    assert client.end() == (0, "") and client.output.read_bytes() == out.read_bytes()
+
+
+def test_a_node_that_can_start_no_child_sends_a_submission_elsewhere(faults, up):
+    """H25."""
+    cluster = up(1)
+    faults.add("fail", "/proc/self/exe", group=cluster.pids["n1"])
+    status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "jobs", {"key": "k", "model": "mosaic:64x64"})
+    assert status == 503 and b"cannot start a process" in text
+
+
+def test_a_job_finishes_although_one_nodes_program_hangs_when_it_starts_a_child(faults, up, work):
+    """H29."""
+    cluster = up(4)
+    faults.add("hang", "/proc/self/exe", group=cluster.pids[cluster.workers()[0]])
+    client = cluster.follow(*work.arguments)
+    assert client.job().answer == work.expected.answer
+    assert cluster.count_in_logs("the storage that holds the program does not answer")
+
+
 def test_a_job_finishes_although_one_nodes_child_is_frozen(up, work):
     cluster = up(4)
     victim, client = cluster.workers()[0], cluster.follow(*work.arguments)
@@ -92,9 +136,9 @@ def test_a_job_whose_input_hangs_everywhere_says_so_and_resumes(faults, up, work
     assert client.job().answer == work.expected.answer
 
 
-def slow_model(tmp_path, monkeypatch, misbehave):
+def slow_model(tmp_path, monkeypatch, misbehave, everywhere=False):
     """The arguments of a job in which one read is slow once the poison is armed, and its answer."""
-    model = poison.plant(tmp_path, monkeypatch, misbehave)
+    model = poison.plant(tmp_path, monkeypatch, misbehave, everywhere)
     arguments = (model, "--tile", poison.TILE, "--max-rounds", 1)
     expected = jobs.label(*arguments)
     (tmp_path / "armed").touch()
@@ -136,6 +180,50 @@ def test_a_command_says_what_it_waits_for_while_its_own_input_hangs(faults, work
         assert has_spoken and f"still reading {work.arguments[0]}" in process.stderr.read()
 
 
+def first_words(commands):
+    """What each of these commands, run side by side, has written to standard error within the promised time."""
+
+    def listen(words):
+        with subprocess.Popen(jobs.command(*words), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+            has_spoken = select.select([process.stderr], [], [], PAUSE_SECONDS)[0]
+            process.kill()
+            return process.stderr.readline() if has_spoken else ""
+
+    with concurrent.futures.ThreadPoolExecutor(len(commands)) as threads:
+        return dict(zip(commands, threads.map(listen, commands)))
+
+
+def test_every_command_says_what_it_waits_for_while_its_files_hang(faults, tmp_path):
+    """H31."""
+    (hung := tmp_path / "hung").mkdir()
+    faults.add("hang", hung)
+    job, out = "0" * 16, tmp_path / "out.npy"
+    of_a_cluster = [("jobs",), ("nodes",), ("drain", "n1"), ("user", "list"), ("user", "add", "ada"), ("user", "revoke", "ada")]
+    of_a_cluster += [(word, job) for word in ("status", "log", "watch", "cancel", "forget")]
+    of_a_cluster += [("fetch", job, "-o", out), ("audit", job, "--at", "0,0", "-o", tmp_path / "tile.npz"), ("label", "mosaic:8x8", "-o", out)]
+    commands = [(*words, "--cluster", hung) for words in of_a_cluster]
+    commands += [("cluster", word, hung) for word in ("up", "status", "add", "down", "recover")]
+    commands += [("cluster", word, hung, "n1") for word in ("start", "leave")]
+    commands += [("cluster", "create", "--data", hung), ("credentials", hung), ("node", "--data", hung, "--credentials", hung)]
+    commands += [(goal, hung, "-o", tmp_path / f"out.{ending}") for goal, ending in (("marginals", "npy"), ("learn", "json"))]
+    commands += [("evaluate", hung / "map.tif", hung / "truth.tif"), ("export", hung, "-o", tmp_path / "exported")]
+    commands += [("label", "mosaic:8x8", "-o", hung / "map.tif"), ("label", "mosaic:8x8", "-o", out, "--state", hung)]
+    assert {words: line for words, line in first_words(commands).items() if "still " not in line} == {}
+
+
+def test_a_command_says_why_while_it_clears_up_after_a_job_that_was_cancelled(faults, up, tmp_path, work):
+    """H31."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(1)
+    client = rig.Client(out / "map.zarr", work.arguments[0], "--tile", 16, *ENDLESS, "--cluster", cluster.folder)
+    cluster.clients.append(client)
+    job = client.id()
+    faults.add("hang", out)
+    cluster.ask("cancel", job)
+    assert select.select([client.process.stderr], [], [], PAUSE_SECONDS)[0]
+    assert "still clearing up" in client.process.stderr.readline()
+
+
 def test_a_job_says_why_while_the_disk_of_its_output_hangs(faults, up, tmp_path, work):
     """H5."""
     (out := tmp_path / "out").mkdir()
@@ -159,8 +247,25 @@ def test_a_root_that_hangs_keeps_no_job_from_reading_under_another(faults, up, t
     assert cluster.follow(*arguments).job().answer == jobs.label(*arguments).answer
 
 
-@pytest.mark.known_bug("H13", certain=False)
+def test_a_home_folder_or_a_root_that_hangs_keeps_no_job_from_reading_through_a_link(faults, folders, tmp_path, monkeypatch):
+    """H30. The keys in the home folder stay out of reach, though they lie under the root."""
+    for name in ("home", "out", "data/model", "data/keys"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "link").symlink_to(tmp_path / "data")
+    (tmp_path / "home/.aws").symlink_to(tmp_path / "data/keys")
+    for name in ("model", "keys"):
+        rig.write_frustrated(tmp_path / "data" / name, 64, seed=1)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    cluster = folders().up("--nodes", 1, "--allow-write", tmp_path / "out", roots=[tmp_path / "link"])
+    check = lambda name: users.ask(cluster.addresses()[0], cluster.token(), "POST", "check", {"key": name, "model": f"{tmp_path}/link/{name}"})[0]
+    assert (check("model"), check("keys")) == (200, 422)
+    for name in ("home", "out"):
+        faults.add("hang", tmp_path / name, group=cluster.pids["n1"])
+    assert (check("model"), check("keys")) == (200, 422)
+
+
 def test_another_node_publishes_an_output_whose_disk_hangs_only_for_the_leader(faults, up, tmp_path, work):
+    """H13. When the first leader's disk answers again, it leaves the map as it is."""
     (out := tmp_path / "out").mkdir()
     cluster = up(3, "--allow-write", out)
     leader = cluster.leader()
@@ -168,6 +273,65 @@ def test_another_node_publishes_an_output_whose_disk_hangs_only_for_the_leader(f
     faults.add("hang", out, group=cluster.pids[leader])
     rig.until(lambda: users.state(cluster, job) == "publishing", "the job to publish")
     assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job) == "done")
+    assert cluster.count_in_logs("the output stands still here")
+    files = lambda: {path: (path.stat().st_ino, path.read_bytes()) for path in out.rglob("*") if path.is_file()}
+    published = files()
+    faults.mend()
+    rig.until(lambda: cluster.count_in_logs("has stopped publishing") == cluster.count_in_logs("this node is publishing"), "it to wake")
+    assert users.within(PAUSE_SECONDS, lambda: files() == published)
+
+
+@pytest.mark.parametrize("how", ["hang", "fail"])
+def test_an_output_goes_to_the_only_node_that_can_write_it(faults, up, tmp_path, work, how):
+    """H13."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(4, "--allow-write", out)
+    healthy = cluster.workers()[0]
+    job = cluster.ask("label", *work.arguments, "--detach", "-o", out / "labels.npy")[0]["job"]
+    with cluster.held():
+        for name in cluster.pids.keys() - {healthy}:
+            faults.add(how, out, group=cluster.pids[name])
+    rig.until(lambda: users.state(cluster, job) in ("done", "failed"), "the job to end")
+    assert users.state(cluster, job) == "done" and cluster.count_in_logs("another node is to publish it")
+    assert (jobs.load(out / "labels.npy") == work.expected.labels).all()
+
+
+def test_another_node_publishes_an_output_of_which_one_call_hangs_for_the_leader(faults, up, tmp_path):
+    """H13. The folder answers, but for the hidden one that the map is made in."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(3, "--allow-write", out)
+    faults.add("hang", out / ".seamline-", group=cluster.pids[cluster.leader()])
+    job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.zarr")[0]["job"]
+    rig.until(lambda: users.state(cluster, job) == "done", "the output")
+    assert cluster.count_in_logs("the output stands still here")
+
+
+def test_pieces_whose_disk_hangs_keep_no_other_output_waiting(faults, up, tmp_path):
+    """H27. The only node has one thread, and is asked to store a piece where it cannot."""
+    (out := tmp_path / "out").mkdir()
+    (other := tmp_path / "other").mkdir()
+    cluster = up(1, "--allow-write", out, "--allow-write", other)
+    client = cluster.follow("mosaic:64x64,seed=1", "--max-rounds", 1)
+    assert client.end()[0] == 0
+    faults.add("hang", out, group=cluster.pids["n1"])
+    began = time.monotonic()
+    for folder in (out, other):
+        jobs.succeed("fetch", client.id(), "--cluster", cluster.folder, "-o", folder / "map.zarr", timeout=2 * PAUSE_SECONDS)
+    assert time.monotonic() - began > 15, "no piece has hung"
+
+
+def test_stalled_calls_keep_within_a_nodes_memory(folders, tmp_path, monkeypatch):
+    """H26. Each call has taken 24 MiB when its read hangs. The node has four threads, and goes on to the next job."""
+    hoard = "for (int i = 0; i < 24; i++) memset(malloc(1 << 20), 1, 1 << 20), usleep(50000)"
+    note = f'sprintf(path, "{tmp_path}/hung/%d", gettid()); mkdir(path, 0700)'
+    (tmp_path / "hung").mkdir()
+    arguments, _ = slow_model(tmp_path, monkeypatch, f"if (offset > 4096 && is_solver()) {{ {hoard}; {note}; pause(); }}", everywhere=True)
+    cluster = folders().up("--nodes", 1, "--threads", 4, "--memory", "256MiB")
+    monkeypatch.delenv("LD_PRELOAD")
+    for key in range(8):
+        users.submit(cluster, cluster.token(), {"key": str(key), "model": str(arguments[0]), "config": {"tile": poison.TILE}})
+    rig.until(lambda: len(os.listdir(tmp_path / "hung")) >= 12, "more calls to hang than the memory holds")
+    assert json.loads(cluster.call(cluster.addresses()[0], "GET", "node")[1])["peak_memory_bytes"] <= 256 * users.MIB
 
 
 def test_a_piece_of_which_nothing_is_heard_goes_to_another_node(faults, up, tmp_path):

@@ -34,6 +34,12 @@ VENOM = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static int is_solver(void) {
+    char name[16];
+    prctl(PR_GET_NAME, name);
+    return !strcmp(name, "solver");
+}
+
 static void bite(int file, off_t offset, size_t length) {
     char link[64], path[4096] = "";
     if (offset > BYTE || offset + length <= BYTE) return;
@@ -175,6 +181,26 @@ def test_one_machine_that_kills_its_processes_fails_no_job(up, tmp_path, monkeyp
     assert client.seen("round")[:19] == expected.rounds[:19]
 
 
+def test_two_sick_machines_of_five_fail_no_job_nor_do_those_that_have_recovered(up, tmp_path, monkeypatch):
+    """H28. Two machines kill their processes for a while, and then two others."""
+    arguments = (plant(tmp_path, monkeypatch, on_one_node(tmp_path), everywhere=True), "--tile", TILE)
+    cluster = up(5)
+    monkeypatch.delenv("LD_PRELOAD")
+    client = cluster.follow(*arguments, *ENDLESS)
+    client.advance(1)
+    (tmp_path / "armed").touch()
+    log = lambda name: (cluster.folder / "logs" / f"{name}.log").read_text()
+    workers = cluster.workers()
+    for sick in (workers[:2], workers[2:]):
+        for name in sick:
+            (tmp_path / str(cluster.pids[name])).touch()
+        rig.until(lambda: all("kills the process" in log(name) for name in sick), "the nodes to give up")
+        client.advance(rig.BEYOND_THE_WINDOW)
+        for name in sick:
+            (tmp_path / str(cluster.pids[name])).unlink()
+        rig.until(lambda: all("can read its input again" in log(name) for name in sick), "the nodes to try again")
+
+
 def test_one_machine_that_kills_its_processes_fails_no_confidence(up, tmp_path, monkeypatch):
     """H10. Each node is the sick one in turn, and every fetch must succeed."""
     model = plant(tmp_path, monkeypatch, on_one_node(tmp_path), everywhere=True)
@@ -192,6 +218,23 @@ def test_one_machine_that_kills_its_processes_fails_no_confidence(up, tmp_path, 
         return (tmp_path / "struck").exists()
 
     rig.until(fetch_beside_each, "the sick node to be dealt the map's only piece")
+
+
+def test_a_node_whose_machine_kills_its_processes_refuses_no_good_submission(up, tmp_path, monkeypatch):
+    """H25. Once the input is poison on the other machines too, it is refused."""
+    model = plant(tmp_path, monkeypatch, on_one_node(tmp_path), everywhere=True)
+    cluster = up(3)
+    monkeypatch.delenv("LD_PRELOAD")
+    (tmp_path / str(cluster.pids["n1"])).touch()
+    (tmp_path / "armed").touch()
+    request = {"key": "good", "model": str(model), "config": {"max_rounds": 2}}
+    job = users.submit(cluster, cluster.token(), request)
+    assert (tmp_path / "struck").exists()
+    rig.until(lambda: users.state(cluster, job) == "done", "the job to end")
+    for pid in cluster.pids.values():
+        (tmp_path / str(pid)).touch()
+    status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "jobs", request | {"key": "bad"})
+    assert status == 400 and b"opening the input kills the process" in text
 
 
 def children(cluster):

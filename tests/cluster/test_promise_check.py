@@ -76,6 +76,16 @@ def test_a_second_opinion_does_not_excuse_a_node_that_gives_no_reason():
     assert list(strict.no_job_stands_still_in_silence(record, None))
 
 
+@pytest.mark.parametrize(("last_round", "is_breach"), [(1, True), (9, False)])
+def test_a_second_opinion_owes_a_reason_too_if_no_node_shows_progress(last_round, is_breach):
+    """H22. The follower's own node gives its reason."""
+    record = record_of_a_follower_that_sees_no_progress("no leader", [(10, 1, "running"), (20, last_round, "running"), (35, last_round, "running")])
+    for sight in record.sights:
+        if sight.entry.get("is_second_opinion"):
+            sight.status["reason"] = None
+    assert bool(list(strict.no_job_stands_still_in_silence(record, None))) == is_breach
+
+
 def test_the_check_says_why_it_cannot_run_and_does_not_pass(tmp_path):
     done = subprocess.run([sys.executable, FOLDER, tmp_path / "run"], env={"PATH": ""}, capture_output=True, text=True)
     assert done.returncode == 2 and "the sandbox needs" in done.stderr, done.stderr

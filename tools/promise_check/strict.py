@@ -121,9 +121,15 @@ def standstills(record, sights):
 
 def no_job_stands_still_in_silence(record, _):
     """Once a job has stood still for 30 s, its status has a reason and its streams have been told, whatever other jobs do."""
-    statuses, streams = collections.defaultdict(list), collections.defaultdict(list)
     # A client that sees no progress is owed a reason, even if another node knows that the job goes on.
-    sights = [sight for sight in record.sights if not sight.entry.get("is_second_opinion")]
+    of_clients = list(silences(record, [sight for sight in record.sights if not sight.entry.get("is_second_opinion")]))
+    # If no node shows any progress, then every node owes one.
+    yield from of_clients + [breach for breach in silences(record, record.sights) if breach not in of_clients]
+
+
+def silences(record, sights):
+    """The standstills in these sights during which one of them, or a stream, gave no reason."""
+    statuses, streams = collections.defaultdict(list), collections.defaultdict(list)
     for sight in sights:
         statuses[sight.job] += [sight] * bool(sight.status)
     for watch, entries in record.streams():

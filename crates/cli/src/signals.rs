@@ -11,6 +11,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::low_level::emulate_default_handler;
 
 use crate::frontend::Undo;
+use crate::reminder::Reminder;
 use crate::terminal;
 
 static INTERRUPT: LazyLock<Interrupt> = LazyLock::new(Interrupt::default);
@@ -93,6 +94,7 @@ fn end(signal: i32) {
     // It stays locked, so that the command cannot begin to write meanwhile.
     let mut undo = UNDO.lock().unwrap();
     if let Some(undo) = undo.take() {
+        let _clearing_up = Reminder::on_terminal("removing what was written; interrupt again to leave it");
         undo();
     }
     if let Some(words) = LAST_WORDS.lock().unwrap().take() {

@@ -11,6 +11,7 @@ pub mod ahead;
 mod blob;
 mod folder;
 pub mod graph;
+mod landmarks;
 pub mod memory;
 mod mosaic;
 mod npy;

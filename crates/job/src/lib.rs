@@ -12,6 +12,7 @@
 //! | `model` | What a MODEL argument means, and what is known of it without opening it |
 //! | `goal`, `task` | What is to be done with it, and the program that does that |
 //! | `spec` | Both together, as every node gets them |
+//! | `likeness` | A model without its data, for a node that must not open it |
 //! | `engine` | The fingerprint of this build, to which every job is pinned |
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
 //! | `sourced` | Reports in the user's own units, with the engine that made them |
@@ -29,6 +30,7 @@ mod contained;
 mod engine;
 mod evaluate;
 mod goal;
+mod likeness;
 mod masked;
 mod model;
 mod output;
@@ -42,6 +44,7 @@ pub use backdrop::{BACKDROP_STEP_MAX, Backdrop};
 pub use engine::engine;
 pub use evaluate::evaluate;
 pub use goal::{Goal, Settings};
+pub use likeness::Likeness;
 pub use model::{
     About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
     Window, read_graph_weights, read_weights,

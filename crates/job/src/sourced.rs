@@ -100,7 +100,7 @@ impl seamline_model::Wrapper for Sourced {
         let workspace_bytes = needs.workspace_bytes + self.reading_bytes;
         let model_bytes = self.held_bytes + self.admitted.bytes();
         let beside_solver = if seamline_io::access::memory_bytes().is_some() {
-            // A node of a cluster opens the model itself, and again in the child that runs its tiles.
+            // After a child's death, a node of a cluster may have the model open in two of them.
             2 * model_bytes
         } else {
             model_bytes + WRITING_BYTES.saturating_sub(workspace_bytes / 2)

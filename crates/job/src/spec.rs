@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use crate::contained::{Contained, attempt};
 use crate::masked::Masked;
 use crate::sourced::{Sourced, Units};
-use crate::{About, Blobs, Goal, Model, Opened, Settings, Task, Upload, engine};
+use crate::{About, Blobs, Goal, Likeness, Model, Opened, Settings, Task, Upload, engine};
+
+/// What [`Spec::open`] gives, and the memory that the model keeps.
+type Opening = ((Opened, u64), Admitted);
 
 /// A model and a task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +42,14 @@ impl Source {
         match self {
             Source::Shared(model) => model.about(),
             Source::Uploaded(upload) => upload.about().clone(),
+        }
+    }
+
+    /// About how many bytes one pass over the model reads from its files, if the nodes read those. This looks at each.
+    pub fn stored_bytes(&self) -> Option<u64> {
+        match self {
+            Source::Shared(model) => Some(model.stored_bytes()),
+            Source::Uploaded(_) => None,
         }
     }
 
@@ -71,9 +82,29 @@ impl Spec {
 
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
     pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
+        self.contained(|| Admitted::open(|| self.open(blobs)))
+    }
+
+    /// The same, with what another process needs for a [program without data](Spec::program_without_data).
+    pub fn program_and_likeness(&self, blobs: Arc<dyn Blobs>) -> Result<(Arc<dyn Program>, Likeness), InputError> {
+        let mut likeness = None;
+        let program = self.contained(|| {
+            let ((opened, reading_bytes), admitted) = Admitted::open(|| self.open(blobs))?;
+            likeness = Some(Likeness::of(&opened, &self.source));
+            Ok(((opened, reading_bytes), admitted))
+        })?;
+        Ok((program, likeness.expect("the model has been opened")))
+    }
+
+    /// Opens nothing. The program can do all but advance a tile and state its needs.
+    pub fn program_without_data(&self, likeness: Likeness) -> Result<Arc<dyn Program>, InputError> {
+        self.contained(|| Admitted::open(|| Ok((likeness.open(&self.source)?, 0))))
+    }
+
+    fn contained(&self, open: impl FnOnce() -> Result<Opening, InputError>) -> Result<Arc<dyn Program>, InputError> {
         // The runtime asks these on a thread whose panic would end the node, so they are tried here first.
         let outline = |program: &Arc<dyn Program>| _ = (program.tiles(), program.lag(), program.needs());
-        attempt(|| self.assemble(blobs).inspect(outline)).map_err(InputError::Invalid)?
+        attempt(|| self.assemble(open()?).inspect(outline)).map_err(InputError::Invalid)?
     }
 
     /// The model, and the memory that reading it takes on each thread.
@@ -100,8 +131,7 @@ impl Spec {
         Ok((opened, reading_bytes))
     }
 
-    fn assemble(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
-        let ((opened, reading_bytes), admitted) = Admitted::open(|| self.open(blobs))?;
+    fn assemble(&self, ((opened, reading_bytes), admitted): Opening) -> Result<Arc<dyn Program>, InputError> {
         let graph_bytes =
             opened.graph().map_or(0, |it| it.header().piece_bytes().saturating_mul(it.header().tiles.into()));
         let is_held = matches!(&self.source, Source::Shared(model) if model.is_held());

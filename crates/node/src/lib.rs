@@ -11,6 +11,7 @@
 //! | [`api`], `service`, `submission`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting`, `painters` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
+//! | `errands`, `peers`, `handover` | Calls to an output's storage that may hang, and finding a node for which they do not |
 //! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
 //! | `activity`, `recent_log` | What all the nodes are doing and have lately logged, gathered only when somebody asks |
 //! | `quota` | How much of a node they may take |
@@ -22,9 +23,11 @@ mod client;
 mod config;
 mod disk;
 mod driver;
+mod errands;
 mod error;
 pub mod etcd;
 mod expiry;
+mod handover;
 mod http;
 mod machine;
 mod net;
@@ -33,6 +36,7 @@ mod occupants;
 mod ownership;
 mod painters;
 mod painting;
+mod peers;
 mod pool;
 mod publisher;
 mod quarantine;

@@ -17,10 +17,11 @@ use crate::disk::{Disk, Neighbours, capacity_bytes, forget_handing_over, note_ha
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig, VOTERS_MAX};
 use crate::net::{self, Links, Traffic};
+use crate::peers::Peers;
 use crate::quarantine::Subject;
 use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry, User};
-use crate::{NodeConfig, expiry, http, machine, publisher};
+use crate::{NodeConfig, expiry, handover, http, machine, publisher};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -83,9 +84,10 @@ impl Node {
         let informed = driver.clone();
         links.on_refusal(move |peer| informed.input(Input::Refused(peer)));
         let inbound = driver.clone();
-        let peers = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
+        let packets = net::routes(&config.cluster, move |packet, backlog| inbound.deliver(packet, backlog));
+        let peers = Arc::new(Peers::new(&config, to_peers.clone()));
         let observer = Observer::new(&config, driver.clone(), to_peers);
-        let peers = net::for_peers(peers.merge(etcd.routes()).merge(observer.routes()));
+        let for_peers = packets.merge(etcd.routes()).merge(observer.routes());
         let mut tasks = JoinSet::new();
         etcd.start(&driver, &mut tasks);
         if config.disk_bytes.is_none() {
@@ -98,6 +100,7 @@ impl Node {
             driver: driver.clone(),
             quotas,
             painters: Arc::default(),
+            peers: peers.clone(),
             config,
             traffic: traffic.clone(),
             links,
@@ -112,7 +115,11 @@ impl Node {
             operator_token,
         ));
         tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
-        tasks.spawn(net::serve(listener, identity.server, http::routes(host).merge(peers), traffic, memory_bytes));
+        let service = host.acting_for(User::first_operator());
+        let for_peers =
+            for_peers.merge(handover::routes(&peers, service.clone())).merge(service.second_opinions(&peers));
+        let routes = http::routes(host).merge(net::for_peers(for_peers));
+        tasks.spawn(net::serve(listener, identity.server, routes, traffic, memory_bytes));
         Ok(Node { data, driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
     }
 
@@ -235,6 +242,10 @@ impl Surroundings for Cluster {
         if let Some(subject) = self.open_jobs.remove(&job) {
             subject.close();
         }
+    }
+
+    fn stalled_bytes(&self) -> u64 {
+        crate::quarantine::stalled_bytes()
     }
 
     fn met(&mut self, identity: ClusterIdentity) {

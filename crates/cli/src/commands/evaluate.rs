@@ -40,7 +40,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let (pairs, []) = arguments.files.as_chunks() else {
         return Err(Failure::BadInput("the last map has no annotations; give the files in pairs, MAP TRUTH".into()));
     };
-    let _reading = Reminder::new(|line| terminal::note(line), "reading the maps and their annotations".into());
+    let _reading = Reminder::on_terminal("reading the maps and their annotations");
     let scores = seamline_job::evaluate(pairs, arguments.legend.as_deref(), threads_or_all(arguments.threads));
     let scores = scores.map_err(|error| match error {
         InputError::Unreadable(why) => Failure::BadInput(why),

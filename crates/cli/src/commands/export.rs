@@ -36,7 +36,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let settings = Settings::from_iter(arguments.tile.map(|tile| ("tile".into(), tile.into())));
     let doing = format!("reading {} and writing {}", arguments.model, arguments.output.display());
-    let _exporting = Reminder::new(|line| terminal::note(line), doing);
+    let _exporting = Reminder::on_terminal(doing);
     let model = describe(&arguments.model, &arguments.reading, Goal::Label, &settings)?;
     let (opened, folder) = (model.open()?, &arguments.output);
     let existed = folder.exists();

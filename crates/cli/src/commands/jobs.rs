@@ -8,10 +8,11 @@ use seamline_node::Client;
 use seamline_node::api::{Error, JobId, JobView, State, Window, printable};
 use serde_json::json;
 
-use super::login::Cluster;
+use super::login::{AWAITED, Cluster};
 use super::results::{Answer, fetch};
 use crate::failure::Failure;
 use crate::frontend::Frontend;
+use crate::reminder::Reminder;
 use crate::report::{Reporter, listing};
 use crate::{signals, terminal};
 
@@ -113,6 +114,15 @@ pub struct Job {
 }
 
 impl Command {
+    /// What can keep the command waiting, unless it has reminders of its own.
+    pub fn waits_for(&self) -> Option<&'static str> {
+        match self {
+            Command::Watch { .. } | Command::Fetch { .. } => None,
+            Command::Drain { .. } => Some("the node to hand over, which takes enough other nodes with working disks"),
+            _ => Some(AWAITED),
+        }
+    }
+
     pub fn run(self) -> Result<(), Failure> {
         match self {
             Command::Jobs { filter, on } => list(&on, &filter.apply(&on.connect()?)?),
@@ -211,8 +221,13 @@ impl Job {
         client.log(job)?.iter().try_for_each(|line| self.on.show(line, listing::of_log_line))
     }
 
+    fn find_aloud(&self) -> Result<(Client, JobId), Failure> {
+        let _reminder = Reminder::on_terminal(format!("waiting for {AWAITED}"));
+        self.find()
+    }
+
     fn watch(&self, from: u32) -> Result<(), Failure> {
-        let (client, job) = self.find()?;
+        let (client, job) = self.find_aloud()?;
         let mut reporter = Reporter::new(self.on.json).with_prompt_progress();
         signals::say_if_interrupted(format!("job {job} goes on in the cluster; `seamline cancel {job}` stops it"));
         client.follow(job, from, |event| {
@@ -226,7 +241,7 @@ impl Job {
     }
 
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
-        let (client, job) = self.find()?;
+        let (client, job) = self.find_aloud()?;
         let mut reporter = Reporter::new(self.on.json);
         let to = Destination { path: output, confidence, window: None };
         let Answer { files, best, .. } = fetch(&client, job, to, window, &mut reporter)?;

@@ -16,6 +16,9 @@ use crate::terminal;
 pub const CLUSTER_VARIABLE: &str = "SEAMLINE_CLUSTER";
 const TOKEN_FILE_VARIABLE: &str = "SEAMLINE_TOKEN_FILE";
 
+/// What can keep a question to a cluster waiting.
+pub const AWAITED: &str = "the cluster, or for the disk of its folder or of the token";
+
 /// How every command that talks to a cluster is told who is asking.
 #[derive(clap::Args, Clone, Default, Deserialize)]
 pub struct Login {

@@ -22,6 +22,7 @@ use seamline_model::{Grid, InputError};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
+use crate::reminder::Reminder;
 use run::{files, settings};
 
 #[derive(Subcommand)]
@@ -68,7 +69,22 @@ pub enum Command {
 }
 
 impl Command {
+    /// What can keep the command waiting, unless it has reminders of its own.
+    fn waits_for(&self) -> Option<&'static str> {
+        match self {
+            Command::Label(_) | Command::Marginals(_) | Command::Learn(_) => None,
+            Command::Evaluate(_) | Command::Export(_) | Command::Node(_) | Command::Quarantine => None,
+            Command::Cluster(command) => Some(command.waits_for()),
+            Command::Jobs(command) => command.waits_for(),
+            Command::User(_) => Some(login::AWAITED),
+            Command::Credentials { .. } => Some("the disk of the credentials"),
+            Command::Audit(_) => Some("the cluster, the model or the disk of the output"),
+            Command::Completions { .. } => Some("the reader of the script"),
+        }
+    }
+
     pub fn run(self) -> Result<(), Failure> {
+        let _reminder = self.waits_for().map(|what| Reminder::on_terminal(format!("waiting for {what}")));
         match self {
             Command::Label(arguments) => run::command(Goal::Label, arguments),
             Command::Marginals(arguments) => run::command(Goal::Marginals, arguments),

@@ -263,7 +263,7 @@ impl Opened {
 
     /// Whether a program reads it as soon as it is made, so that not even an estimate can do without it.
     pub fn is_read_at_once(&self) -> bool {
-        self.graph().is_some_and(|graph| seamline_region_graphs::is_read_at_once(graph.header()))
+        self.graph().is_some_and(|graph| graph.has_data() && seamline_region_graphs::is_read_at_once(graph.header()))
     }
 }
 

@@ -117,8 +117,12 @@ impl Painter {
 
     /// Stores a piece's blocks from this machine. That fails unless it sees the publisher's storage, and may write
     /// there.
-    pub fn piece_writer(&self, piece: &Piece) -> Result<PieceWriter, OutputError> {
-        self.output(piece)?.piece_writer(piece.rect)
+    pub fn piece_writer(
+        &self,
+        piece: &Piece,
+    ) -> Result<impl FnOnce() -> Result<PieceWriter, OutputError> + Send + use<>, OutputError> {
+        let (output, rect) = (self.output(piece)?, piece.rect);
+        Ok(move || output.located()?.piece_writer(rect))
     }
 
     /// Starts on a piece.

@@ -81,6 +81,12 @@ pub trait Graph: Send + Sync {
     /// The tiles of the tile's ghosts and perhaps a few more, in rising order. The relation is mutual. Reads nothing.
     fn neighbours(&self, tile: TileId) -> Vec<TileId>;
 
+    /// False if it only stands in for a graph, and cannot be read. A program made with it must name the same neighbours,
+    /// and add up and decide alike, but need not know its own needs.
+    fn has_data(&self) -> bool {
+        true
+    }
+
     /// The part of the graph that touches a tile.
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError>;
 }

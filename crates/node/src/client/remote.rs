@@ -36,6 +36,9 @@ const UNCONFIRMED_MAX: Duration = Duration::from_secs(12);
 /// How long a request waits before the user is told why, and before any further reason is passed on.
 pub(super) const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
 
+/// The same for a request that a node has taken, and not answered.
+const SLOW_AFTER: Duration = Duration::from_secs(22);
+
 /// How long a node has to say whether it can read a model. One that is late is left to find out when the job runs.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -79,7 +82,7 @@ impl Remote {
         loop {
             let mut why = self.nodes.excuse().unwrap_or_else(|| "no node answers".into());
             if let Some(node) = self.node(start).await? {
-                match self.nodes.while_alive(&node, attempt(&node)).await {
+                match self.nodes.while_alive(&node, self.aloud(&node, attempt(&node))).await {
                     Err(Error::Unavailable(reason)) => why = reason,
                     verdict => {
                         self.explained.take();
@@ -97,6 +100,16 @@ impl Remote {
             sleep(wait).await;
             wait = (wait * 2).min(RETRY_AFTER_MAX);
         }
+    }
+
+    /// Waits for a node's answer, and says so if that takes long.
+    async fn aloud<T>(&self, node: &str, answer: impl Future<Output = T>) -> T {
+        let mut answer = std::pin::pin!(answer);
+        if let Ok(answer) = timeout(SLOW_AFTER, &mut answer).await {
+            return answer;
+        }
+        self.explain_once(format!("{node} is up, and is still working on the request"));
+        answer.await
     }
 
     pub(super) fn explain_once(&self, why: String) {

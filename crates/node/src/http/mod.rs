@@ -30,6 +30,7 @@ use crate::driver::Driver;
 use crate::etcd::{Etcd, EtcdReport};
 use crate::net::{Links, Traffic};
 use crate::painters::Painters;
+use crate::peers::Peers;
 use crate::quota::Quotas;
 use crate::service::Service;
 use crate::trust::{Registry, User};
@@ -42,6 +43,7 @@ pub(crate) struct Host {
     pub driver: Driver,
     pub quotas: Arc<Quotas>,
     pub painters: Arc<Painters>,
+    pub peers: Arc<Peers>,
     pub traffic: Arc<Traffic>,
     pub links: Arc<Links>,
     pub etcd: Arc<Etcd>,
@@ -100,6 +102,7 @@ impl Host {
             driver: self.driver.clone(),
             quotas: self.quotas.clone(),
             painters: self.painters.clone(),
+            peers: Some(self.peers.clone()),
             user,
             grant: None,
         }

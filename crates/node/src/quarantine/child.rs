@@ -18,6 +18,12 @@ use crate::pool::Pool;
 /// How often the children's memory is measured. It is too short a time for them to take much more.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+/// To start a child is to read the program's file, or Python's, whose storage may hang.
+const START_LIMIT: Duration = Duration::from_secs(10);
+
+/// An order that has passed that limit, for as long as it has not been carried out.
+static OVERDUE: Mutex<Weak<()>> = Mutex::new(Weak::new());
+
 /// The way to the thread that starts and watches all children. A process inherits the niceness of the thread that starts
 /// it, so a solver's thread must not.
 static KEEPER: OnceLock<mpsc::Sender<Order>> = OnceLock::new();
@@ -31,11 +37,14 @@ struct Order {
     blobs: Arc<dyn Blobs>,
     is_shared: bool,
     started: mpsc::Sender<io::Result<Child>>,
+    _is_open: Arc<()>,
 }
 
 /// Says how to start a process that calls [`serve_quarantine`](super::serve_quarantine), and how much nicer than the
 /// node its solver's threads are. Without this, all input is read in this process.
 pub fn allow_quarantine(launcher: fn() -> io::Result<Command>, niceness: u8) {
+    // Its folders are to be known before any of them hangs.
+    access::fence().map(access::Fence::landmarks);
     KEEPER.get_or_init(|| {
         let (sender, orders) = mpsc::channel();
         std::thread::spawn(move || keep_children(&orders, launcher, niceness));
@@ -78,7 +87,8 @@ fn keep_children(orders: &mpsc::Receiver<Order>, launcher: fn() -> io::Result<Co
 }
 
 /// Takes note of what the children use. If the node and they have passed its memory, and one of them has most of that, it
-/// is ended before the system ends them all.
+/// is ended before the system ends them all. A child with stalled calls is ended sooner, since nothing else frees what
+/// those hold.
 fn measure(children: &[Arc<Process>]) {
     let mut sizes = Vec::new();
     for child in children {
@@ -90,9 +100,13 @@ fn measure(children: &[Arc<Process>]) {
     CHILDREN_BYTES.store(sizes.iter().sum(), Ordering::Relaxed);
     let total = machine::resident_memory_bytes().unwrap_or(0) + children_memory_bytes();
     PEAK_BYTES.fetch_max(total, Ordering::Relaxed);
-    let Some(limit) = access::memory_bytes().filter(|&limit| total > limit) else { return };
-    for (child, _) in children.iter().zip(sizes).filter(|&(_, size)| size > limit / 2) {
-        child.end(format!("it took more than the node's {} of memory", Size(limit)));
+    let Some(limit) = access::memory_bytes() else { return };
+    for (child, size) in children.iter().zip(sizes) {
+        if total > limit && size > limit / 2 {
+            child.end(format!("it took more than the node's {} of memory", Size(limit)));
+        } else if total > limit / 8 * 7 && child.stalled_calls.load(Ordering::Relaxed) > 0 {
+            child.end("its stalled calls held memory that the node needed".into());
+        }
     }
 }
 
@@ -112,6 +126,7 @@ struct Process {
     /// The calls that wait for news. `None` once it has ended.
     calls: Mutex<Option<HashMap<u64, mpsc::Sender<News>>>>,
     was_ready: AtomicBool,
+    stalled_calls: AtomicU64,
     cause_of_death: OnceLock<String>,
     /// Its processor time, as far as that has been added to the sum.
     counted_micros: AtomicU64,
@@ -121,14 +136,23 @@ impl Child {
     pub fn start(blobs: Arc<dyn Blobs>, is_shared: bool) -> io::Result<Child> {
         let (started, outcome) = mpsc::channel();
         let keeper = KEEPER.get().ok_or(io::ErrorKind::Unsupported)?;
-        let _ = keeper.send(Order { blobs, is_shared, started });
-        outcome.recv().map_err(io::Error::other)?
+        let hangs = || io::Error::other("the storage that holds the program does not answer");
+        if OVERDUE.lock().unwrap().strong_count() > 0 {
+            return Err(hangs());
+        }
+        let is_open = Arc::new(());
+        let order = Arc::downgrade(&is_open);
+        let _ = keeper.send(Order { blobs, is_shared, started, _is_open: is_open });
+        outcome.recv_timeout(START_LIMIT).map_err(|_| {
+            *OVERDUE.lock().unwrap() = order;
+            hangs()
+        })?
     }
 
     fn launch(mut command: Command, order: &Order, niceness: u8) -> io::Result<Child> {
         let ((its_input, to_child), (from_child, its_output)) = (io::pipe()?, io::pipe()?);
         let outbox = outbox(to_child)?;
-        let fence = access::fence().cloned();
+        let fence = access::fence().map(|fence| (fence.clone(), fence.landmarks()));
         let _ = outbox.send(ToChild::Settings { fence, niceness, is_shared: order.is_shared });
         let handle = command.stdin(Stdio::from(its_input)).stdout(Stdio::from(its_output)).spawn()?;
         let process = Arc::new(Process {
@@ -136,6 +160,7 @@ impl Child {
             handle: Mutex::new(Some(handle)),
             calls: Mutex::new(Some(HashMap::new())),
             was_ready: AtomicBool::new(false),
+            stalled_calls: AtomicU64::new(0),
             cause_of_death: OnceLock::new(),
             counted_micros: AtomicU64::new(0),
         });
@@ -169,6 +194,11 @@ impl Child {
 
     pub fn is_alive(&self) -> bool {
         self.process.is_alive()
+    }
+
+    /// How many of its calls are no longer waited for.
+    pub fn stalled_calls(&self) -> &AtomicU64 {
+        &self.process.stalled_calls
     }
 
     pub fn was_ready(&self) -> bool {

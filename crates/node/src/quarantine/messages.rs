@@ -4,8 +4,9 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use seamline_io::access::Fence;
-use seamline_model::{InputError, OwnedTurn, Rect, Round, Step, TileId};
+use seamline_io::access::{Fence, Landmarks};
+use seamline_job::Likeness;
+use seamline_model::{InputError, Needs, OwnedTurn, Rect, Round, Step, TileId};
 use seamline_protocol::{Claim, Submission};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -16,7 +17,7 @@ use crate::api::{Error, JobRequest};
 pub(super) enum ToChild {
     /// The first message. Only the child that all jobs share keeps decoded input.
     Settings {
-        fence: Option<Fence>,
+        fence: Option<(Fence, Landmarks)>,
         niceness: u8,
         is_shared: bool,
     },
@@ -58,17 +59,19 @@ pub(super) enum Request {
     OpenConfidence,
     Confidence { rect: Rect, labels: Bytes, reach: Rect },
     Backdrop([u64; 2], u32),
+    StoredBytes,
 }
 
 /// One for each kind of [`Request`], in the same order.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer {
     Checked(Result<Box<Submission>, Json<Error>>),
-    Opened,
+    Opened(Box<Likeness>, Needs),
     Advanced(Option<Step>),
     ReadingBytes(u64),
     Confidence(Vec<f32>),
     Picture(Bytes),
+    StoredBytes(Option<u64>),
 }
 
 /// A value of the HTTP API, which only JSON can carry.

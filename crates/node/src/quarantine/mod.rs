@@ -24,12 +24,11 @@ mod subject;
 
 use std::panic::resume_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, mpsc};
-use std::time::Instant;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use seamline_job::{Conditionals, Confidence, Spec};
-use seamline_model::{InputError, Label, Program, Rect, Round, Step, TileId, Turn, Wrapped};
+use seamline_model::{InputError, Label, Needs, Program, Rect, Round, Step, TileId, Turn, Wrapped};
 use seamline_protocol::{Claim, Submission};
 
 pub use child::allow_quarantine;
@@ -37,8 +36,8 @@ use child::children_memory_bytes;
 pub(crate) use child::{children_cpu_time, peak_memory_bytes};
 use messages::{Answer, Json, Request};
 pub use serve::serve_quarantine;
-pub(crate) use subject::Subject;
-use subject::{PATIENCE, Setback};
+use subject::Setback;
+pub(crate) use subject::{Subject, stalled_bytes};
 
 use crate::api::{Error, JobRequest};
 use crate::submission::submission;
@@ -52,27 +51,22 @@ pub fn node_memory_bytes() -> Option<u64> {
 impl Subject {
     /// Opens the job afresh, and gives a program whose tiles advance in a child.
     ///
-    /// The node opens it too, once a child has survived that. It adds up sums and decides rounds by itself, which reads
-    /// no input, and must never wait for another process.
+    /// The node adds up sums and decides rounds by itself, since it must never wait for another process. For that it needs
+    /// only the model's [likeness](seamline_job::Likeness), and opens no input.
     pub fn program(self: &Arc<Self>) -> Result<Arc<dyn Program>, InputError> {
-        let (spec, blobs) = (self.spec.clone(), self.blobs.clone());
-        let open = move || Spec::decode(&spec)?.program(blobs);
         if !child::is_allowed() {
-            return open();
+            return Spec::decode(&self.spec)?.program(self.blobs.clone());
         }
-        let began = Instant::now();
-        self.call(|| Request::Open).map_err(|setback| setback.of("opening the input"))?;
-
-        let (sender, opened) = mpsc::channel();
-        std::thread::Builder::new()
-            .name("open".into())
-            .spawn(move || drop(sender.send(open())))
-            .map_err(|error| InputError::Unreadable(format!("cannot start a thread: {error}")))?;
-        let opened = opened.recv_timeout(PATIENCE + 4 * began.elapsed());
-        let program = opened.map_err(|_| Setback::Stall.of("opening the input"))??;
+        let Answer::Opened(likeness, needs) =
+            self.call(|| Request::Open).map_err(|setback| setback.of("opening the input"))?
+        else {
+            unreachable!("each request has one kind of answer")
+        };
+        let program = Spec::decode(&self.spec)?.program_without_data(*likeness)?;
+        self.workspace_bytes.store(needs.workspace_bytes, Ordering::Relaxed);
         self.programs.fetch_add(1, Ordering::Relaxed);
         let (upcoming, cache_bytes) = Default::default();
-        Ok(Arc::new(Wrapped(Isolated { program, subject: self.clone(), upcoming, cache_bytes })))
+        Ok(Arc::new(Wrapped(Isolated { program, needs, subject: self.clone(), upcoming, cache_bytes })))
     }
 
     /// Opens a request's model, and makes a submission of it. The subject needs no spec for this.
@@ -84,6 +78,17 @@ impl Subject {
             Ok(Answer::Checked(submission)) => submission.map(|it| *it).map_err(|Json(error)| error),
             Ok(_) => unreachable!("each request has one kind of answer"),
             Err(setback) => Err(setback.of("opening the input").into()),
+        }
+    }
+
+    /// See [`Source::stored_bytes`](seamline_job::Source::stored_bytes).
+    pub fn stored_bytes(&self) -> Result<Option<u64>, InputError> {
+        if !child::is_allowed() {
+            return Ok(Spec::decode(&self.spec)?.source.stored_bytes());
+        }
+        match self.call(|| Request::StoredBytes).map_err(|setback| setback.of("looking at the input"))? {
+            Answer::StoredBytes(bytes) => Ok(bytes),
+            _ => unreachable!("each request has one kind of answer"),
         }
     }
 
@@ -125,17 +130,20 @@ impl Subject {
         outcome.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
     }
 
-    /// What a client is to make of an error. While this node's input hangs, it should try another node, or later.
+    /// What a client is to make of an error. While this node's input hangs, or it can start no child, the client should try
+    /// another node, or later.
     pub fn explain(&self, error: Error) -> Error {
         match error {
-            Error::Unreadable(why) if self.is_stalled() => Error::Unavailable(why),
+            Error::Unreadable(why) if self.is_stalled() || self.lacks_child() => Error::Unavailable(why),
             error => error,
         }
     }
 }
 
 struct Isolated {
+    /// It has no data.
     program: Arc<dyn Program>,
+    needs: Needs,
     subject: Arc<Subject>,
     /// Hints, which go to the child with the next turn.
     upcoming: Mutex<Option<(TileId, Round)>>,
@@ -153,6 +161,10 @@ impl Drop for Isolated {
 impl seamline_model::Wrapper for Isolated {
     fn inner(&self) -> &dyn Program {
         &*self.program
+    }
+
+    fn needs(&self) -> Needs {
+        self.needs
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {

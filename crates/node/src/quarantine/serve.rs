@@ -47,7 +47,10 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
     let Some(ToChild::Settings { fence, niceness, is_shared }) = messages.next() else {
         return Err(io::Error::other("only a node can start this"));
     };
-    fence.into_iter().for_each(access::confine);
+    if let Some((fence, landmarks)) = fence {
+        landmarks.adopt();
+        access::confine(fence);
+    }
     access::memory_bytes().into_iter().for_each(limit_memory);
     let _limit = access::memory_bytes().map(seamline_io::memory::Limit::new);
 
@@ -106,9 +109,10 @@ impl Input {
                 Answer::Checked(submission(*request, claim, self.parent.clone()).map(Box::new).map_err(Json))
             }
             Request::Open => {
-                self.program.lock().unwrap_or_else(PoisonError::into_inner).take();
-                self.program()?;
-                Answer::Opened
+                let mut place = self.program.lock().unwrap_or_else(PoisonError::into_inner);
+                place.take();
+                let (program, likeness) = Spec::decode(&self.spec)?.program_and_likeness(self.parent.clone())?;
+                Answer::Opened(likeness.into(), place.insert(program).needs())
             }
             Request::Advance { turn, upcoming, cache_bytes } => {
                 let program = self.program()?;
@@ -118,6 +122,7 @@ impl Input {
                 }
                 Answer::Advanced(program.advance(turn.as_turn())?)
             }
+            Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
             Request::Confidence { rect, labels, reach } => {
                 let conditionals = self.conditionals()?;

@@ -17,7 +17,7 @@ use super::messages::{Answer, News, Request};
 const DEATHS_ALONE: usize = 3;
 
 /// A call has stalled if it has neither computed nor read anything for this long, at first.
-pub(super) const PATIENCE: Duration = Duration::from_secs(15);
+const PATIENCE: Duration = Duration::from_secs(15);
 
 /// The same while another call on this node has stalled. One mount may hold up many jobs, each of which takes threads
 /// from the rest for as long as it is waited for.
@@ -33,7 +33,13 @@ const WAIT: Duration = Duration::from_millis(500);
 static SHARED: Mutex<Weak<Child>> = Mutex::new(Weak::new());
 
 static STALLED_CALLS: AtomicU64 = AtomicU64::new(0);
+static STALLED_BYTES: AtomicU64 = AtomicU64::new(0);
 static LAST_SUBJECT: AtomicU64 = AtomicU64::new(0);
+
+/// The memory that the stalled calls of this node may hold.
+pub(crate) fn stalled_bytes() -> u64 {
+    STALLED_BYTES.load(Ordering::Relaxed)
+}
 
 /// A job, or a client's request, on whose behalf input is read.
 pub(crate) struct Subject {
@@ -52,6 +58,11 @@ pub(crate) struct Subject {
     /// input which is merely slow is read in the end.
     patience: AtomicU32,
     is_closed: AtomicBool,
+    /// Whether a call has been given up for killing its children, and whether the last had none to run in.
+    has_killed: AtomicBool,
+    lacks_child: AtomicBool,
+    /// The memory that one of its calls may hold, once that is known.
+    pub(super) workspace_bytes: AtomicU64,
     /// How many of the programs that were made for it are still in use.
     pub(super) programs: AtomicU32,
 }
@@ -64,6 +75,7 @@ struct Call {
 /// A call that is no longer waited for. To drop it is to end its child, unless it has returned.
 struct Stalled {
     call: Call,
+    bytes: u64,
     has_returned: bool,
 }
 
@@ -73,6 +85,8 @@ pub(super) enum Setback {
     Panic(String),
     /// With its cause.
     Death(String),
+    /// No child could be started, for this reason.
+    NoChild(String),
     Stall,
     Closed,
 }
@@ -90,6 +104,7 @@ impl Setback {
                 "{work} kills the process that runs it ({cause}); if it ran out of memory, try a smaller --tile, and \
                  otherwise please report this as a bug in Seamline"
             )),
+            Setback::NoChild(why) => InputError::Unreadable(format!("cannot start a process to read the input: {why}")),
             Setback::Stall => InputError::Unreadable("the input does not answer: a read of it hangs".into()),
             Setback::Closed => InputError::Unreadable(format!("{work} is no longer wanted")),
         }
@@ -97,7 +112,7 @@ impl Setback {
 }
 
 fn cannot_start(why: impl Display) -> Setback {
-    Setback::Input(InputError::Unreadable(format!("cannot start a process to read the input: {why}")))
+    Setback::NoChild(why.to_string())
 }
 
 impl Subject {
@@ -113,6 +128,9 @@ impl Subject {
             stalled: Mutex::default(),
             patience: AtomicU32::new(1),
             is_closed: AtomicBool::new(false),
+            has_killed: AtomicBool::new(false),
+            lacks_child: AtomicBool::new(false),
+            workspace_bytes: AtomicU64::new(0),
             programs: AtomicU32::new(0),
         })
     }
@@ -129,6 +147,15 @@ impl Subject {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.load(Ordering::Relaxed)
+    }
+
+    /// Whether one of its calls has killed every child that ran it. That may be the fault of this machine.
+    pub fn has_killed(&self) -> bool {
+        self.has_killed.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn lacks_child(&self) -> bool {
+        self.lacks_child.load(Ordering::Relaxed)
     }
 
     /// Whether any call that has stalled has yet to return.
@@ -159,6 +186,8 @@ impl Subject {
                 }
             }
         }
+        self.has_killed.fetch_or(matches!(outcome, Err(Setback::Death(_))), Ordering::Relaxed);
+        self.lacks_child.store(matches!(outcome, Err(Setback::NoChild(_))), Ordering::Relaxed);
         outcome
     }
 
@@ -226,7 +255,7 @@ impl Subject {
             }
             let patience = if STALLED_CALLS.load(Ordering::Relaxed) > 0 { PATIENCE_AFTER_A_STALL } else { PATIENCE };
             if silent_for >= patience * self.patience.load(Ordering::Relaxed) {
-                self.stalled.lock().unwrap().push(Stalled::new(call));
+                self.stalled.lock().unwrap().push(Stalled::new(call, self.workspace_bytes.load(Ordering::Relaxed)));
                 return Err(Setback::Stall);
             }
         }
@@ -240,9 +269,11 @@ impl Drop for Subject {
 }
 
 impl Stalled {
-    fn new(call: Call) -> Stalled {
+    fn new(call: Call, bytes: u64) -> Stalled {
         STALLED_CALLS.fetch_add(1, Ordering::Relaxed);
-        Stalled { call, has_returned: false }
+        STALLED_BYTES.fetch_add(bytes, Ordering::Relaxed);
+        call.child.stalled_calls().fetch_add(1, Ordering::Relaxed);
+        Stalled { call, bytes, has_returned: false }
     }
 
     fn is_under_way(&mut self) -> bool {
@@ -259,6 +290,8 @@ impl Stalled {
 impl Drop for Stalled {
     fn drop(&mut self) {
         STALLED_CALLS.fetch_sub(1, Ordering::Relaxed);
+        STALLED_BYTES.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.call.child.stalled_calls().fetch_sub(1, Ordering::Relaxed);
         if self.is_under_way() {
             self.call.child.end();
         }

@@ -41,6 +41,10 @@ pub enum Input {
     Voters(Vec<Address>),
     /// What the driver waits for, if it has long got no further with an [output](crate::Node::unpublished).
     PublisherWaits(JobId, Option<String>),
+    /// If this node leads, it is to hand over to that one, which can write an output that this one cannot.
+    HandOver(Address),
+    /// Calls that have stalled, and are no longer tasks, still hold so much memory.
+    StalledBytes(u64),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
     /// Etcd takes no writes once it holds so many bytes.

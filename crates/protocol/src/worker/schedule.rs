@@ -45,6 +45,7 @@ impl Worker {
 
         let open = plans().map(Plan::open_memory).fold(0, u64::saturating_add);
         let memory = cx.job_memory().saturating_sub(most(Plan::node_memory)).saturating_sub(open);
+        let memory = memory.saturating_sub(cx.stalled_bytes);
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
         let wanted = most(|plan| plan.outline.needs.cache_bytes);

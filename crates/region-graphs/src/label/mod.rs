@@ -78,7 +78,9 @@ impl Labeling {
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
         let header = graph.header();
-        let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
+        let whole = (is_read_at_once(header) && graph.has_data())
+            .then(|| District::read(&*graph, 0..header.tiles))
+            .transpose()?;
         let ties = whole.map(|whole| Survey::new(whole, config).ties);
         // What tightening may add grows with the district.
         let districts = Districts::for_search(header).filter(|_| !config.tighten).unwrap_or(Districts::new(header));

@@ -121,7 +121,9 @@ impl Marginals {
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
         let header = graph.header();
-        let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
+        let whole = (is_read_at_once(header) && graph.has_data())
+            .then(|| District::read(&*graph, 0..header.tiles))
+            .transpose()?;
         let scale = Scale::new(config.temperature, header)?;
         let cost = whole.filter(|_| !header.has_counts).map(|whole| Plan::best(header, &whole).cost);
         Ok(Marginals {

@@ -294,7 +294,7 @@ impl Job {
         if self.committed.has_ended() {
             self.publisher_waits_for.as_ref().filter(|_| self.committed.is_publishing())
         } else {
-            self.standstill.reason(self.frontier)
+            self.standstill.reason(self.frontier).filter(|_| self.state == JobState::Running)
         }
     }
 }

@@ -25,7 +25,7 @@ const NAMED_MAX: usize = 3;
 pub struct Standstill {
     /// The frontier, and the most tiles that have been seen to have done that round.
     reached: (Round, u64),
-    /// Since when it has been running without getting further.
+    /// Since when it has been running or paused without getting further.
     since: Option<Duration>,
     reason: Option<String>,
 }
@@ -41,13 +41,18 @@ impl Job {
     /// Looks whether the job has got further, given how many tiles have done its frontier round.
     pub fn note_standstill(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies, tiles_done: u64) {
         let (frontier, most_done) = self.standstill.reached;
-        if self.frontier != frontier || tiles_done > most_done || self.state != JobState::Running {
+        if self.frontier != frontier || tiles_done > most_done || matches!(self.state, JobState::Queued(_)) {
             self.standstill = Standstill { reached: (self.frontier, tiles_done), ..Standstill::default() };
             return;
         }
+        // A pause has a reason of its own. But the job may be resumed in vain, over and over, so its time counts.
+        let is_paused = self.state != JobState::Running;
+        if is_paused {
+            self.standstill.reached.1 = tiles_done;
+        }
         let limit = TIMEOUTS * cx.config.failure_timeout;
         if cx.since(*self.standstill.since.get_or_insert(cx.now)) > limit {
-            let awaited = self.awaited(cx, nodes, copies);
+            let awaited = if is_paused { "its work to start again".into() } else { self.awaited(cx, nodes, copies) };
             self.standstill.reason =
                 Some(format!("it has made no progress for {} s, and waits for {awaited}", limit.as_secs()));
         }

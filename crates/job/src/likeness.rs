@@ -1,0 +1,207 @@
+//! A model without its data: all that a program asks of it in order to name neighbours, add up sums and decide rounds.
+//!
+//! A node of a cluster does those things itself, but must never open a user's input, which may kill it or hang. So its
+//! child opens the model, and sends it this.
+
+use std::sync::Arc;
+
+use seamline_model::graph::{Graph, Header, Piece};
+use seamline_model::{Grid, Image, InputError, Label, Patch, Pixels, Rect, Remainders, Scene, Shape, TileId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Opened, Source};
+
+/// What an opened model says of itself.
+#[derive(Serialize, Deserialize)]
+pub struct Likeness(Kind);
+
+#[derive(Serialize, Deserialize)]
+enum Kind {
+    Grid(EmptyGrid),
+    Graph(EmptyGraph),
+    Scenes(Vec<EmptyScene>),
+    /// A graph that has no files, and may have too many tiles to list. To open it reads nothing.
+    Formula,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EmptyGrid {
+    name: String,
+    shape: Shape,
+    penalty: Option<Vec<u32>>,
+    strength_max: u32,
+    can_change: bool,
+    remainders: Remainders,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EmptyGraph {
+    name: String,
+    header: Header,
+    neighbours: Vec<Vec<TileId>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EmptyScene {
+    name: String,
+    extent: Rect,
+    bands: usize,
+    guide_bands: usize,
+}
+
+impl Likeness {
+    pub(crate) fn of(opened: &Opened, source: &Source) -> Likeness {
+        let is_formula = matches!(source, Source::Shared(model) if model.files().is_empty());
+        Likeness(match opened {
+            Opened::Grid(grid) => Kind::Grid(EmptyGrid::like(&**grid)),
+            Opened::Graph(_) if is_formula => Kind::Formula,
+            Opened::Graph(graph) => Kind::Graph(EmptyGraph::like(&**graph)),
+            Opened::Scenes(scenes) => Kind::Scenes(scenes.iter().map(|scene| EmptyScene::like(&**scene)).collect()),
+        })
+    }
+
+    /// A model that says the same of itself, and of which nothing can be read.
+    pub(crate) fn open(self, source: &Source) -> Result<Opened, InputError> {
+        match (self.0, source) {
+            (Kind::Grid(grid), _) => Ok(Opened::Grid(Arc::new(grid))),
+            (Kind::Graph(graph), _) => Ok(Opened::Graph(Arc::new(graph))),
+            (Kind::Scenes(scenes), _) => {
+                Ok(Opened::Scenes(scenes.into_iter().map(|scene| Arc::new(scene) as Arc<dyn Scene>).collect()))
+            }
+            (Kind::Formula, Source::Shared(model)) => model.open(),
+            (Kind::Formula, Source::Uploaded(upload)) => Err(no_data(&upload.about().name)),
+        }
+    }
+}
+
+fn no_data(name: &str) -> InputError {
+    InputError::Invalid(format!("{name} was read in the wrong process; that is a bug in Seamline: please report it"))
+}
+
+impl EmptyGrid {
+    fn like(grid: &dyn Grid) -> EmptyGrid {
+        EmptyGrid {
+            name: grid.name().into(),
+            shape: grid.shape(),
+            penalty: grid.penalty().map(Vec::from),
+            strength_max: grid.strength_max(),
+            can_change: grid.can_change(),
+            remainders: grid.remainders(),
+        }
+    }
+}
+
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what the real model says")]
+impl Grid for EmptyGrid {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    fn penalty(&self) -> Option<&[u32]> {
+        self.penalty.as_deref()
+    }
+
+    fn strength_max(&self) -> u32 {
+        self.strength_max
+    }
+
+    fn can_change(&self) -> bool {
+        self.can_change
+    }
+
+    fn remainders(&self) -> Remainders {
+        self.remainders
+    }
+
+    fn read(&self, _: Rect, _: &mut Patch) -> Result<(), InputError> {
+        Err(no_data(&self.name))
+    }
+
+    fn offset(&self, _: Rect) -> Result<i64, InputError> {
+        Err(no_data(&self.name))
+    }
+
+    fn expect(&self, _: Rect) {}
+
+    fn may_have_holes(&self, _: Rect) -> bool {
+        true
+    }
+}
+
+impl EmptyGraph {
+    fn like(graph: &dyn Graph) -> EmptyGraph {
+        let header = graph.header().clone();
+        let neighbours = (0..header.tiles).map(|tile| graph.neighbours(TileId(tile))).collect();
+        EmptyGraph { name: graph.name().into(), header, neighbours }
+    }
+}
+
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what the real model says")]
+impl Graph for EmptyGraph {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn header(&self) -> &Header {
+        &self.header
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        self.neighbours[tile.0 as usize].clone()
+    }
+
+    fn has_data(&self) -> bool {
+        false
+    }
+
+    fn read(&self, _: TileId) -> Result<Arc<Piece>, InputError> {
+        Err(no_data(&self.name))
+    }
+}
+
+impl EmptyScene {
+    fn like(scene: &dyn Scene) -> EmptyScene {
+        EmptyScene {
+            name: scene.name().into(),
+            extent: scene.extent(),
+            bands: scene.bands(),
+            guide_bands: scene.guide_bands(),
+        }
+    }
+}
+
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what the real model says")]
+impl Image for EmptyScene {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn extent(&self) -> Rect {
+        self.extent
+    }
+
+    fn bands(&self) -> usize {
+        self.bands
+    }
+
+    fn guide_bands(&self) -> usize {
+        self.guide_bands
+    }
+
+    fn expect(&self, _: Rect) {}
+
+    fn read(&self, _: Rect, _: &mut Pixels) -> Result<(), InputError> {
+        Err(no_data(&self.name))
+    }
+}
+
+#[deny(clippy::missing_trait_methods, reason = "a default would hide what the real model says")]
+impl Scene for EmptyScene {
+    fn annotations(&self, _: Rect, _: &mut [Label]) -> Result<(), InputError> {
+        Err(no_data(&self.name))
+    }
+}

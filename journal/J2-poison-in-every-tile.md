@@ -8,7 +8,7 @@
 
 - All jobs share one child, and so one allocator, one cache of decoded input and one allowance for opening. A child for each job was K13. The child lives only while a job or a request needs it.
 - When it dies, each call is repeated in a child of its own job, and then alone there. Three deaths alone are the verdict, as before. A child that dies before it is ready is no evidence.
-- The node opens each program too, after the child has survived that. The protocol's thread adds up sums and decides rounds, and must not wait for a process.
+- The node opens each program too, after the child has survived that. The protocol's thread adds up sums and decides rounds, and must not wait for a process. Since [H24](H24-a-node-opened-its-input.md) it opens no input for that.
 - The leader's marks on suspect shards are gone, and with them `Slot::suspect_until`.
 - The wheel starts its children by a script that loads only the compiled module. With the whole package, 20 small jobs took 32 s of processor time, and now take 2.
 - One process alone starts no child. It has nobody to protect, and Python lends it arrays.

@@ -40,7 +40,7 @@ No data was lost, no answer was wrong, nothing went back, and no power cut made 
   - Under `disk_outage`, one full disk took a write again, probably because jobs had been forgotten. The leader resumed the jobs, and paused them 55 ms later with the reason. Three were reported.
   - Under `quorum_gone_for_good`, a job went on publishing 4 s before `cluster recover` returned, and was done 5 s later. The check dates a deed by its end.
 
-  Promise 16 allows 30 s to tell of a pause, so neither is taken for a fault of the engine. The check stays as it is: if `resumed` restarted its clock, it would pass a job that resumes for ever and never moves.
+  Promise 16 allows 30 s to tell of a pause, so neither was taken for a fault of the engine at the time. [The first has since been fixed](H23-resumed-in-vain.md). The check stays as it is: if `resumed` restarted its clock, it would pass a job that resumes for ever and never moves.
 
 `quorum_gone_for_good` struck three times, and `cluster recover` took 14 to 21 s. The poison struck four times. All four users published their uploads in every run. No node held more than 266 MiB with its children, of 1,024.
 

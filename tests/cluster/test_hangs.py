@@ -171,6 +171,26 @@ def test_a_tile_that_computes_for_long_says_so_and_finishes(up, tmp_path, monkey
     assert client.job().answer == expected.answer and client.seen("resumed")
 
 
+def test_a_job_that_is_resumed_in_vain_goes_on_saying_why_it_stands_still(up, tmp_path, monkeypatch):
+    """H23. Its only tile spins from before a long pause until after it."""
+    spin = f'if (is_solver()) for (mkdir("{tmp_path}/struck", 0700); !access(ARMED, F_OK);)'
+    model = poison.plant(tmp_path, monkeypatch, spin)
+    cluster = up(3)
+    (tmp_path / "armed").touch()
+    client = rig.Client(tmp_path / "labels.npy", model, "--tile", poison.SIDE, "--max-rounds", 1, "--rounds-ahead", 1, "--cluster", cluster.folder)
+    cluster.clients.append(client)
+    rig.until((tmp_path / "struck").exists, "the tile to begin")
+    cluster.kill(victim := cluster.workers()[0])
+    client.wait_for("paused")
+    time.sleep(PAUSE_SECONDS)
+    cluster.start(victim)
+    reason = lambda: cluster.status(client.id())["reason"]
+    rig.until(lambda: "machines" not in (reason() or ""), "the job to be resumed")
+    assert "no progress" in (reason() or "") and not client.seen("resumed")
+    (tmp_path / "armed").unlink()
+    assert client.end()[0] == 0 and client.seen("resumed")
+
+
 def test_a_command_says_what_it_waits_for_while_its_own_input_hangs(faults, work, tmp_path):
     faults.add("hang", work.arguments[0])
     command = jobs.command("label", *work.arguments, "-o", tmp_path / "labels.npy")
@@ -205,7 +225,7 @@ def test_every_command_says_what_it_waits_for_while_its_files_hang(faults, tmp_p
     commands += [("cluster", word, hung) for word in ("up", "status", "add", "down", "recover")]
     commands += [("cluster", word, hung, "n1") for word in ("start", "leave")]
     commands += [("cluster", "create", "--data", hung), ("credentials", hung), ("node", "--data", hung, "--credentials", hung)]
-    commands += [(goal, hung, "-o", tmp_path / f"out.{ending}") for goal, ending in (("marginals", "npy"), ("learn", "json"))]
+    commands += [("marginals", hung, "-o", out), ("learn", hung, "--labels", 4, "-o", tmp_path / "weights.json")]
     commands += [("evaluate", hung / "map.tif", hung / "truth.tif"), ("export", hung, "-o", tmp_path / "exported")]
     commands += [("label", "mosaic:8x8", "-o", hung / "map.tif"), ("label", "mosaic:8x8", "-o", out, "--state", hung)]
     assert {words: line for words, line in first_words(commands).items() if "still " not in line} == {}
@@ -264,21 +284,34 @@ def test_a_home_folder_or_a_root_that_hangs_keeps_no_job_from_reading_through_a_
     assert (check("model"), check("keys")) == (200, 422)
 
 
+def publish_through_a_handover(cluster, faults, arguments, output, harm, seconds):
+    """Has a job publish within `seconds` although `harm` is done to its output, given the leader's name and the workers'.
+
+    On a busy machine the lead may move by itself before the harm is felt. Another job is then put through the same."""
+
+    def has_handed_over():
+        faults.mend()
+        leader, workers = cluster.leader(), cluster.workers()
+        job = cluster.ask("label", *arguments, "--detach", "-o", output)[0]["job"]
+        harm(leader, workers)
+        rig.until(lambda: users.state(cluster, job) in ("publishing", "done", "failed"), "the job to publish")
+        assert users.within(seconds, lambda: users.state(cluster, job) == "done"), cluster.status(job)["reason"]
+        return cluster.count_in_logs("another node is to publish it")
+
+    rig.until(has_handed_over, "the harm to be felt")
+
+
 def test_another_node_publishes_an_output_whose_disk_hangs_only_for_the_leader(faults, up, tmp_path, work):
     """H13. When the first leader's disk answers again, it leaves the map as it is."""
     (out := tmp_path / "out").mkdir()
     cluster = up(3, "--allow-write", out)
-    leader = cluster.leader()
-    job = cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")[0]["job"]
-    faults.add("hang", out, group=cluster.pids[leader])
-    rig.until(lambda: users.state(cluster, job) == "publishing", "the job to publish")
-    assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job) == "done")
-    assert cluster.count_in_logs("the output stands still here")
-    files = lambda: {path: (path.stat().st_ino, path.read_bytes()) for path in out.rglob("*") if path.is_file()}
+    harm = lambda leader, _: faults.add("hang", out, group=cluster.pids[leader])
+    publish_through_a_handover(cluster, faults, work.arguments, out / "map.zarr", harm, PAUSE_SECONDS)
+    files = lambda: {path: (path.stat().st_ino, path.read_bytes()) for path in (out / "map.zarr").rglob("*") if path.is_file()}
     published = files()
     faults.mend()
     rig.until(lambda: cluster.count_in_logs("has stopped publishing") == cluster.count_in_logs("this node is publishing"), "it to wake")
-    assert users.within(PAUSE_SECONDS, lambda: files() == published)
+    assert files() == published and users.within(PAUSE_SECONDS, lambda: os.listdir(out) == ["map.zarr"])
 
 
 @pytest.mark.parametrize("how", ["hang", "fail"])
@@ -286,24 +319,21 @@ def test_an_output_goes_to_the_only_node_that_can_write_it(faults, up, tmp_path,
     """H13."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
-    healthy = cluster.workers()[0]
-    job = cluster.ask("label", *work.arguments, "--detach", "-o", out / "labels.npy")[0]["job"]
-    with cluster.held():
-        for name in cluster.pids.keys() - {healthy}:
+
+    def harm(leader, workers):
+        for name in (*workers[1:], leader):
             faults.add(how, out, group=cluster.pids[name])
-    rig.until(lambda: users.state(cluster, job) in ("done", "failed"), "the job to end")
-    assert users.state(cluster, job) == "done" and cluster.count_in_logs("another node is to publish it")
+
+    publish_through_a_handover(cluster, faults, work.arguments, out / "labels.npy", harm, 2 * PAUSE_SECONDS)
     assert (jobs.load(out / "labels.npy") == work.expected.labels).all()
 
 
-def test_another_node_publishes_an_output_of_which_one_call_hangs_for_the_leader(faults, up, tmp_path):
+def test_another_node_publishes_an_output_of_which_one_call_hangs_for_the_leader(faults, up, tmp_path, work):
     """H13. The folder answers, but for the hidden one that the map is made in."""
     (out := tmp_path / "out").mkdir()
     cluster = up(3, "--allow-write", out)
-    faults.add("hang", out / ".seamline-", group=cluster.pids[cluster.leader()])
-    job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.zarr")[0]["job"]
-    rig.until(lambda: users.state(cluster, job) == "done", "the output")
-    assert cluster.count_in_logs("the output stands still here")
+    harm = lambda leader, _: faults.add("hang", out / ".seamline-", group=cluster.pids[leader])
+    publish_through_a_handover(cluster, faults, work.arguments, out / "map.zarr", harm, 4 * PAUSE_SECONDS)
 
 
 def test_pieces_whose_disk_hangs_keep_no_other_output_waiting(faults, up, tmp_path):

@@ -203,6 +203,10 @@ These pages cover many bugs at once:
 - [H20. Two waits for one token](H20-two-waits-for-one-token.md)
 - [H21. The check had several users publish to one OUT](H21-one-out-for-several-users.md)
 - [H22. The check took a cut-off node's word that a job stood still](H22-the-word-of-a-cut-off-node.md)
+- [H35. A request's token is looked at twice, and each look may wait (open)](H35-two-looks-at-one-token.md)
+- [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
+- [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)
+- [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)
 
 ### What earlier pages had admitted
 
@@ -251,9 +255,10 @@ These pages cover many bugs at once:
 - [S22, S23. One user's text in another's terminal or map](S22-S23-one-users-text-in-anothers-terminal-or-map.md)
 - [S24. A job removed somebody else's sidecar](S24-a-sidecar-without-its-map.md)
 - [S25. A job replaced any file whose name is not UTF-8](S25-a-name-that-is-not-utf-8.md)
-- [S26. A leader that dies between a commit and its record (open)](S26-a-commit-without-its-record.md)
+- [S26. A leader that died between a commit and its record](S26-a-commit-without-its-record.md)
 - [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
-- [S28. A hard link under a root (open)](S28-hard-links.md)
+- [S28. A hard link under a root](S28-hard-links.md)
+- [S29, S30. A file that came while the leader waited](S29-S30-a-file-that-came-while-the-leader-waited.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps
@@ -276,7 +281,8 @@ These pages cover many bugs at once:
 - [F27. Two late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
 - [F28. A late writer with the latest answer let an older one back in](F28-the-same-answer-let-an-older-one-back-in.md)
 - [F29. A fetch replaced a chunk of its own graph](F29-a-fetch-onto-a-chunk.md)
-- [F30. A detached job stops a later command](F30-a-detached-job-and-a-running-command.md)
+- [F30. A detached job stopped a later command](F30-a-detached-job-and-a-running-command.md)
+- [F32, F33, F34. The order of the writers of a plain file](F32-F33-F34-the-order-of-plain-files.md)
 
 ### Bounds, labels and marginals
 
@@ -293,7 +299,8 @@ These pages cover many bugs at once:
 - [M13. Padding that is ignored was refused](M13-padding.md)
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
 - [M15. The bound of a raster (fixed), and its gap (open)](M15-the-gap-of-a-raster.md)
-- [M16, M17. Large robust regions, and large graphs with hard constraints (open)](M16-M17-large-regions-and-large-hard-graphs.md)
+- [M16, M33. Exact marginals of large robust regions](M16-M33-exact-robust-regions.md)
+- [M17. A large graph with hard constraints (open)](M17-a-hard-graph-in-parts.md)
 - [M18. A raster was refused at a low temperature](M18-a-raster-at-a-low-temperature.md)
 - [M19, M20. Large scores in a graph](M19-M20-large-scores-in-a-graph.md)
 - [M21, M22. What 16 bits cannot hold (open)](M21-M22-what-16-bits-cannot-hold.md)

@@ -199,10 +199,20 @@ These pages cover many bugs at once:
 - [H10. One machine that killed its processes failed a good job](H10-one-sick-machine.md)
 - [H11. A client stayed with a node that could only say `waiting`](H11-a-stream-that-only-waits.md)
 - [H12. A node of the wheel took its children from whatever was installed](H12-an-upgrade-under-a-node.md)
+- [H13. An output that hung for the leader alone was never published](H13-an-output-that-hangs-for-the-leader.md)
 - [H14. One root that hung kept jobs from reading under the others](H14-a-root-that-hangs.md)
 - [H20. Two waits for one token](H20-two-waits-for-one-token.md)
 - [H21. The check had several users publish to one OUT](H21-one-out-for-several-users.md)
 - [H22. The check took a cut-off node's word that a job stood still](H22-the-word-of-a-cut-off-node.md)
+- [H23. A job that was resumed in vain had no reason](H23-resumed-in-vain.md)
+- [H24. A node opened each job's input itself](H24-a-node-opened-its-input.md)
+- [H25. A sick node refused a good submission](H25-a-sick-node-refused-good-input.md)
+- [H26. Stalled calls held memory outside the budget](H26-the-memory-of-stalled-calls.md)
+- [H27. One output that hung took a node's painters for good](H27-a-piece-that-hangs.md)
+- [H28. Two sick machines failed a good job](H28-two-sick-machines.md)
+- [H29. A node waited for ever for its child to start](H29-a-child-that-cannot-start.md)
+- [H30. A home folder that hung kept jobs from opening any file](H30-a-home-folder-that-hangs.md)
+- [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
 - [H35. A request's token is looked at twice, and each look may wait (open)](H35-two-looks-at-one-token.md)
 - [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
 - [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)

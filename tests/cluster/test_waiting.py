@@ -211,7 +211,6 @@ def test_a_request_waits_for_the_leader_once_however_many_are_before_it(up):
     assert max(rig.side_by_side(wait_of, [0, 0.05])) <= 1.25
 
 
-@pytest.mark.known_bug("H35")
 def test_a_known_users_stream_begins_in_time_while_others_make_the_node_ask_for_its_leader(up, folders):
     """H35. It may wait 0.8 s, and the fault doubled that. The median of five streams counts, so that a busy machine does not."""
     cluster = up(3)

@@ -9,7 +9,7 @@ use seamline_model::graph::{Graph, Header, Piece};
 use seamline_model::{Grid, Image, InputError, Label, Patch, Pixels, Rect, Remainders, Scene, Shape, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Opened, Source};
+use crate::{Model, Opened};
 
 /// What an opened model says of itself.
 #[derive(Serialize, Deserialize)]
@@ -50,8 +50,9 @@ struct EmptyScene {
 }
 
 impl Likeness {
-    pub(crate) fn of(opened: &Opened, source: &Source) -> Likeness {
-        let is_formula = matches!(source, Source::Shared(model) if model.files().is_empty());
+    /// `shared` is the model's description, unless it was uploaded.
+    pub(crate) fn of(opened: &Opened, shared: Option<&Model>) -> Likeness {
+        let is_formula = shared.is_some_and(|model| model.files().is_empty());
         Likeness(match opened {
             Opened::Grid(grid) => Kind::Grid(EmptyGrid::like(&**grid)),
             Opened::Graph(_) if is_formula => Kind::Formula,
@@ -61,15 +62,14 @@ impl Likeness {
     }
 
     /// A model that says the same of itself, and of which nothing can be read.
-    pub(crate) fn open(self, source: &Source) -> Result<Opened, InputError> {
-        match (self.0, source) {
-            (Kind::Grid(grid), _) => Ok(Opened::Grid(Arc::new(grid))),
-            (Kind::Graph(graph), _) => Ok(Opened::Graph(Arc::new(graph))),
-            (Kind::Scenes(scenes), _) => {
+    pub(crate) fn open(self, shared: Option<&Model>) -> Result<Opened, InputError> {
+        match self.0 {
+            Kind::Grid(grid) => Ok(Opened::Grid(Arc::new(grid))),
+            Kind::Graph(graph) => Ok(Opened::Graph(Arc::new(graph))),
+            Kind::Scenes(scenes) => {
                 Ok(Opened::Scenes(scenes.into_iter().map(|scene| Arc::new(scene) as Arc<dyn Scene>).collect()))
             }
-            (Kind::Formula, Source::Shared(model)) => model.open(),
-            (Kind::Formula, Source::Uploaded(upload)) => Err(no_data(&upload.about().name)),
+            Kind::Formula => shared.ok_or_else(|| no_data("an upload"))?.open(),
         }
     }
 }

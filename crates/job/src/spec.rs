@@ -47,10 +47,11 @@ impl Source {
 
     /// About how many bytes one pass over the model reads from its files, if the nodes read those. This looks at each.
     pub fn stored_bytes(&self) -> Option<u64> {
-        match self {
-            Source::Shared(model) => Some(model.stored_bytes()),
-            Source::Uploaded(_) => None,
-        }
+        self.shared().map(Model::stored_bytes)
+    }
+
+    fn shared(&self) -> Option<&Model> {
+        if let Source::Shared(model) = self { Some(model) } else { None }
     }
 
     /// The names of the blobs that the cluster must keep for it.
@@ -90,7 +91,7 @@ impl Spec {
         let mut likeness = None;
         let program = self.contained(|| {
             let ((opened, reading_bytes), admitted) = Admitted::open(|| self.open(blobs))?;
-            likeness = Some(Likeness::of(&opened, &self.source));
+            likeness = Some(Likeness::of(&opened, self.source.shared()));
             Ok(((opened, reading_bytes), admitted))
         })?;
         Ok((program, likeness.expect("the model has been opened")))
@@ -98,7 +99,7 @@ impl Spec {
 
     /// Opens nothing. The program can do all but advance a tile and state its needs.
     pub fn program_without_data(&self, likeness: Likeness) -> Result<Arc<dyn Program>, InputError> {
-        self.contained(|| Admitted::open(|| Ok((likeness.open(&self.source)?, 0))))
+        self.contained(|| Admitted::open(|| Ok((likeness.open(self.source.shared())?, 0))))
     }
 
     fn contained(&self, open: impl FnOnce() -> Result<Opening, InputError>) -> Result<Arc<dyn Program>, InputError> {

@@ -112,7 +112,7 @@ impl<A> Cluster<A> {
     fn note_surplus(&mut self, host: usize, packet: &Packet) {
         let surplus = packet.surplus();
         for job in surplus.iter().map(|&(job, _)| job).collect::<BTreeSet<_>>() {
-            let others = self.hosts.iter().enumerate().filter(|&(other, it)| other != host && it.disk.can_be_read());
+            let others = self.hosts.iter().enumerate().filter(|&(other, it)| other != host && it.has_usable_disk());
             let copies: BTreeSet<(u32, &str)> =
                 others.flat_map(|(_, other)| other.results(job).map(|shard| (shard, other.machine()))).collect();
             let replicas = self.hosts[host].config.replicas();
@@ -138,7 +138,7 @@ impl<A> Cluster<A> {
         match op {
             DiskOp::Sync(_) => self.dice.among(hardware.sync / 4..=hardware.sync),
             DiskOp::Append(_, pieces) => moving(pieces.iter().map(|piece| piece.len() as u64).sum()),
-            DiskOp::Read { length, .. } => moving((*length).min(self.hosts[host].disk.used())),
+            DiskOp::Read { file, length, .. } => moving((*length).min(self.hosts[host].disk.length_of(file))),
             DiskOp::List | DiskOp::Delete(_) => moving(0),
         }
     }

@@ -2,17 +2,19 @@
 
 use std::sync::Arc;
 
-use seamline_protocol::{Bug, Config, Mode};
+use seamline_model::{Round, TileId};
+use seamline_protocol::{Bug, Config, Mode, Request};
 
-use super::{config, job};
+use super::{FOR_GOOD, config, job};
 use crate::agenda::MILLI;
+use crate::client::{Client, Role};
 use crate::cluster::Tamper;
-use crate::disk::Ailment;
+use crate::disk::{Ailment, Disk};
 use crate::hardship::Hardship;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::{Promise, Violation};
 use crate::toy::Toy;
-use crate::world::{Remedy, World};
+use crate::world::{Alarm, IDLE_MEMORY_BYTES, Remedy, World};
 
 fn catches(bug: Bug, promise: Promise, set_up: impl Fn() -> World, play: fn(&mut World) -> Result<(), Violation>) {
     let outcome = |tamper: Option<Tamper>| {
@@ -52,6 +54,95 @@ fn results_on_a_disk_that_stays_dead_are_copied_again() {
         world.run_until(|world| world.has_reached("a job is archived"))?;
         world.run_for(5)
     });
+}
+
+/// Two nodes with one replica, an archived job of one shard whose input cannot be read, and the host with its result.
+fn one_copy_of_a_result() -> Result<(World, usize), Violation> {
+    let mut world = World::staged(config(1), 2, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(20)?;
+    world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+    let keeper = (0..2).find(|&host| holds_result(&world, host)).unwrap();
+    Ok((world, keeper))
+}
+
+fn holds_result(world: &World, host: usize) -> bool {
+    let process = world.cluster.hosts[host].process.as_ref();
+    process.is_some_and(|process| process.node.holds_result(world.scenario.jobs[0].id(), 0))
+}
+
+/// R32. A node comes back with a second copy, just as the disk with the first dies under its idle node.
+#[test]
+fn a_surplus_result_stays_unless_the_other_copy_can_be_read() -> Result<(), Violation> {
+    for dead in 0..2 {
+        for delay in 0..4 {
+            let (mut world, keeper) = one_copy_of_a_result()?;
+            (0..2).try_for_each(|host| world.kill(host, FOR_GOOD).map(drop))?;
+            world.cluster.hosts[1 - keeper].disk = world.cluster.hosts[keeper].disk.clone();
+            world.cluster.start(dead);
+            world.run_for(30 + 2 * delay)?;
+            world.cluster.hosts[dead].disk.ailment = Some(Ailment::Dead);
+            world.cluster.start(1 - dead);
+            world.run_for(60)?;
+            assert!(holds_result(&world, 1 - dead), "the last copy that could be read was removed");
+        }
+    }
+    Ok(())
+}
+
+/// R33. The node's files are away when it is asked to leave, and come back the moment that it has left.
+#[test]
+fn a_node_whose_volume_is_away_does_not_say_that_it_has_handed_over() -> Result<(), Violation> {
+    let (mut world, keeper) = one_copy_of_a_result()?;
+    let empty = Disk::default();
+    let volume = std::mem::replace(&mut world.cluster.hosts[keeper].disk, empty);
+    world.cluster.hosts[keeper].disk.identity = volume.identity.clone();
+    world.cluster.ask_to_leave(keeper);
+    world.run_until(|world| world.cluster.hosts[keeper].process.as_ref().is_none_or(|it| it.node.has_left()))?;
+    assert!(!world.cluster.hosts[keeper].retired, "the only copy is scrapped");
+
+    world.cluster.hosts[keeper].disk = volume;
+    world.run_until(|world| world.cluster.hosts[keeper].retired)?;
+    assert!(holds_result(&world, 1 - keeper));
+    Ok(())
+}
+
+/// R38. The results seem to be gone, but nothing can be made again while the disk is dead.
+#[test]
+fn one_process_tells_a_client_that_fetches_of_its_dead_disk() -> Result<(), Violation> {
+    let mut world =
+        World::staged(Config { mode: Mode::Alone, ..config(1) }, 1, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(10)?;
+    world.cluster.hosts[0].disk.ailment = Some(Ailment::Dead);
+    let request = Request::Outputs(world.scenario.jobs[0].id(), best_round(&world), vec![TileId(0)]);
+    world.employ(0, Client { job: 0, request, role: Role::Owner });
+    world.run_for(120)?;
+    world.conclude()
+}
+
+fn best_round(world: &World) -> Round {
+    let truth = &world.scenario.jobs[0].truth;
+    truth.decision(truth.last_round()).unwrap().best_round
+}
+
+/// Many clients fetch from a disk that has just begun to hang, and it never comes back.
+#[test]
+fn a_disk_that_hangs_keeps_no_memory_for_its_reads() -> Result<(), Violation> {
+    let mut world = World::staged(config(1), 1, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(10)?;
+    world.cluster.hosts[0].disk.ailment = Some(Ailment::Hung);
+    let request = Request::Outputs(world.scenario.jobs[0].id(), best_round(&world), vec![TileId(0), TileId(1)]);
+    for number in 0..1000 {
+        let client = Client { job: 0, request: request.clone(), role: Role::Visitor };
+        world.cluster.alarm(number * 10 * MILLI, Alarm::Ask(Box::new(client)));
+    }
+    world.run_for(60)?;
+    let node = world.cluster.kill(0).unwrap();
+    let bytes = world.weigh(0, node)?;
+    assert!(bytes <= IDLE_MEMORY_BYTES, "the node holds {bytes} bytes");
+    Ok(())
 }
 
 /// R14. The input is unreadable for a moment, so shards start again from logs that hold no states.

@@ -219,7 +219,7 @@ These pages cover many bugs at once:
 - [H29. A node waited for ever for its child to start](H29-a-child-that-cannot-start.md)
 - [H30. A home folder that hung kept jobs from opening any file](H30-a-home-folder-that-hangs.md)
 - [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
-- [H35. A request's token is looked at twice, and each look may wait (open)](H35-two-looks-at-one-token.md)
+- [H35. A request's token was looked at twice, and each look could wait](H35-two-looks-at-one-token.md)
 - [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
 - [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)
 - [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)

@@ -149,7 +149,6 @@ def test_a_cluster_that_is_full_of_descriptions_keeps_to_its_memory_and_has_a_wa
     limit.check()
 
 
-@pytest.mark.known_bug("K15")
 def test_jobs_that_are_forgotten_give_all_their_room_back(start):
     """K15. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes."""
     cluster = start(1, "--memory", "128MiB")

@@ -7,6 +7,7 @@ mod admission;
 mod authority;
 mod decisions;
 mod lost_input;
+mod marks;
 mod old_seeds;
 mod poison;
 mod refusals;

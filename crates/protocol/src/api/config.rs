@@ -68,6 +68,8 @@ pub struct Config {
     pub segment_bytes: u64,
     /// With so many ended jobs, new ones are refused until some are forgotten. Every node keeps each in memory.
     pub ended_jobs_max: usize,
+    /// The marks of forgotten jobs are packed into a page once there are so many.
+    pub loose_marks_max: usize,
     /// How long a node that is down stays among the members.
     pub absence_kept: Duration,
     /// A node may leave only if so many other machines stay, even if fewer would do for the replicas.
@@ -95,6 +97,7 @@ impl Config {
             fan_out: 8,
             segment_bytes: 8 << 20,
             ended_jobs_max: 10_000,
+            loose_marks_max: 32,
             absence_kept: Duration::from_secs(3600),
             staying_machines_min: 1,
             resident_bytes: u64::MAX,

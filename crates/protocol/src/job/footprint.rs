@@ -6,6 +6,7 @@
 use std::iter::Sum;
 use std::ops::Add;
 
+use crate::api::JobId;
 use crate::codec::encoded_len;
 use crate::job::ledger::{Header, Ledger, SavedRound};
 
@@ -18,6 +19,8 @@ const RESULT_MEMORY_BYTES: u64 = 256;
 const MARK_MEMORY_BYTES: u64 = 2 << 10;
 /// What a key adds to its value in etcd, with etcd's own bookkeeping.
 const KEY_BYTES: u64 = 128;
+/// What a job's id takes at most in a [page of marks](crate::job::marks) that is stored.
+const ENCODED_ID_BYTES: u64 = 10;
 /// What a header and a fate have besides their texts.
 const FIXED_BYTES: u64 = 256;
 
@@ -36,7 +39,11 @@ pub struct Footprint {
 impl Footprint {
     /// That of one job, in a cluster of so many nodes. Each of its rounds is taken to be as large as the last.
     pub fn of(ledger: &Ledger, nodes: usize) -> Footprint {
-        let Some(header) = &ledger.header else { return Footprint { memory: MARK_MEMORY_BYTES, stored: KEY_BYTES } };
+        let Some(header) = &ledger.header else {
+            let packed = ledger.fate.marks.len() as u64;
+            let memory = MARK_MEMORY_BYTES + COPIES_IN_MEMORY * packed * size_of::<JobId>() as u64;
+            return Footprint { memory, stored: KEY_BYTES + packed * ENCODED_ID_BYTES };
+        };
         let last = ledger.last_round();
         let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);
         let reasons = encoded_len(&ledger.fate.failure) + encoded_len(&ledger.fate.publication);

@@ -13,6 +13,7 @@
 pub mod entry;
 pub mod footprint;
 pub mod ledger;
+pub mod marks;
 pub mod patch;
 pub mod plan;
 pub mod result;

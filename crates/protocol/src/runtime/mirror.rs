@@ -17,6 +17,9 @@ use crate::runtime::storage::{Key, Storage};
 #[derive(Default)]
 pub struct Mirror {
     pub ledgers: BTreeMap<JobId, Ledger>,
+    /// The ledgers that are [pages of marks](crate::job::marks), and those that a page has made needless.
+    pages: BTreeSet<JobId>,
+    packed: BTreeSet<JobId>,
     durable: BTreeMap<JobId, Version>,
     pub users: Users,
     /// Whether a leader has said, in this life of the node, that these users are the latest.
@@ -48,8 +51,9 @@ impl Mirror {
             grown.extend(ledger.version().adds_to(&self.version(job)).then_some(job));
             self.merge(storage, &ledger);
             let kept = self.ledgers.get(&job);
-            if kept.map_or(!storage.is_incomplete(), |kept| kept.nonce != nonce) {
-                // Its header was damaged, or it is of a rival submission.
+            let is_needless = || !storage.is_incomplete() || self.version(job).is_forgotten();
+            if kept.map_or_else(is_needless, |kept| kept.nonce != nonce) {
+                // Its header was damaged, its mark is in a page, or it is of a rival submission.
                 remove_parts(storage, job, nonce);
                 continue;
             }
@@ -138,15 +142,31 @@ impl Mirror {
     }
 
     pub fn version(&self, job: JobId) -> Version {
-        self.ledgers.get(&job).map(Ledger::version).unwrap_or_default()
+        self.ledger(job).map(Ledger::version).unwrap_or_default()
+    }
+
+    /// A job's ledger, or the page of marks that stands in for it.
+    pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
+        self.ledgers.get(&job).or_else(|| self.pages_with(job).next())
+    }
+
+    fn pages_with(&self, job: JobId) -> impl Iterator<Item = &Ledger> {
+        self.pages.iter().map(|page| &self.ledgers[page]).filter(move |page| page.has_mark_of(job))
     }
 
     pub fn apply(&mut self, storage: &mut Storage, delta: &Delta) {
         let job = delta.job;
+        if !self.ledgers.contains_key(&job) && self.pages_with(job).next().is_some() {
+            self.packed.insert(job);
+        }
         let ledger = self.ledgers.entry(job).or_insert_with(|| Ledger::new(job, delta.nonce));
         let before = ledger.version();
         ledger.apply(delta);
+        if self.packed.contains(&job) {
+            ledger.forget();
+        }
         let after = ledger.version();
+        let new_page = (ledger.is_page() && self.pages.insert(job)).then(|| ledger.fate.marks.clone());
         if after.nonce != before.nonce || after.is_forgotten() != before.is_forgotten() {
             remove_parts(storage, job, before.nonce);
             self.durable.remove(&job);
@@ -154,11 +174,39 @@ impl Mirror {
         // Even with nothing new, the leader evidently does not know what we have.
         self.changed.insert(job);
         self.save(storage, job);
+        for &job in new_page.iter().flat_map(|marks| marks.iter()) {
+            if let Some(nonce) = self.ledgers.get(&job).map(|ledger| ledger.nonce) {
+                self.packed.insert(job);
+                self.apply(storage, &Delta { job, nonce, parts: Vec::new() });
+            }
+        }
+    }
+
+    /// Drops the marks that are in a page on disk. While the node [catches up](crate::control::catch_up) it needs them,
+    /// to tell a voter that lacks the page not to send those jobs again.
+    fn drop_packed_marks(&mut self, storage: &mut Storage) {
+        if !self.has_caught_up {
+            return;
+        }
+        for job in self.packed.clone() {
+            if !self.pages_with(job).any(|page| self.saved_version(page.job).is_forgotten()) {
+                continue;
+            }
+            if let Some(mark) = self.ledgers.remove(&job) {
+                remove_parts(storage, job, mark.nonce);
+            }
+            self.packed.remove(&job);
+            self.pages.remove(&job);
+            self.durable.remove(&job);
+            self.unsaved.remove(&job);
+        }
     }
 
     pub fn lost(&mut self, job: JobId) {
         self.durable.remove(&job);
-        self.unsaved.insert(job);
+        if self.ledgers.contains_key(&job) {
+            self.unsaved.insert(job);
+        }
     }
 
     /// Writes what the disk lacks of a ledger, and notes how much it has.
@@ -202,6 +250,7 @@ impl Mirror {
         if storage.error().is_none() {
             self.unsaved.clone().into_iter().for_each(|job| self.save(storage, job));
             self.save_users(storage);
+            self.drop_packed_marks(storage);
         }
     }
 }

@@ -22,7 +22,7 @@ pub struct World {
 
 impl World {
     pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
-        self.mirror.ledgers.get(&job)
+        self.mirror.ledger(job)
     }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {

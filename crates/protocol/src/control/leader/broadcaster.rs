@@ -185,7 +185,8 @@ fn ledger_news(
             continue;
         }
         let Some(job) = jobs.get(id) else { continue };
-        if known.covers(&job.committed.version()) {
+        // A page of marks that stands in for the job is sent under its own name.
+        if known.covers(&job.committed.version()) || job.committed.job != id {
             // The leader would otherwise keep a version for every node and every job that there has been. If the ledger
             // changes after all, the node is sent the whole of it, which is short by now.
             if job.is_over() && !job.committed.is_publishing() {

@@ -34,17 +34,13 @@ pub struct Budget {
     room: Footprint,
     all: Footprint,
     by_user: BTreeMap<String, Footprint>,
-    /// How many jobs have been forgotten.
-    marks: usize,
 }
 
 impl Budget {
     pub fn count<'a>(cx: &Context, nodes: &Nodes, ledgers: impl Iterator<Item = &'a Ledger>) -> Budget {
         let mut all = Footprint::default();
         let mut by_user: BTreeMap<&str, Footprint> = BTreeMap::new();
-        let mut marks = 0;
         for ledger in ledgers {
-            marks += usize::from(ledger.fate.forgotten);
             let footprint = Footprint::of(ledger, nodes.up.len());
             all = all + footprint;
             if let Some(header) = &ledger.header {
@@ -53,7 +49,7 @@ impl Budget {
             }
         }
         let by_user = by_user.into_iter().map(|(user, own)| (user.to_owned(), own)).collect();
-        Budget { room: room(cx, &nodes.profiles()), all, by_user, marks }
+        Budget { room: room(cx, &nodes.profiles()), all, by_user }
     }
 
     /// Counts a job that has been admitted since.
@@ -81,12 +77,7 @@ impl Budget {
 
     fn shortage(&self, user: &str, new: Footprint, room_for_all: Footprint, room_for_one: Footprint) -> Option<String> {
         let own = self.by_user.get(user).copied().unwrap_or_default();
-        excess(own + new, room_for_one).map(|excess| format!("the jobs of {user} need {excess} to one user")).or_else(
-            || {
-                let excess = excess(self.all + new, room_for_all)?;
-                Some(format!("all jobs need {excess}, counting the marks of {} that were forgotten", self.marks))
-            },
-        )
+        excess(own + new, room_for_one).map(|excess| format!("the jobs of {user} need {excess} to one user")).or_else(|| excess(self.all + new, room_for_all).map(|excess| format!("all jobs need {excess}")))
     }
 
     /// A node as a job that is placed finds it: without the memory that the records take.

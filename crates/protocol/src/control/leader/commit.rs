@@ -47,6 +47,8 @@ impl Snapshot {
 pub struct Changes {
     pub deltas: Vec<Delta>,
     pub users: Option<Users>,
+    /// The loose marks that it deletes, since they are in a [page](crate::job::marks).
+    pub needless_marks: Vec<JobId>,
 }
 
 pub enum Event {
@@ -127,18 +129,21 @@ impl Committer {
     }
 
     /// Starts a transaction with the users, if they have changed, any restored reports, and as many parts as fit.
+    /// It also deletes some marks.
     pub fn commit(
         &mut self,
         cx: &mut Context,
         users: Option<Users>,
         reports: Vec<(String, Bytes)>,
+        needless_marks: Vec<JobId>,
         deltas: impl Iterator<Item = Delta>,
     ) {
         self.leadership.serial += 1;
         self.leadership.clock = self.clock(cx);
         self.began = (cx.now, cx.wall);
         if cx.config.is_alone() {
-            self.step = Some(Step::Save { changes: Changes { deltas: deltas.collect(), users }, is_begun: false });
+            let changes = Changes { deltas: deltas.collect(), users, needless_marks };
+            self.step = Some(Step::Save { changes, is_begun: false });
             return;
         }
         let leadership = encode(&self.leadership);
@@ -147,8 +152,9 @@ impl Committer {
         let mut bytes = users.as_ref().map_or(0, encoded_len);
         bytes += reports.iter().map(|(_, report)| report.len()).sum::<usize>();
         put.extend(reports);
-        let changes = Changes { deltas: Vec::new(), users };
-        let mut transaction = Transaction { leadership, put, delete: Vec::new(), changes };
+        let delete = needless_marks.iter().copied().map(mark_key).collect();
+        let changes = Changes { deltas: Vec::new(), users, needless_marks };
+        let mut transaction = Transaction { leadership, put, delete, changes };
         'fill: for Delta { job, nonce, parts } in deltas {
             for part in parts {
                 let key = key(job, nonce, &part);
@@ -246,13 +252,17 @@ impl Committer {
     }
 }
 
+fn mark_key(job: JobId) -> String {
+    format!("{JOBS_PREFIX}-forgotten/{job}")
+}
+
 /// Keys sort in the order in which their parts apply.
 fn key(job: JobId, nonce: u32, part: &Part) -> String {
     match part {
         Part::Header(_) if encoded_len(part) > SMALL_BYTES_MAX => format!("{LARGE_PREFIX}{job}/{nonce:08x}"),
         Part::Header(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/header"),
         Part::Round(round, _) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/{round:010}"),
-        Part::Fate(_, fate) if fate.forgotten => format!("{JOBS_PREFIX}-forgotten/{job}"),
+        Part::Fate(_, fate) if fate.forgotten => mark_key(job),
         Part::Fate(..) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/state"),
     }
 }

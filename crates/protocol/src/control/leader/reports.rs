@@ -65,6 +65,10 @@ impl ReportRestorer {
         }
     }
 
+    pub fn forget(&mut self, job: JobId) {
+        self.is_complete.remove(&job);
+    }
+
     /// Takes the present job a step further, or begins with the next.
     pub fn run(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &Jobs) {
         if let Some(restoration) = self.current.take() {

@@ -64,6 +64,13 @@ impl Replica {
         self.copies.values().all(|copy| copy.next == 0) && self.results.is_empty()
     }
 
+    /// Whether it has a log or a result of a job.
+    pub fn has_any_of(&self, job: JobId) -> bool {
+        let runs = RunId::all_of(job);
+        let mut logs = self.copies.range(runs.start().shard(0)..=runs.end().shard(Shard::MAX));
+        logs.next().is_some() || self.results.has_any_of(job)
+    }
+
     /// The first round that is not on disk.
     pub fn reach(&self, of: ShardId) -> Round {
         self.copies.get(&of).map_or(0, |copy| copy.next)

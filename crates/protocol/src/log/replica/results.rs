@@ -46,6 +46,10 @@ impl Results {
         self.held.range(RunId::all_of(job)).any(|(_, shards)| shards.contains(shard))
     }
 
+    pub fn has_any_of(&self, job: JobId) -> bool {
+        self.held.range(RunId::all_of(job)).next().is_some()
+    }
+
     pub fn of_run(&self, run: RunId) -> ShardSet {
         self.held.get(&run).cloned().unwrap_or_default()
     }

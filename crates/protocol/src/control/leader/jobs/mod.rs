@@ -7,6 +7,7 @@ mod copies;
 mod deciding;
 mod job;
 mod loss;
+mod pages;
 mod standstill;
 mod sums;
 
@@ -35,6 +36,9 @@ pub struct Jobs {
     copies: BTreeMap<RunId, Copies>,
     to_advance: BTreeSet<JobId>,
     to_commit: BTreeSet<JobId>,
+    /// The committed [pages of marks](crate::job::marks), and the jobs that they name and that are still listed too.
+    pages: BTreeSet<JobId>,
+    packed: BTreeSet<JobId>,
     /// The users as they are committed, and as they are to be.
     pub users: Users,
     pub drafted_users: Users,
@@ -46,13 +50,14 @@ impl Index<JobId> for Jobs {
     type Output = Job;
 
     fn index(&self, id: JobId) -> &Job {
-        &self.jobs[&id]
+        self.get(id).expect("a job leaves only for a page of marks")
     }
 }
 
 impl Jobs {
+    /// A job, or the page of marks that stands in for it. That cannot be edited.
     pub fn get(&self, id: JobId) -> Option<&Job> {
-        self.jobs.get(&id)
+        self.jobs.get(&id).or_else(|| self.page_with(id))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
@@ -109,8 +114,11 @@ impl Jobs {
             if ledger.version().adds_to(&job.draft.version()) {
                 let all = ledger.since(&Version::default());
                 job.draft = ledger;
-                self.note_commit(&all);
+                self.apply_commit(&all);
             }
+        }
+        for page in self.ids(|job| job.committed.is_page()) {
+            self.note_page(page);
         }
     }
 
@@ -146,6 +154,13 @@ impl Jobs {
 
     /// Etcd has committed some parts of a ledger.
     pub fn note_commit(&mut self, delta: &Delta) {
+        self.apply_commit(delta);
+        if self.jobs.get(&delta.job).is_some_and(|job| job.committed.is_page()) {
+            self.note_page(delta.job);
+        }
+    }
+
+    fn apply_commit(&mut self, delta: &Delta) {
         let Some(job) = self.edit(delta.job) else { return };
         let run = job.committed.run();
         job.committed.apply(delta);
@@ -165,7 +180,7 @@ impl Jobs {
         decisions: &mut Decisions,
     ) -> Option<JobId> {
         let id = self.to_advance.pop_first()?;
-        let job = self.jobs.get_mut(&id).expect("no job is ever removed");
+        let job = self.jobs.get_mut(&id).expect("a job that is removed leaves the queues");
         let run = job.committed.run();
         let is_active = job.draft.run() == run && !nodes.view().slots(run).is_empty() && !job.draft.is_at_rest();
         if let Some(header) = job.draft.header.clone().filter(|_| is_active) {

@@ -166,7 +166,6 @@ def test_jobs_that_are_forgotten_give_all_their_room_back(start):
         answer(cluster, operator, "DELETE", f"jobs/{taken[0]}")
 
 
-@pytest.mark.known_bug("K18")
 def test_large_jobs_that_are_forgotten_at_once_leave_nothing_in_etcds_memory(start):
     """K18. Their descriptions have 76 MB together."""
     cluster = start(1, "--memory", "256MiB")

@@ -9,6 +9,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
 
 use super::directory::{Listing, client_url, peer_url};
+use super::raft_log::entries_between_snapshots;
 
 /// The oldest release that is supported.
 const OLDEST_VERSION: [u32; 3] = [3, 4, 22];
@@ -64,6 +65,8 @@ pub struct Place<'a> {
     pub certificates: [PathBuf; 2],
     /// Where its messages go.
     pub log: &'a Path,
+    /// The memory of its node.
+    pub memory_bytes: u64,
 }
 
 impl Program {
@@ -87,6 +90,9 @@ impl Program {
     pub(super) fn spawn(&self, place: &Place, start: Start) -> io::Result<Child> {
         let mut command = Command::from(command(&self.path));
         command.args(FLAGS).args(flags_for(self.version));
+        command.arg(format!("--snapshot-count={}", entries_between_snapshots(place.memory_bytes)));
+        // By default the collector lets the heap grow to twice what is in use.
+        command.env("GOGC", "25");
         command.args(["--name", place.address]).arg("--data-dir").arg(place.data);
         command.args(["--listen-client-urls", &client_url(place.listen)]);
         command.args(["--advertise-client-urls", &client_url(place.address)]);
@@ -122,11 +128,10 @@ impl Program {
     }
 }
 
-/// The flags that differ between releases. Both let a peer call from any address of its machine, and make a snapshot
-/// every 10,000 entries, which is the default since 3.6.
+/// The flags that differ between releases. Both let a peer call from any address of its machine.
 fn flags_for(version: [u32; 3]) -> &'static [&'static str] {
     if version < [3, 6, 0] {
-        &["--experimental-peer-skip-client-san-verification", "--snapshot-count=10000"]
+        &["--experimental-peer-skip-client-san-verification"]
     } else {
         &["--peer-skip-client-san-verification"]
     }

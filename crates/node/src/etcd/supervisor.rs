@@ -81,6 +81,7 @@ pub struct Supervisor {
     folder: Folder,
     listen: String,
     address: String,
+    memory_bytes: u64,
     certificates: Identity,
     state: Mutex<MemberState>,
     is_damaged: AtomicBool,
@@ -115,6 +116,7 @@ impl Supervisor {
             folder,
             listen: node.listen.to_string(),
             address: node.address.clone(),
+            memory_bytes: node.memory_bytes,
             certificates,
             state: Mutex::new(log.map_or(MemberState::Absent, MemberState::Stopped)),
             is_damaged: AtomicBool::new(false),
@@ -200,7 +202,8 @@ impl Supervisor {
     /// Starts an etcd that is none of the cluster's, on a copy of old data, at an `address` that nobody else knows.
     pub fn spawn_alone(&self, data: &std::path::Path, address: &str) -> io::Result<Child> {
         let certificates = self.folder.save_certificates(&self.certificates)?;
-        let place = Place { listen: address, address, data, certificates, log: &data.with_extension("log") };
+        let log = &data.with_extension("log");
+        let place = Place { listen: address, address, data, certificates, log, memory_bytes: self.memory_bytes };
         self.program()?.spawn(&place, Start::Alone)
     }
 
@@ -220,8 +223,8 @@ impl Supervisor {
         self.is_steady.store(!matches!(start, Start::Restart), Relaxed);
         let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
             let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
-            self.program()?
-                .spawn(&Place { listen: &self.listen, address: &self.address, data, certificates, log }, start)
+            let Supervisor { listen, address, memory_bytes, .. } = self;
+            self.program()?.spawn(&Place { listen, address, data, certificates, log, memory_bytes: *memory_bytes }, start)
         });
         process.child = Some(spawned.inspect_err(|_| self.rest())?);
         process.silence = Duration::ZERO;

@@ -45,6 +45,8 @@ pub enum Input {
     DiskBytes(u64),
     /// Etcd takes no writes once it holds so many bytes.
     EtcdQuota(u64),
+    /// So many more bytes may be written to etcd before its members have to drop older entries from their memory.
+    EtcdLogRoom(u64),
 }
 
 /// Something for the driver to do. None of it may block the node.

@@ -21,7 +21,7 @@ use crate::runtime::driver::{EtcdOp, EtcdReply};
 pub const STATE_PREFIX: &str = "state/";
 /// Headers of more than [`SMALL_BYTES_MAX`] lie apart, so that a number of keys bounds the bytes of a page.
 pub const LARGE_PREFIX: &str = "large/";
-const SMALL_BYTES_MAX: usize = 16 << 10;
+pub const SMALL_BYTES_MAX: usize = 16 << 10;
 const JOBS_PREFIX: &str = "state/job";
 const USERS_KEY: &str = "state/users";
 const CHANGES_MAX: usize = 100;

@@ -6,7 +6,7 @@
 use std::iter::Sum;
 use std::ops::Add;
 
-use crate::api::JobId;
+use crate::api::{JobId, Profile};
 use crate::codec::encoded_len;
 use crate::job::ledger::{Header, Ledger, SavedRound};
 
@@ -26,6 +26,11 @@ const FIXED_BYTES: u64 = 256;
 
 /// So much of the records' memory is part of what the driver keeps back for the process itself.
 pub const UNCOUNTED_MEMORY_BYTES: u64 = 4 << 20;
+
+/// The memory that records may take before a node cannot go on. They are admitted for half of that.
+pub fn most_memory(node: &Profile) -> u64 {
+    node.memory.max(2 * UNCOUNTED_MEMORY_BYTES)
+}
 
 /// The bytes that some records take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,6 +61,15 @@ impl Footprint {
         let results = (shards * replicas).div_ceil(nodes.max(1) as u64).min(shards);
         let tables = JOB_MEMORY_BYTES + rounds * ROUND_MEMORY_BYTES + results * RESULT_MEMORY_BYTES;
         Footprint { memory: COPIES_IN_MEMORY * bytes + tables, stored: bytes + (rounds + 2) * KEY_BYTES + reports }
+    }
+
+    /// The memory that a job takes on any node, however many there are, and without guessing at its rounds' size.
+    pub fn least_memory(ledger: &Ledger) -> u64 {
+        let Some(header) = &ledger.header else { return Footprint::of(ledger, 1).memory };
+        let samples = [ledger.rounds.get(ledger.rounds.len() / 2), ledger.rounds.last()];
+        let round_bytes = samples.into_iter().flatten().map(|round| encoded_len(round) as u64).min().unwrap_or(0);
+        let rounds = ledger.rounds.len() as u64 * (round_bytes + ROUND_MEMORY_BYTES);
+        COPIES_IN_MEMORY * header_bytes(header) + JOB_MEMORY_BYTES + rounds
     }
 
     /// So many parts of a whole.

@@ -75,6 +75,8 @@ pub enum Output {
     Etcd(u64, EtcdOp),
     /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
     Met(ClusterIdentity),
+    /// The node has too little memory for the records of the cluster's jobs. End it at once, and give this reason.
+    TooSmall(String),
     /// Something that an operator would want in the log.
     Log(String),
 }

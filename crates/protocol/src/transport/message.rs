@@ -35,6 +35,8 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
+    /// The leader gives no session to a node that has less memory than the records of all jobs take: so many bytes.
+    RecordsNeed(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
@@ -402,7 +404,7 @@ impl Message {
         use Message::*;
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
-            Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
+            RecordsNeed(_) | Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
             _ => Lane::Bulk,
         }
     }

@@ -57,6 +57,7 @@ impl<A> Cluster<A> {
             }
             Output::Etcd(number, op) => self.use_etcd(host, number, op),
             Output::Met(identity) => self.meet(host, &identity),
+            Output::TooSmall(reason) => self.breach(host, reason),
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
                 self.notices.extend(line.contains("the last recovery has missed").then_some(Notice::Latecomer));

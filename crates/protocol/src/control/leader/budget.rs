@@ -7,6 +7,9 @@
 //!
 //! One user's records have half of each limit. Nothing is dropped to make room, and no other request is ever refused
 //! for want of it. Whatever memory the records take is not given to shards.
+//!
+//! The room is that of the smallest node. But one that joins with too little for the records that are there already
+//! must not stop everybody's jobs. It does not count, and it is turned away if it cannot even hold them.
 
 use std::collections::BTreeMap;
 
@@ -34,13 +37,17 @@ pub struct Budget {
     room: Footprint,
     all: Footprint,
     by_user: BTreeMap<String, Footprint>,
+    /// What they take of any node's memory at least.
+    pub least_memory: u64,
 }
 
 impl Budget {
     pub fn count<'a>(cx: &Context, nodes: &Nodes, ledgers: impl Iterator<Item = &'a Ledger>) -> Budget {
         let mut all = Footprint::default();
         let mut by_user: BTreeMap<&str, Footprint> = BTreeMap::new();
+        let mut least_memory = 0;
         for ledger in ledgers {
+            least_memory += Footprint::least_memory(ledger);
             let footprint = Footprint::of(ledger, nodes.up.len());
             all = all + footprint;
             if let Some(header) = &ledger.header {
@@ -48,8 +55,9 @@ impl Budget {
                 *own = *own + footprint;
             }
         }
+        let memory_needed = by_user.values().map(|own| own.memory.saturating_mul(2)).fold(all.memory, u64::max);
         let by_user = by_user.into_iter().map(|(user, own)| (user.to_owned(), own)).collect();
-        Budget { room: room(cx, &nodes.profiles()), all, by_user }
+        Budget { room: room(cx, &nodes.profiles(), memory_needed), all, by_user, least_memory }
     }
 
     /// Counts a job that has been admitted since.
@@ -91,18 +99,24 @@ impl Budget {
     }
 }
 
-fn room(cx: &Context, nodes: &[&Profile]) -> Footprint {
+/// `memory_needed` is the room in which no user's jobs would have to pause.
+fn room(cx: &Context, nodes: &[&Profile], memory_needed: u64) -> Footprint {
     // One process has one job, and neither etcd nor anybody to leave room for.
     if cx.config.is_alone() {
         return Footprint { memory: u64::MAX, stored: u64::MAX };
     }
-    let memory = nodes.iter().map(|node| node.memory).min().unwrap_or(u64::MAX);
+    let mut memories: Vec<u64> = nodes.iter().map(|it| (it.memory / MEMORY_PART).max(UNCOUNTED_MEMORY_BYTES)).collect();
+    memories.sort_unstable();
+    // Jobs pause a little beyond the room. Records that are far beyond it were admitted without this node.
+    let was_counted = |room: &&u64| memory_needed <= room.saturating_add(**room / 8);
+    let typical = memories.get(memories.len() / 2);
+    let memory = memories[..memories.len() / 2].iter().find(was_counted).or(typical).copied().unwrap_or(u64::MAX);
     // A node dies of too little memory, but can do without a disk. So one full disk does not count for all.
     let mut disks: Vec<u64> = nodes.iter().map(|node| node.disk).collect();
     disks.sort_unstable();
     let disk = disks.get(disks.len() / 2).copied().unwrap_or(u64::MAX);
     Footprint {
-        memory: (memory / MEMORY_PART).max(UNCOUNTED_MEMORY_BYTES),
+        memory,
         stored: (disk / DISK_PART).clamp(STORED_BYTES_MIN, STORED_BYTES_MAX).min(cx.etcd_quota / ETCD_PART),
     }
 }

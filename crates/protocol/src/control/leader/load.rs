@@ -30,6 +30,7 @@ pub enum Event {
 pub struct Loader {
     term: u64,
     values: Vec<(String, Bytes)>,
+    value_bytes: u64,
     /// The section that is being read, and the last key that it gave.
     section: usize,
     after: Option<String>,
@@ -49,6 +50,7 @@ impl Loader {
         let mut loader = Loader {
             term,
             values: Vec::new(),
+            value_bytes: 0,
             section: 0,
             after: None,
             setbacks: 0,
@@ -97,6 +99,9 @@ impl Loader {
         let EtcdReply::Values(page) = outcome.as_ref().ok()? else { return Some(Event::Deposed) };
         self.last_page = cx.now;
         self.values.extend_from_slice(page);
+        self.value_bytes += page.iter().map(|(_, value)| value.len() as u64).sum::<u64>();
+        // They are held twice while they are decoded.
+        cx.require_memory_for_records(2 * self.value_bytes);
         if page.len() < self.limit() || cx.has_bug(Bug::TrustAStaleRead) {
             self.section += 1;
             self.after = None;

@@ -47,22 +47,47 @@ impl Inputs {
 
     /// Refuses an output that is an input or another output, or that holds one or lies in one, however it is spelt.
     pub fn check_apart<'a>(&self, outputs: impl Iterator<Item = &'a Path>) -> Result<(), OutputError> {
-        let mut taken: Vec<_> = self.names.iter().map(|name| real_name(name.as_ref())).collect();
+        let mut guarded: Vec<Guarded> = Vec::new();
+        for output in outputs.map(Guarded::new) {
+            for earlier in &guarded {
+                output.check_apart_from(&earlier.real)?;
+            }
+            guarded.push(output);
+        }
+        // A few packed bytes can name millions of files, so the names are never held as a list.
+        let check = |name: &str| {
+            let input = real_name(name.as_ref());
+            guarded.iter().try_for_each(|output| output.check_apart_from(&input))
+        };
+        self.names.iter().try_for_each(|name| check(name))?;
         for packed in &self.packed {
             let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
             let (text, _reservation) = unpack(packed).ok_or_else(unknown)?;
-            taken.extend(text.split_terminator('\0').map(|name| real_name(name.as_ref())));
+            text.split_terminator('\0').try_for_each(check)?;
         }
-        for output in outputs {
-            let real = real_name(output);
-            // A graph's manifest stands for all its chunks, any of which may be a link.
-            let manifests = [manifest_beside(output), manifest_beside(&real)];
-            let is_a_chunk = manifests.iter().flatten().any(|manifest| taken.contains(&real_name(manifest)));
-            if is_a_chunk || taken.iter().any(|other| other.starts_with(&real) || real.starts_with(other)) {
-                let why = "is part of the model, or another output";
-                return Err(OutputError::Unusable(format!("{} {why}; name another output", output.display())));
-            }
-            taken.push(real);
+        Ok(())
+    }
+}
+
+/// An output that must be no other file.
+struct Guarded<'a> {
+    name: &'a Path,
+    real: PathBuf,
+    /// A graph's manifest stands for all its chunks, any of which may be a link.
+    manifests: Vec<PathBuf>,
+}
+
+impl Guarded<'_> {
+    fn new(name: &Path) -> Guarded<'_> {
+        let real = real_name(name);
+        let manifests = [manifest_beside(name), manifest_beside(&real)];
+        Guarded { name, real, manifests: manifests.iter().flatten().map(|manifest| real_name(manifest)).collect() }
+    }
+
+    fn check_apart_from(&self, other: &PathBuf) -> Result<(), OutputError> {
+        if self.manifests.contains(other) || other.starts_with(&self.real) || self.real.starts_with(other) {
+            let why = "is part of the model, or another output";
+            return Err(OutputError::Unusable(format!("{} {why}; name another output", self.name.display())));
         }
         Ok(())
     }

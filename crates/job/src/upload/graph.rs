@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use seamline_io::memory::Reservation;
 use seamline_model::graph::{Graph, Header, Piece, Seams};
 use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
+use super::unpack::Unpacker;
 use super::{PIECES_MAX, Shelf};
 use crate::Opened;
 
@@ -65,23 +67,28 @@ struct UploadedGraph {
     bundle_bytes: u64,
 }
 
+struct Bundle {
+    pieces: Vec<Arc<Piece>>,
+    _beyond_admission: Reservation,
+}
+
 impl UploadedGraph {
-    fn decode(&self, bundle: u32) -> Result<Vec<Arc<Piece>>, InputError> {
+    fn decode(&self, bundle: u32) -> Result<Bundle, InputError> {
         let tiles = self.cut.tiles(bundle);
         let content = self.shelf.fetch(bundle, 2 * self.bundle_bytes + PIECE_FRAME_BYTES * tiles.len() as u64)?;
-        let broken = || self.shelf.invalid("a bundle does not hold its tiles");
-        let (count, mut rest) = postcard::take_from_bytes::<usize>(&content).map_err(|_| broken())?;
-        if count != tiles.len() {
-            return Err(broken());
+        // The header's figure leaves out the lists of the tables themselves.
+        let room = self.bundle_bytes + self.bundle_bytes / 4 + PIECE_FRAME_BYTES;
+        let mut unpacker = Unpacker::new(&self.shelf, &content, room);
+        if unpacker.value::<usize>()? != tiles.len() {
+            return Err(unpacker.broken());
         }
         let mut pieces = Vec::new();
         for tile in tiles {
-            let piece: Piece;
-            (piece, rest) = postcard::take_from_bytes(rest).map_err(|_| broken())?;
+            let piece = unpacker.piece()?;
             piece.check(&self.header, tile, self.cut.seams.of(tile)).map_err(|why| self.shelf.invalid(why))?;
             pieces.push(Arc::new(piece));
         }
-        Ok(pieces)
+        Ok(Bundle { pieces, _beyond_admission: unpacker.reservation })
     }
 }
 
@@ -100,7 +107,7 @@ impl Graph for UploadedGraph {
 
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
         let (bundle, place) = (tile.0 / self.cut.bundle, tile.0 % self.cut.bundle);
-        Ok(self.shelf.cached(bundle, self.bundle_bytes, || self.decode(bundle))?[place as usize].clone())
+        Ok(self.shelf.cached(bundle, self.bundle_bytes, || self.decode(bundle))?.pieces[place as usize].clone())
     }
 }
 

@@ -1,13 +1,16 @@
-# K15. The marks of forgotten jobs are kept for ever
+# K15. The marks of forgotten jobs filled the room for records
 
-**How it shows.** Each forgotten job leaves a mark on every node and in etcd. The marks count against the room for records, so they cannot fill a node or etcd. But nothing gives that room back: nodes of 256 MiB refuse new jobs after about 35,000 forgotten ones, and the refusal says how many there are.
+**How it showed.** Each forgotten job left a mark of 2 KB on every node, for ever. Nodes of 256 MiB refused new jobs after about 35,000 forgotten ones, and `forget` was no way out.
 
-**The cause.** Without the mark, a node that was away brings the job back. So does one that restarts and finds the job in a segment which was never rewritten. Either looks like an etcd that has gone backwards, and halts the cluster.
+**The cause.** A mark was a whole ledger, with an entry in every table that lists jobs. Without it, a node that was away, or an old disk, brings the job back, and a late repeat of its submission starts it again.
 
-**Why it is open.** Marks can be dropped if etcd counts how often that has been done, and each job carries the count at its submission. A job from before the last drop that etcd lacks has then been forgotten. But its key can be used again, so the count must also decide between an old mark and a new job of the same name, in every mirror and in a recovery. A mistake there deletes a confirmed job, which is worse than this refusal. It needs the simulator to drop marks first, and has not been tried.
+**The fix.** Once 32 marks are loose, the leader packs their ids into a *page* of up to 1,536 (`job::marks`). A page is itself the mark of a job that never was. So it is committed, mirrored, checked against an old etcd and merged in a recovery by the code that does so for any mark.
+The leader deletes the loose marks only when etcd has the page, and a node only when its disk has. Whoever gets a page forgets every job that it names. Nothing is approximate, and nothing expires.
 
-**Is it worse than what it replaced?** No. 0.2 kept the same marks, uncounted. They do take what is counted: from 4,000 to 8,000 of them, a leader grew by 2.0 KB each.
-So nodes of 256 MiB would have passed their `--memory` at about 100,000, again after every restart. The refusal comes at a third of that, leaves every result within reach, and ends with more `--memory`.
-But marks have no owner, so one user who submits and forgets without end can bring it about for all, on such nodes within minutes.
+**What is left, and why.** A forgotten job still counts for 25 bytes of memory and 10 of etcd, an eightieth of what it did. By that count nodes of 256 MiB have room for about three million, and large ones for over twenty million, which is sixty years of a thousand jobs a day.
+No fixed amount can do. A key is the user's own text, and must never start a second job. So the cluster must tell every key that was used from every other, and that takes some bits for each.
+Dropping old marks would let a key start a second job, and a filter of a fixed size would in the end refuse every new key.
 
-**The test.** `test_budget.py::test_jobs_that_are_forgotten_give_all_their_room_back`, which is expected to fail.
+**The tests.** `test_budget.py::test_jobs_that_are_forgotten_give_all_their_room_back`. In the simulator, `staged/marks.rs` brings an old disk, a recovery, a latecomer and an old etcd to a page, and every seed packs its marks.
+
+**The cost.** A job's fate has a new field, on the wire and on disk. Every 32nd `forget` writes up to 15 KB more. A submission looks its key up in each page.

@@ -13,4 +13,4 @@ A dry run admits `mosaic:200000x200000` on 28 nodes of 2400 MiB.
 
 **The cost.** On nodes of 256 MiB one user can keep about 4,400 tiny jobs, or 14 with descriptions of 1 MB. On any cluster all records together have 256 MiB of etcd.
 
-**Not covered.** etcd keeps its last several thousand log entries in memory, so a stream of large jobs that are forgotten at once still grows etcd's own process for a while. A quota that is lowered below what etcd already holds has to be raised again.
+**Not covered.** etcd's own log has [a limit of its own](K18-etcds-own-log.md). A quota that is lowered below what etcd already holds has to be raised again.

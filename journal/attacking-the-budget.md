@@ -12,7 +12,7 @@ Somebody who did not write the fixes of K1, K2, K8 to K10, K12, A16, R17 to R19,
 **What broke.**
 
 - [K16 and K17](K16-K17-two-limits-as-promised.md): two promised limits had been widened. Both are restored.
-- [K18](K18-etcds-own-log.md) and [K19](K19-a-node-too-small-for-the-records.md) are open. So is [K15](K15-marks-of-forgotten-jobs.md), which is less bad than what it replaced.
+- [K18](K18-etcds-own-log.md) and [K19](K19-a-node-too-small-for-the-records.md) were found, and [K15](K15-marks-of-forgotten-jobs.md) was known. All three have been fixed since.
 - With etcd's quota lowered below what it holds, there is no leader, and `forget` gets 503 with "database space exceeded". The quota has to be raised again.
 
 **Not tried.** A graph's piece that decodes to many times its size, and 10,000 ended jobs at once.

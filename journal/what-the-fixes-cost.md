@@ -48,6 +48,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
 - Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).
   For the worst data, a graph of 100,000 regions [reserves 884 MiB in place of 332](M3-forgotten-messages.md). One process [needs about 55 MiB](K12-what-one-process-needs.md).
+- A node that is [too small for the records](K19-a-node-too-small-for-the-records.md) ends. On small nodes, a stream of large descriptions [waits for etcd's log](K18-etcds-own-log.md). After a restart, [unfinished uploads count against every user](K22-a-second-share-of-uploads.md) for up to an hour.
 - A detached job [replaces only a file that the cluster published for the same user](S15-any-job-replaced-any-file.md), unless it is an operator's. It [loses its output](F26-a-detached-job-and-a-later-command.md) to any command that writes there after its submission.
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).

@@ -9,6 +9,7 @@ import socket
 import subprocess
 import threading
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -149,6 +150,62 @@ def test_a_cluster_that_is_full_of_descriptions_keeps_to_its_memory_and_has_a_wa
     limit.check()
 
 
+def outlives_everything(cluster, fill_up):
+    """`fill_up` gives the jobs with which it has filled the cluster, and a test of whether it takes another of their kind."""
+    operator = cluster.token()
+    first = submit(cluster, operator, {"key": "first", "model": "mosaic:64x64"})
+    assert within(60, lambda: state(cluster, first) == "done")
+    labels = cluster.fetch(first)
+    taken, takes_more = fill_up()
+    assert taken
+
+    cluster.kill(leader := cluster.leader())
+    assert np.array_equal(cluster.fetch(first), labels)
+    cluster.start(leader)
+    cluster.kill(*cluster.pids)
+    cluster.start(*cluster.pids)
+    assert {job["job"] for job in json.loads(answer(cluster, operator, "GET", "jobs")[1])} > set(taken)
+    assert np.array_equal(cluster.fetch(first), labels)
+    for job in taken:
+        assert answer(cluster, operator, "POST", f"jobs/{job}/cancel")[0] == 200
+        assert answer(cluster, operator, "DELETE", f"jobs/{job}")[0] in (200, 404)
+    assert within(60, takes_more)
+    assert small_job_ends(cluster, operator, 60)
+
+
+def test_a_cluster_whose_etcd_is_full_has_a_way_out(start, tmp_path):
+    cluster = start(3, "--etcd-program", etcd_with_quota(tmp_path, 24 * MIB))
+    tokens = [add(cluster, name) for name in ("ada", "bob", "cyd")]
+    model = wordy_pixel(cluster, tokens[0], 950_000)
+
+    def fill_up():
+        outcomes = [fill(cluster, token, model, 10) for token in tokens]
+        assert "all jobs need" in outcomes[-1][1] and "in etcd" in outcomes[-1][1]
+        return [job for taken, _ in outcomes for job in taken], lambda: fill(cluster, tokens[-1], model, 1)[0]
+
+    outlives_everything(cluster, fill_up)
+
+
+def test_a_cluster_whose_room_for_uploads_is_full_has_a_way_out(start):
+    """Uploads are kept for an hour in any case, so the job that is taken afterwards is one whose input is there already."""
+    cluster = start(3, "--disk", "64MiB")
+    tokens = [add(cluster, name) for name in ("ada", "bob")]
+
+    def fill_up():
+        taken = []
+        for token in tokens:
+            while True:
+                scores = np.frombuffer(os.urandom(2 * 32 * 32 * 250), np.int16) // 64
+                status, text = answer(cluster, token, "POST", "blobs", scores.tobytes() + bytes(4 * (2 * 32 * 32 + 64)))
+                if status == REFUSED:
+                    break
+                model = uploaded_grid("noise", [json.loads(text)], 32, 250)
+                taken += fill(cluster, token, model, 1)[0]
+        return taken, lambda: fill(cluster, tokens[-1], model, 1)[0]
+
+    outlives_everything(cluster, fill_up)
+
+
 def test_jobs_that_are_forgotten_give_all_their_room_back(start):
     """K15. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes."""
     cluster = start(1, "--memory", "128MiB")
@@ -180,19 +237,47 @@ def test_large_jobs_that_are_forgotten_at_once_leave_nothing_in_etcds_memory(sta
     assert memory_of(etcd, "RssAnon") - before < 48 * MIB
 
 
-@pytest.mark.known_bug("K19")
-def test_a_node_that_is_too_small_for_the_records_keeps_to_its_memory(start):
-    """K19. It comes back with less memory than the records were admitted for."""
-    cluster = start(1, "--memory", "4GiB", "--disk", "4GiB")
+def restart_with_memory(cluster, name, memory):
+    """Starts a node of `unequal` again, with another --memory, and gives its process."""
+    cluster.commands[name] = [f"--memory={memory}" if str(word).startswith("--memory=") else word for word in cluster.commands[name]]
+    cluster.start(name)
+    return cluster.children[-1]
+
+
+@pytest.mark.parametrize("nodes, is_wiped", [(1, False), (3, True)], ids=["its own disk", "from the leader"])
+def test_a_node_that_is_too_small_for_the_records_keeps_to_its_memory(folders, nodes, is_wiped):
+    """K19. It comes back with less memory than the records were admitted for. It says so, and nothing is lost."""
+    cluster, name = unequal(folders, *[dict(memory="4GiB", disk="4GiB", replicas=nodes)] * nodes), f"n{nodes}"
     taken, _ = fill(cluster, cluster.token(), wordy_pixel(cluster, cluster.token(), 950_000), 100)
     assert len(taken) == 100
-    plan = json.loads((cluster.folder / "cluster.json").read_text())
-    plan["settings"]["memory"] = 128 * MIB
-    (cluster.folder / "cluster.json").write_text(json.dumps(plan))
-    cluster.kill("n1")
-    cluster.start("n1")
-    answer(cluster, cluster.token(), "GET", "jobs")
-    assert memory_of(cluster.pids["n1"], "VmHWM") <= 128 * MIB
+    assert within(60, lambda: sum(file.stat().st_size for file in cluster.disk(name).glob("files/*.log")) > 100 * 950_000)
+    cluster.kill(name)
+    if is_wiped:
+        shutil.rmtree(cluster.disk(name) / "files")
+    small, peak = restart_with_memory(cluster, name, "128MiB"), 0
+    deadline = time.monotonic() + 60
+    while small.poll() is None and time.monotonic() < deadline and peak <= 128 * MIB:
+        peak = max(peak, memory_of(small.pid, "VmHWM"))
+        time.sleep(0.002)
+    assert peak <= 128 * MIB
+    assert small.returncode == 3 and cluster.count_in_logs("of this node's memory, and") == 1
+    restart_with_memory(cluster, name, "4GiB")
+    assert {job["job"] for job in json.loads(answer(cluster, cluster.token(), "GET", "jobs")[1])} == set(taken)
+
+
+def test_a_node_that_can_only_just_hold_the_records_stops_no_job(folders):
+    """K19. The records take more than the half of its memory for which they would have been admitted."""
+    cluster = unequal(folders, *[dict(memory="4GiB", disk="4GiB")] * 3)
+    taken, _ = fill(cluster, cluster.token(), wordy_pixel(cluster, cluster.token(), 950_000), 36)
+    assert len(taken) == 36
+    cluster.kill("n3")
+    restart_with_memory(cluster, "n3", "256MiB")
+    is_small = lambda node: node["up"] and node["memory_bytes"] < 256 * MIB
+    rig.until(lambda: any(map(is_small, json.loads(answer(cluster, cluster.token(), "GET", "nodes")[1]))), "the small node to join")
+    with MemoryLimit(types.SimpleNamespace(pids={"n3": cluster.pids["n3"]}), 256 * MIB) as limit:
+        assert answer(cluster, cluster.token(), "POST", "estimate", {"key": "counts the records", "model": "mosaic:64x64"})[0] == 200
+        assert small_job_ends(cluster, cluster.token(), 60)
+    limit.check()
 
 
 def test_jobs_are_refused_before_they_fill_a_small_etcd(start, tmp_path):
@@ -252,7 +337,7 @@ def described_mosaic(cluster, token, folder):
 
 
 def counted(text):
-    """A string as postcard writes it."""
+    """A string, or a list of values of one byte, as postcard writes it."""
     length, head = len(text), b""
     while length > 127:
         head, length = head + bytes([length & 127 | 128]), length >> 7
@@ -289,6 +374,39 @@ def test_an_upload_that_names_one_blob_many_times_fills_no_node(start, claimed_e
         _, text = ask(cluster.addresses()[0], user, "POST", "check", {"key": "k", "model": model}, seconds=60)
     limit.check()
     assert b"is larger than" in text
+
+
+def test_a_piece_of_a_graph_that_decodes_to_many_times_its_size_fills_no_node(start):
+    """K20. Its header admits to 8 MB. It holds 16 million empty tables of one byte each, which take 24 when decoded."""
+    cluster = start(1, "--memory", "256MiB")
+    user = add(cluster, "ordinary")
+    figures = "own ghosts labels regions links link_labels cut_links cut_link_labels cut_rows entries table_max magnitude"
+    header = dict(variables=1, labels_max=2, tiles=1, fraction_bits=0, has_counts=False, variable_features=0, region_features=0)
+    largest = dict.fromkeys(figures.split(), 2) | {"entries": 1_000_000}
+    about = {"name": "x", "form": {"graph": header | {"largest": largest}}, "fraction_bits": None}
+    one_piece_of_tile_0_without_variables_scores_or_regions = bytes([1, 0, 0, 0, 0, 0])
+    bundle = one_piece_of_tile_0_without_variables_scores_or_regions + counted(bytes(16_000_000)) + bytes(4)
+    blobs = [put_blob(cluster, user, bundle[at : at + 8 * MIB]) for at in (0, 8 * MIB)]
+    model = {"about": about, "cut": {"graph": {"seams": [[]], "bundle": 1}}, "pieces": [blobs]}
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        _, text = ask(cluster.addresses()[0], user, "POST", "jobs", {"key": "k", "model": model}, seconds=60)
+    limit.check()
+    assert b"a piece of x is larger than" in text
+
+
+def test_a_description_that_names_millions_of_inputs_fills_no_node(start, tmp_path):
+    """K21. The names are compressed to a few hundred bytes, and are compared with that of the output."""
+    (tmp_path / "out").mkdir()
+    cluster = start(1, "--memory", "128MiB", "--allow-write", tmp_path / "out")
+    user = add(cluster, "ordinary")
+    model = wordy_pixel(cluster, user, 1)
+    names = b"s3://b/a\0" * 1_000_000
+    model["about"]["inputs"] = {"names": [], "packed": [base64.b64encode(zstandard.compress(names)).decode()] * 5}
+    request = {"key": "k", "model": model, "output": {"path": f"{tmp_path}/out/a.npy"}}
+    with MemoryLimit(cluster, 128 * MIB) as limit:
+        status, text = ask(cluster.addresses()[0], user, "POST", "check", request, seconds=60)
+    limit.check()
+    assert status == 200, text
 
 
 def test_uploaded_jobs_that_were_admitted_keep_to_the_memory_together(start, tmp_path):
@@ -371,6 +489,22 @@ def test_one_users_uploads_leave_room_for_anothers(start, tmp_path):
     hog = add(cluster, "hog")
     for size in (4 * MIB, MIB // 4, MIB // 64, MIB // 1024):
         assert any(answer(cluster, hog, "POST", "blobs", os.urandom(size))[0] == REFUSED for _ in range(100))
+    jobs.write_mosaic(tmp_path / "model", 16, 16, seed=1)
+    jobs.succeed("label", tmp_path / "model", "-o", tmp_path / "labels.npy", "--cluster", cluster.folder)
+
+
+def test_a_restart_gives_a_user_no_second_share_of_the_room_for_uploads(start, tmp_path):
+    """K22. The nodes no longer know whose the first uploads are."""
+    cluster = start(3, "--disk", "100MiB")
+    hog, taken = add(cluster, "hog"), 0
+    for has_restarted in False, True:
+        if has_restarted:
+            cluster.kill(*cluster.pids)
+            cluster.start(*cluster.pids)
+        for size in (4 * MIB, MIB // 4, MIB // 64, MIB // 1024):
+            while answer(cluster, hog, "POST", "blobs", os.urandom(size))[0] == 200:
+                taken += size
+    assert 30 * MIB < taken < 50 * MIB, "a share is three eighths of the disk, and a sixteenth is always open"
     jobs.write_mosaic(tmp_path / "model", 16, 16, seed=1)
     jobs.succeed("label", tmp_path / "model", "-o", tmp_path / "labels.npy", "--cluster", cluster.folder)
 

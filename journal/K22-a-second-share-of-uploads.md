@@ -1,0 +1,13 @@
+# K22. A restart gave a user a second share of the room for uploads
+
+**How it showed.** A user filled their half of the room for uploads. After a restart of the nodes they filled the other half too, and left nothing for anybody else.
+
+**The cause.** A node knows the owner of an upload that no job names only from the request that brought it.
+
+**The fix.** Uploads without a known owner count against every user's half. The sixteenth of the disk that is always open stays so.
+
+**The test.** `test_budget.py::test_a_restart_gives_a_user_no_second_share_of_the_room_for_uploads`.
+
+**The cost.** For up to an hour after a restart, one user's unfinished upload leaves less room for another's.
+
+**Not covered.** Each restart opens that sixteenth to the first user again.

@@ -42,6 +42,7 @@ time seamline label hard --tile 32 --tolerance 0 --patience 500 --max-rounds 500
 seamline cluster down c
 time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-rounds 20 --threads 4 -o 6.json --json
 ```
+- Marginals with [large robust regions](M16-M33-exact-robust-regions.md) take up to a seventh longer on `regions:`, and far longer if the regions have high caps.
 
 ## Availability
 - **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job.
@@ -49,7 +50,8 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).
   For the worst data, a graph of 100,000 regions [reserves 884 MiB in place of 332](M3-forgotten-messages.md). One process [needs about 55 MiB](K12-what-one-process-needs.md).
 - A node that is [too small for the records](K19-a-node-too-small-for-the-records.md) ends. On small nodes, a stream of large descriptions [waits for etcd's log](K18-etcds-own-log.md). After a restart, [unfinished uploads count against every user](K22-a-second-share-of-uploads.md) for up to an hour.
-- A detached job [replaces only a file that the cluster published for the same user](S15-any-job-replaced-any-file.md), unless it is an operator's. It [loses its output](F26-a-detached-job-and-a-later-command.md) to any command that writes there after its submission.
+- A detached job [replaces only a file that the cluster published for the same user](S15-any-job-replaced-any-file.md), unless it is an operator's. It [loses its output](F26-a-detached-job-and-a-later-command.md) to any command that writes there after its submission,
+  or that [has begun a raster there](F30-a-detached-job-and-a-running-command.md), even if that command was killed. Its `.tif` in a store is [read back once](S26-a-commit-without-its-record.md).
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
 

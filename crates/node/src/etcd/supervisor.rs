@@ -224,7 +224,8 @@ impl Supervisor {
         let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
             let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
             let Supervisor { listen, address, memory_bytes, .. } = self;
-            self.program()?.spawn(&Place { listen, address, data, certificates, log, memory_bytes: *memory_bytes }, start)
+            self.program()?
+                .spawn(&Place { listen, address, data, certificates, log, memory_bytes: *memory_bytes }, start)
         });
         process.child = Some(spawned.inspect_err(|_| self.rest())?);
         process.silence = Duration::ZERO;

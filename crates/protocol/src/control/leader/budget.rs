@@ -85,7 +85,9 @@ impl Budget {
 
     fn shortage(&self, user: &str, new: Footprint, room_for_all: Footprint, room_for_one: Footprint) -> Option<String> {
         let own = self.by_user.get(user).copied().unwrap_or_default();
-        excess(own + new, room_for_one).map(|excess| format!("the jobs of {user} need {excess} to one user")).or_else(|| excess(self.all + new, room_for_all).map(|excess| format!("all jobs need {excess}")))
+        excess(own + new, room_for_one)
+            .map(|excess| format!("the jobs of {user} need {excess} to one user"))
+            .or_else(|| excess(self.all + new, room_for_all).map(|excess| format!("all jobs need {excess}")))
     }
 
     /// A node as a job that is placed finds it: without the memory that the records take.

@@ -30,7 +30,8 @@ impl Jobs {
         }
         let smallest = pages.into_iter().min_by_key(|page| page.fate.marks.len());
         loose.extend(smallest.filter(|page| page.fate.marks.len() + loose.len() < PAGE_MARKS_MAX));
-        let new_pages: Vec<Ledger> = loose.chunks(PAGE_MARKS_MAX).map(|it| Ledger::page_of(it.iter().copied())).collect();
+        let new_pages: Vec<Ledger> =
+            loose.chunks(PAGE_MARKS_MAX).map(|it| Ledger::page_of(it.iter().copied())).collect();
         for page in new_pages {
             if self.get(page.job).is_none() {
                 let job = self.add(cx, page.job, page.nonce);

@@ -228,10 +228,12 @@ These pages cover many bugs at once:
 - [K12. One process went past the least `--memory` that it admitted](K12-what-one-process-needs.md)
 - [K13. A node's children were not counted in its memory](K13-children-and-memory.md)
 - [K14. `--state` emptied a file named `lock`, and `cluster down` stopped nothing in a moved folder](K14-a-lock-and-a-moved-folder.md)
-- [K15. The marks of forgotten jobs are kept for ever](K15-marks-of-forgotten-jobs.md)
+- [K15. The marks of forgotten jobs filled the room for records](K15-marks-of-forgotten-jobs.md)
 - [K16, K17. Two fixes went past limits that were promised](K16-K17-two-limits-as-promised.md)
-- [K18. etcd's own log is outside the budget](K18-etcds-own-log.md)
-- [K19. A node that is too small for the records that are there already](K19-a-node-too-small-for-the-records.md)
+- [K18. etcd's own log was outside the budget](K18-etcds-own-log.md)
+- [K19. A node that was too small for the records went past its memory](K19-a-node-too-small-for-the-records.md)
+- [K20, K21. Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md)
+- [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
 
 ### Access
 

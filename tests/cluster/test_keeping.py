@@ -210,6 +210,26 @@ def test_a_node_that_has_handed_nothing_over_keeps_its_disk(up, model):
     assert cluster.fetch(job).tobytes() == labels.tobytes()
 
 
+@pytest.mark.parametrize("files", ["*.log", "blob-*"])
+def test_a_node_whose_last_copies_are_away_keeps_its_disk(up, model, tmp_path, files):
+    """R33. With one replica, the node's files vanish as on a volume that is unmounted, and come back later."""
+    cluster = up(4, "--replicas", 1)
+    job, labels = archived(cluster, *model, "--upload")
+    name = max(cluster.pids, key=copies(cluster).get if files == "*.log" else lambda name: len(blobs_of(cluster, name)))
+    blobs = set().union(*(blobs_of(cluster, name) for name in cluster.pids))
+    cluster.freeze(name)
+    away = {path: shutil.move(path, tmp_path / path.name) for path in list((cluster.disk(name) / "files").glob(files))}
+    cluster.thaw(name)
+    refused = jobs.run("cluster", "leave", cluster.folder, name, timeout=rig.HANG_SECONDS)
+    assert away and refused.returncode == 1 and "its disk is kept" in refused.stderr
+    for path, moved in away.items():
+        shutil.move(moved, path)
+    cluster.start(name)
+    cluster.leave(name)
+    assert set().union(*(blobs_of(cluster, name) for name in cluster.pids)) == blobs
+    assert cluster.fetch(job).tobytes() == labels.tobytes()
+
+
 def test_a_stopped_node_whose_disk_is_gone_can_be_removed(up):
     """K3."""
     cluster = up(4)
@@ -234,7 +254,7 @@ def forged_frame(salt):
     """Text that is also a whole frame of a node's log, if that has this salt. It holds version 100 of the users."""
     for number in range(1000):
         value = f"{number:04}".encode()
-        rest = struct.pack("<II", 2, len(value)) + salt + bytes([2, 100]) + value
+        rest = struct.pack("<II", 3, len(value)) + salt + bytes([2, 100, 0]) + value
         frame = b"sEaM" + struct.pack("<I", zlib.crc32(rest)) + rest
         if frame.isascii():
             return frame.decode()
@@ -338,7 +358,6 @@ def test_a_folder_of_the_last_release_is_refused_and_left_untouched(up):
     assert listing() == before
 
 
-@pytest.mark.known_bug("R28")
 def test_a_node_starts_though_the_size_of_one_file_cannot_be_read(faults, up, model):
     """R28. A rule for the bare name also strikes when the folder is listed."""
     cluster = up(1)
@@ -347,3 +366,33 @@ def test_a_node_starts_though_the_size_of_one_file_cannot_be_read(faults, up, mo
     faults.add("fail", min((cluster.disk("n1") / "files").glob("*.log")).name)
     cluster.start("n1")
     assert within(SET_ASIDE_WITHIN_SECONDS, lambda: cluster.count_in_logs("until it can be read"))
+
+
+def test_files_whose_sizes_could_not_be_read_are_whole_once_the_error_passes(faults, up, model):
+    """R28."""
+    cluster = up(1)
+    job, labels = archived(cluster, *model, "--upload")
+    cluster.kill("n1")
+    blobs = blobs_of(cluster, "n1")
+    for path in (cluster.disk("n1") / "files").iterdir():
+        faults.add("fail", path.name)
+    cluster.start("n1")
+    rig.until(lambda: cluster.count_in_logs("the leader is") > 1, "the node to take part")
+    faults.mend()
+    assert cluster.fetch(job).tobytes() == labels.tobytes()
+    assert cluster.count_in_logs("can be read again") and not cluster.count_in_logs("is damaged")
+    assert blobs_of(cluster, "n1") == blobs
+
+
+def test_files_that_were_moved_and_linked_are_still_read(up, model, tmp_path):
+    """R36. A listing gives the length of the link."""
+    cluster = up(1)
+    job, labels = archived(cluster, *model, "--upload")
+    cluster.kill("n1")
+    blobs = blobs_of(cluster, "n1")
+    for path in list((cluster.disk("n1") / "files").iterdir()):
+        path.symlink_to(shutil.move(path, tmp_path / path.name))
+    cluster.start("n1")
+    assert cluster.fetch(job).tobytes() == labels.tobytes()
+    assert blobs_of(cluster, "n1") == blobs and not cluster.count_in_logs("is damaged")
+    assert not cluster.count_in_logs("recomputed")

@@ -78,6 +78,16 @@ def test_a_second_opinion_does_not_excuse_a_node_that_gives_no_reason():
     assert list(strict.no_job_stands_still_in_silence(record, None))
 
 
+@pytest.mark.parametrize(("last_round", "is_breach"), [(1, True), (9, False)])
+def test_a_second_opinion_owes_a_reason_too_if_no_node_shows_progress(last_round, is_breach):
+    """H22. The follower's own node gives its reason."""
+    record = record_of_a_follower_that_sees_no_progress("no leader", [(10, 1, "running"), (20, last_round, "running"), (35, last_round, "running")])
+    for sight in record.sights:
+        if sight.entry.get("is_second_opinion"):
+            sight.status["reason"] = None
+    assert bool(list(strict.no_job_stands_still_in_silence(record, None))) == is_breach
+
+
 def record_of(*entries):
     start = {"op": "start", "nodes": ["first", "second"], "unix_time": 1000}
     return Record([{"began": 0, "ended": 0} | entry for entry in (start, *entries, {"op": "end", "ended": 100})])

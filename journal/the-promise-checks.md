@@ -25,6 +25,32 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 258e3d7 | 694614 | 5 | The three kinds of power cut | 710 | 54 | 1,545 | 33,694 | Two silent streams |
 | 258e3d7 | 977117 | 5 | `half_frozen`, `packet_loss`, `thin_link` | 299 | 8 | 1,089 | 21,246 | None |
 | 258e3d7 | 636656 | 7 | `quorum_gone_for_good`, `needless_recovery`, `poison`, `hung_output`, `clock_jump` | 345 | 8 | 1,053 | 27,127 | H23: one job |
+| 726e734 | 84497 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 815 | 28 | 1,919 | 58,513 | H35: three streams |
+| 726e734 | 112395 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 802 | 21 | 2,433 | 61,042 | H36: two pauses. H35: seven streams |
+| 726e734 | 443713 | 7 | Six kinds out of `storage` and `authority` | 419 | 6 | 1,381 | 38,773 | H37: one job, 128 exits. H38: eight submissions. H13: five jobs. H35: three streams. Five jobs that the recorder left, see below |
+| 726e734 | 768247 | 5 | 15 kinds out of `minority`, `slow`, `outages`, `hung_disk_and_power_cut` and `store_out_of_reach` | 797 | 15 | 1,737 | 52,953 | H39: four jobs. H13: one job. H35: 21 streams |
+| 726e734 | 206271 | 7 | `authority`, `power_cut_with_the_outputs`, `troubled_store`, `kill`, `partition` | 809 | 18 | 1,967 | 67,427 | H37: 101 sights of jobs that had failed, 37 exits. H35: 17 streams. One `full_etcd` of two did not fill it in time |
+| 726e734 | 644550 | 5 | `greed` | 245 | 3 | 671 | 16,964 | None |
+
+## The breaches at 726e734
+
+These are 65 minutes of record with 91 faults, at a load of 100 to 230 on 32 cores. The first two runs had the check as it was, and the others have [what is new in it](#what-changed-in-the-check). No data was lost, no answer or map was wrong, and no round went back.
+
+- **[H35](H35-two-looks-at-one-token.md):** a stream's first line took up to 1.6 s.
+- **[H36](H36-a-pause-with-every-machine-back.md):** the pause until `cluster recover`, which earlier runs counted as the cost of A3 and A4. It breaks promises 10 and 50, so it now has an ID and a test.
+- **[H37](H37-a-map-published-by-both-sides.md):** after a recovery beside a quorum, both sides published one job. Jobs of the quorum's failed for that, and one of them was `done` after the merge.
+- **[H38](H38-an-error-taken-for-a-file.md):** a node whose input gave errors called right submissions invalid.
+- **[H39](H39-a-slow-way-out-of-a-hung-input.md)** and **H13:** jobs stood still for over 30 s, with a reason, while an input or an output hung for the leader alone.
+- **In the check itself,** a client sent one submission to two nodes, took one's 422 for the answer, and never followed the job that the other had made. It now asks again. And etcd is now filled through all its voters at once.
+
+### The silent streams
+
+At 258e3d7 seven streams were silent for 1.5 to 2 s, and nobody could say whose delay that was. The recorder is one Python process with a hundred threads, and times a line when it gets round to reading it.
+So `tap.py` now takes the kernel's stamp of each packet between a client and a node, and counts only the time in which the client was waiting for the node. A canary, which only sleeps, notes when the machine stalls.
+This is stricter than before: the limit is 1.0 s and not 1.5 s, and neither a pause of the recorder nor a pending cancel excuses anything.
+
+The tap timed 21,195 streams at 726e734. **None was silent for a second between two lines,** and the canary overslept once. So the load does not silence a node. 41 streams waited 1.0 to 1.61 s for their first line, which is H35: its two waits make 1.6 s.
+The old seven cannot be timed again. Those whose first line was late may have been H35, and the rest were most likely the recorder's.
 
 ## The breaches at 258e3d7
 
@@ -72,18 +98,31 @@ The first three rows of the table are from before the check joined the project. 
 - `fetch` must give up within 63.5 s, and not 75 s. That is the promised minute, the 3 s of a last try, and the recorder's half second.
 - The usual runs now draw from every kind. They had lacked `quorum_gone_for_good` and `hung_disk_and_power_cut`.
 - Since e40afa5, [each user has an OUT of their own](H21-one-out-for-several-users.md), and [every node is asked about slow jobs](H22-the-word-of-a-cut-off-node.md). `quorum_gone_for_good` takes three voters, whoever leads, and a node's memory includes its children's.
+- Since 726e734, nine kinds of fault are new. `failing_input`, `hung_output_of_one` and `store_out_of_reach` harm one or two machines only. The others are `troubled_store`, `power_cut_with_the_outputs`, `full_etcd`, `recovery_beside_a_quorum`, `flood` and `full_room`.
+- Every run now has an S3 server, from which jobs read and to which they publish, and the clients of `errands.py`. `tests/cluster/test_promise_check.py` shows with forged records that each new check can fail.
+
+| Promises that had no check, or only a part | What checks them now |
+|---|---|
+| 4 and 61, beside a living quorum | All of A under `recovery_beside_a_quorum`. The hidden side adds a user, revokes one and takes a job, and all three are owed after the merge |
+| 37 | `a_changed_input_stops_its_job` |
+| 40, 77 to 79, 82 and 83 | `wrong_requests_get_their_error`: malformed requests, paths outside the roots, URLs with secrets, plain HTTP, etcd's and the peers' doors, a browser's session, and metrics |
+| 41 and 80 | `a_hoarder_is_refused_and_loses_nothing`, and all of A under `flood`, `full_room` and `full_etcd` |
+| 42 | `one_key_is_one_job` would find a job that an estimate had started, and `an_end_is_final` one that Ctrl-C had cancelled |
+| 43 to 45, 101 and 102 | `the_later_job_keeps_its_out`. `a_map_is_whole_and_the_latest` now also reads from the store, and after a power cut of the outputs' disk |
 
 ## What the check lacks
 
-| Not in a record | Promises | What it would need |
-|---|---|---|
-| `cluster recover` while a living quorum is only cut off | 4, 61 | A way to keep the operator from one side of a cut. Clients reach every side |
-| A full etcd, floods of requests, and the limits on jobs | 41, 80 | Runs of their own, since a flood rightly gets the other clients refused |
-| Two jobs that publish to one OUT at once | 43 to 45 | A client that overlaps them. Each of today's waits for its last job |
-| An object store, and a power cut of the outputs' disk | 43 to 45, 101, 102 | A store inside the sandbox |
-| An input that changes or gives errors, and malformed requests | 37, 38, 40 | Checks that let some jobs rightly fail. Only poisoned jobs may today |
-| Large jobs, a queue, and shares | 39, 62, 63, 81 | Jobs near a node's memory and disk. Those here are small, so that thousands meet a fault |
-| New machines, an etcd of one's own, upgrades, and Ray | 57, 66, 67, 69 | Other clusters than the sandbox makes |
-| The program's 3 s and 10 s, and a voter's 3 s | 29, 48 | A sight of what the program and the voters do, which no client has |
+Only tests check these.
 
-Promises 42, 58, 64, 65, 77 to 79, 82 and 83 concern single commands, or what no client sees. Promises 84 to 109 hold in one process. Only tests check those.
+| Not in a record | Promises | Why |
+|---|---|---|
+| Clients on both sides of a recovery | 4, 21 | That is A19, which cannot be fixed. It would break most checks in every run, and hide whatever else did |
+| Outputs that are lost for good | 38 | It takes the loss of every copy together with a changed input. The faults here leave time for repair, so that any loss is a breach |
+| Large jobs, a queue, shares, and the limits of a disk | 39, 62, 63, 81 | They need jobs near a node's memory and disk. Those here are small, so that thousands meet a fault |
+| The limits of 1,000 and 10,000 jobs, and on uploads | 41, 80 | At those limits the other clients are rightly refused too |
+| Times of an hour or a day, and what is deleted | 64, 78 | A run is shorter than that, and uploads may stay for an hour |
+| Where copies lie | 58 | No client sees it, and each node here is a machine of its own |
+| `cluster up`, new machines, an etcd of one's own, upgrades, and Ray | 57, 65 to 67, 69 | They need other clusters than the sandbox makes |
+| The program's 3 s and 10 s, and a voter's 3 s | 29, 48 | They need a sight of what the program and the voters do, which no client has |
+| What the page shows | 82 | It needs a browser |
+| The mathematics and the files | 84 to 109 | They hold in one process, to whose answers `same_bits` holds the cluster |

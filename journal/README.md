@@ -223,6 +223,7 @@ These pages cover many bugs at once:
 - [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
 - [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)
 - [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)
+- [H39. When the leader's input hangs, new jobs wait for over 30 s (open)](H39-a-slow-way-out-of-a-hung-input.md)
 
 ### What earlier pages had admitted
 

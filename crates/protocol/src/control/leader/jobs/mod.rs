@@ -7,6 +7,7 @@ mod copies;
 mod deciding;
 mod job;
 mod loss;
+mod pages;
 mod standstill;
 mod sums;
 
@@ -35,6 +36,9 @@ pub struct Jobs {
     copies: BTreeMap<RunId, Copies>,
     to_advance: BTreeSet<JobId>,
     to_commit: BTreeSet<JobId>,
+    /// The committed [pages of marks](crate::job::marks), and the jobs that they name and that are still listed too.
+    pages: BTreeSet<JobId>,
+    packed: BTreeSet<JobId>,
     /// The users as they are committed, and as they are to be.
     pub users: Users,
     pub drafted_users: Users,
@@ -50,13 +54,14 @@ impl Index<JobId> for Jobs {
     type Output = Job;
 
     fn index(&self, id: JobId) -> &Job {
-        &self.jobs[&id]
+        self.get(id).expect("a job leaves only for a page of marks")
     }
 }
 
 impl Jobs {
+    /// A job, or the page of marks that stands in for it. That cannot be edited.
     pub fn get(&self, id: JobId) -> Option<&Job> {
-        self.jobs.get(&id)
+        self.jobs.get(&id).or_else(|| self.page_with(id))
     }
 
     /// That of a job's draft.
@@ -115,21 +120,35 @@ impl Jobs {
         self.users = users;
         // Etcd keeps a rival that has lost. One that was displaced must not win now, whoever else has come since.
         let ids: BTreeSet<JobId> = ledgers.iter().map(|ledger| ledger.job).collect();
-        let is_displaced = |ledger: &Ledger| ids.contains(&JobId::of(&displaced_key(ledger.job, ledger.nonce)));
+        let pages: Vec<_> = ledgers.iter().filter(|it| it.is_page()).map(|page| page.fate.marks.clone()).collect();
+        let exists = |id: JobId| ids.contains(&id) || pages.iter().any(|marks| marks.binary_search(&id).is_ok());
+        let is_displaced = |ledger: &Ledger| exists(JobId::of(&displaced_key(ledger.job, ledger.nonce)));
         let (displaced, others): (Vec<Ledger>, Vec<Ledger>) = ledgers.into_iter().partition(is_displaced);
-        for ledger in others.into_iter().chain(displaced) {
-            if self.get(ledger.job).is_none() {
-                self.add(cx, ledger.job, ledger.nonce);
+        for ledger in others {
+            self.load_ledger(cx, ledger);
+        }
+        for page in self.ids(|job| job.committed.is_page()) {
+            self.note_page(page);
+        }
+        for ledger in displaced {
+            self.load_ledger(cx, ledger);
+        }
+    }
+
+    fn load_ledger(&mut self, cx: &Context, ledger: Ledger) {
+        let (id, all) = (ledger.job, ledger.since(&Version::default()));
+        if self.get(id).is_none() {
+            self.add(cx, id, ledger.nonce);
+        }
+        if ledger.version().is_rival_of(&self.version(id)) {
+            if self.settle_rivalry(cx, ledger) {
+                self.apply_commit(&all);
             }
-            let (id, all) = (ledger.job, ledger.since(&Version::default()));
-            if ledger.version().is_rival_of(&self.version(id)) {
-                if self.settle_rivalry(cx, ledger) {
-                    self.note_commit(&all);
-                }
-            } else if ledger.version().adds_to(&self.version(id)) {
-                self.edit(id).expect("it has been added").draft = ledger;
-                self.note_commit(&all);
-            }
+        } else if ledger.version().adds_to(&self.version(id))
+            && let Some(job) = self.edit(id)
+        {
+            job.draft = ledger;
+            self.apply_commit(&all);
         }
     }
 
@@ -196,6 +215,13 @@ impl Jobs {
 
     /// Etcd has committed some parts of a ledger.
     pub fn note_commit(&mut self, delta: &Delta) {
+        self.apply_commit(delta);
+        if self.jobs.get(&delta.job).is_some_and(|job| job.committed.is_page()) {
+            self.note_page(delta.job);
+        }
+    }
+
+    fn apply_commit(&mut self, delta: &Delta) {
         let Some(job) = self.edit(delta.job) else { return };
         let run = job.committed.run();
         let was_over = job.is_over();
@@ -219,7 +245,7 @@ impl Jobs {
         decisions: &mut Decisions,
     ) -> Option<JobId> {
         let id = self.to_advance.pop_first()?;
-        let job = self.jobs.get_mut(&id).expect("no job is ever removed");
+        let job = self.jobs.get_mut(&id).expect("a job that is removed leaves the queues");
         let run = job.committed.run();
         let is_active = job.draft.run() == run && !nodes.view().slots(run).is_empty() && !job.draft.is_at_rest();
         if let Some(header) = job.draft.header.clone().filter(|_| is_active) {

@@ -1,6 +1,6 @@
 # A24. A merge could end a job's lifetime early
 
-**How it showed.** By reading, and then in the simulator: a job that had ended 20 s ago was 300 s old after a missing node had come back. With `--forget-after` it would have been forgotten too soon.
+**How it showed.** By reading. A job that had just ended could count as days old once a missing node had come back, and with `--forget-after` it would be forgotten too soon.
 
 **The cause.** After a recovery the cluster's clock starts from the latest end of a job that the survivors know. A merge set it forward to the other side's clock, and the jobs that had ended meanwhile aged by the difference.
 

@@ -1,6 +1,6 @@
 # A27. A map that both sides of a recovery had replaced could lose its owner
 
-**How it showed.** By reading [A20's fix](A20-merged-owners.md), and then in a unit test. Both sides publish under one name, as a nightly job does. If the side that has published fewer files publishes last, the merge keeps the other side's record. The file then has no owner, and its user's next job is refused.
+**How it showed.** By reading [A20's fix](A20-merged-owners.md). Both sides publish under one name, as a nightly job does. If the side that has published fewer files publishes last, the merge keeps the other side's record. The file then has no owner, and its user's next job is refused.
 
 **The cause.** Of two records for one name, the one with the higher serial counted, but each side counts for itself.
 

@@ -8,4 +8,4 @@
 
 **Test.** `tests/maps/test_overtaken_writers.py`. The tests' S3 server now checks the conditions of a copy, which moto ignores. `test_the_next_leader_publishes[tif-commit-*]` strikes at the request that completes the upload, which is now the last. The two tests of late writers in `test_publishing.py` and `test_late_writers.py` have gained a `.tif`.
 
-**Cost.** About fifteen more requests for a `.tif`, and the rights to list, to delete and to abort. Without conditional deletions, labels cannot replace marginals in a `.zarr`. Stores without conditional copies are still open to F10: see [F27](F27-stores-without-conditional-copies.md).
+**Cost.** About fifteen more requests for a `.tif`, and the rights to list, to delete and to abort. Without conditional deletions, labels cannot replace marginals in a `.zarr`. Stores without conditional copies were still open to F10: see [F27](F27-stores-without-conditional-copies.md).

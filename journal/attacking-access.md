@@ -12,6 +12,6 @@ Somebody who did not write the fixes for S2, S4, S7, S15 and S18 to S23 read the
 - The launcher for Slurm, with stand-ins for `srun` and `scontrol`.
 
 **What broke.** [S24](S24-a-sidecar-without-its-map.md), [S25](S25-a-name-that-is-not-utf-8.md) and [S27](S27-strangers-on-a-small-node.md) are fixed.
-[S26](S26-a-commit-without-its-record.md) is narrower but open. [S28](S28-hard-links.md) was mended later.
+[S26](S26-a-commit-without-its-record.md) was fixed later. [S28](S28-hard-links.md) was mended later.
 
 **Tests.** The fixes changed no earlier test. The new tests of owners in a store shared one bucket, which outlives a test, so the one of a dying leader failed if it ran in the same process after another. Each now has its own.

@@ -6,9 +6,9 @@ Somebody who did not write the fixes of F1 to F25 tried to break them.
 None was misread. 409 gave the map of what GDAL or xarray reads, with holes in the gaps between files. In 100 more, a VRT overrules its files' nodata or masks, and the maps differ only at those files' own holes.
 That is [intended](reading-what-gdal-reads.md), and `docs/rasters.md` now says so. 13 were refused: twelve VRTs of VRTs to which `-addalpha` has added a band, and RGBA compressed with LERC.
 
-**What broke.** [F26](F26-a-detached-job-and-a-later-command.md) is mended, but for [F30](F30-a-detached-job-and-a-running-command.md). [F28](F28-the-same-answer-let-an-older-one-back-in.md) and [F29](F29-a-fetch-onto-a-chunk.md) are new, and mended.
+**What broke.** [F26](F26-a-detached-job-and-a-later-command.md) is mended, and so is [F30](F30-a-detached-job-and-a-running-command.md). [F28](F28-the-same-answer-let-an-older-one-back-in.md) and [F29](F29-a-fetch-onto-a-chunk.md) are new, and mended.
 
-**Found by reading, and left.**
+**Found by reading,** and since mended as [F32, F33](F32-F33-F34-the-order-of-plain-files.md) and [F39](F39-a-killed-writers-index-renamed.md).
 - If the file system's clock is set back between the beginnings of two overlapping writers of a plain file, they swap their order. Without birth times, the one that publishes second fails.
 - A writer of a `.vrt` that is killed just after it has moved its index leaves its marker. If the user then renames that index, the next writer removes its pieces.
 - F28 remains if the two writers of the same bytes publish at the same moment.

@@ -24,5 +24,5 @@ So each is deleted with `If-Match` and the ETag that it was listed with, and eve
 `object_store` has no conditional deletion. We add the header after signing, which only S3 allows.
 At first we deleted all the same in other stores, and listed that as a risk. But it could lose a later map's chunks without any error. So a probe now asks the store to delete a file in a version that it does not have, and unless that is refused, the old chunks stay.
 
-**What remains** is in [the guarantees](../docs/guarantees.md#not-kept): late deletions of metadata in other stores, the last request of a `.tif` (a copy is limited to 5 GB), and an upload and its copy that are both late.
+**What remained** has since been closed: [late deletions and the last request of a `.tif`](F8-F9-F10-F11-F13-late-requests.md), and [an upload and its copy that are both late](F27-stores-without-conditional-copies.md).
 We also assume that a store's copy is atomic against a deletion of its source, and that Azure copies within an account at once. The conditional deletion was tested against moto, and not against Amazon.

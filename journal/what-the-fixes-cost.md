@@ -64,4 +64,5 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
   Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), and [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md).
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
+- In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).

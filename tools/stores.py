@@ -164,6 +164,26 @@ def azure(program, container, folder):
         yield {"AZURE_STORAGE_CONNECTION_STRING": connection}
 
 
+class Container:
+    """One of Azurite's, with as much of the interface of a bucket as a test of late requests needs."""
+
+    def __init__(self, env, name):
+        from azure.storage.blob import ContainerClient
+
+        [(self.variable, self.connection)] = env.items()
+        self.url, self.port = f"az://{name}", int(self.connection.rsplit(":", 1)[1].split("/")[0])
+        self.client = ContainerClient.from_connection_string(self.connection, name)
+
+    def env(self, port=None):
+        return {self.variable: self.connection.replace(f":{self.port}/", f":{port or self.port}/")}
+
+    def download(self, folder):
+        for key in self.client.list_blob_names():
+            Path(folder, key).parent.mkdir(parents=True, exist_ok=True)
+            Path(folder, key).write_bytes(self.client.download_blob(key).readall())
+        return Path(folder)
+
+
 def certify(folder):
     """Writes a certificate for 127.0.0.1 that vouches for itself, and its key."""
     key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string("CN=loopback")

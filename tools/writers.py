@@ -112,9 +112,10 @@ def traced(call, injection, *arguments):
     return ["strace", "-f", "-qq", "-e", f"trace={call}", "-e", f"inject={call}:{injection}", *jobs.command(*arguments)]
 
 
-def overtake(call, step, arguments, meanwhile):
+def overtake(call, step, arguments, meanwhile, only=None, codes=(0, 1)):
     """Freezes a command at a system call, does something, and lets it end. False if it made no such call."""
-    with started(traced(call, f"signal=STOP:when={step}", *arguments), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as writer:
+    tracer, *rest = traced(call, f"signal=STOP:when={step}", *arguments)
+    with started([tracer, *(("-P", only) if only else ()), *rest], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as writer:
         stops = (line for line in writer.stderr if "stopped by SIGSTOP" in line)
         if not next(stops, None):
             return False
@@ -122,7 +123,7 @@ def overtake(call, step, arguments, meanwhile):
         os.killpg(writer.pid, signal.SIGCONT)
         for _ in stops:
             os.killpg(writer.pid, signal.SIGCONT)
-        assert writer.wait() in (0, 1)
+        assert writer.wait() in codes
         return True
 
 
@@ -134,7 +135,8 @@ class Recorder(stores.Relay):
         status, headers, content = send(self.server.port, self.command, self.path, body, dict(self.headers))
         self.send_response_only(status)
         for header in headers:
-            self.send_header(*header)
+            if header[0].lower() not in ("transfer-encoding", "connection"):
+                self.send_header(*header)
         self.end_headers()
         self.wfile.write(content)
 

@@ -77,9 +77,11 @@ impl NewFile {
         python.detach(|| file.write(|mut file| file.write_all(content))).map_err(raise)
     }
 
-    fn publish(&mut self, python: Python<'_>) -> PyResult<()> {
+    /// `sidecar` is the content of its `.aux.xml`.
+    #[pyo3(signature = (sidecar = None))]
+    fn publish(&mut self, python: Python<'_>, sidecar: Option<&[u8]>) -> PyResult<()> {
         let file = self.0.take().ok_or_else(published)?;
-        python.detach(|| file.finish()?.hide()?.publish_unless_overtaken()).map_err(raise)
+        python.detach(|| file.finish()?.hide()?.publish_with_sidecar(sidecar)).map_err(raise)
     }
 }
 

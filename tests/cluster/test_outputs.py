@@ -4,6 +4,8 @@ import json
 import os
 import signal
 import subprocess
+import time
+import uuid
 
 import numpy as np
 import pytest
@@ -14,6 +16,7 @@ pytest.importorskip("xarray")
 import jobs  # noqa: E402
 import rasters  # noqa: E402
 import rig  # noqa: E402
+import stores  # noqa: E402
 from rasters import LOGITS  # noqa: E402
 from writers import BYTES, EARLIER, FIRST, LATER, SCORES, holds, legend, run, started, succeed, views  # noqa: E402
 
@@ -69,6 +72,18 @@ def test_a_fetch_never_overwrites_a_chunk_of_its_graph(up, tmp_path):
         assert "part of the model" in rasters.refusal("fetch", job, *on, "-o", victim)
     assert {path: path.read_bytes() for path in graph.iterdir()} == before
     succeed("fetch", job, *on, "-o", graph / "weights.json")
+
+
+def test_a_fetch_never_overwrites_what_a_chunk_of_its_graph_is_a_link_to(up, tmp_path):
+    """F40."""
+    succeed("export", "regions:400,seed=4,labels=6,features", "--tile", 100, "-o", graph := tmp_path / "graph")
+    (graph / "chunk-1.npz").rename(victim := tmp_path / "cached")
+    (graph / "chunk-1.npz").symlink_to(victim)
+    on, before = ("--cluster", up(1).folder), victim.read_bytes()
+    job = succeed("learn", graph, "--labels", 6, "--max-rounds", 2, "--detach", *on).strip()
+    succeed("watch", job, *on)
+    assert "part of the model" in rasters.refusal("fetch", job, *on, "-o", victim)
+    assert victim.read_bytes() == before
 
 
 def slow_command(tmp_path, *options):
@@ -189,6 +204,22 @@ def test_a_slow_job_does_not_replace_the_map_of_a_later_command(out, is_first_ma
     # A job that is submitted now is the later one.
     succeed("watch", cluster.ask("label", EARLIER, "-o", maps / out, "--detach")[0]["job"], "--cluster", cluster.folder)
     assert holds(maps / out, labels[EARLIER])
+
+
+def test_a_slow_job_does_not_replace_a_later_commands_map_that_has_the_old_bytes(labels, up, monkeypatch, tmp_path):
+    """F41. In S3 it has the old ETag too."""
+    with stores.s3(uuid.uuid4().hex) as s3:
+        for variable, value in s3.env().items():
+            monkeypatch.setenv(variable, value)
+        succeed("label", LATER, "-o", url := f"{s3.url}/map.tif")
+        cluster = up(1, f"--allow-write={s3.url}")
+        submit_again = submit_and_freeze(cluster, tmp_path, url)
+        # A store's clock has whole seconds.
+        time.sleep(1.1)
+        succeed("label", LATER, "-o", url)
+        thaw(cluster)
+        assert jobs.run("watch", submit_again(), "--cluster", cluster.folder).returncode == 1
+        assert holds(s3.download(tmp_path / "after") / "map.tif", labels[LATER])
 
 
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr", "map.npy"])

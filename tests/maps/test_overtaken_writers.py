@@ -1,8 +1,14 @@
 """Writers that are overtaken, killed or refused half way, and requests that reach a store long after they were sent."""
+import itertools
+import json
+import os
 import re
+import shutil
 import subprocess
+import threading
 import time
 import uuid
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -12,7 +18,7 @@ import jobs
 import rasters
 import stores
 from rasters import LOGITS, TRANSFORM
-from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, first_category, holds, kill_at, legend, needs_strace, overtake, run, send, succeed, traced, views, writes_of
+from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, first_category, holds, kill_at, legend, needs_strace, overtake, run, send, started, succeed, traced, views, writes_of
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -176,12 +182,147 @@ def test_the_folder_of_a_vrts_pieces_is_synced_before_the_index_names_it(tmp_pat
     assert is_published and re.search(r"syncfs|sync\(\d+<[^>]*map\.vrt\.pieces>", before)
 
 
-@pytest.mark.known_bug("F27")
-def test_two_late_requests_do_no_harm_in_a_store_without_conditions(labels, tmp_path):
+def assert_no_late_requests_harm(store, out, first, labels, tmp_path):
+    url = f"{store.url}/{out}"
+    if first:
+        succeed("label", first, "-o", url, env=store.env())
+    late = writes_of(store, "label", EARLIER, "-o", url)
+    assert holds(store.download(tmp_path / "earlier") / out, labels[EARLIER])
+    # A Zarr's chunks have their names again in the next map but one.
+    for _ in range(2):
+        succeed("label", LATER, "-o", url, env=store.env())
+    content = lambda folder: {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    published = content(store.download(tmp_path / "before"))
+    assert late and holds(tmp_path / "before" / out, labels[LATER])
+    for step, request in enumerate(late):
+        send(store.port, *request)
+        now = content(store.download(tmp_path / str(step)))
+        assert holds(tmp_path / str(step) / out, labels[LATER]), f"{request[:2]} has harmed the later map"
+        assert now.get(Path(out)) == published.get(Path(out))
+
+
+@pytest.mark.parametrize("first", [FIRST, None], ids=["over another map", "over nothing"])
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
+def test_late_requests_do_no_harm_in_a_store_without_conditions(out, first, labels, tmp_path):
+    """F27. All of a writer's requests arrive again, in their order."""
     with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
-        url = f"{s3.url}/map.vrt"
-        late = writes_of(s3, "label", EARLIER, "-o", url)
-        succeed("label", LATER, "-o", url, env=s3.env())
-        for request in (it for it in late if it[0] == "PUT" and it[1].endswith(("unfinished-index", "/map.vrt"))):
-            send(s3.port, *request)
-        assert holds(s3.download(tmp_path) / "map.vrt", labels[LATER])
+        assert_no_late_requests_harm(s3, out, first, labels, tmp_path)
+        assert not [it for it in s3.client.list_multipart_uploads(Bucket=s3.bucket).get("Uploads", []) if has_parts(s3, it)]
+
+
+def has_parts(s3, upload):
+    return s3.client.list_parts(Bucket=s3.bucket, Key=upload["Key"], UploadId=upload["UploadId"]).get("Parts")
+
+
+@pytest.mark.parametrize("out", ["map.vrt", "map.zarr"])
+def test_late_requests_do_no_harm_in_googles_store(out, labels, tmp_path):
+    """F27. Its XML API is S3's, and we send it no conditions."""
+    with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
+        s3.client.put_bucket_policy(Bucket=s3.bucket, Policy=json.dumps({"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "*"}]}))
+        s3.url, s3.env = f"gs://{s3.bucket}", lambda port=s3.port: {"STORAGE_EMULATOR_HOST": f"http://127.0.0.1:{port}"}
+        assert_no_late_requests_harm(s3, out, FIRST, labels, tmp_path)
+
+
+@pytest.mark.skipif(not shutil.which("azurite-blob"), reason="needs `npm install -g azurite` and `pip install azure-storage-blob`")
+@pytest.mark.parametrize("first", [FIRST, None], ids=["over another map", "over nothing"])
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
+def test_late_requests_do_no_harm_in_azure(out, first, labels, tmp_path):
+    """F27, F31."""
+    with stores.azure(shutil.which("azurite-blob"), "maps", tmp_path) as env:
+        assert_no_late_requests_harm(stores.Container(env, "maps"), out, first, labels, tmp_path)
+
+
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
+def test_a_marker_that_arrives_again_revives_no_writer(out, labels, s3, tmp_path):
+    """F35. The earlier writer is held when it has put its marker there and listed the others."""
+    url, markers, is_held, go_on = f"{s3.url}/{out}", [], threading.Event(), threading.Event()
+    has_listed = threading.Event()
+
+    def judge(method, path):
+        if has_listed.is_set() and not go_on.is_set():
+            is_held.set()
+            return go_on
+        if method == "PUT" and path.endswith("/unfinished"):
+            markers.append(path.removeprefix(f"/{s3.bucket}/"))
+        elif markers and "list-type" in path:
+            has_listed.set()
+
+    with stores.serving(stores.Proxy(s3.port, judge)) as port:
+        with started(jobs.command("label", EARLIER, "-o", url), env=os.environ | s3.env(port), stdout=subprocess.DEVNULL) as writer:
+            assert is_held.wait(SECONDS)
+            content = s3.client.get_object(Bucket=s3.bucket, Key=markers[0])["Body"].read()
+            succeed("label", LATER, "-o", url, env=s3.env())
+            # A store's clock has whole seconds.
+            time.sleep(1.1)
+            s3.client.put_object(Bucket=s3.bucket, Key=markers[0], Body=content)
+            go_on.set()
+            assert writer.wait() == 1
+    assert holds(s3.download(tmp_path) / out, labels[LATER])
+
+
+def test_no_mask_is_deleted_in_a_store_where_that_could_come_late(tmp_path):
+    """F36."""
+    with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
+        for out in ("map.tif", "map.vrt"):
+            succeed("label", FIRST, "-o", f"{s3.url}/{out}", env=s3.env())
+            s3.client.put_object(Bucket=s3.bucket, Key=f"{out}.msk", Body=b"painted by hand")
+            before = s3.keys()
+            assert "remove that first" in rasters.refusal("label", LATER, "-o", f"{s3.url}/{out}", env=s3.env())
+            assert s3.keys() == before
+
+
+@needs_strace
+def test_a_late_writer_of_a_plain_file_leaves_the_later_ones_sidecar_alone(tmp_path):
+    """F37. It is frozen when it has found the old sidecar, for the first time and for the last."""
+    out, sidecar = tmp_path / "map.png", tmp_path / "map.png.aux.xml"
+
+    def later():
+        succeed("label", LATER, "-o", out)
+        sidecar.write_text("<PAMDataset/>")
+
+    for step in itertools.count(1):
+        later()
+        expected = out.read_bytes()
+        if not overtake("statx", step, ("label", EARLIER, "-o", out), later, only=sidecar):
+            break
+        assert out.read_bytes() == expected and sidecar.exists()
+        assert sorted(os.listdir(tmp_path)) == [out.name, sidecar.name]
+    assert step > 1 and not sidecar.exists()
+
+
+@needs_strace
+@pytest.mark.parametrize("model", ["mosaic:9x9,seed={}", "regions:40,seed={},labels=3"])
+def test_a_late_export_leaves_the_later_model_alone(model, tmp_path):
+    """F38."""
+    content = lambda: {path.name: path.read_bytes() for path in tmp_path.iterdir() if not path.name.startswith(".")}
+    exported = {}
+
+    def later():
+        succeed("export", model.format(2), "-o", tmp_path)
+        exported.update(content())
+
+    assert overtake("fsync", 1, ("export", model.format(1), "-o", tmp_path), later, codes=(2,))
+    assert content() == exported
+
+
+@pytest.mark.parametrize("first", [FIRST, None], ids=["over another map", "over nothing"])
+@pytest.mark.parametrize("where", [pytest.param("disk", marks=needs_strace), "store"])
+def test_the_index_of_a_killed_writer_can_be_renamed(where, first, labels, s3, tmp_path):
+    """F39. The writer is killed when it has moved its index, and has not removed its marker."""
+    out = tmp_path / "map.vrt" if where == "disk" else f"{s3.url}/map.vrt"
+    if first:
+        succeed("label", first, "-o", out, env=s3.env())
+    folder = lambda name: tmp_path if where == "disk" else s3.download(tmp_path / name)
+    if where == "disk":
+        command = traced("fsync", "signal=KILL:when=" + ("1" if first else "2"), "label", EARLIER, "-o", out)
+        subprocess.run([command[0], "-P", tmp_path, *command[1:]], capture_output=True, timeout=SECONDS)
+        out.rename(tmp_path / "yesterday.vrt")
+    else:
+        moves = []
+        assert kill_at(lambda method, path: moves or (method == "PUT" and path.endswith("/map.vrt") and moves.append(path)), s3, "label", EARLIER, "-o", out)
+        s3.client.copy_object(Bucket=s3.bucket, Key="yesterday.vrt", CopySource=f"{s3.bucket}/map.vrt")
+        s3.client.delete_object(Bucket=s3.bucket, Key="map.vrt")
+    before = folder("before")
+    assert holds(before / "yesterday.vrt", labels[EARLIER]) and list(before.glob("map.vrt.pieces/*/unfinished")), "the fault did not strike"
+    succeed("label", LATER, "-o", out, env=s3.env())
+    assert holds(folder("after") / "yesterday.vrt", labels[EARLIER]), "yesterday's map has lost its pieces"

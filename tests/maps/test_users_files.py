@@ -158,6 +158,24 @@ def test_the_pieces_of_a_replaced_vrt_go_even_if_its_successor_is_killed(labels,
     assert len(list((tmp_path / "map.vrt.pieces").iterdir())) == 1
 
 
+def test_no_vrt_takes_the_pieces_of_an_input_with_it(labels, tmp_path):
+    """F42. A copy of an index shares its pieces, and one that was renamed has them to itself."""
+    succeed("label", EARLIER, "-o", out := tmp_path / "map.vrt")
+    (pins := tmp_path / "pins.vrt").write_bytes(out.read_bytes())
+    assert "part of the model" in rasters.refusal("label", LATER, "--pins", pins, "-o", out)
+    out.unlink()
+    succeed("label", LATER, "--pins", pins, "-o", out)
+    assert holds(pins, labels[EARLIER])
+
+
+def test_a_folder_with_the_name_of_a_sidecar_stays(tmp_path):
+    """F43."""
+    (tmp_path / "map.tif.ovr").mkdir()
+    (kept := tmp_path / "map.tif.ovr/notes.txt").write_text("the only copy")
+    run("label", LATER, "-o", tmp_path / "map.tif")
+    assert kept.exists()
+
+
 def test_a_vrt_through_a_link_is_whole(labels, tmp_path):
     """F15."""
     (tmp_path / "maps").mkdir()

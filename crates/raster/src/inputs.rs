@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use seamline_io::graph::manifest_beside;
+use seamline_io::graph::{linked_chunks, manifest_beside};
 use seamline_io::{OutputError, access, memory};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,7 @@ impl Inputs {
     /// Refuses an output that is an input or another output, or that holds one or lies in one, however it is spelt.
     pub fn check_apart<'a>(&self, outputs: impl Iterator<Item = &'a Path>) -> Result<(), OutputError> {
         let mut taken: Vec<_> = self.names.iter().map(|name| real_name(name.as_ref())).collect();
+        taken.extend(self.names.iter().flat_map(|name| linked_chunks(name.as_ref())).map(|link| real_name(&link)));
         for packed in &self.packed {
             let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
             let (text, _reservation) = unpack(packed).ok_or_else(unknown)?;

@@ -21,7 +21,7 @@ pub(crate) const BLANK: &[u8] = b"<PAMDataset/>\n";
 
 /// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
 pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
-    Ok(main_file(output)?.map(|file| file.listed_stamp().into()))
+    Ok(main_file(output)?.map(|file| file.dated_stamp().into()))
 }
 
 /// What a writer knows of its file before that is in place, and anybody can check afterwards.
@@ -36,7 +36,7 @@ impl Proof {
     /// That of a file on a disk which is to be renamed.
     pub fn of_staged(file: &Path) -> io::Result<Proof> {
         let file = Place::Path(file.into()).open().map_err(io::Error::other)?.ok_or(ErrorKind::NotFound)?;
-        Ok(Proof(file.listed_stamp().into()))
+        Ok(Proof(file.dated_stamp().into()))
     }
 
     pub(crate) fn of_bytes(bytes: &[u8]) -> Proof {
@@ -49,20 +49,27 @@ impl Proof {
 
     /// That of the file or the map of this name, if it still has this [stamp](stamp_of).
     pub fn of_published(output: &Path, stamp: u64) -> Result<Option<Proof>, InputError> {
-        const PART_BYTES: u64 = 8 << 20;
-        let Some(file) = main_file(output)?.filter(|file| stamp == u64::from(file.listed_stamp())) else {
-            return Ok(None);
-        };
-        if let Place::Path(_) = file.place {
-            return Ok(Some(Proof(stamp)));
-        }
+        let file = main_file(output)?.filter(|file| stamp == u64::from(file.dated_stamp()));
         let is_zarr = Format::of(output.to_string_lossy().trim_end_matches('/')) == Some(Format::Zarr);
-        let first = if is_zarr { file.size().saturating_sub(SIGNATURE_BYTES as u64 + 1) } else { 0 };
+        file.map(|file| Proof::of(&file, is_zarr)).transpose()
+    }
+
+    /// Whether it is that of a single file.
+    pub(crate) fn is_of(self, file: &Place) -> Result<bool, InputError> {
+        file.open()?.map_or(Ok(false), |file| Ok(Proof::of(&file, false)? == self))
+    }
+
+    fn of(file: &Object, is_signed: bool) -> Result<Proof, InputError> {
+        const PART_BYTES: u64 = 8 << 20;
+        if let Place::Path(_) = file.place {
+            return Ok(Proof(file.dated_stamp().into()));
+        }
+        let first = if is_signed { file.size().saturating_sub(SIGNATURE_BYTES as u64 + 1) } else { 0 };
         let mut hasher = blake3::Hasher::new();
         for start in (first..file.size()).step_by(PART_BYTES as usize) {
             hasher.update(&file.read(start..file.size().min(start + PART_BYTES))?);
         }
-        Ok(Some(Proof::of_hash(hasher.finalize())))
+        Ok(Proof::of_hash(hasher.finalize()))
     }
 }
 

@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let shift = shift + model.about().fraction_bits.unwrap_or(0);
     let file =
         CertificateFile::create(&output, Shape { height: window.height as u64, width: window.width as u64, ..shape })?;
-    file.finish(shift, &right, &down)?.publish()?;
+    file.finish(shift, &right, &down)?.hide()?.publish_unless_overtaken()?;
 
     let (round, rect) = (best.round, tiling.rect(tile));
     terminal::print(if arguments.on.json {

@@ -14,7 +14,7 @@ mod uai;
 use seamline_model::InputError;
 use seamline_model::graph::{MemoryGraph, Piece};
 
-pub use chunks::{export, manifest_beside};
+pub use chunks::{export, linked_chunks, manifest_beside};
 pub use parcels::ParcelMap;
 pub use source::{GraphSource, Options, TILE};
 pub use uai::read_uai;

@@ -17,7 +17,8 @@ const NAMES: [&str; 4] = ["scores.npy", "right.npy", "down.npy", "penalty.npy"];
 
 /// Writes `grid` into `folder`, which exists and holds no model yet. `progress` is told each patch's pixels.
 ///
-/// Scores are int16, and so are the strengths if they fit. `scores.npy` appears last.
+/// Scores are int16, and so are the strengths if they fit. `scores.npy` appears last. Of two writers, the one that is first
+/// to put `right.npy` there has the folder.
 pub fn export<E>(grid: &dyn Grid, folder: &Path, threads: usize, progress: &(dyn Fn(u64) + Sync)) -> Result<(), E>
 where
     E: From<InputError> + From<OutputError> + Send,
@@ -25,17 +26,18 @@ where
     if let Some(old) = NAMES.iter().map(|name| folder.join(name)).find(|path| path.exists()) {
         return Err(OutputError::Unusable(format!("{} exists already; name a new folder", old.display())).into());
     }
-    let files = if i16::try_from(grid.strength_max()).is_ok() {
+    let [right, down, scores] = if i16::try_from(grid.strength_max()).is_ok() {
         FolderFiles::<i16>::create(folder, grid.shape())?.fill::<E>(grid, threads, progress)?
     } else {
         FolderFiles::<i32>::create(folder, grid.shape())?.fill::<E>(grid, threads, progress)?
     };
+    let mut files = vec![right, down];
     if let Some(table) = grid.penalty() {
         let file = ArrayFile::<i32>::create(&folder.join("penalty.npy"), &[grid.shape().labels as u64; 2])?;
         file.write_at(0, bytemuck::cast_slice(table))?;
-        file.finish()?.publish()?;
+        files.push(file.finish()?);
     }
-    Ok(files.into_iter().try_for_each(Finished::publish)?)
+    Ok(files.into_iter().chain([scores]).try_for_each(Finished::publish_in_new_folder)?)
 }
 
 struct FolderFiles<Strength> {

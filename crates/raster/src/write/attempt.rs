@@ -2,7 +2,7 @@
 //!
 //! A writer may freeze between any check and the request that follows, so a check alone protects nothing. Instead each
 //! attempt writes only into a folder of its own, whose name is never used again. It changes what readers see only by
-//! *moving* files out of that folder: with a rename on a disk, and with a server-side copy in an object store.
+//! *moving* files out of that folder: with a rename on a disk, and in [one of two ways](super::moves) in an object store.
 //! To *revoke* an attempt is to empty its folder. Its late moves then fail in the storage itself, for want of a source.
 //!
 //! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier. A
@@ -12,15 +12,14 @@
 //! 3. It writes all its files, checks its marker, and moves them.
 //!
 //! Revoking removes the marker first. So either the check in step 3 fails, or the files were written before the
-//! revocation, which removes them too. A late upload could bring a source back, so in S3 a copy also names the version
-//! that it is to replace.
+//! revocation, which removes them too.
 
 use std::fmt;
 use std::io::{self, ErrorKind};
 
 use serde::{Deserialize, Serialize};
 
-use crate::place::Place;
+use crate::place::{Listed, Moment, Place};
 
 /// A file that is in an attempt's folder from its beginning to its end. A machine that sees it also knows that it sees
 /// the same storage as the publisher.
@@ -90,18 +89,45 @@ pub(super) fn check_pass(folder: &Place, pass: Pass) -> io::Result<()> {
     }
 }
 
-pub(super) fn put_marker(folder: &Place, pass: Pass) -> io::Result<()> {
-    let marker = folder.join(MARKER);
-    marker.make_folders()?;
-    marker.put(&mut pass.hash().as_bytes())
+/// The marker of an attempt that is under way.
+#[derive(Clone)]
+pub(super) struct Marker {
+    pub folder: Place,
+    /// When a store wrote it. A request that was repeated may arrive again, and bring back a marker that was removed.
+    pub written: Option<Moment>,
+}
+
+impl Marker {
+    pub fn put(folder: Place, pass: Pass) -> io::Result<Marker> {
+        let file = folder.join(MARKER);
+        file.make_folders()?;
+        file.put_once(pass.hash().as_bytes())?;
+        Ok(Marker { folder, written: file.written().map_err(explain)? })
+    }
+
+    /// Fails if the attempt has been revoked.
+    pub fn check(&self) -> io::Result<()> {
+        let is_there = match self.written {
+            Some(_) => self.folder.join(MARKER).written().map_err(explain)? == self.written,
+            None => has_marker(&self.folder)?,
+        };
+        if is_there { Ok(()) } else { Err(revoked()) }
+    }
 }
 
 pub(super) fn has_marker(folder: &Place) -> io::Result<bool> {
     Ok(folder.join(MARKER).text().map_err(io::Error::other)?.is_some())
 }
 
-pub(super) fn check_marker(folder: &Place) -> io::Result<()> {
-    if has_marker(folder)? { Ok(()) } else { Err(revoked()) }
+/// Whether the store refuses to delete a file in a version that it does not have. It is tried in an attempt's folder.
+pub(super) fn heeds_versions(folder: &Place) -> io::Result<bool> {
+    const PROBE: &str = "unfinished-deletion";
+    let probe = folder.join(PROBE);
+    probe.put(&mut io::empty())?;
+    let asked = folder.remove_unless_changed(vec![Listed::in_no_version(PROBE)]);
+    let has_survived = asked.and_then(|()| probe.text().map_err(io::Error::other));
+    probe.remove()?;
+    Ok(has_survived?.is_some())
 }
 
 /// Says what it means that a move has found no source.

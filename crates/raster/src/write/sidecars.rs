@@ -23,8 +23,23 @@ pub(super) fn check_no_world_file(output: &Output) -> Result<(), String> {
     }
 }
 
+/// Refuses to delete the old map's overviews or mask in a store where that could come late, and hit those of a later map.
+pub(super) fn check_removable(output: &Output) -> io::Result<()> {
+    if output.format == Format::Zarr {
+        return Ok(());
+    }
+    for file in leftovers::DERIVED.map(|suffix| output.place.with_suffix(suffix)) {
+        if file.version()?.is_some() && !attempt::heeds_versions(&output.folder())? {
+            let why = "belongs to the old map, and this store cannot delete it safely; remove that first";
+            return Err(io::Error::other(format!("{file} {why}")));
+        }
+    }
+    Ok(())
+}
+
 /// Removes the old map's overviews and mask. It must come before the new map is in place.
 pub(super) fn remove_stale(output: &Output) -> io::Result<()> {
+    check_removable(output)?;
     for out in std::iter::once(&output.place).chain(&output.link) {
         leftovers::DERIVED.iter().try_for_each(|suffix| remove(output, &out.with_suffix(suffix)))?;
     }
@@ -40,16 +55,16 @@ pub(super) fn remove(output: &Output, file: &Place) -> io::Result<()> {
     match file {
         Place::Url(_) => {
             let Some(version) = file.version()? else { return Ok(()) };
-            attempt::check_marker(&folder)?;
+            output.marker().check()?;
             file.remove_version(version)
         }
-        Place::Path(path) if path.symlink_metadata().is_err() => Ok(()),
+        Place::Path(path) if path.symlink_metadata().is_err() || path.is_dir() => Ok(()),
         Place::Path(_) => {
             let discarded = folder.join("unfinished-discarded");
-            match file.move_to(&discarded, None) {
+            match file.move_to(&discarded) {
                 Ok(()) => discarded.remove(),
                 // What lies beside a link may be on another file system.
-                Err(_) => attempt::check_marker(&folder).and_then(|()| file.remove()),
+                Err(_) => output.marker().check().and_then(|()| file.remove()),
             }
         }
     }

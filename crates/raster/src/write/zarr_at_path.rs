@@ -17,14 +17,13 @@ pub(super) fn folder(store: &Path, attempt: Attempt) -> PathBuf {
 }
 
 /// Chunks make no folders, so one that comes late cannot bring back a folder that was removed.
-pub(super) fn announce(output: &Output) -> io::Result<()> {
-    output.folder().join(variable(output.product.content)).join(".zarray").make_folders()?;
-    attempt::put_marker(&output.folder(), output.pass)
+pub(super) fn make_folders(output: &Output) -> io::Result<()> {
+    output.folder().join(variable(output.product.content)).join(".zarray").make_folders()
 }
 
 pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) -> io::Result<(Proof, Commit)> {
     let hidden = folder(store, output.attempt);
-    attempt::check_marker(&output.folder())?;
+    output.marker().check()?;
     // A node that was killed may have left a chunk on its way to its name.
     leftovers::clear_folder(&hidden.join(variable(output.product.content)))?;
     zarr::Metadata::new(output, provenance, Separator::Dot).write(&output.folder())?;
@@ -33,7 +32,7 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
     let store = store.to_owned();
     let commit = move || {
         // If the folder was taken away meanwhile, the metadata has made a new one, which has no marker.
-        attempt::check_marker(&output.folder())?;
+        output.marker().check()?;
         check_replaceable(&output.place).map_err(io::Error::other)?;
         output.folder().join(MARKER).remove()?;
         leftovers::replace_folder(&hidden, &store).map_err(attempt::explain)

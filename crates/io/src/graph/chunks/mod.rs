@@ -65,6 +65,14 @@ pub fn manifest_beside(file: &Path) -> Option<PathBuf> {
     number.parse::<u32>().ok().map(|_| file.with_file_name(MANIFEST))
 }
 
+/// Those chunks that are symbolic links, if this is a graph's manifest.
+pub fn linked_chunks(manifest: &Path) -> Vec<PathBuf> {
+    let Some(folder) = manifest.parent().filter(|_| manifest.ends_with(MANIFEST)) else { return Vec::new() };
+    let entries = crate::access::to_read(folder).and_then(std::fs::read_dir).into_iter().flatten().flatten();
+    let links = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_symlink()));
+    links.map(|entry| folder.join(entry.file_name())).filter(|link| manifest_beside(link).is_some()).collect()
+}
+
 /// The files of the graph in `folder`.
 pub fn files(folder: &Path, chunks: u32) -> impl Iterator<Item = PathBuf> {
     (0..chunks).map(file_name).chain([MANIFEST.to_owned()]).map(move |name| folder.join(name))

@@ -27,7 +27,7 @@ where
     }
     let file = Staged::create(&manifest, 0)?;
     file.write(|file| Ok(serde_json::to_writer(file, &Manifest { version: VERSION, chunks: header.tiles })?))?;
-    Ok(file.finish()?.publish()?)
+    Ok(file.finish()?.publish_in_new_folder()?)
 }
 
 /// A chunk's arrays.
@@ -160,6 +160,6 @@ impl<'a> Arrays<'a> {
     fn write(self, path: &Path) -> Result<(), OutputError> {
         let file = Staged::create(path, self.members.iter().map(|(_, _, values)| values.len() as u64).sum())?;
         let members = self.members.iter().map(|(name, header, values)| (&name[..], header.clone(), &values[..]));
-        array::archive(file, members)?.publish()
+        array::archive(file, members)?.publish_in_new_folder()
     }
 }

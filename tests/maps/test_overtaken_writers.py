@@ -291,6 +291,25 @@ def test_a_late_writer_of_a_plain_file_leaves_the_later_ones_sidecar_alone(tmp_p
 
 
 @needs_strace
+def test_a_late_writer_of_a_first_zarr_never_moves_the_later_one_aside(labels, tmp_path):
+    """F44. It is frozen at each of its last looks at its own folder. To rename a folder changes its `ctime`, even if it is put back."""
+    out, published = tmp_path / "map.zarr", []
+
+    def later():
+        succeed("label", LATER, "-o", out)
+        published.append(out.stat().st_ctime_ns)
+
+    trace = subprocess.run(["strace", "-qq", "-e", "trace=statx", *jobs.command("label", EARLIER, "-o", out)], capture_output=True, text=True, timeout=SECONDS)
+    calls = [line for line in trace.stderr.splitlines() if line.startswith("statx(")]
+    looks = [step for step, call in enumerate(calls, 1) if re.search(r'/\.seamline-\w+-\w{16}(/unfinished)?"', call)]
+    assert looks
+    for step in looks[-3:]:
+        shutil.rmtree(out)
+        assert overtake("statx", step, ("label", EARLIER, "-o", out), later)
+        assert holds(out, labels[LATER]) and out.stat().st_ctime_ns == published[-1]
+
+
+@needs_strace
 @pytest.mark.parametrize("model", ["mosaic:9x9,seed={}", "regions:40,seed={},labels=3"])
 def test_a_late_export_leaves_the_later_model_alone(model, tmp_path):
     """F38."""

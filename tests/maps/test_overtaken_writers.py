@@ -301,7 +301,7 @@ def test_a_late_writer_of_a_first_zarr_never_moves_the_later_one_aside(labels, t
 
     trace = subprocess.run(["strace", "-qq", "-e", "trace=statx", *jobs.command("label", EARLIER, "-o", out)], capture_output=True, text=True, timeout=SECONDS)
     calls = [line for line in trace.stderr.splitlines() if line.startswith("statx(")]
-    looks = [step for step, call in enumerate(calls, 1) if re.search(r'/\.seamline-\w+-\w{16}(/unfinished)?"', call)]
+    looks = [step for step, call in enumerate(calls, 1) if re.search(r'/\.seamline-\w+-\w{16}(/unfinished)?".*stx_mask', call)]
     assert looks
     for step in looks[-3:]:
         shutil.rmtree(out)

@@ -41,10 +41,16 @@ pub enum Input {
     Voters(Vec<Address>),
     /// What the driver waits for, if it has long got no further with an [output](crate::Node::unpublished).
     PublisherWaits(JobId, Option<String>),
+    /// If this node leads, it is to hand over to that one, which can write an output that this one cannot.
+    HandOver(Address),
+    /// Calls that have stalled, and are no longer tasks, still hold so much memory.
+    StalledBytes(u64),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
     /// Etcd takes no writes once it holds so many bytes.
     EtcdQuota(u64),
+    /// So many more bytes may be written to etcd before its members have to drop older entries from their memory.
+    EtcdLogRoom(u64),
 }
 
 /// Something for the driver to do. None of it may block the node.
@@ -73,6 +79,8 @@ pub enum Output {
     Etcd(u64, EtcdOp),
     /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
     Met(ClusterIdentity),
+    /// The node has too little memory for the records of the cluster's jobs. End it at once, and give this reason.
+    TooSmall(String),
     /// Something that an operator would want in the log.
     Log(String),
 }
@@ -86,7 +94,8 @@ impl From<Outgoing> for Output {
 /// An operation on one flat folder. Names consist of letters, digits, `-` and `.`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskOp {
-    /// Every file and its length: [`DiskReply::Files`].
+    /// Every file and its length, or 0 if that cannot be told: [`DiskReply::Files`]. The lengths only count the room that
+    /// is used. A file is read to its end before anything is concluded about it.
     List,
     /// Adds these pieces to the end of a file, which is made if need be. A crash may keep any part of them.
     Append(String, Vec<Bytes>),

@@ -126,7 +126,7 @@ fn best_round(world: &World) -> Round {
     truth.decision(truth.last_round()).unwrap().best_round
 }
 
-/// Many clients fetch from a disk that has just begun to hang, and it never comes back.
+/// R39. Many clients fetch from a disk that has just begun to hang, and it never comes back.
 #[test]
 fn a_disk_that_hangs_keeps_no_memory_for_its_reads() -> Result<(), Violation> {
     let mut world = World::staged(config(1), 1, vec![job("toy", Toy::in_a_row(2, 6), MILLI)]);

@@ -192,6 +192,7 @@ These pages cover many bugs at once:
 - [R35. Users in a file that came back were dropped if there were as many again](R35-two-sets-of-users-of-one-length.md)
 - [R37. A node with the results of a rival submission could never leave](R37-the-results-of-a-rival.md)
 - [R38. One process kept a fetch waiting in silence while its disk was dead](R38-a-silent-wait-on-a-dead-disk.md)
+- [R39. A disk that hung kept the memory of its reads](R39-reads-that-never-end.md)
 
 ### Promises under faults
 

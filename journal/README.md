@@ -222,7 +222,7 @@ These pages cover many bugs at once:
 - [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
 - [H35. A request's token was looked at twice, and each look could wait](H35-two-looks-at-one-token.md)
 - [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
-- [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)
+- [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
 - [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)
 - [H39. When the leader's input hangs, new jobs wait for over 30 s (open)](H39-a-slow-way-out-of-a-hung-input.md)
 
@@ -298,11 +298,18 @@ These pages cover many bugs at once:
 - [F23, F24. Places, nodata and scales that were misread](F23-F24-places-nodata-and-scales.md)
 - [F25. A slow detached job replaced the map of a later one](F25-a-slow-detached-job.md)
 - [F26. A detached job replaced the map of a later command](F26-a-detached-job-and-a-later-command.md)
-- [F27. Two late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
+- [F27, F31. Late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
 - [F28. A late writer with the latest answer let an older one back in](F28-the-same-answer-let-an-older-one-back-in.md)
 - [F29. A fetch replaced a chunk of its own graph](F29-a-fetch-onto-a-chunk.md)
 - [F30. A detached job stopped a later command](F30-a-detached-job-and-a-running-command.md)
 - [F32, F33, F34. The order of the writers of a plain file](F32-F33-F34-the-order-of-plain-files.md)
+- [F35. A marker that arrived again revived a writer](F35-a-marker-that-arrived-again.md)
+- [F36, F37. Late deletions of sidecars](F36-F37-late-deletions-of-sidecars.md)
+- [F38. Two exports into one folder](F38-two-exports-into-one-folder.md)
+- [F39. The index of a killed writer was renamed, and lost its pieces](F39-a-killed-writers-index-renamed.md)
+- [F40, F42, F43. More files that an output took with it](F40-F42-F43-more-files-that-an-output-took.md)
+- [F41. A job replaced a later command's map that had the old bytes](F41-a-later-map-with-the-old-bytes.md)
+- [F44. A late writer moved a later Zarr aside](F44-a-later-zarr-moved-aside.md)
 
 ### Bounds, labels and marginals
 

@@ -278,7 +278,30 @@ def test_the_next_leader_knows_the_jobs_own_map(up, monkeypatch, name, last):
         is_over.set()
         node = next(at for at, name in enumerate(cluster.pids) if name != leader)
         assert ending(cluster, job, node) == "done"
+        assert not [key for key in store.keys() if "unfinished" in key] and last.replace(".zattrs", ".zmetadata") in store.keys()
         assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]
+
+
+def test_the_next_leader_takes_no_map_without_its_sidecar_for_published(up, monkeypatch, out):
+    """H37. The names of the classes are put in place after the map."""
+    struck, is_over = threading.Event(), threading.Event()
+
+    def mischief(store, method, path):
+        if "map.tif" in store.keys() and not is_over.is_set():
+            struck.set()
+            return "hang"
+
+    jobs.write_mosaic(out / "model", 16, 16, seed=1)
+    (out / "legend.json").write_text(json.dumps({"classes": [{"name": f"class {at}"} for at in range(180)]}))
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(4, "--allow-write", store.url, "--allow-write", out)
+        request = request_for(f"{store.url}/map.tif") | {"model": f"{out}/model", "reading": {"legend": f"{out}/legend.json"}}
+        job = submit(cluster, add(cluster, "alice"), request)
+        assert struck.wait(rig.HANG_SECONDS) and "map.tif.aux.xml" not in store.keys()
+        cluster.kill(leader := cluster.leader())
+        is_over.set()
+        assert ending(cluster, job, next(at for at, name in enumerate(cluster.pids) if name != leader)) == "done"
+        assert store.keys() == ["map.tif", "map.tif.aux.xml"]
 
 
 @pytest.mark.parametrize("moment", ["after the last check", "after the commit"])
@@ -326,7 +349,6 @@ def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(r
         assert [publish(cluster, token, out / name, 3, node[away]) for token in (bob, alice)] == ["refused", "done"]
 
 
-@pytest.mark.known_bug("H37")
 def test_a_recovery_beside_a_quorum_leaves_a_published_map_to_its_user(relayed, monkeypatch):
     """H37. The minority last saw the job while its map was being put in place."""
     is_in_place, may_go_on = threading.Event(), threading.Event()

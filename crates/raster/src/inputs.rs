@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use seamline_io::graph::manifest_beside;
+use seamline_io::graph::{linked_chunks, manifest_beside};
 use seamline_io::{OutputError, access, memory};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,9 @@ impl Inputs {
             guarded.iter().try_for_each(|output| output.check_apart_from(&input))
         };
         self.names.iter().try_for_each(|name| check(name))?;
+        for link in self.names.iter().flat_map(|name| linked_chunks(name.as_ref())) {
+            guarded.iter().try_for_each(|output| output.check_apart_from(&real_name(&link)))?;
+        }
         for packed in &self.packed {
             let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
             let (text, _reservation) = unpack(packed).ok_or_else(unknown)?;

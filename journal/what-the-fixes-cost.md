@@ -52,6 +52,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - A detached job [replaces only a file that the cluster published for the same user](S15-any-job-replaced-any-file.md), unless it is an operator's. It [loses its output](F26-a-detached-job-and-a-later-command.md) to any command that writes there after its submission.
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
+- A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one.
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,

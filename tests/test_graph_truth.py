@@ -223,12 +223,42 @@ def test_columns_beyond_a_variables_labels_are_ignored(tmp_path, padding):
     assert job.labels.tolist() == [1, 2] and repr(job.done["score"]) == "7"
 
 
-@pytest.mark.known_bug("M17")
 def test_a_chain_with_hard_constraints_gets_a_labeling_in_several_districts(tmp_path):
-    """M17. A job that tightens is searched a district at a time, as a very large one is."""
+    """M17. A job that tightens finds its cycles a district at a time."""
     scores = np.random.default_rng(0).normal(size=(1200, 2))
     model = write_chunk(tmp_path, scores=scores, differ_scopes=chain_scopes(1200), differ_tables=[EQUAL[::-1]])
-    jobs.label(model, "--tile", 2, "--tighten", "--max-rounds", 20)
+    labels = jobs.label(model, "--tile", 2, "--tighten", "--max-rounds", 20).labels
+    assert (labels[1:] != labels[:-1]).all()
+
+
+def large_ring(folder, variables):
+    """Neighbours must differ. Each variable has 40 labels of which two are allowed, so it takes more than 48 MiB."""
+    scores = np.full((variables, 40), -np.inf, "float32")
+    scores[:, :2] = np.random.default_rng(0).integers(0, 9, (variables, 2))
+    ring = np.c_[np.arange(variables), np.roll(np.arange(variables), -1)]
+    return write_chunk(folder / "model", scores=scores, differ_scopes=ring, differ_tables=[np.where(np.eye(40), -np.inf, 0)])
+
+
+def test_a_hard_graph_too_large_to_search_at_once_gets_a_labeling(tmp_path):
+    """M17."""
+    labels = jobs.label(large_ring(tmp_path, 110_000), "--max-rounds", 5).labels
+    assert (labels != np.roll(labels, 1)).all() and labels.max() == 1
+
+
+@pytest.mark.parametrize("goal", ["label", "marginals"])
+def test_a_hard_graph_too_large_to_search_at_once_is_proven_infeasible(tmp_path, goal):
+    """M17."""
+    output = tmp_path / "answer.npy"
+    process = jobs.run(goal, large_ring(tmp_path, 110_001), "-o", output, "--json", "--max-rounds", 5)
+    assert process.returncode == 1 and not output.exists() and '"status":"infeasible"' in process.stdout
+
+
+def test_there_are_no_marginals_while_the_search_cannot_tell_whether_anything_is_allowed(tmp_path):
+    """M17. Fifteen variables of fourteen labels must all differ, and backtracking takes 14! steps to see that they cannot."""
+    model = write_chunk(tmp_path / "model", labels=np.full(15, 14), differ_scopes=np.transpose(np.triu_indices(15, 1)), differ_tables=[np.where(np.eye(14), -np.inf, 0)])
+    output = tmp_path / "beliefs.npy"
+    process = jobs.run("marginals", model, "-o", output, "--json", "--max-rounds", 2)
+    assert process.returncode == 1 and not output.exists() and '"status":"no_labeling"' in process.stdout
 
 
 def chain_with_an_outlier(folder, unit):

@@ -100,7 +100,9 @@ impl Task {
                 about.check_temperature(&*grid, config.temperature)?;
                 Box::new(Marginals::new(grid, in_units, isa)?)
             }
-            (Task::LabelGraph(config), Opened::Graph(graph)) => Box::new(regions::Labeling::new(graph, *config)?),
+            (Task::LabelGraph(config), Opened::Graph(graph)) => {
+                Box::new(regions::Labeling::new(graph, *config)?.excusing(|wait| seamline_io::pulse::excused(wait)))
+            }
             (Task::GraphMarginals(config), Opened::Graph(graph)) => Box::new(regions::Marginals::new(graph, *config)?),
             (Task::LearnGraph(config), Opened::Graph(graph)) => match &about.form {
                 Form::AnnotatedGraph(survey) => Box::new(GraphLearning::new(graph, survey.plan(), config, isa)?),

@@ -75,6 +75,16 @@ impl Districts {
         header.largest.bytes().saturating_mul(3 * self.tiles_max())
     }
 
+    pub fn is_whole(self) -> bool {
+        self.count == 1
+    }
+
+    /// The tiles of each district.
+    pub fn each(self) -> impl Iterator<Item = Range<u32>> {
+        let next = move |last: &Range<u32>| (u64::from(last.end) < self.tiles).then(|| self.around(TileId(last.end)));
+        std::iter::successors(Some(self.around(TileId(0))), next)
+    }
+
     /// The tiles of the district that a tile is in.
     pub fn around(self, tile: TileId) -> Range<u32> {
         let district = u64::from(tile.0) * self.count / self.tiles;
@@ -97,9 +107,7 @@ impl District {
         if let [piece] = &pieces[..] {
             return Ok(District::of_one(piece.clone()));
         }
-        let joined = join(&pieces, &tiles).ok_or_else(|| {
-            InputError::Invalid(format!("the tiles of {} do not hold each variable once", graph.name()))
-        })?;
+        let joined = join(&pieces, &tiles).ok_or_else(|| incoherent(graph))?;
         Ok(District { tiles, pieces, joined: Arc::new(joined) })
     }
 
@@ -129,8 +137,12 @@ fn place_in(joined: &Piece, variable: &Variable) -> Option<usize> {
     find(own).or_else(|| Some(own.len() + find(ghosts)?))
 }
 
+pub(crate) fn incoherent(graph: &dyn Graph) -> InputError {
+    InputError::Invalid(format!("the tiles of {} do not hold each variable once", graph.name()))
+}
+
 /// `None` if the pieces contradict each other.
-fn join(pieces: &[Arc<Piece>], tiles: &Range<u32>) -> Option<Piece> {
+pub(crate) fn join(pieces: &[Arc<Piece>], tiles: &Range<u32>) -> Option<Piece> {
     let mut own: Vec<_> =
         pieces.iter().flat_map(|piece| piece.own_variables().iter().zip(piece.own_scores())).collect();
     own.sort_unstable_by_key(|(variable, _)| variable.number);

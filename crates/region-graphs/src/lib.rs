@@ -8,6 +8,7 @@
 //! | `label` | Labeling: a tile's round, the labels in play, annealing and reports |
 //! | `marginals` | Marginals: the entropy that bounds log Z, and a tile's round |
 //! | `relaxation` | Beliefs and the dual under given counting numbers |
+//! | `witness` | Whether a graph of any size allows a labeling |
 //! | `search` | From a rounded labeling to an allowed one, and on to a better one |
 //! | `seam`, `vectors` | What crosses a seam, and the multipliers that follow from it |
 //! | `subproblem`, `ties`, `cycles` | Which nodes and factors a tile has |
@@ -52,8 +53,10 @@ mod search;
 mod subproblem;
 mod ties;
 mod vectors;
+mod witness;
 
 pub use district::is_read_at_once;
 pub use label::{LabelConfig, Labeling};
 pub use marginals::{Marginals, MarginalsConfig};
 pub use relaxation::{Border, RegionBelief, Relaxed, Visit, relax, relax_needs};
+pub use witness::Excuse;

@@ -46,6 +46,28 @@ proptest! {
         }
     }
 
+    /// However the districts disagree, the witness gives a labeling or the contradiction.
+    #[test]
+    fn districts_find_a_labeling_or_prove_that_there_is_none(recipe: Recipe, max_rounds in 5..20u32) {
+        let (whole, graph) = Recipe { forbids: true, many_labels: false, ..recipe }.make();
+        let config = LabelConfig { max_rounds, ..LabelConfig::default() };
+        let job = run(&Labeling::new(graph.clone(), config).unwrap().in_districts_of(1));
+        let marginals = Marginals::new(graph.clone(), MarginalsConfig { max_rounds, ..Default::default() }).unwrap();
+        let is_feasible = Truth::of(&whole, 1.0).best.is_some();
+        prop_assert_eq!(run(&marginals.in_districts_of(1)).done["status"] == "infeasible", !is_feasible);
+        prop_assert_eq!(job.done["status"] == "infeasible", !is_feasible, "{}", job.done);
+        prop_assert!(!is_feasible || whole.score(&graph.labels(&job.outputs)).is_some(), "{}", job.done);
+    }
+
+    /// A window that has moved on may meet a dead end, but that proves nothing.
+    #[test]
+    fn small_windows_claim_no_contradiction_falsely(recipe: Recipe, window_bytes in 0..3000u64) {
+        let (whole, graph) = Recipe { forbids: true, many_labels: false, ..recipe }.make();
+        let config = LabelConfig { max_rounds: 5, ..LabelConfig::default() };
+        let job = run(&Labeling::new(graph, config).unwrap().in_districts_of(1).in_windows_of(window_bytes));
+        prop_assert!(job.done["status"] != "infeasible" || Truth::of(&whole, 1.0).best.is_none());
+    }
+
     #[test]
     fn log_z_is_bounded_in_every_round(recipe: Recipe, district_tiles in 0..3u32, counts: bool, temperature in 0.3..3.0) {
         let (whole, graph) = Recipe { counts, ..recipe }.make();

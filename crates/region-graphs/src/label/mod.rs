@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
-use seamline_model::graph::Graph;
+use seamline_model::graph::{Graph, Header};
 use seamline_model::{InputError, Needs, Record, Round, TileId};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,7 @@ use crate::cycles;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::scores::{extra_bits, spare_bits};
 use crate::ties::Ties;
+use crate::witness::{Excuse, Witness};
 
 /// The rounds that a change of temperature takes to reach the tiles.
 const LAG: Round = 4;
@@ -55,22 +56,17 @@ pub struct Labeling {
     graph: Arc<dyn Graph>,
     policy: LabelPolicy,
     limits: Limits,
+    /// The districts that are searched, and those within which cycles are found.
     districts: Districts,
-    surveys: RecentDistricts<Survey>,
+    cycle_districts: Districts,
+    recent_districts: RecentDistricts<District>,
+    recent_ties: RecentDistricts<BTreeMap<TileId, Ties>>,
+    witness: Witness,
 }
 
-/// A district, and the joints and cycles of each of its tiles if the job tightens.
-struct Survey {
-    district: District,
-    ties: BTreeMap<TileId, Ties>,
-}
-
-impl Survey {
-    fn new(district: District, config: LabelConfig) -> Survey {
-        let ties =
-            if config.tighten { cycles::plan(&district.joined, district.own_regions()) } else { BTreeMap::new() };
-        Survey { district, ties }
-    }
+/// The joints and cycles of each of a district's tiles, for a job that tightens.
+fn plan_cycles(district: District) -> BTreeMap<TileId, Ties> {
+    cycles::plan(&district.joined, district.own_regions())
 }
 
 impl Labeling {
@@ -79,9 +75,9 @@ impl Labeling {
         check_limits(config.tolerance, config.max_rounds)?;
         let header = graph.header();
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
-        let ties = whole.map(|whole| Survey::new(whole, config).ties);
-        // What tightening may add grows with the district.
-        let districts = Districts::for_search(header).filter(|_| !config.tighten).unwrap_or(Districts::new(header));
+        let ties = whole.map(|whole| if config.tighten { plan_cycles(whole) } else { BTreeMap::new() });
+        let cycle_districts = Districts::new(header);
+        let districts = Districts::for_search(header).unwrap_or(cycle_districts);
         let factors = i128::from(header.variables) + i128::from(header.tiles) * i128::from(header.largest.regions);
         let policy = LabelPolicy {
             config,
@@ -89,18 +85,46 @@ impl Labeling {
             remainder: if header.is_coarse() { factors } else { 0 },
             fraction_bits: header.fraction_bits,
             extra_bits: extra_bits(header.fraction_bits).min(spare_bits(header).unwrap_or(0)),
+            may_need_witness: may_need_witness(header, districts),
             lag: if header.tiles == 1 { 1 } else { LAG },
         };
-        let limits = Limits::new(header, config.tighten, districts, ties.as_ref());
-        Ok(Labeling { graph, policy, limits, districts, surveys: RecentDistricts::default() })
+        Ok(Labeling {
+            limits: Limits::new(header, config.tighten.then_some(cycle_districts), districts, ties.as_ref()),
+            witness: Witness::new(header, districts),
+            recent_districts: RecentDistricts::default(),
+            recent_ties: RecentDistricts::default(),
+            graph,
+            policy,
+            districts,
+            cycle_districts,
+        })
+    }
+
+    /// The same job, whose threads say so while they wait for one that reads the whole graph.
+    pub fn excusing(mut self, excuse: Excuse) -> Labeling {
+        self.witness.excuse = excuse;
+        self
+    }
+
+    /// The same job with a smaller window in the search for a witness, so that a test's small graph can have several.
+    pub fn in_windows_of(self, bytes: u64) -> Labeling {
+        Labeling { witness: self.witness.with_window_of(bytes), ..self }
     }
 
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
     pub fn in_districts_of(self, tiles: u32) -> Labeling {
-        let districts = Districts::of_tiles(self.graph.header(), tiles);
-        let limits = Limits::new(self.graph.header(), self.policy.config.tighten, districts, None);
-        Labeling { districts, limits, ..self }
+        let header = self.graph.header();
+        let districts = Districts::of_tiles(header, tiles);
+        let limits = Limits::new(header, self.policy.config.tighten.then_some(districts), districts, None);
+        let policy = LabelPolicy { may_need_witness: may_need_witness(header, districts), ..self.policy };
+        let witness = Witness::new(header, districts);
+        Labeling { districts, cycle_districts: districts, limits, policy, witness, ..self }
     }
+}
+
+/// Districts that each hold the others' labels fixed may never agree on an allowed labeling.
+fn may_need_witness(header: &Header, districts: Districts) -> bool {
+    header.hard_span.is_some() && !districts.is_whole()
 }
 
 impl Algorithm for Labeling {
@@ -122,20 +146,24 @@ impl Algorithm for Labeling {
         // Labels go to a district's searcher and back, and the sides of a cycle may lie in any two of its tiles.
         let district = self.districts.around(tile);
         let searcher = district.start;
-        let is_joined = |&other: &u32| self.policy.config.tighten || tile.0 == searcher || other == searcher;
-        neighbours.extend(district.filter(|&other| other != tile.0).filter(is_joined).map(TileId));
+        let searched = if tile.0 == searcher { district } else { searcher..searcher + 1 };
+        let tied = if self.policy.config.tighten { self.cycle_districts.around(tile) } else { 0..0 };
+        neighbours.extend(searched.chain(tied).filter(|&other| other != tile.0).map(TileId));
         neighbours.sort_unstable();
         neighbours.dedup();
         neighbours
     }
 
     fn needs(&self) -> Needs {
-        self.limits.needs
+        let needs = self.limits.needs;
+        let witness_bytes = if self.policy.may_need_witness { self.witness.bytes(self.graph.header()) } else { 0 };
+        Needs { open_bytes: needs.open_bytes.saturating_add(witness_bytes), ..needs }
     }
 
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         let is_hard = self.is_hard(&turn);
-        let is_awake = turn.round < tile::FIRST_HARD_ROUND || is_hard || turn.partial_sums.is_searching;
+        let is_called = turn.partial_sums.is_searching || turn.directive.takes_witness;
+        let is_awake = turn.round < tile::FIRST_HARD_ROUND || is_hard || is_called;
         is_awake.then(|| self.run(turn, is_hard)).transpose()
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_model::algorithm::{Algorithm, Step, Turn};
-use seamline_model::graph::{Piece, encode_labels};
+use seamline_model::graph::{FORBIDDEN, Piece, Table, encode_labels};
 use seamline_model::{InputError, Record, Round, TileId, codec};
 
 use super::policy::PartialSums;
@@ -11,11 +11,12 @@ use super::record::{Border, Choice, Note};
 use super::rounding::Rounding;
 use super::searcher::{self, Infeasible, Searcher};
 use super::solve::{Effort, Kept};
-use super::{Labeling, Survey};
-use crate::district::District;
+use super::{Labeling, plan_cycles};
 use crate::seam::Seam;
+use crate::search::Search;
 use crate::subproblem::{Subproblem, place};
 use crate::ties::{self, Ties};
+use crate::witness::Verdict;
 
 /// Most tiles never wake after round 1. Only one that does keeps its messages, and has its district searched.
 pub(super) const FIRST_HARD_ROUND: Round = 2;
@@ -53,7 +54,18 @@ impl Labeling {
         let rounding = Rounding { turn: &turn, neighbours: &neighbours, district: self.districts.around(turn.tile) };
         let mut chosen = rounding.round(&mut subproblem, &seams);
         let mut borders: Vec<Border> = neighbours.iter().map(|_| Border::default()).collect();
-        let answer = self.choose_labels(&piece, &rounding, &chosen, is_hard, &mut kept.best, &mut borders)?;
+        let mut answer = self.choose_labels(&piece, &rounding, &chosen, is_hard, &mut kept.best, &mut borders)?;
+        if turn.directive.takes_witness {
+            match self.witness.labeling(&*self.graph)? {
+                Verdict::Allowed(labels) => {
+                    answer = Ok(improve_within_seams(&piece, labels.of(&piece), &chosen));
+                    // The search begins again from these labels.
+                    kept.best.clear();
+                }
+                Verdict::Impossible => answer = Err(Infeasible),
+                Verdict::Unknown => {}
+            }
+        }
         if let Ok(answer) = &answer {
             chosen[..piece.own].copy_from_slice(answer);
         }
@@ -108,8 +120,7 @@ impl Labeling {
         if !is_searching && best.is_empty() {
             return Ok(Ok(polished()));
         }
-        let survey = self.survey(piece)?;
-        let district = &survey.district;
+        let district = &*self.recent_districts.get(&*self.graph, self.districts, piece, |district| district)?;
         // The others hear of a labeling a round late, and all must report the same one.
         let advised = (!sides.is_empty() && !best.is_empty()).then(|| searcher::parts(district, best).swap_remove(0));
         let mut labels = best.clone();
@@ -133,16 +144,14 @@ impl Labeling {
         Ok(Ok(advised.unwrap_or(own)))
     }
 
-    fn survey(&self, piece: &Arc<Piece>) -> Result<Arc<Survey>, InputError> {
-        self.surveys
-            .get(&*self.graph, self.districts, piece, |district: District| Survey::new(district, self.policy.config))
-    }
-
     /// The user's child regions, then the sides of cycles, which lie within the regions of one district.
     fn ties(&self, piece: &Arc<Piece>) -> Result<Ties, InputError> {
         let mut ties = Ties { joints: ties::children(piece), cycles: Vec::new() };
-        let added = if self.policy.config.tighten { self.survey(piece)?.ties.get(&piece.tile).cloned() } else { None };
-        if let Some(Ties { joints, mut cycles }) = added {
+        if !self.policy.config.tighten {
+            return Ok(ties);
+        }
+        let planned = self.recent_ties.get(&*self.graph, self.cycle_districts, piece, plan_cycles)?;
+        if let Some(Ties { joints, mut cycles }) = planned.get(&piece.tile).cloned() {
             cycles.iter_mut().flat_map(|cycle| &mut cycle.sides).for_each(|side| side.0 += ties.joints.len());
             ties.joints.extend(joints);
             ties.cycles = cycles;
@@ -171,6 +180,29 @@ impl Labeling {
         borders.iter_mut().zip(messages).for_each(|(border, messages)| border.messages = messages);
         Some(linked? + subproblem.graph.dual(0.0, |node| subproblem.graph.nodes[node].links == 0)?)
     }
+}
+
+/// Better own labels than these allowed ones, with help from a `rival`'s. Every tile does this at the same time, so a
+/// variable keeps its label if a table that forbids something joins it to another tile.
+fn improve_within_seams(piece: &Piece, labels: Vec<u32>, rival: &[u32]) -> Vec<u32> {
+    let is_hard: Vec<bool> = piece.tables.iter().map(|table| table.contains(&FORBIDDEN)).collect();
+    let mut is_held = vec![false; piece.variables.len()];
+    for region in piece.regions.iter().filter(|region| piece.is_cut(region)) {
+        if matches!(region.table, Table::Dense(table) if is_hard[table as usize]) {
+            region.scope.iter().for_each(|&variable| is_held[variable as usize] = true);
+        }
+    }
+    let mut held = Piece { scores: Vec::new(), ..piece.clone() };
+    for (variable, scores) in piece.own_scores().enumerate() {
+        let is_open = |label: u32| !is_held[variable] || label == labels[variable];
+        held.scores.extend((0..).zip(scores).map(|(label, &score)| if is_open(label) { score } else { FORBIDDEN }));
+    }
+    let mut search = Search::new(&held, labels.clone());
+    search.fuse(rival);
+    search.icm();
+    let mut improved = if search.is_allowed() { search.labels } else { labels };
+    improved.truncate(piece.own);
+    improved
 }
 
 /// Tells each neighbour the labels of its ghosts, and of the links' nodes.

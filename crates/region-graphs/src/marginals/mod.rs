@@ -15,7 +15,6 @@
 //! A graph with counting numbers of its own gets the [convex relaxation](crate::relaxation) instead.
 
 mod buckets;
-mod feasibility;
 mod order;
 mod pace;
 mod packing;
@@ -31,7 +30,6 @@ use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Record, TileId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::feasibility::Finding;
 use self::packing::{Cost, Plan};
 use self::policy::{MarginalsPolicy, PartialSums};
 use self::tile::{Border, Kept, Note, Tile};
@@ -40,6 +38,7 @@ use crate::factor_graph::MESSAGE_BYTES_MAX;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
 use crate::scores::{extra_bits, spare_bits};
 use crate::vectors::LANE_BYTES;
+use crate::witness::{Verdict, Witness};
 
 /// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
 const TEMPERATURE_BITS: u32 = 32;
@@ -143,6 +142,13 @@ impl Marginals {
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
     pub fn in_districts_of(self, tiles: u32) -> Marginals {
         Marginals { districts: Districts::of_tiles(self.graph.header(), tiles), cost: None, ..self }
+    }
+
+    /// The search for an allowed labeling, if the graph may have none. Messages find only the contradictions that lie
+    /// along a tree, and a graph without a labeling has no marginals. So the first tile looks for one in round 0.
+    fn witness(&self) -> Option<Witness> {
+        let header = self.graph.header();
+        header.hard_span.map(|_| Witness::new(header, self.districts))
     }
 
     /// A round under the entropy of an elimination order.
@@ -252,8 +258,8 @@ impl Algorithm for Marginals {
 
     fn needs(&self) -> Needs {
         let (header, needs) = (self.graph.header(), self.needs_for_messages());
-        let search_bytes = header.hard_span.map_or(0, |_| feasibility::districts(&*self.graph).bytes(header));
-        Needs { workspace_bytes: needs.workspace_bytes.max(header.piece_bytes() + 2 * search_bytes), ..needs }
+        let search_bytes = self.witness().map_or(0, |witness| witness.bytes(header));
+        Needs { open_bytes: needs.open_bytes.saturating_add(search_bytes), ..needs }
     }
 
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
@@ -261,10 +267,8 @@ impl Algorithm for Marginals {
         if before.exact_tiles > 0 {
             return Ok(None);
         }
-        let finding = match turn.round {
-            0 => feasibility::search(&*self.graph, turn.tile)?,
-            _ => Finding { is_infeasible: before.is_infeasible, is_in_doubt: before.may_be_infeasible },
-        };
+        let witness = self.witness().filter(|_| turn.round == 0 && turn.tile == TileId(0));
+        let verdict = witness.map(|witness| witness.decide(&*self.graph)).transpose()?;
         let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
         let mut step = if self.graph.header().has_counts {
             self.relax(turn, &piece, &neighbours)
@@ -272,8 +276,8 @@ impl Algorithm for Marginals {
             self.eliminate(turn, &piece, &neighbours)?
         };
         let Record { borders, note, output } = &mut step.record;
-        note.sums.is_infeasible |= finding.is_infeasible;
-        note.sums.may_be_infeasible = finding.is_in_doubt;
+        note.sums.is_infeasible |= before.is_infeasible || matches!(verdict, Some(Verdict::Impossible));
+        note.sums.may_be_infeasible = before.may_be_infeasible || matches!(verdict, Some(Verdict::Unknown));
         note.sums.cut_regions = piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64;
         note.sums.border_bytes = before.border_bytes + borders.iter().map(codec::size).sum::<u64>();
         note.sums.digest = Digest::of(&piece.tile.0.to_le_bytes(), output);

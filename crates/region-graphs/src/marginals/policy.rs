@@ -22,8 +22,9 @@ const LOOSE_WARNING: &str = "the couplings are too strong for the relaxation, so
 
 const SUMMED_WARNING: &str = "some robust regions are too large to write out, and count for less than they should, so \
                               these marginals may be far from the true ones; the bound on log Z still holds";
-const INFEASIBLE_WARNING: &str = "no labeling is known that the forbidden entries allow; if there is none, these \
-                                  marginals mean nothing";
+
+const NO_LABELING: &str = "no allowed labeling was found, though there may be one; without one there are no marginals, \
+                           so replace some forbidden entries by low scores";
 
 const SEAMS_HINT: &str = "strong couplings agree only slowly across seams; a larger --tile is quicker and more exact";
 
@@ -125,6 +126,10 @@ impl Policy for MarginalsPolicy {
             return Assessment { standing: Standing::Failed(Failure::infeasible()), ..Assessment::default() };
         }
         state.log_z_bound = Some(state.log_z_bound.map_or(bound, |least| least.min(bound)));
+        if sums.may_be_infeasible {
+            let failure = Failure { status: "no_labeling", reason: NO_LABELING.into() };
+            return Assessment { standing: Standing::Failed(failure), ..Assessment::default() };
+        }
         if round == 1 || sums.disagreement < 0.9 * state.disagreement_mark {
             state.disagreement_mark = sums.disagreement;
             state.progress_round = round;
@@ -149,11 +154,8 @@ impl Policy for MarginalsPolicy {
 
     fn summarise(&self, status: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
         let is_slow = status.is_some_and(|status| status != Status::Converged);
-        let warnings = [
-            (sums.may_be_infeasible && !sums.is_infeasible, INFEASIBLE_WARNING),
-            (sums.summed_looseness > LOOSENESS_MAX, SUMMED_WARNING),
-            (sums.looseness > LOOSENESS_MAX, LOOSE_WARNING),
-        ];
+        let warnings =
+            [(sums.summed_looseness > LOOSENESS_MAX, SUMMED_WARNING), (sums.looseness > LOOSENESS_MAX, LOOSE_WARNING)];
         Summary {
             report: self.report(sums, state),
             hint: (is_slow && sums.links > 0).then_some(SEAMS_HINT),

@@ -14,6 +14,8 @@ Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 
 **What broke, and is open.** [M20](M19-M20-large-scores-in-a-graph.md), [M21 and M22](M21-M22-what-16-bits-cannot-hold.md). In all three the bound is true.
 
+**A second attack**, on the fixes of M18 and M19, found [M34](M34-rounding-at-any-unit.md). Before it, 10,050 fresh cases of the fuzzer had found nothing, since they had neither tiny graphs nor a check of a graph's gap.
+
 **The changed tests.**
 
 | Test | Verdict |

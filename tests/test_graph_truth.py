@@ -286,10 +286,49 @@ def test_an_outlier_does_not_spoil_the_beliefs_of_a_graph(tmp_path):
     assert refused.returncode == 2 and "cannot be rounded" in refused.stderr
 
 
-@pytest.mark.parametrize("tile", [8192, pytest.param(64, marks=pytest.mark.known_bug("M20"))], ids=["control", "tiles of 64"])
+@pytest.mark.parametrize("tile", [8192, 64], ids=["control", "tiles of 64"])
 def test_a_star_with_large_scores_has_exact_marginals_in_any_tiles(tmp_path, tile):
     """M20. Half of the leaves want each label, so their pulls on the hub cancel."""
     scores = np.array([[0, 0.4]] + [[4000.5, 0]] * 100 + [[0, 4000.5]] * 100)
     model = Graph(scores, [("potts", (0, leaf), 3960.5) for leaf in range(1, 201)]).write(tmp_path / "model")
     job = jobs.marginals(model, "--tile", tile, "--max-rounds", 60)
     assert job.done["status"] == "converged" and job.labels[0, 0] == pytest.approx(1 / (1 + np.exp(0.4)), abs=0.002)
+
+
+@pytest.mark.parametrize("kind", [float, int])
+def test_a_hub_that_two_chunks_pull_apart_follows_the_stronger(tmp_path, kind):
+    """M20. Either pull is far beyond 65,536 nats."""
+    big = kind(4000.5)
+    scores = np.array([[0, 0]] + [[big, 0]] * 100 + [[0, big]] * 130)
+    graph = Graph(scores, [("potts", (leaf, 0), big - 40) for leaf in range(1, 231)])
+    model, best = graph.write(tmp_path / "model", [0] + [1] * 100 + [2] * 130), graph.score([1] + [0] * 100 + [1] * 130)
+    assert_exact(jobs.marginals(model, "--max-rounds", 60), best, np.eye(2)[[1] + [0] * 100 + [1] * 130])
+    done = jobs.label(model, "--max-rounds", 60).done
+    assert done["status"] == "converged" and done["score"] == pytest.approx(best, abs=1e-3)
+
+
+@pytest.mark.parametrize(("unit", "outlier"), [(1e-6, -1e7), (1e-10, 0), (1e-13, 0)], ids=["a smaller outlier", "tiny", "below the unit"])
+def test_a_fine_unit_does_not_hide_the_gap_of_a_graph(tmp_path, unit, outlier):
+    """M34."""
+    scores = unit * np.random.default_rng(0).normal(size=(300, 3))
+    scores[0, 0] = outlier
+    graph = Graph(scores, [("potts", scope, 0.7 * unit) for scope in chain_scopes(300)])
+    job, best = jobs.label(graph.write(tmp_path / "model")), chain_truth(scores, np.full(299, 0.7 * unit))[0]
+    assert job.done["gap"] is None or job.done["gap"] >= (best - graph.score(job.labels)) / (scores.max(1).sum() - best)
+    assert job.done["status"] == "stalled" and "rounded" in job.done["hint"]
+    refused = jobs.run("marginals", tmp_path / "model", "-o", tmp_path / "beliefs.npy", "--temperature", unit)
+    assert refused.returncode == 2 and "cannot be rounded" in refused.stderr
+
+
+def test_a_graph_whose_factors_all_have_their_way_has_no_gap(tmp_path):
+    """The control of M34."""
+    done = jobs.label(Graph([[0.3, 0.1], [0.7, 0.2]], [("potts", (0, 1), 0.1)]).write(tmp_path), "--tolerance", 0).done
+    assert (done["status"], done["gap"], done["bound"]) == ("converged", 0, done["score"])
+
+
+def test_rounding_does_not_add_up_to_a_wrong_belief(tmp_path):
+    """M34. The variables move as one. Each prefers label 1 by a sixtieth of the unit that the outlier leaves."""
+    scores = np.tile([0, 1e-6, -1e9], (3000, 1))
+    model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(3000), sides_cost=9.5)
+    process = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.1)
+    assert process.returncode == 2 and "cannot be rounded" in process.stderr

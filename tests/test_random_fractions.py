@@ -119,3 +119,36 @@ def test_graphs(tmp_path, batch):
         if is_tree:
             assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.002
             assert job.done["log_z_bound"] == pytest.approx(log_z, abs=0.01)
+
+
+def extreme_graph(rng):
+    """A tree or a graph with loops at any scale, perhaps with outliers and with robust regions too large to write out."""
+    unit, is_wide = rng.choice([1e-10, 1e-6, 1e-3, 1, 1, 1e3, 1e6]), rng.random() < 0.5
+    labels, most = [(2, 15), (3, 10), (6, 6), (17, 4)][rng.integers(4)] if is_wide else (3, 8)
+    variables = most if is_wide else rng.integers(2, most)
+    scores = unit * rng.normal(size=(variables, labels)) * rng.choice([0.01, 1, 5])
+    if rng.random() < 0.3:
+        scores[rng.integers(variables), rng.integers(labels)] = -rng.choice([1e4, 1e7, 1e9, np.inf])
+    reached = variables - rng.integers(0, 2) if is_wide else 1
+    regions = [("robust", tuple(rng.permutation(reached)), unit * rng.random(2) * [2, rng.choice([2, 8, 50])])] * int(is_wide)
+    scopes, is_tree = [(int(rng.integers(variable)), variable) for variable in range(reached, variables)], rng.random() < 0.6
+    for scope in scopes + [tuple(rng.permutation(variables)[:2]) for _ in range(0 if is_tree else rng.integers(1, 5))]:
+        regions.append(("potts", scope, unit * rng.random()) if rng.random() < 0.5 else ("dense", scope, unit * rng.normal(size=(labels, labels))))
+    return Graph(scores, regions), unit, is_tree
+
+
+@pytest.mark.parametrize("batch", range(BATCHES))
+def test_extreme_graphs(tmp_path, batch):
+    for rng in cases(batch):
+        (graph, unit, is_tree), tile, tolerance = extreme_graph(rng), rng.choice([2, 8192]), rng.choice([0, 0.001, 0.02])
+        temperature = unit * rng.choice([0.003, 0.3, 1, 20])
+        model, (best, log_z, beliefs) = graph.write(tmp_path / "model"), graph.truth(temperature)
+        job = solve("label", model, tmp_path, "--tile", tile, "--max-rounds", 12, "--tolerance", tolerance)
+        ceiling = sum(row.max() for row in graph.scores) + sum(table.max() for kind, _, table in graph.regions if kind == "dense")
+        assert job.done["bound"] >= best - 1e-12 * abs(best)
+        if job.done["gap"] is not None:
+            assert job.done["gap"] * (ceiling - best) >= best - graph.score(job.labels) - 1e-12 * unit
+        assert (job.done["status"] == "converged") == (job.done["gap"] is not None and job.done["gap"] <= tolerance)
+        if job := solve("marginals", model, tmp_path, "--tile", tile, "--temperature", temperature, "--max-rounds", 12):
+            assert_bounds(job.done["log_z_bound"], log_z)
+            assert not is_tree or (job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.02)

@@ -6,7 +6,9 @@
 //!
 //! At temperature 0 everything here is exact. Above it, results are rounded up to a whole unit.
 
-use seamline_model::graph::{FORBIDDEN, Header, SPAN_MAX, Score};
+use std::sync::Arc;
+
+use seamline_model::graph::{Coarser, FORBIDDEN, Graph, Header, SPAN_MAX, Score};
 use seamline_model::math::{exp, ln};
 
 /// A term this many temperatures below the largest is left out of the sum.
@@ -18,16 +20,36 @@ pub(crate) const ERROR: f64 = 2e-13;
 /// The fewest bits below the model's unit that messages have.
 const FRACTION_BITS_MIN: u32 = 12;
 
+/// A residual has room for so many bits more than a message.
+const RESIDUAL_BITS: u32 = 8;
+
 /// The bits that the solver adds to a model's own.
 pub(crate) fn extra_bits(fraction_bits: u32) -> u32 {
     FRACTION_BITS_MIN.saturating_sub(fraction_bits)
 }
 
-/// The most bits that it can add, if its messages are to carry all that adds up along a graph's forbidden entries.
-/// `None` if even the model's own are too many.
+/// The most bits that it can add, if its messages are to carry all that adds up at one variable, and along a graph's
+/// forbidden entries. `None` if even the model's own are too many.
 pub(crate) fn spare_bits(header: &Header) -> Option<u32> {
-    let Some(span) = header.hard_span else { return Some(u32::MAX) };
-    (SPAN_MAX as u128 / (u128::from(span) << header.fraction_bits).max(1)).checked_ilog2()
+    let along = u128::from(header.hard_span.unwrap_or(0)) << header.fraction_bits;
+    (SPAN_MAX as u128 / along.max(pull(header).into()).max(1)).checked_ilog2()
+}
+
+/// The greatest sum at one variable, as far as a message must carry it. Within a tile it is no message but a residual,
+/// which has more room.
+fn pull(header: &Header) -> u64 {
+    header.couplings.pull >> if header.tiles == 1 { RESIDUAL_BITS } else { 0 }
+}
+
+/// The graph in a unit that leaves room for the sum at each variable, as far as it has bits to give up.
+pub(crate) fn with_room_for_pulls(graph: Arc<dyn Graph>) -> Arc<dyn Graph> {
+    let header = graph.header();
+    let bits_max = header.fraction_bits.saturating_sub(FRACTION_BITS_MIN);
+    let fits = |&bits: &u32| (pull(header) >> bits) + header.couplings.degree < SPAN_MAX as u64;
+    match (0..bits_max).find(fits).unwrap_or(bits_max) {
+        0 => graph,
+        bits => Arc::new(Coarser::new(graph, bits)),
+    }
 }
 
 /// A model's score in the solver's units.

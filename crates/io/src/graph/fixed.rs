@@ -4,7 +4,7 @@
 //! labeling's score is too high by less than one unit for each factor. The unit is 2^-32 unless the entries are large,
 //! or add up to much along forbidden entries.
 
-use seamline_model::graph::{FORBIDDEN, SCORE_MAX, SPAN_MAX, Score};
+use seamline_model::graph::{FORBIDDEN, Rounding, SCORE_MAX, SPAN_MAX, Score};
 
 /// The solver needs some bits below the unit, so a model that leaves fewer is refused: its scores exceed 2^32.
 const FRACTION_BITS: std::ops::RangeInclusive<u32> = 12..=32;
@@ -23,6 +23,46 @@ pub fn bits_for_span(span: f64) -> u32 {
 pub fn span(scores: &[f64]) -> f64 {
     let finite = || scores.iter().copied().filter(|score| score.is_finite());
     finite().reduce(f64::max).zip(finite().reduce(f64::min)).map_or(0.0, |(greatest, least)| greatest - least)
+}
+
+/// What [`Rounding`] is made of, gathered before the unit is known.
+pub struct Losses {
+    /// The most values that are rounded in the score of one labeling.
+    pub terms: u64,
+    /// The fraction bits that would hold every value exactly, or more than any unit has.
+    exact_bits: u32,
+    least_lead: f64,
+}
+
+impl Default for Losses {
+    fn default() -> Losses {
+        Losses { terms: 0, exact_bits: 0, least_lead: f64::INFINITY }
+    }
+}
+
+impl Losses {
+    /// Notes the entries of one factor.
+    pub fn add_factor(&mut self, entries: &[f64]) {
+        let finite = || entries.iter().copied().filter(|entry| entry.is_finite());
+        for entry in finite() {
+            while self.exact_bits <= *FRACTION_BITS.end() && (entry * (1u64 << self.exact_bits) as f64).fract() != 0.0 {
+                self.exact_bits += 1;
+            }
+        }
+        let best = finite().fold(f64::NEG_INFINITY, f64::max);
+        self.least_lead = finite().filter(|&entry| entry < best).fold(self.least_lead, |lead, it| lead.min(best - it));
+    }
+
+    /// Whether any value is not a whole number.
+    pub fn has_fractions(&self) -> bool {
+        self.exact_bits > 0
+    }
+
+    /// What is lost at a unit of 2^-`bits`.
+    pub fn at(&self, bits: u32) -> Rounding {
+        let terms = if self.exact_bits > bits { self.terms } else { 0 };
+        Rounding { terms, least_lead: (self.least_lead * (1u64 << bits) as f64).min(SCORE_MAX as f64) as u64 }
+    }
 }
 
 /// The least multiple of 2^-`bits` that is not below `score`. Minus infinity forbids.

@@ -12,7 +12,7 @@ mod tokens;
 mod uai;
 
 use seamline_model::InputError;
-use seamline_model::graph::{MemoryGraph, Piece};
+use seamline_model::graph::{MemoryGraph, Piece, Rounding};
 
 pub use chunks::{export, manifest_beside};
 pub use parcels::ParcelMap;
@@ -30,6 +30,8 @@ pub struct Whole {
     pub graph: Piece,
     /// Its scores count units of 2^-this.
     pub fraction_bits: u32,
+    /// What it lost to that unit.
+    pub rounding: Rounding,
 }
 
 impl Whole {
@@ -42,11 +44,12 @@ impl Whole {
     fn cut_within(&self, tile: u64, memory_bytes: u64) -> Result<MemoryGraph, InputError> {
         let tile_of = partition::partition(&self.graph, tile.clamp(1, self.graph.own as u64) as usize);
         let mut budget = Budget::new(memory_bytes);
-        MemoryGraph::try_split(&self.name, &self.graph, self.fraction_bits, &tile_of, |piece| {
+        let graph = MemoryGraph::try_split(&self.name, &self.graph, self.fraction_bits, &tile_of, |piece| {
             let features = size_of_val(&piece.features.variables[..]) + size_of_val(&piece.features.regions[..]);
             let bytes = piece.extent().bytes() + (size_of::<Piece>() + features) as u64;
             budget.take(bytes, 1, || format!("{} in tiles of {tile} variables", self.name))
-        })
+        })?;
+        Ok(graph.with_rounding(self.rounding))
     }
 }
 

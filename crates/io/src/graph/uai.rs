@@ -43,7 +43,11 @@ pub fn read_uai(model: &Path, evidence: Option<&Path>, memory_bytes: u64) -> Res
         InputError::Invalid(format!("{name}: the logs of one variable's factors add up to more than 2^32; scale them"))
     })?;
     let fraction_bits = fraction_bits.min(fixed::bits_for_span(network.hard_span()));
-    Ok(Whole { name, graph: network.into_graph(&observed, fraction_bits), fraction_bits })
+    let mut losses = fixed::Losses::default();
+    losses.terms = network.tables.len() as u64;
+    network.tables.iter().for_each(|table| losses.add_factor(table));
+    let rounding = losses.at(fraction_bits);
+    Ok(Whole { name, graph: network.into_graph(&observed, fraction_bits), fraction_bits, rounding })
 }
 
 fn read_text(path: &Path, budget: &mut Budget) -> Result<Vec<u8>, InputError> {

@@ -160,7 +160,7 @@ fn shuffled_lattice(side: usize) -> Whole {
             j.map(|j| graph.add_region(&[at[i], at[j]], Table::Potts { cost: 1 }));
         }
     }
-    Whole { name: "a lattice".into(), graph, fraction_bits: 0 }
+    Whole { name: "a lattice".into(), graph, fraction_bits: 0, rounding: Default::default() }
 }
 
 #[test]

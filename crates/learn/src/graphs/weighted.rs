@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use seamline_model::graph::{FORBIDDEN, Features, Graph, Header, Piece, Region, SCORE_MAX, Score, Table, top};
+use seamline_model::graph::{
+    Couplings, FORBIDDEN, Features, Graph, Header, Piece, Region, Rounding, SCORE_MAX, Score, Table, top,
+};
 use seamline_model::{InputError, Isa, TileId};
 
 use super::weights::{GraphWeights, Kind, Term};
@@ -39,7 +41,20 @@ impl GraphWeights {
         if self.terms.iter().any(|term| term.kind == Kind::Dense && term.ramp.is_some()) {
             largest.entries = largest.regions.saturating_mul(largest.table_max);
         }
-        Ok(Header { fraction_bits: FRACTION_BITS, variable_features: 0, region_features: 0, largest, ..given.clone() })
+        // The weights' own floats are no finer than the unit, so what ties in units counts as a tie.
+        let terms = given.variables.saturating_add(largest.links.saturating_mul(given.tiles.into()));
+        let rounding = Rounding { terms, least_lead: 1 };
+        // Strengths are not known until the features are read. The unit has room for a pull of 2^27 nats.
+        let couplings = Couplings { degree: given.couplings.degree, ..Couplings::default() };
+        Ok(Header {
+            fraction_bits: FRACTION_BITS,
+            rounding,
+            couplings,
+            variable_features: 0,
+            region_features: 0,
+            largest,
+            ..given.clone()
+        })
     }
 
     /// `[own variables][features + 1]`: the standardised features, and a 1 for the bias.
@@ -64,8 +79,13 @@ impl GraphWeights {
         self.terms.iter().enumerate().filter(applies).map(|(place, term)| (place, term.factor(features)))
     }
 
-    /// Scores a piece whose own scores have `given_bits`.
+    /// Scores a piece whose own scores have `given_bits`, for a round of learning.
     pub(super) fn apply(&self, given: &Piece, given_bits: u32, isa: Isa) -> Piece {
+        self.apply_rounding(given, given_bits, isa, f64::trunc)
+    }
+
+    /// The same with any rounding of scores. Costs are rounded the other way.
+    fn apply_rounding(&self, given: &Piece, given_bits: u32, isa: Isa, round: impl Fn(f64) -> f64 + Copy) -> Piece {
         let layout = self.layout();
         let unit = NAT / (1u64 << given_bits) as f64;
         let lanes = padded(layout.labels);
@@ -83,7 +103,9 @@ impl GraphWeights {
             ..Piece::default()
         };
         for (scores, learned) in given.own_scores().zip(learned.chunks_exact(lanes)) {
-            piece.scores.extend(scores.iter().zip(learned).map(|(&score, &learned)| scaled(score, unit, learned)));
+            piece
+                .scores
+                .extend(scores.iter().zip(learned).map(|(&score, &learned)| scaled(score, unit, learned, round)));
         }
         piece.ceiling = piece.own_scores().map(|scores| i128::from(top(scores))).sum();
 
@@ -91,10 +113,10 @@ impl GraphWeights {
         for (place, region) in given.regions.iter().enumerate() {
             let terms = self.factors(given, place).map(|(term, factor)| f64::from(self.terms[term].weight) * factor);
             let strength = terms.reduce(|sum, term| sum + term).unwrap_or(1.0);
-            let times = |score: Score| scaled(score, unit * strength, 0.0);
+            let times = |score: Score| scaled(score, unit * strength, 0.0, round);
             let (table, best) = match region.table {
-                Table::Potts { cost } => (Table::Potts { cost: times(cost) }, 0),
-                Table::Robust { cost, cap } => (Table::Robust { cost: times(cost), cap: times(cap) }, 0),
+                Table::Potts { cost } => (Table::Potts { cost: -times(-cost) }, 0),
+                Table::Robust { cost, cap } => (Table::Robust { cost: -times(-cost), cap: -times(-cap) }, 0),
                 Table::Dense(table) => *shared.entry((table, strength.to_bits())).or_insert_with(|| {
                     let table = piece.add_table(given.tables[table as usize].iter().copied().map(times).collect());
                     (table, piece.top(table))
@@ -108,9 +130,9 @@ impl GraphWeights {
 }
 
 /// `score * factor` units and `nats` more. What is forbidden stays so, and nothing else becomes so.
-fn scaled(score: Score, factor: f64, nats: f32) -> Score {
+fn scaled(score: Score, factor: f64, nats: f32, round: impl Fn(f64) -> f64) -> Score {
     let units = score as f64 * factor + f64::from(nats) * NAT;
-    if score == FORBIDDEN { FORBIDDEN } else { (units as Score).clamp(-SCORE_MAX / 2, SCORE_MAX / 2) }
+    if score == FORBIDDEN { FORBIDDEN } else { (round(units) as Score).clamp(-SCORE_MAX / 2, SCORE_MAX / 2) }
 }
 
 impl Graph for Weighted {
@@ -127,6 +149,7 @@ impl Graph for Weighted {
     }
 
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
-        Ok(Arc::new(self.weights.apply(&*self.graph.read(tile)?, self.graph.header().fraction_bits, self.isa)))
+        let (given, bits) = (self.graph.read(tile)?, self.graph.header().fraction_bits);
+        Ok(Arc::new(self.weights.apply_rounding(&given, bits, self.isa, f64::ceil)))
     }
 }

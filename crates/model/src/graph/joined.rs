@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{FORBIDDEN, Graph, Header, Piece, SCORE_MAX, Score, Table};
+use super::coarser::rescale;
+use super::{Graph, Header, Piece, SCORE_MAX};
 use crate::{InputError, TileId};
 
 /// Graphs that share no region. The variables and tiles of each follow those of the one before.
@@ -71,25 +72,14 @@ impl Graph for Joined {
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
         let (part, within) = self.locate(tile);
         let mut piece = Arc::unwrap_or_clone(part.graph.read(within)?);
-        let (from, to) = (part.graph.header().fraction_bits, self.header.fraction_bits);
-        let round_up = |score: i128| -((-score << to) >> from);
-        let entry = |score: &mut Score| {
-            *score = if *score == FORBIDDEN { FORBIDDEN } else { round_up((*score).into()) as Score }
-        };
-        let charge = |cost: &mut Score| *cost = -round_up((-*cost).into()) as Score;
-        (piece.tile, piece.ceiling) = (tile, round_up(piece.ceiling));
-        piece.scores.iter_mut().chain(piece.tables.iter_mut().flatten()).for_each(entry);
+        rescale(&mut piece, part.graph.header().fraction_bits, self.header.fraction_bits);
+        piece.tile = tile;
         for variable in &mut piece.variables {
             variable.number += part.first_variable;
             variable.tile.0 += part.first_tile;
         }
         for region in &mut piece.regions {
             region.owner.0 += part.first_tile;
-            match &mut region.table {
-                Table::Dense(_) => {}
-                Table::Potts { cost } => charge(cost),
-                Table::Robust { cost, cap } => [cost, cap].into_iter().for_each(charge),
-            }
         }
         Ok(Arc::new(piece))
     }

@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::table::top;
-use super::{Extent, FORBIDDEN, Features, Graph, Header, Piece, Region, Score, Table, Variable, decode_labels};
+use super::table::{span, top};
+use super::{
+    Couplings, Extent, FORBIDDEN, Features, Graph, Header, Piece, Region, Rounding, Score, Table, Variable,
+    decode_labels,
+};
 use crate::{InputError, TileId};
 
 /// A graph whose pieces are all in memory.
@@ -58,6 +61,8 @@ impl MemoryGraph {
             tiles: pieces.len() as u32,
             fraction_bits,
             hard_span: hard_span(whole, fraction_bits),
+            rounding: Rounding::default(),
+            couplings: pieces.iter().map(Piece::couplings).fold(Couplings::default(), Couplings::max),
             has_counts: whole.has_counts(),
             variable_features: width(&whole.features.variables, whole.own) as u32,
             region_features: width(&whole.features.regions, whole.regions.len()) as u32,
@@ -70,6 +75,12 @@ impl MemoryGraph {
     pub fn in_ranges(whole: &Piece, fraction_bits: u32, tile: usize) -> MemoryGraph {
         let tile_of: Vec<u32> = (0..whole.own).map(|variable| (variable / tile) as u32).collect();
         MemoryGraph::split("a graph in memory", whole, fraction_bits, &tile_of)
+    }
+
+    /// The same graph, as the rounding of the user's.
+    pub fn with_rounding(mut self, rounding: Rounding) -> MemoryGraph {
+        self.header.rounding = rounding;
+        self
     }
 
     /// Each tile's piece.
@@ -112,18 +123,8 @@ impl Graph for MemoryGraph {
 
 /// See [`Header::hard_span`].
 fn hard_span(whole: &Piece, fraction_bits: u32) -> Option<u64> {
-    let span = |entries: &[Score]| {
-        let least = entries.iter().copied().filter(|&entry| entry != FORBIDDEN).min();
-        least.map_or(0, |least| top(entries) - least)
-    };
     whole.tables.iter().any(|table| table.contains(&FORBIDDEN)).then(|| {
-        let of_tables: Vec<Score> = whole.tables.iter().map(|table| span(table)).collect();
-        let of_regions = whole.regions.iter().map(|region| match region.table {
-            Table::Dense(table) => of_tables[table as usize],
-            Table::Potts { cost } => cost,
-            Table::Robust { cost, cap } => cap.min(cost.saturating_mul(region.scope.len() as Score)),
-        });
-        let sum: u128 = whole.own_scores().map(span).chain(of_regions).map(|span| span as u128).sum();
+        let sum: u128 = whole.own_scores().map(span).chain(whole.region_spans()).map(|span| span as u128).sum();
         u64::try_from(sum >> fraction_bits).unwrap_or(u64::MAX)
     })
 }

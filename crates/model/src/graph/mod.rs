@@ -8,6 +8,7 @@
 //! bound on this model is a bound on the user's. A graph is never held whole: it is read a [`Piece`] at a time.
 
 mod check;
+mod coarser;
 mod joined;
 mod memory;
 mod output;
@@ -19,10 +20,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use coarser::Coarser;
 pub use joined::Joined;
 pub use memory::MemoryGraph;
 pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
-pub use piece::{Extent, Features, Piece, Region, UNLABELED, Variable};
+pub use piece::{Couplings, Extent, Features, Piece, Region, UNLABELED, Variable};
 pub use seams::Seams;
 pub use table::{FORBIDDEN, SCORE_MAX, SPAN_MAX, Score, Table, top};
 
@@ -44,6 +46,13 @@ pub struct Header {
     /// units. Evidence adds up along such regions, so a message can be as large as this.
     #[serde(default)]
     pub hard_span: Option<u64>,
+    /// What was lost when the user's numbers became whole units.
+    #[serde(default)]
+    pub rounding: Rounding,
+    /// How strongly regions act on a variable, in any piece. A graph that is made on demand, in a unit with ample room,
+    /// may leave figures at 0.
+    #[serde(default)]
+    pub couplings: Couplings,
     /// Whether any variable or region has a counting number.
     pub has_counts: bool,
     /// The features of each variable, for learning.
@@ -54,12 +63,16 @@ pub struct Header {
     pub largest: Extent,
 }
 
-impl Header {
-    /// Whether huge entries have left the fractions of the others with a unit of more than a millionth.
-    pub fn is_coarse(&self) -> bool {
-        (1..20).contains(&self.fraction_bits)
-    }
+/// How a graph's scores differ from those that the user gave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rounding {
+    /// A labeling's score, and the ceiling, are too high by less than so many units. 0 if nothing was rounded.
+    pub terms: u64,
+    /// The whole units by which every factor's best entries led its others. If that is 0, rounding may have made a tie.
+    pub least_lead: u64,
+}
 
+impl Header {
     /// The memory that the largest piece holds.
     pub fn piece_bytes(&self) -> u64 {
         let largest = self.largest;

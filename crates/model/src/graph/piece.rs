@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::table::{FORBIDDEN, Score, Table, top};
+use super::table::{FORBIDDEN, Score, Table, span, top};
 use crate::TileId;
 
 /// The annotation of a variable whose true label is not known.
@@ -129,6 +129,28 @@ impl Extent {
     }
 }
 
+/// How strongly regions act on a piece's own variables. A factor's *span* is the most by which its allowed entries differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Couplings {
+    /// The most regions that hold one variable.
+    pub degree: u64,
+    /// The greatest span of a region.
+    pub strongest: u64,
+    /// The greatest sum of the spans of a variable's scores and regions. What crosses a seam can be as large as this.
+    pub pull: u64,
+}
+
+impl Couplings {
+    /// The larger of each figure.
+    pub fn max(self, other: Couplings) -> Couplings {
+        Couplings {
+            degree: self.degree.max(other.degree),
+            strongest: self.strongest.max(other.strongest),
+            pull: self.pull.max(other.pull),
+        }
+    }
+}
+
 /// Building a whole graph.
 impl Piece {
     /// Adds a variable with a score for each label, and gives its place.
@@ -223,6 +245,31 @@ impl Piece {
         });
         let entries = self.scores.iter().chain(self.tables.iter().flatten()).copied();
         entries.filter(|&entry| entry != FORBIDDEN).chain(costs).map(Score::unsigned_abs).max().unwrap_or(0)
+    }
+
+    /// The [span](Couplings) of each region.
+    pub(super) fn region_spans(&self) -> impl Iterator<Item = Score> {
+        let of_tables: Vec<Score> = self.tables.iter().map(|table| span(table)).collect();
+        self.regions.iter().map(move |region| match region.table {
+            Table::Dense(table) => of_tables[table as usize],
+            Table::Potts { cost } => cost,
+            Table::Robust { cost, cap } => cap.min(cost.saturating_mul(region.scope.len() as Score)),
+        })
+    }
+
+    /// How strongly its regions act.
+    pub fn couplings(&self) -> Couplings {
+        let alone = |scores| Couplings { pull: span(scores) as u64, ..Couplings::default() };
+        let mut variables: Vec<Couplings> = self.own_scores().map(alone).collect();
+        for (region, span) in self.regions.iter().zip(self.region_spans()) {
+            for &member in region.scope.iter().filter(|&&member| (member as usize) < self.own) {
+                let variable = &mut variables[member as usize];
+                variable.degree += 1;
+                variable.strongest = variable.strongest.max(span as u64);
+                variable.pull = variable.pull.saturating_add(span as u64);
+            }
+        }
+        variables.into_iter().fold(Couplings::default(), Couplings::max)
     }
 
     /// Its size.

@@ -8,7 +8,8 @@ pub type Score = i64;
 /// No allowed entry, cost or cap is further from 0, which leaves 16 bits for the sums at a hub.
 pub const SCORE_MAX: Score = 1 << 44;
 
-/// The most [`hard_span`](super::Header::hard_span), as a [`Score`], that the solver's messages can carry.
+/// The most [`hard_span`](super::Header::hard_span) or [`pull`](super::Couplings::pull), as a [`Score`], that the
+/// solver's messages can carry.
 pub const SPAN_MAX: Score = 1 << 47;
 
 /// The entry of a combination that may not occur. Adding a few of them does not overflow.
@@ -51,6 +52,12 @@ impl Table {
             }
         }
     }
+}
+
+/// The difference between the greatest and the least of the `entries` that are allowed.
+pub(super) fn span(entries: &[Score]) -> Score {
+    let least = entries.iter().copied().filter(|&entry| entry != FORBIDDEN).min();
+    least.map_or(0, |least| top(entries) - least)
 }
 
 /// The largest of `entries`, or 0 if all are forbidden: what a factor adds to the ceiling.

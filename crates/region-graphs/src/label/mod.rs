@@ -24,7 +24,7 @@ use self::record::{Border, Note};
 use self::solve::Kept;
 use crate::cycles;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
-use crate::scores::{extra_bits, spare_bits};
+use crate::scores::{extra_bits, spare_bits, with_room_for_pulls};
 use crate::ties::Ties;
 use crate::witness::{Excuse, Witness};
 
@@ -73,16 +73,16 @@ impl Labeling {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
+        let graph = with_room_for_pulls(graph);
         let header = graph.header();
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
         let ties = whole.map(|whole| if config.tighten { plan_cycles(whole) } else { BTreeMap::new() });
         let cycle_districts = Districts::new(header);
         let districts = Districts::for_search(header).unwrap_or(cycle_districts);
-        let factors = i128::from(header.variables) + i128::from(header.tiles) * i128::from(header.largest.regions);
         let policy = LabelPolicy {
             config,
             variables: header.variables,
-            remainder: if header.is_coarse() { factors } else { 0 },
+            rounding: header.rounding,
             fraction_bits: header.fraction_bits,
             extra_bits: extra_bits(header.fraction_bits).min(spare_bits(header).unwrap_or(0)),
             may_need_witness: may_need_witness(header, districts),

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
 use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, SPAN_MAX, encode_marginals};
+use seamline_model::math::exp;
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Record, TileId, codec};
 use serde::{Deserialize, Serialize};
@@ -36,7 +37,7 @@ use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::factor_graph::MESSAGE_BYTES_MAX;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
-use crate::scores::{extra_bits, spare_bits};
+use crate::scores::{extra_bits, spare_bits, with_room_for_pulls};
 use crate::vectors::LANE_BYTES;
 use crate::witness::{Verdict, Witness};
 
@@ -71,8 +72,22 @@ struct Scale {
     temperature: f64,
 }
 
-/// With so many of a model's units in the temperature, rounding moves a belief by less than about 0.01.
+/// A temperature must have so many units for each rounded factor that acts on a belief, and so many in any case.
+/// Rounding then moves a belief by less than about 0.01.
+const UNITS_PER_FACTOR: f64 = 16.0;
 const TEMPERATURE_UNITS_MIN: f64 = 64.0;
+/// The most factors that are taken to act on one belief through others, which is more than a district has.
+const ACTING_FACTORS_MAX: f64 = 65536.0;
+
+/// Whether rounding could move a belief at a temperature, which is in the model's units. The errors of a variable's own
+/// factors add up, and so do those of the variables that move with it: along a chain about `exp(coupling / temperature)`.
+fn is_too_coarse(header: &Header, temperature: f64) -> bool {
+    let own = header.couplings.degree as f64 + 1.0;
+    let is_hard = header.hard_span.is_some();
+    let along = if is_hard { f64::INFINITY } else { exp(header.couplings.strongest as f64 / temperature) };
+    let acting = (own * along).min(ACTING_FACTORS_MAX.max(own)).min(header.rounding.terms as f64);
+    header.rounding.terms > 0 && temperature < TEMPERATURE_UNITS_MIN.max(UNITS_PER_FACTOR * acting)
+}
 
 impl Scale {
     /// Checks a temperature in the model's own units. More bits are used if the scores leave room for them.
@@ -84,10 +99,10 @@ impl Scale {
             let range = if temperature > 0.0 { format!("up to {most}") } else { "above 0".into() };
             return Err(InputError::Invalid(format!("the temperature is {given}; give a number {range}")));
         }
-        if header.is_coarse() && temperature < TEMPERATURE_UNITS_MIN {
+        if is_too_coarse(header, temperature) {
             return Err(InputError::Invalid(format!(
-                "beside its largest entries, the graph cannot be rounded more finely than to 1/{}, which is too coarse \
-                 for a temperature of {given}; clip those entries, or write -inf for what is forbidden",
+                "the graph cannot be rounded more finely than to 1/{}, which is too coarse for a temperature of {given}; \
+                 write -inf in place of huge entries, or scale tiny scores up with their temperature",
                 1u64 << fraction_bits
             )));
         }
@@ -95,9 +110,9 @@ impl Scale {
         let spare = (SCORE_MAX as u64 / header.largest.magnitude.max(1)).max(1).ilog2();
         let Some(for_span) = spare_bits(header).filter(|&bits| bits >= least) else {
             return Err(InputError::Invalid(format!(
-                "the graph has forbidden entries, and its scores add up to more than {}, which is too much for \
-                 marginals; scale them down",
-                SPAN_MAX >> (fraction_bits + least)
+                "the graph's scores add up to more than {} {}, which is too much for marginals; scale them down",
+                SPAN_MAX >> (fraction_bits + least),
+                if header.hard_span.is_some() { "along its forbidden entries" } else { "at one variable" }
             )));
         };
         let extra_bits = spare.min(wanted).min(for_span).max(least);
@@ -120,6 +135,7 @@ impl Marginals {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
+        let graph = with_room_for_pulls(graph);
         let header = graph.header();
         let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
         let scale = Scale::new(config.temperature, header)?;

@@ -103,7 +103,8 @@ pub fn read_whole(path: &str, memory_bytes: u64) -> Result<Whole, InputError> {
         .collect::<Result<Vec<_>, _>>()?;
     let whole = gather::gather(&chunks, None, &graph.header, budget);
     chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
-    Ok(Whole { name: graph.path, graph: whole?, fraction_bits: graph.header.fraction_bits })
+    let Header { fraction_bits, rounding, .. } = graph.header;
+    Ok(Whole { name: graph.path, graph: whole?, fraction_bits, rounding })
 }
 
 impl Chunks {
@@ -112,7 +113,10 @@ impl Chunks {
         let chunks = Chunks::survey(path, memory_bytes, false)?;
         let mut reader = Reader { chunks, budget: Budget::new(memory_bytes), open: Mutex::default() };
         for tile in (0..reader.chunks.header.tiles).map(TileId) {
-            reader.chunks.header.largest = reader.chunks.header.largest.max(reader.gather(tile)?.extent());
+            let piece = reader.gather(tile)?;
+            let header = &mut reader.chunks.header;
+            header.largest = header.largest.max(piece.extent());
+            header.couplings = header.couplings.max(piece.couplings());
         }
         Ok(reader.chunks)
     }

@@ -12,7 +12,7 @@ use crate::graph::{Budget, fixed};
 
 const NO_CHUNK: u32 = u32::MAX;
 
-/// The header, all but its largest piece, and the seams. With `is_whole` the chunks must fit in memory all at once.
+/// The header, all but what its pieces decide, and the seams. With `is_whole` the chunks must fit in memory all at once.
 pub fn survey(
     chunks: u32,
     open: impl Fn(u32) -> Result<Chunk, InputError>,
@@ -51,10 +51,11 @@ pub fn survey(
         chunk.groups.iter().try_for_each(|group| scores.add_regions(group, &labels_of))?;
     }
     header.hard_span = scores.is_hard.then_some(scores.span as u64);
-    if scores.has_fractions {
+    if scores.losses.has_fractions() {
         let for_span = fixed::bits_for_span(if scores.is_hard { scores.span } else { 0.0 });
         header.fraction_bits = fixed::fraction_bits(scores.magnitude).map_or(0, |bits| bits.min(for_span));
     }
+    header.rounding = scores.losses.at(header.fraction_bits);
     Ok((header, Seams::new(chunks, Vec::from_iter(pairs))))
 }
 
@@ -62,16 +63,17 @@ pub fn survey(
 #[derive(Default)]
 struct Scores {
     magnitude: f64,
-    has_fractions: bool,
+    losses: fixed::Losses,
     /// Whether a region forbids some entry, and the sum of all factors' spans.
     is_hard: bool,
     span: f64,
 }
 
 impl Scores {
+    /// Notes one factor's entries.
     fn add(&mut self, values: &[f64]) {
         self.magnitude = self.magnitude.max(fixed::magnitude(values));
-        self.has_fractions |= values.iter().any(|&value| value.is_finite() && value != value as i64 as f64);
+        self.losses.add_factor(values);
     }
 
     /// Notes each variable's label count too.
@@ -80,6 +82,7 @@ impl Scores {
         let sizes = chunk.sizes(&rows)?;
         chunk.numbers.iter().zip(&sizes).for_each(|(&number, &size)| labels_of[number as usize] = size);
         let Some(column) = &chunk.scores else { return Ok(()) };
+        self.losses.terms += rows.len() as u64;
         for (row, values) in column.read_padded(&rows)?.chunks_exact(column.width()).enumerate() {
             let used = &values[..sizes[row] as usize];
             column.check(row, used)?;
@@ -92,6 +95,7 @@ impl Scores {
     /// The group's scopes must have been checked.
     fn add_regions(&mut self, group: &Group, labels_of: &[u32]) -> Result<(), InputError> {
         let rows: Vec<usize> = (0..group.scopes.len()).collect();
+        self.losses.terms += rows.len() as u64;
         let (tables, index) = match &group.tables {
             Tables::Dense { tables, index } => (tables, read_optional(index, &rows)?),
             Tables::Potts { cost } => {
@@ -99,7 +103,9 @@ impl Scores {
                 return Ok(());
             }
             Tables::Robust { cost, cap } => {
-                self.add(&cost.read(&rows)?);
+                // Each member but one may pay the cost.
+                self.losses.terms += (rows.len() * (group.scopes.width() - 2)) as u64;
+                cost.read(&rows)?.iter().for_each(|&cost| self.add(&[0.0, -cost]));
                 self.add_costs(&cap.read(&rows)?);
                 return Ok(());
             }
@@ -126,7 +132,7 @@ impl Scores {
 
     /// Each is the most that some region charges.
     fn add_costs(&mut self, costs: &[f64]) {
-        self.add(costs);
+        costs.iter().for_each(|&cost| self.add(&[0.0, -cost]));
         self.span += costs.iter().sum::<f64>();
     }
 }

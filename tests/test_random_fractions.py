@@ -152,3 +152,11 @@ def test_extreme_graphs(tmp_path, batch):
         if job := solve("marginals", model, tmp_path, "--tile", tile, "--temperature", temperature, "--max-rounds", 12):
             assert_bounds(job.done["log_z_bound"], log_z)
             assert not is_tree or (job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.02)
+
+
+@pytest.mark.known_bug("M35")
+def test_rounding_does_not_add_up_along_a_flat_row(tmp_path):
+    """M35. The pixels move as one, and each prefers the second class by a thousandth of the temperature."""
+    logits = np.tile(np.float32([0, 0.001]), (1000, 1))
+    job = jobs.marginals(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--smoothing", 100)
+    assert np.abs(job.labels[0] - chain_truth(logits, np.full(999, 100))[2]).max() <= 0.02

@@ -11,7 +11,7 @@ import jobs
 from history import faults, promises
 from history.record import Record
 from history.work import Reference, Work, strips
-from promise_check import errands, more_faults, strict, tap
+from promise_check import errands, greed, more_faults, strict, tap
 
 FOLDER = Path(strict.__file__).parent
 LIST = (FOLDER / "PROMISES.md").read_text().partition("## The result at")[0]
@@ -76,6 +76,16 @@ def test_a_second_opinion_does_not_excuse_a_node_that_gives_no_reason():
     """H22."""
     record = record_of_a_follower_that_sees_no_progress(None, [(10, 150, "done")])
     assert list(strict.no_job_stands_still_in_silence(record, None))
+
+
+@pytest.mark.parametrize(("last_round", "is_breach"), [(1, True), (9, False)])
+def test_a_second_opinion_owes_a_reason_too_if_no_node_shows_progress(last_round, is_breach):
+    """H22. The follower's own node gives its reason."""
+    record = record_of_a_follower_that_sees_no_progress("no leader", [(10, 1, "running"), (20, last_round, "running"), (35, last_round, "running")])
+    for sight in record.sights:
+        if sight.entry.get("is_second_opinion"):
+            sight.status["reason"] = None
+    assert bool(list(strict.no_job_stands_still_in_silence(record, None))) == is_breach
 
 
 def record_of(*entries):
@@ -146,9 +156,16 @@ def test_a_map_of_the_wrong_one_of_two_rivals_is_a_breach():
     catches(errands.the_later_job_keeps_its_out, two_users, {"readings": [{}, late_map]}, {"ends": [early, late]}, {"ends": [failed, late]})
 
 
+def test_a_hoarder_who_is_not_refused_or_loses_a_job_is_a_breach():
+    promise, hoard = greed.a_hoarder_is_refused_and_loses_nothing, {"op": "hoard", "jobs": 9, "last_status": 507, "last_reply": "1 MB are available"}
+    catches(promise, hoard, {"last_status": 200}, {"last_reply": "no"}, {"jobs": 0})
+    catches(promise, {"op": "release", "states": ["done"], "next_status": 200}, {"states": ["None", "done"]}, {"next_status": 507})
+
+
 def test_a_fault_that_does_not_strike_or_an_errand_that_is_not_run_is_reported():
     catches(strict.every_fault_struck, {"op": "full etcd", "is_full": True}, {"is_full": False})
     catches(strict.every_fault_struck, {"op": "recovery apart", "code": 0, "stdout": '{"recovered":true}'}, {"code": 1}, {"stdout": '{"recovered":false}'})
+    catches(greed.every_flood_struck, {"op": "flood", "connections": 2800}, {"connections": 900})
     assert len(list(errands.every_errand_was_run(record_of(), None))) == 5
 
 

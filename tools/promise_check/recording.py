@@ -7,6 +7,7 @@ import http.client
 import json
 import os
 import shutil
+import resource
 import signal
 import ssl
 import subprocess
@@ -27,7 +28,7 @@ from history.record import ENDS
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, more_faults, strict, tap
+from . import bucket, errands, greed, more_faults, strict, tap
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -265,14 +266,15 @@ class Saboteur:
         self.cluster, self.clients, self.wire, self.shared = cluster, clients, clients.wire, shared
         self.everyone, self.is_over = range(len(cluster.nodes)), threading.Event()
         self.is_poisoned, self.is_hopeless, self.restarts = False, False, True
+        self.greed = greed.Greed(clients)
 
     def do(self, deed, who, *what):
         began = self.wire.now()
         if deed in SharedFolders.DEEDS:
             getattr(self.shared, deed)(who)
             outcomes = [None] * len(who)
-        elif deed in ("fill_etcd", "recover_apart", "claim"):
-            getattr(self, deed)(who)
+        elif deed in ("fill_etcd", "recover_apart", "claim", *greed.Greed.DEEDS):
+            getattr(self.greed if deed in greed.Greed.DEEDS else self, deed)(who)
             outcomes = [None] * len(who)
         else:
             outcomes = self.cluster.do(deed, who, *what)
@@ -280,21 +282,26 @@ class Saboteur:
 
     def fill_etcd(self, _):
         """Writes one key of its own again and again, with a node's certificate, until etcd says that it is full."""
-        began, reply = self.wire.now(), b""
-        voter = self.cluster.machines[self.cluster.wait(lambda: self.cluster.offices()[1], 30)[0]]
+        began, is_full = self.wire.now(), threading.Event()
+        voters = [self.cluster.machines[number] for number in self.cluster.wait(lambda: self.cluster.offices()[1], 30)]
         tls = ssl.create_default_context(cafile=self.cluster.credentials / "ca.pem")
         tls.check_hostname = False
-        tls.load_cert_chain(voter.disk / "etcd/member.pem")
+        tls.load_cert_chain(voters[0].disk / "etcd/member.pem")
 
-        def call(method, **fields):
-            with contextlib.closing(http.client.HTTPSConnection(voter.address, sandbox.PORT + 1, timeout=10, context=tls)) as connection:
-                connection.request("POST", f"/v3/kv/{method}", json.dumps({name: base64.b64encode(value).decode() for name, value in fields.items()}))
-                return connection.getresponse().read()
+        put = json.dumps({"key": base64.b64encode(b"ballast").decode(), "value": base64.b64encode(bytes(1 << 20)).decode()}).encode()
 
-        while b"space exceeded" not in reply and self.wire.now() < began + 90:
-            with contextlib.suppress(*BROKEN_OFF):
-                reply = call("put", key=b"ballast", value=bytes(1 << 20))
-        self.wire.write("full etcd", began, is_full=b"space exceeded" in reply)
+        def fill(machine):
+            while not is_full.is_set() and self.wire.now() < began + 150:
+                connection = http.client.HTTPSConnection(machine.address, sandbox.PORT + 1, timeout=10, context=tls)
+                with contextlib.suppress(*BROKEN_OFF), contextlib.closing(connection):
+                    connection.request("POST", "/v3/kv/put", put)
+                    if b"space exceeded" in connection.getresponse().read():
+                        is_full.set()
+                time.sleep(0.01)
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(fill, voters))
+        self.wire.write("full etcd", began, is_full=is_full.is_set())
 
     def recover_apart(self, who):
         """On the hidden side the operator recovers, adds a user, revokes one who was added before, and submits a job, as far as that side takes them."""
@@ -334,13 +341,16 @@ class Saboteur:
                         if code and self.restarts:
                             self.wire.write("deed", deed="start", who=[each.number], what=[], outcomes=[each.start()])
 
+    def note_memory(self):
+        self.wire.write("memory", peaks=[each.peak_bytes() for each in self.cluster.machines], limit=sandbox.MEMORY)
+
     def strike(self, fault):
         if fault.kind == "recovery_beside_a_quorum":
             self.spare_user = self.clients.enrol(f"spare-{self.wire.now():.0f}")["name"]
             time.sleep(2)
         leader, voters = self.cluster.offices()
         line, began = fault.line_up(leader, voters), self.wire.now()
-        self.wire.write("memory", peaks=[each.peak_bytes() for each in self.cluster.machines], limit=sandbox.MEMORY)
+        self.note_memory()
         print(f"{began:5.0f} s  {fault.kind}", flush=True)
         origin = began
         for step in fault.steps:
@@ -352,8 +362,10 @@ class Saboteur:
                 self.poison(**step.what)
             else:
                 self.do(step.deed, [line[place] for place in step.who], *what)
-            if step.deed == "fill_etcd":
+            # These take as long as they take, so the later steps count from their end.
+            if step.deed in ("fill_etcd", "hoard", "flood"):
                 origin = self.wire.now()
+                self.note_memory()
         is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE) and len(line) > 3
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 
@@ -452,6 +464,7 @@ def flags(options, folder):
 def record(options, folder):
     folder.mkdir(parents=True)
     sandbox.isolate()
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     with pytest.MonkeyPatch.context() as passing_environment:
         read_faults = file_faults.Faults(folder / "read-faults", passing_environment)
     store = bucket.Bucket(folder)

@@ -37,6 +37,10 @@ impl Graph for Coarser {
         &self.header
     }
 
+    fn has_data(&self) -> bool {
+        self.graph.has_data()
+    }
+
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
         self.graph.neighbours(tile)
     }

@@ -35,6 +35,8 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
+    /// The leader gives no session to a node that has less memory than the records of all jobs take: so many bytes.
+    RecordsNeed(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
@@ -72,6 +74,10 @@ pub enum Message {
     Located(u64, Location),
     /// The leader to a node: get these results from these nodes, and keep them.
     CopyResults(RunId, Vec<(Address, ShardSet)>),
+    /// The leader to a node: read these results, since other copies are to go.
+    CheckResults(RunId, ShardSet),
+    /// The answer for one that has just been read, and is intact.
+    SoundResult(ShardId),
     WantResult(ShardId),
     Result(ShardId, Entry),
 
@@ -402,7 +408,8 @@ impl Message {
         use Message::*;
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
-            Locate(..) | Located(..) | CopyResults(..) => Lane::Control,
+            Locate(..) | Located(..) | CopyResults(..) | CheckResults(..) | SoundResult(_) => Lane::Control,
+            RecordsNeed(_) => Lane::Control,
             _ => Lane::Bulk,
         }
     }

@@ -75,7 +75,9 @@ impl Labeling {
         check_limits(config.tolerance, config.max_rounds)?;
         let graph = with_room_for_pulls(graph);
         let header = graph.header();
-        let whole = is_read_at_once(header).then(|| District::read(&*graph, 0..header.tiles)).transpose()?;
+        let whole = (is_read_at_once(header) && graph.has_data())
+            .then(|| District::read(&*graph, 0..header.tiles))
+            .transpose()?;
         let ties = whole.map(|whole| if config.tighten { plan_cycles(whole) } else { BTreeMap::new() });
         let cycle_districts = Districts::new(header);
         let districts = Districts::for_search(header).unwrap_or(cycle_districts);

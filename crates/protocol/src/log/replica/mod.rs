@@ -22,7 +22,7 @@ use crate::api::{Address, JobId};
 use crate::job::entry::{Entry, Head, Kind};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId};
-use crate::job::result::RESCUED_SHARD;
+use crate::job::result::{RESCUED_SHARD, ShardSet};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
@@ -48,6 +48,8 @@ pub struct Replica {
     /// When to look again at the logs that should have become results.
     next_review: Duration,
     reads: BTreeMap<u64, Purpose>,
+    /// The results that a leader wants to be read, and that leader.
+    unchecked: BTreeMap<RunId, (Address, ShardSet)>,
     /// A result is a copy like any other too, until its job is archived.
     pub results: Results,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
@@ -62,6 +64,13 @@ impl Replica {
     /// Whether it has nothing of use. A log that lacks its beginning is of none.
     pub fn is_empty(&self) -> bool {
         self.copies.values().all(|copy| copy.next == 0) && self.results.is_empty()
+    }
+
+    /// Whether it has a log or a result of a job.
+    pub fn has_any_of(&self, job: JobId) -> bool {
+        let runs = RunId::all_of(job);
+        let mut logs = self.copies.range(runs.start().shard(0)..=runs.end().shard(Shard::MAX));
+        logs.next().is_some() || self.results.has_any_of(job)
     }
 
     /// The first round that is not on disk.
@@ -285,6 +294,7 @@ impl Replica {
             }
         }
         self.fold_next(cx, world, storage);
+        self.check_next(cx, storage);
         self.results.save_rescued(storage);
         self.results.ask(cx, storage);
     }

@@ -31,6 +31,8 @@ pub enum Deed {
         name: u64,
         /// What it can be known by.
         proof: u64,
+        /// Tells the job that has made it from any other, also from one with the same key.
+        job: u64,
     },
     /// It is in place.
     Published(FileVersion),
@@ -43,6 +45,9 @@ pub struct Ownership {
     pub users: Vec<String>,
     /// Those who have announced a file of its name, with that file's proof.
     pub announced: Vec<(String, u64)>,
+    /// The jobs that were the last of their users to announce one. Each is given with its proof, unless it is known to
+    /// have published the file as it is.
+    pub jobs: Vec<(u64, Option<u64>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +56,15 @@ pub(super) struct Owners(BTreeMap<String, Files>);
 /// One user's records, by the files' names.
 type Files = BTreeMap<u64, Record>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Record {
     /// Counts the user's publications.
     serial: u64,
     stamp: Option<u64>,
     /// That of a file which may have taken its place.
     proof: Option<u64>,
+    /// The last that has announced a file.
+    job: Option<u64>,
 }
 
 impl Owners {
@@ -71,6 +78,9 @@ impl Owners {
             if let Some(proof) = record.proof {
                 ownership.announced.push((user.clone(), proof));
             }
+            if let Some(job) = record.job.filter(|_| record.proof.is_some() || record.stamp == Some(file.stamp)) {
+                ownership.jobs.push((job, record.proof));
+            }
         }
         ownership
     }
@@ -79,12 +89,14 @@ impl Owners {
     pub fn record(&mut self, user: &str, deed: Deed) {
         let files = self.0.entry(user.to_owned()).or_default();
         let serial = last_serial(files);
-        let (name, stamp, proof) = match deed {
-            Deed::Announced { name, proof } => (name, files.get(&name).and_then(|old| old.stamp), Some(proof)),
-            Deed::Published(file) => (file.name, Some(file.stamp), None),
+        let (Deed::Announced { name, .. } | Deed::Published(FileVersion { name, .. })) = deed;
+        let old = files.get(&name).copied().unwrap_or_default();
+        let new = match deed {
+            Deed::Announced { proof, job, .. } => Record { serial, proof: Some(proof), job: Some(job), ..old },
+            Deed::Published(file) => Record { serial, stamp: Some(file.stamp), proof: None, ..old },
         };
-        if files.get(&name) != Some(&Record { serial, stamp, proof }) {
-            files.insert(name, Record { serial: serial + 1, stamp, proof });
+        if new != old {
+            files.insert(name, Record { serial: serial + 1, ..new });
             self.trim();
         }
     }
@@ -141,8 +153,8 @@ mod tests {
     fn a_user_who_publishes_without_end_costs_no_other_a_file_and_an_old_copy_still_catches_up() {
         let mut owners = Owners::default();
         owners.record("ada", Deed::Published(file(0, 0)));
-        let full =
-            (0..FILES_MAX as u64 - 1).map(|name| (name, Record { serial: name + 1, stamp: Some(1), proof: None }));
+        let full = (0..FILES_MAX as u64 - 1)
+            .map(|name| (name, Record { serial: name + 1, stamp: Some(1), ..Record::default() }));
         owners.0.insert("bob".into(), full.collect());
         let mut old = owners.clone();
         for name in [0, 10_000, 10_001] {

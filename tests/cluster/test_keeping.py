@@ -376,8 +376,9 @@ def test_files_whose_sizes_could_not_be_read_are_whole_once_the_error_passes(fau
     blobs = blobs_of(cluster, "n1")
     for path in (cluster.disk("n1") / "files").iterdir():
         faults.add("fail", path.name)
+    elections = cluster.count_in_logs("the leader is")
     cluster.start("n1")
-    rig.until(lambda: cluster.count_in_logs("the leader is") > 1, "the node to take part")
+    rig.until(lambda: cluster.count_in_logs("the leader is") > elections, "the node to take part")
     faults.mend()
     assert cluster.fetch(job).tobytes() == labels.tobytes()
     assert cluster.count_in_logs("can be read again") and not cluster.count_in_logs("is damaged")

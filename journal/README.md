@@ -158,7 +158,13 @@ These pages cover many bugs at once:
 - [A19. Both sides of a recovery confirm until they meet (open)](A19-two-sides-of-a-recovery.md)
 - [A20. Merging the owners of files could halt the cluster](A20-merged-owners.md)
 - [A21. The log of a member without a vote could not be salvaged](A21-a-log-without-a-vote.md)
-- [A22. A job that one side of a recovery cancelled can lose the other side's rounds (open)](A22-cancelled-on-one-side.md)
+- [A22. A job that one side of a recovery cancelled lost the other side's rounds](A22-cancelled-on-one-side.md)
+- [A23. Of two jobs under one key, a merge dropped one](A23-two-jobs-under-one-key.md)
+- [A24. A merge could end a job's lifetime early](A24-lifetimes-after-a-merge.md)
+- [A25. A voter whose database had lost a key went its own way](A25-a-voter-that-lost-a-key.md)
+- [A26. Voters started on logs that had lost their ends](A26-logs-that-lost-their-ends.md)
+- [A27. A map that both sides of a recovery had replaced could lose its owner](A27-a-map-that-both-sides-replaced.md)
+- [A28. After a merge, nodes could run a job on its rival's model](A28-the-rivals-program.md)
 
 ### Rounds, replicas, uploads and results
 

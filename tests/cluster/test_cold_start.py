@@ -337,17 +337,26 @@ def test_a_flipped_bit_in_one_voters_database_changes_no_report_and_that_voter_i
     all_serve(cluster, job)
 
 
-@pytest.mark.parametrize("key", [b"/leader", b"/state/job/"], ids=["the leader", "a job"])
+@pytest.mark.parametrize("key", [b"/leader", b"/state/job/", None], ids=["the leader", "a job", "the last write"])
 def test_a_voter_whose_database_has_lost_a_key_is_replaced(up, key):
-    """A25. After a power cut one voter of three has that key under another name, so no read finds the damaged value."""
+    """A25. After a power cut one voter of three has that key under another name, so no read finds the damaged value.
+
+    Or else each page of its database counts one key too few."""
     cluster = up(3)
     job, truth = archived_job(cluster)
     time.sleep(1)
     cluster.freeze(*cluster.pids)
     cluster.kill(*cluster.pids)
     (database,) = cluster.disk("n1").glob("etcd/*/data/member/snap/db")
-    assert key in (content := database.read_bytes())
-    database.write_bytes(content.replace(key, b"/z" + key[2:]))
+    content = bytearray(database.read_bytes())
+    if key:
+        content = content.replace(key, b"/z" + key[2:])
+    else:
+        for page in range(0, len(content), 4096):
+            if content[page + 8] == 2 and content[page + 10] > 1 and b"/leader" in content[page : page + 4096]:
+                content[page + 10] -= 1
+    assert content != database.read_bytes()
+    database.write_bytes(content)
     cluster.start(*cluster.pids)
     rig.until(lambda: cluster.count_in_logs("promote the learner on n1"), "the damaged member to be replaced")
 

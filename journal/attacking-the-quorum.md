@@ -45,3 +45,25 @@ Somebody who did not write them compared the checks in `crates/sim/src/world/ope
 | `begin_recovery` | The same code, moved |
 
 The check of the promises no longer excuses, or wipes, a node that exits with the file `superseded`, since there is no such file.
+
+## A second attack
+
+Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etcd's files.
+
+- **The merge** lost more than A22 said: [A23](A23-two-jobs-under-one-key.md), [A24](A24-lifetimes-after-a-merge.md) and [A28](A28-the-rivals-program.md).
+- **A20** holds, also for three sides that meet in any order, which its unit test now checks. Beside it was [A27](A27-a-map-that-both-sides-replaced.md).
+- **A21** held by reading. Recoveries from members that start from a snapshot were run for the first time, and passed. A learner that starts from one was not run.
+- **Damaged files.** In 108 runs, a power cut damaged some or all of one to five voters: a zeroed page, a truncated or missing file, a flipped bit or a wrong header, in the database or the log, and in some the snapshot.
+  Five runs ended with members that disagreed, which `cluster recover` could not mend: [A25](A25-a-voter-that-lost-a-key.md) and [A26](A26-logs-that-lost-their-ends.md). Both are fixed, and their kinds of damage are now tests. All other runs served the same reports again.
+  They needed `cluster recover` if a voter's log or snapshot could not be read at all, or if several databases were damaged.
+- **Old, lagging and empty disks together.** In 28 runs on three to seven nodes, the one sure witness of a job came back 25 s after the others. No node denied the job. Five runs needed `cluster recover`, all with an empty disk.
+- **Bursts of kills, freezes and restarts** of three to six real nodes left no lasting pause: 520 before these fixes, and 505 after all but the last change to A25's. The longest pause was 9 s.
+- **The model check** now allows any damage as long as the old disks are no majority. These larger models passed. The others in the two ignored tests were not reached or did not finish in an hour on a busy machine, so they remain to be run.
+
+| Voters, newcomers, entries, changes, elections | Damaged disks | States |
+|---|---|---|
+| (3, 0, 2, 0, 2) | 3 | 5.0 million |
+| (4, 0, 2, 0, 1) | 3 | 8.2 million |
+| (3, 1, 1, 1, 1) | 3 | 2.7 million |
+| (4, 0, 1, 1, 1) | 3 | 4.3 million |
+| (3, 1, 3, 2, 1) | 1 | 11.0 million |

@@ -432,7 +432,29 @@ def test_jobs_whose_server_hangs_keep_no_other_from_starting(folders, tmp_path):
     assert has_ended, "a job that needs no file waits for another's server"
 
 
-@pytest.mark.known_bug("H38")
+@pytest.mark.parametrize("kind", ["pattern", "scenes", "graphs"])
+def test_a_folder_that_gives_errors_is_not_left_out_of_an_input(faults, tmp_path, kind):
+    """H38. The input has two folders, and nothing can be learned of the second."""
+    (folder := tmp_path / "input").mkdir()
+    command = ("learn", folder, "--labels", 4, "--max-rounds", 1, "-o", tmp_path / "weights.json")
+    if kind == "pattern":
+        for number in range(2):
+            (folder / f"{number:02}").mkdir()
+            where = rasters.TRANSFORM * rasters.Affine.translation(64 * number, 0)
+            rasters.write(folder / f"{number:02}/scores.tif", rasters.speckled(1, 64, 64)[1], transform=where)
+        command = ("label", folder / "*/*.tif", "--scores", "logits", "-o", tmp_path / "map.tif")
+    elif kind == "scenes":
+        _, scenes, _ = annotated.synthetic(seed=2, labels=4, bands=3, size=48, noise=2.0, drawn="patches")
+        annotated.write([scenes[0]] * 2, folder)
+    else:
+        for number in range(2):
+            rig.succeed("export", f"regions:300,seed={number},labels=4,features", "-o", folder / f"{number:02}")
+    jobs.succeed(*command)
+    faults.add("fail", folder / "01")
+    outcome = subprocess.run(jobs.command(*command), capture_output=True, text=True)
+    assert outcome.returncode != 0 and "Input/output error" in outcome.stderr, outcome.stderr
+
+
 def test_a_node_that_gives_errors_for_a_folder_does_not_call_the_request_wrong(faults, up, tmp_path):
     """H38. A client takes 400 for final, and asks no other node."""
     cluster = up(1)

@@ -69,9 +69,9 @@ impl Directory {
 /// The path, without links, of a folder that a user named.
 pub fn full_path(folder: &str, fix: &str) -> Result<String, InputError> {
     let invalid = |why: &dyn std::fmt::Display| InputError::Invalid(format!("{folder}: {why}; {fix}"));
-    let path = access::to_read(folder).and_then(|path| path.canonicalize());
-    let path = path.map_err(|error| access::or_refusal(folder, error, |why| invalid(&why)))?;
-    if !path.is_dir() {
+    let unfound = |error| access::or_refusal(folder, error, |why| invalid(&why));
+    let path = access::to_read(folder).and_then(|path| path.canonicalize()).map_err(unfound)?;
+    if !path.metadata().map_err(unfound)?.is_dir() {
         return Err(invalid(&"this is a file, not a folder"));
     }
     path.into_os_string().into_string().map_err(|_| invalid(&"its full path is not UTF-8"))

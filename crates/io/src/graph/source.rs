@@ -72,16 +72,21 @@ fn is_uai(path: &str) -> bool {
 }
 
 fn has_manifest(folder: &Path) -> bool {
-    access::to_read(folder.join(MANIFEST)).is_ok_and(|path| path.exists())
+    access::may_exist(folder.join(MANIFEST))
 }
 
 /// The graphs in the folders of `folder`, by name.
-fn scenes_in(folder: &Path) -> Vec<PathBuf> {
-    let entries = access::to_read(folder).and_then(std::fs::read_dir).into_iter().flatten().flatten();
-    let mut scenes: Vec<PathBuf> =
-        entries.map(|entry| folder.join(entry.file_name())).filter(|it| has_manifest(it)).collect();
+fn scenes_in(folder: &Path) -> Result<Vec<PathBuf>, InputError> {
+    let list = |path| std::fs::read_dir(path)?.map(|entry| Ok(folder.join(entry?.file_name()))).collect();
+    let mut scenes: Vec<PathBuf> = match access::to_read(folder).and_then(list) {
+        Err(error) if access::is_fault(&error) => {
+            return Err(InputError::Unreadable(format!("{} cannot be listed: {error}", folder.display())));
+        }
+        listed => listed.unwrap_or_default(),
+    };
+    scenes.retain(|scene| has_manifest(scene));
     scenes.sort();
-    scenes
+    Ok(scenes)
 }
 
 /// A node reads for several users at once, beside its jobs. The program sends it such a graph in pieces instead.
@@ -98,7 +103,7 @@ impl GraphSource {
 
     /// Whether `scenes` names a region graph, or a folder of them.
     pub fn are_named(scenes: &str) -> bool {
-        GraphSource::is_named(scenes) || !scenes_in(Path::new(scenes)).is_empty()
+        GraphSource::is_named(scenes) || !scenes_in(Path::new(scenes)).is_ok_and(|found| found.is_empty())
     }
 
     /// Checks a graph, or a folder of graphs as one.
@@ -107,7 +112,7 @@ impl GraphSource {
             return GraphSource::describe(scenes, options);
         }
         let (path, mut graphs) = (absolute(Path::new(scenes))?, Vec::new());
-        for scene in scenes_in(&path) {
+        for scene in scenes_in(&path)? {
             let graph = GraphSource::describe(&scene.to_string_lossy(), options)?;
             let held = u64::from(graph.is_held()) * u64::from(graph.header.tiles) * graph.header.largest.bytes();
             options.memory_bytes = Some(options.memory_bytes.unwrap_or_else(most_of_memory).saturating_sub(held));

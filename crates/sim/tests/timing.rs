@@ -96,6 +96,18 @@ fn kills_and_freezes_cost_little() {
     assert!(rough <= 1.3 * calm, "{calm} s became {rough} s");
 }
 
+/// H32. Machines die one after another in a long round, and some come back with nothing to do.
+#[test]
+fn no_job_waits_for_one_node_to_replay_all_of_a_dead_ones_shards() {
+    let survey =
+        Trial { side: 7_000, tile_micros: 4_000_000, rounds: Some(3), weather: true, coast: true, ..SHORT_ROUNDS };
+    for seed in [1, 2] {
+        let trial = Trial { kills: 3, refusals: true, seed, ..survey.clone() };
+        let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
+        assert!(timing.silence <= 24_000_000, "{timing}");
+    }
+}
+
 #[test]
 fn a_job_goes_on_over_links_that_stay_dead() {
     let calm = seconds(SHORT_ROUNDS);

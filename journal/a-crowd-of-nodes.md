@@ -66,3 +66,12 @@ A founding that failed on a full disk was given the 30 s meant for a slow start,
 ## Not mended: losing most of the roster at once
 Three survivors of seven cannot tell four dead machines from four that are cut off, and those four may found a new store. Only one side may go on. To let the three
 go on we would have to stop replacing a lost store without an operator, and two given machines are likelier to die than most of the roster.
+
+## Live nodes that are taken for dead, tried again for 0.3.0
+We could not reproduce the 49 live nodes that [were taken for dead](the-cost-of-a-round.md) in a first job, except by starving the whole cluster.
+
+- In the simulator, 200 nodes at `--crowding 20` and at 45 began and finished a job with no node taken for dead.
+- On a host with a load of about 200 on 32 cores, 200 real nodes did not come up in 100 s. A hundred did, with none taken for dead. Their job then paused, saying why: etcd had lost its quorum, and one member was killed for hanging.
+  The next leader gave up 30 nodes that had not joined it within 4.5 s, and we stopped the job after 100 s. All those nodes shared one session's part of the processors, so that is a cluster without a machine, and we changed nothing for it.
+
+A live node that is taken for dead costs time and no answer. A crowd on a quiet host has not been run since 0.2.0.

@@ -4,7 +4,8 @@
 
 **F32. A clock that was set back** between the beginnings of two writers swapped them, and the earlier replaced the later's result.
 A writer that meets another now reads the file system's clock again, and compares what has passed with a clock that nobody can set. It allows that the other began later by the difference.
-A clock that is set back and then forward again while one writer runs is not noticed. And if the earlier publishes first, the later still takes it for a later one, and fails with a message.
+It also dates its own file back by as much, so that it stops no later writer.
+A step of less than a second is not noticed, and nor is a clock that is set back and then forward again while one writer runs.
 
 **F33. Two writers of the same bytes that published at the same instant** both renamed their files. If the earlier came last, OUT seemed older than it was, as in [F28](F28-the-same-answer-let-an-older-one-back-in.md).
 Now both choose the same file, that of the later, and remove the other. Whoever is quicker renames it, and both succeed.

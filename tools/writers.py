@@ -90,7 +90,7 @@ def first_category(path):
 
 
 @contextlib.contextmanager
-def started(command, **options):
+def started(command, seconds=SECONDS, **options):
     """A process in a group of its own, which is killed after the time limit, or when it is no longer needed."""
     with subprocess.Popen([str(word) for word in command], start_new_session=True, text=True, **options) as process:
 
@@ -99,7 +99,7 @@ def started(command, **options):
                 if process.poll() is None:
                     os.killpg(process.pid, signal.SIGKILL)
 
-        timer = threading.Timer(SECONDS, kill)
+        timer = threading.Timer(seconds, kill)
         timer.start()
         try:
             yield process

@@ -94,8 +94,8 @@ def slow_command(tmp_path, *options):
 
 
 @contextlib.contextmanager
-def frozen_while_solving(command):
-    with started(command, stdout=subprocess.PIPE) as process:
+def frozen_while_solving(command, **limit):
+    with started(command, **limit, stdout=subprocess.PIPE) as process:
         assert next(line for line in process.stdout if json.loads(line)["event"] == "round")
         process.send_signal(signal.SIGSTOP)
         yield process
@@ -228,7 +228,7 @@ def test_a_slow_job_does_not_stop_a_later_command(out, up, tmp_path):
     (maps := tmp_path / "maps").mkdir()
     cluster = up(1, f"--allow-write={maps}")
     submit_again = submit_and_freeze(cluster, tmp_path, maps / out)
-    with frozen_while_solving(slow_command(tmp_path, "-o", maps / out)) as later:
+    with frozen_while_solving(slow_command(tmp_path, "-o", maps / out), seconds=300) as later:
         thaw(cluster)
         jobs.run("watch", job := submit_again(), "--cluster", cluster.folder)
         assert wake(later) == 0

@@ -9,6 +9,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant, SystemTime};
 
+/// A file system's clock moves in steps, and may lag on a busy machine.
+const SETBACK_MIN: Duration = Duration::from_secs(1);
+
 /// When a writer began, and what was at its output then.
 #[derive(Clone, Copy)]
 pub(super) struct Claim {
@@ -53,6 +56,12 @@ impl Claim {
     /// than their files say.
     pub fn setback(&self, make_file: impl FnOnce() -> io::Result<File>) -> io::Result<Duration> {
         let expected = self.born.0 + self.born.1.elapsed();
-        Ok(expected.duration_since(beginning(&make_file()?.metadata()?)).unwrap_or_default())
+        let setback = expected.duration_since(beginning(&make_file()?.metadata()?)).unwrap_or_default();
+        Ok(if setback < SETBACK_MIN { Duration::ZERO } else { setback })
+    }
+
+    /// Moves the beginning back with the clock, so that the writers which have begun since then know it as earlier.
+    pub fn set_back(&mut self, setback: Duration) {
+        self.began -= setback;
     }
 }

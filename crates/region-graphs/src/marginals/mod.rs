@@ -15,7 +15,6 @@
 //! A graph with counting numbers of its own gets the [convex relaxation](crate::relaxation) instead.
 
 mod buckets;
-mod feasibility;
 mod order;
 mod pace;
 mod packing;
@@ -27,19 +26,20 @@ use std::sync::Arc;
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
 use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, SPAN_MAX, encode_marginals};
+use seamline_model::math::exp;
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Record, TileId, codec};
 use serde::{Deserialize, Serialize};
 
-use self::feasibility::Finding;
 use self::packing::{Cost, Plan};
 use self::policy::{MarginalsPolicy, PartialSums};
 use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::factor_graph::MESSAGE_BYTES_MAX;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
-use crate::scores::{extra_bits, spare_bits};
+use crate::scores::{extra_bits, spare_bits, with_room_for_pulls};
 use crate::vectors::LANE_BYTES;
+use crate::witness::{Verdict, Witness};
 
 /// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
 const TEMPERATURE_BITS: u32 = 32;
@@ -72,8 +72,22 @@ struct Scale {
     temperature: f64,
 }
 
-/// With so many of a model's units in the temperature, rounding moves a belief by less than about 0.01.
+/// A temperature must have so many units for each rounded factor that acts on a belief, and so many in any case.
+/// Rounding then moves a belief by less than about 0.01.
+const UNITS_PER_FACTOR: f64 = 16.0;
 const TEMPERATURE_UNITS_MIN: f64 = 64.0;
+/// The most factors that are taken to act on one belief through others, which is more than a district has.
+const ACTING_FACTORS_MAX: f64 = 65536.0;
+
+/// Whether rounding could move a belief at a temperature, which is in the model's units. The errors of a variable's own
+/// factors add up, and so do those of the variables that move with it: along a chain about `exp(coupling / temperature)`.
+fn is_too_coarse(header: &Header, temperature: f64) -> bool {
+    let own = header.couplings.degree as f64 + 1.0;
+    let is_hard = header.hard_span.is_some();
+    let along = if is_hard { f64::INFINITY } else { exp(header.couplings.strongest as f64 / temperature) };
+    let acting = (own * along).min(ACTING_FACTORS_MAX.max(own)).min(header.rounding.terms as f64);
+    header.rounding.terms > 0 && temperature < TEMPERATURE_UNITS_MIN.max(UNITS_PER_FACTOR * acting)
+}
 
 impl Scale {
     /// Checks a temperature in the model's own units. More bits are used if the scores leave room for them.
@@ -85,10 +99,10 @@ impl Scale {
             let range = if temperature > 0.0 { format!("up to {most}") } else { "above 0".into() };
             return Err(InputError::Invalid(format!("the temperature is {given}; give a number {range}")));
         }
-        if header.is_coarse() && temperature < TEMPERATURE_UNITS_MIN {
+        if is_too_coarse(header, temperature) {
             return Err(InputError::Invalid(format!(
-                "beside its largest entries, the graph cannot be rounded more finely than to 1/{}, which is too coarse \
-                 for a temperature of {given}; clip those entries, or write -inf for what is forbidden",
+                "the graph cannot be rounded more finely than to 1/{}, which is too coarse for a temperature of {given}; \
+                 write -inf in place of huge entries, or scale tiny scores up with their temperature",
                 1u64 << fraction_bits
             )));
         }
@@ -96,9 +110,9 @@ impl Scale {
         let spare = (SCORE_MAX as u64 / header.largest.magnitude.max(1)).max(1).ilog2();
         let Some(for_span) = spare_bits(header).filter(|&bits| bits >= least) else {
             return Err(InputError::Invalid(format!(
-                "the graph has forbidden entries, and its scores add up to more than {}, which is too much for \
-                 marginals; scale them down",
-                SPAN_MAX >> (fraction_bits + least)
+                "the graph's scores add up to more than {} {}, which is too much for marginals; scale them down",
+                SPAN_MAX >> (fraction_bits + least),
+                if header.hard_span.is_some() { "along its forbidden entries" } else { "at one variable" }
             )));
         };
         let extra_bits = spare.min(wanted).min(for_span).max(least);
@@ -121,6 +135,7 @@ impl Marginals {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
+        let graph = with_room_for_pulls(graph);
         let header = graph.header();
         let whole = (is_read_at_once(header) && graph.has_data())
             .then(|| District::read(&*graph, 0..header.tiles))
@@ -145,6 +160,13 @@ impl Marginals {
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
     pub fn in_districts_of(self, tiles: u32) -> Marginals {
         Marginals { districts: Districts::of_tiles(self.graph.header(), tiles), cost: None, ..self }
+    }
+
+    /// The search for an allowed labeling, if the graph may have none. Messages find only the contradictions that lie
+    /// along a tree, and a graph without a labeling has no marginals. So the first tile looks for one in round 0.
+    fn witness(&self) -> Option<Witness> {
+        let header = self.graph.header();
+        header.hard_span.map(|_| Witness::new(header, self.districts))
     }
 
     /// A round under the entropy of an elimination order.
@@ -254,8 +276,8 @@ impl Algorithm for Marginals {
 
     fn needs(&self) -> Needs {
         let (header, needs) = (self.graph.header(), self.needs_for_messages());
-        let search_bytes = header.hard_span.map_or(0, |_| feasibility::districts(&*self.graph).bytes(header));
-        Needs { workspace_bytes: needs.workspace_bytes.max(header.piece_bytes() + 2 * search_bytes), ..needs }
+        let search_bytes = self.witness().map_or(0, |witness| witness.bytes(header));
+        Needs { open_bytes: needs.open_bytes.saturating_add(search_bytes), ..needs }
     }
 
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
@@ -263,10 +285,8 @@ impl Algorithm for Marginals {
         if before.exact_tiles > 0 {
             return Ok(None);
         }
-        let finding = match turn.round {
-            0 => feasibility::search(&*self.graph, turn.tile)?,
-            _ => Finding { is_infeasible: before.is_infeasible, is_in_doubt: before.may_be_infeasible },
-        };
+        let witness = self.witness().filter(|_| turn.round == 0 && turn.tile == TileId(0));
+        let verdict = witness.map(|witness| witness.decide(&*self.graph)).transpose()?;
         let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
         let mut step = if self.graph.header().has_counts {
             self.relax(turn, &piece, &neighbours)
@@ -274,8 +294,8 @@ impl Algorithm for Marginals {
             self.eliminate(turn, &piece, &neighbours)?
         };
         let Record { borders, note, output } = &mut step.record;
-        note.sums.is_infeasible |= finding.is_infeasible;
-        note.sums.may_be_infeasible = finding.is_in_doubt;
+        note.sums.is_infeasible |= before.is_infeasible || matches!(verdict, Some(Verdict::Impossible));
+        note.sums.may_be_infeasible = before.may_be_infeasible || matches!(verdict, Some(Verdict::Unknown));
         note.sums.cut_regions = piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64;
         note.sums.border_bytes = before.border_bytes + borders.iter().map(codec::size).sum::<u64>();
         note.sums.digest = Digest::of(&piece.tile.0.to_le_bytes(), output);

@@ -1,9 +1,12 @@
 """Small models, and the truth about them in floating point, by enumeration or along a chain. Shares no code with the engine."""
 import json
+import tempfile
 from pathlib import Path
 
 import numpy as np
 import rasterio
+
+import jobs
 
 
 class Graph:
@@ -83,6 +86,19 @@ def write_tif(path, values):
     with rasterio.open(path, "w", driver="GTiff", dtype=values.dtype, transform=rasterio.Affine(1, 0, 5, 0, -1, 5), **size) as file:
         file.write(values.T[:, None])
     return path
+
+
+def weights_by_hand(matrix, strength, penalty=None):
+    """Weights that score three bands by `matrix`, and give every edge one strength."""
+    with tempfile.TemporaryDirectory() as folder:
+        rng, scene = np.random.default_rng(0), Path(folder, "one")
+        scene.mkdir()
+        np.save(scene / "features.npy", rng.normal(size=(20, 20, 3)).astype("float32"))
+        np.save(scene / "annotations.npy", rng.integers(0, 3, (20, 20), "uint8"))
+        weights = json.loads(jobs.learn(folder, "--labels", 3, "--windows", 0, "--max-rounds", 1).labels.tobytes())
+    weights["recipe"] |= {"bands": [{"least": -9, "most": 9, "mean": 0, "deviation": 1}] * 3, "components": np.eye(3).tolist()}
+    weights |= {"labels": len(matrix), "legend": None, "classes": [{"bias": 0, "weights": row} for row in matrix.tolist()]}
+    return weights | {"strengths": [strength] + [0] * 15, "penalty": None if penalty is None else penalty.tolist()}
 
 
 def grid_score(scores, right, down, labels, penalty=None):

@@ -8,7 +8,8 @@ import pytest
 
 import check
 import jobs
-from small_models import chain_truth, grid_score, write_grid, write_tif
+import rasters
+from small_models import chain_truth, grid_score, weights_by_hand, write_grid, write_tif
 
 
 def attempt(goal, model, tmp_path, *options):
@@ -142,7 +143,7 @@ def test_the_bound_of_a_raster_is_a_bound(tmp_path, smoothing):
     for seed in range(10):
         logits = log_probabilities(seed, 300).astype("float32")
         done = jobs.label(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--smoothing", smoothing).done
-        assert done["bound"] >= chain_truth(logits, np.full(299, smoothing))[0] and "rounded_within" in done
+        assert done["bound"] >= chain_truth(logits, np.full(299, smoothing))[0]
 
 
 def test_a_raster_in_small_units_is_labeled_as_well_as_in_nats(tmp_path):
@@ -167,13 +168,13 @@ def logits_beyond_the_range(case):
 @pytest.mark.parametrize("case", ["all by 200", "all by -500", "one by 1e6", "one by -300"])
 @pytest.mark.parametrize("start", [0, 700], ids=["whole", "window"])
 def test_the_bounds_and_the_score_of_a_raster_hold_for_logits_of_any_size(tmp_path, case, start):
-    """M15. Each is too high by less than a step a pixel, or two where pixels were moved."""
+    """M15. The score is the least that the labeling can have."""
     logits = logits_beyond_the_range(case)
     model, options = write_tif(tmp_path / "logits.tif", logits), ("--scores", "logits", "--window", f"0,{start},1x{2000 - start}", "--tile", 100)
     logits, strengths = logits[start:], np.ones(1999 - start)
     (best, log_z, _), job = chain_truth(logits, strengths), jobs.label(model, *options)
-    score, rounding = grid_score(logits[None], strengths[None], np.zeros((0, len(logits))), job.labels), 2 * len(logits) / 256
-    assert best <= job.done["bound"] and score <= job.done["score"] <= score + rounding
+    score, rounding = grid_score(logits[None], strengths[None], np.zeros((0, len(logits))), job.labels), len(logits) / 2048
+    assert best <= job.done["bound"] and score - rounding <= job.done["score"] <= score
     assert log_z <= jobs.marginals(model, *options).done["log_z_bound"] <= log_z + rounding
 
 
@@ -207,9 +208,8 @@ def test_a_raster_has_marginals_at_a_low_temperature(tmp_path, kind):
     assert job.done["log_z_bound"] >= log_z and np.abs(job.labels[0] - beliefs).max() <= 0.01
 
 
-@pytest.mark.known_bug("M15")
 def test_the_gap_of_a_raster_is_that_of_its_own_numbers(tmp_path):
-    """M15. It is that of the raster as it is rounded."""
+    """M15."""
     logits, strengths = log_probabilities(1).astype("float32"), np.ones(1999)
     job = jobs.label(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--tolerance", 0)
     best, score = chain_truth(logits, strengths)[0], grid_score(logits[None], strengths[None], np.zeros((0, 2000)), job.labels)
@@ -218,16 +218,11 @@ def test_the_gap_of_a_raster_is_that_of_its_own_numbers(tmp_path):
 
 def row_with_weights(tmp_path, has_penalty):
     """The arguments of a job whose weights are set by hand, and its truth. A pixel's best class scores 0."""
-    rng, scene = np.random.default_rng(0), tmp_path / "scenes/one"
-    scene.mkdir(parents=True)
-    np.save(scene / "features.npy", rng.normal(size=(20, 20, 3)).astype("float32"))
-    np.save(scene / "annotations.npy", rng.integers(0, 3, (20, 20), "uint8"))
-    weights = json.loads(jobs.learn(scene.parent, "--labels", 3, "--windows", 0, "--max-rounds", 1).labels.tobytes())
-    weights["recipe"] |= {"bands": [{"least": -9, "most": 9, "mean": 0, "deviation": 1}] * 3, "components": np.eye(3).tolist()}
+    rng = np.random.default_rng(0)
+    # The draws of the scene that the recipe is made from.
+    rng.normal(size=(20, 20, 3)), rng.integers(0, 3, (20, 20), "uint8")
     matrix, penalty = 2 * rng.normal(size=(3, 3)), 2 * rng.random((3, 3)) * (1 - np.eye(3)) if has_penalty else None
-    weights["classes"] = [{"bias": 0, "weights": row} for row in matrix.tolist()]
-    weights |= {"strengths": [1.3] + [0] * 15, "penalty": penalty.tolist() if has_penalty else None}
-    (tmp_path / "weights.json").write_text(json.dumps(weights))
+    (tmp_path / "weights.json").write_text(json.dumps(weights_by_hand(matrix, 1.3, penalty)))
     features = rng.normal(size=(500, 3)).astype("float32")
     np.save(tmp_path / "features.npy", features[None])
     scores = features @ matrix.T
@@ -242,16 +237,70 @@ def test_the_bounds_of_learned_weights_are_bounds(tmp_path, has_penalty):
     assert log_z <= jobs.marginals(*arguments).done["log_z_bound"]
 
 
-@pytest.mark.parametrize("has_penalty", [False, pytest.param(True, marks=pytest.mark.known_bug("M21"))], ids=["Potts", "table"])
+@pytest.mark.parametrize("has_penalty", [False, True], ids=["Potts", "table"])
 def test_the_marginals_of_learned_weights_are_exact_on_a_row(tmp_path, has_penalty):
     """M21."""
     arguments, (*_, beliefs) = row_with_weights(tmp_path, has_penalty)
     assert np.abs(jobs.marginals(*arguments).labels[0] - beliefs).max() <= 0.01
 
 
-@pytest.mark.parametrize("temperature", [100, pytest.param(100_000, marks=pytest.mark.known_bug("M22"))])
+@pytest.mark.parametrize("temperature", [100, 100_000])
 def test_pixels_without_data_add_nothing_to_log_z(tmp_path, temperature):
     """M22."""
     logits = np.r_[np.rint(100 * log_probabilities(1, 200)), np.full((100, 4), np.nan)].astype("float32")
     done = jobs.marginals(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--temperature", temperature).done
     assert done["log_z_bound"] == pytest.approx(chain_truth(logits[:200], np.ones(199), None, temperature)[1], abs=0.1)
+
+
+def test_whole_logits_without_data_add_nothing_to_log_z_at_any_temperature(tmp_path):
+    """M22."""
+    logits = np.int16(np.r_[100 * log_probabilities(1, 200), np.full((100, 4), -9999)])
+    model = rasters.write(tmp_path / "logits.tif", logits.T[:, None], nodata=-9999)
+    done = jobs.marginals(model, "--scores", "logits", "--temperature", 100_000).done
+    assert done["log_z_bound"] == pytest.approx(chain_truth(logits[:200], np.ones(199), None, 100_000)[1], abs=0.001)
+
+
+@pytest.mark.parametrize("kind", ["whole folder", "float folder", "whole raster", "float raster"])
+def test_a_pin_on_a_class_without_a_chance_has_its_own_score(tmp_path, kind):
+    """M23."""
+    scores = np.int16(100 * log_probabilities(1, 200)) if kind.startswith("whole") else np.float32(log_probabilities(1, 200))
+    pins, smoothing = np.full((200, 1), 255, "uint8"), 100 if kind.startswith("whole") else 1
+    scores[::10, 1], pins[::10] = -32700, 1
+    if kind.endswith("folder"):
+        arguments = (write_row(tmp_path / "model", scores, np.full(199, smoothing)),)
+    else:
+        arguments = write_tif(tmp_path / "logits.tif", scores), "--scores", "logits", "--smoothing", smoothing
+    arguments += "--pins", write_tif(tmp_path / "pins.tif", pins), "--tile", 64
+    pinned = np.where((pins == 1) & (np.arange(4) != 1), -np.inf, scores)
+    (best, log_z, _), done = chain_truth(pinned, np.full(199, smoothing)), jobs.solve("label", *arguments, "--tolerance", 0).done
+    assert best - 0.1 <= done["score"] <= best <= done["bound"] <= best + 0.1
+    assert log_z <= jobs.marginals(*arguments).done["log_z_bound"] <= log_z + 0.1
+
+
+@pytest.mark.parametrize(("kind", "value", "temperature"), [("logits", -np.inf, 100_000), ("logits", -1e6, 100_000), ("probabilities", 0, 100)])
+def test_a_class_far_below_the_others_stays_there_at_a_high_temperature(tmp_path, kind, value, temperature):
+    """M24."""
+    values = np.float32([[0.5, 0.5, value]] * 3)
+    beliefs = jobs.marginals(write_tif(tmp_path / "scores.tif", values), "--scores", kind, "--temperature", temperature).labels
+    assert beliefs[..., 2].max() < 0.001
+
+
+def test_whole_logits_that_16_bits_cannot_tell_apart_are_refused(tmp_path):
+    """M24."""
+    model = write_tif(tmp_path / "logits.tif", np.int32([[0, -200_000]] * 3))
+    assert attempt("marginals", model, tmp_path, "--scores", "logits", "--temperature", 100_000) is None
+    assert attempt("marginals", model, tmp_path, "--scores", "logits", "--temperature", 1000) is not None
+
+
+@pytest.mark.parametrize("kind", ["folder", "raster"])
+def test_confidence_is_right_under_weak_edges(tmp_path, kind):
+    """M25. A class that has no chance of being the label may still be likely enough to count."""
+    scores, confidence = np.float32(3 * log_probabilities(1, 300)), tmp_path / "confidence.tif"
+    if kind == "folder":
+        arguments = (write_row(tmp_path / "model", scores, np.full(299, 0.05)),)
+    else:
+        arguments = write_tif(tmp_path / "logits.tif", scores), "--scores", "logits", "--smoothing", 0.05
+    labels = jobs.solve("label", *arguments, "--confidence", confidence).labels[0]
+    agreeing = np.eye(4)[labels]
+    local = scores + 0.05 * (np.r_[agreeing[1:], [[0] * 4]] + np.r_[[[0] * 4], agreeing[:-1]])
+    assert np.abs(rasters.read(confidence)[0] - np.exp(local[np.arange(300), labels]) / np.exp(local).sum(1)).max() < 0.002

@@ -121,13 +121,13 @@ impl State {
     /// After round 1, the gap that the other tiles were allowed and did not use is granted to those with flat areas.
     /// Later, if all tiles have gone to sleep, each tile's allowance is halved. That wakes tiles that can still
     /// improve, to make up for those that retired in debt. It is not tried if the retired tiles' gap alone breaks the
-    /// tolerance.
+    /// tolerance, or the rounding of the model does.
     fn direct(&mut self, round: Round, sums: &PartialSums, tolerance: f64) {
         if round == 1 && sums.flat_pixels > 0 {
             self.directive.gap_for_flat_pixel = sums.surplus.max(0) as f64 / sums.flat_pixels as f64;
         }
         let is_idle = round >= self.busy_round + IDLE_ROUNDS;
-        let can_make_up = (sums.retired_gap as f64) < tolerance * sums.bound as f64;
+        let can_make_up = (sums.retired_gap.max(sums.remainder) as f64) < tolerance * sums.bound as f64;
         if is_idle && can_make_up && self.directive.halvings.len() < HALVINGS_MAX {
             self.directive.halvings.push(round);
             self.busy_round = round + LAG;
@@ -139,6 +139,8 @@ pub struct LabelPolicy {
     pub config: LabelConfig,
     pub tiling: Tiling,
     pub shift: u32,
+    /// An offset is in `2^-offset_shift` of the grid's units.
+    pub offset_shift: u32,
     /// See [`Remainders::unseen`](seamline_model::Remainders::unseen).
     pub unseen: i128,
 }
@@ -204,8 +206,8 @@ impl Policy for LabelPolicy {
         let (best, worst) = (&state.best, state.best.worst);
         let Rect { top, left, .. } = self.tiling.rect(worst.tile);
         Report {
-            bound: (best.ceiling + best.offset - state.bound) as i64,
-            score: (best.ceiling + best.offset - self.energy(state)) as i64,
+            bound: best.ceiling - (-best.offset >> self.offset_shift) - state.bound,
+            score: best.ceiling + (best.offset >> self.offset_shift) - self.energy(state),
             gap: self.gap(state),
             worst_tile: WorstTile { top, left, gap: (worst.local_gap == 0 || worst.bound > 0).then(|| worst.ratio()) },
             digest: best.digest,
@@ -214,7 +216,9 @@ impl Policy for LabelPolicy {
 
     fn summarise(&self, status: Option<Status>, sums: &PartialSums, state: &State) -> Summary {
         let sweeps = sums.pixel_sweeps as f64 / self.tiling.shape().pixels() as f64;
-        let is_too_coarse = self.remainder(state) as f64 > self.config.tolerance * state.bound as f64;
+        let (allowed, remainder) = (self.config.tolerance * state.bound as f64, self.remainder(state));
+        let is_too_coarse = remainder as f64 > allowed
+            || (status == Some(Status::Stalled) && (self.energy(state) - state.bound - remainder) as f64 <= allowed);
         Summary {
             report: self.report(sums, state),
             hint: (status != Some(Status::Converged) && is_too_coarse).then_some(ROUNDING_HINT),
@@ -249,8 +253,8 @@ impl LabelPolicy {
 
 #[derive(Serialize)]
 pub struct Report {
-    bound: i64,
-    score: i64,
+    bound: i128,
+    score: i128,
     gap: Option<f64>,
     worst_tile: WorstTile,
     digest: Digest,

@@ -33,18 +33,28 @@ const REST_FACTOR: u64 = 8;
 /// Two labels of a pixel are tied if they differ by no more than this part of what the strongest edge can charge.
 const TIE_PART: u32 = 4;
 
+/// A table that was rounded from fractions has at most so many steps on a level, to leave some for the strengths.
+const PENALTY_STEPS_MAX: u32 = 32;
+
 /// What the pyramids of all tiles share.
 pub(crate) struct Scale {
     pub units: Units<u32>,
-    /// From the model's strengths to a level's.
+    /// From the model's energies to a level's.
     factor: f64,
+    /// From its strengths to a level's.
+    strength_factor: f64,
 }
 
 impl Scale {
     pub fn new(grid: &dyn Grid, isa: Isa) -> Scale {
-        let strength_max = (CAP / penalty::span(grid.penalty()).max(1)).max(1);
-        let factor = f64::from(strength_max) / f64::from(grid.strength_max().max(1));
-        Scale { units: Units::for_strengths(grid, strength_max, isa), factor }
+        let divisor =
+            if grid.score_shift() > 0 { penalty::span(grid.penalty()).div_ceil(PENALTY_STEPS_MAX).max(1) } else { 1 };
+        let table: Option<Vec<u32>> =
+            grid.penalty().map(|table| table.iter().map(|penalty| (penalty + divisor / 2) / divisor).collect());
+        let strength_max = (CAP / penalty::span(table.as_deref()).max(1)).max(1);
+        let strength_factor = f64::from(strength_max) / f64::from(grid.strength_max().max(1));
+        let units = Units::of_parts(grid.shape().labels, table.as_deref(), strength_max, 0, isa);
+        Scale { units, factor: strength_factor / f64::from(divisor), strength_factor }
     }
 
     /// A level's energy is divided by its cells' side, so that its strengths are as large as the pixels'.
@@ -89,7 +99,8 @@ impl Pyramid {
         let mut columns = Lines::new(width, height);
         let mut costs =
             CELLS.map(|cell| Vec::with_capacity(subproblem.blocks.iter().map(|block| words_in(block, cell)).sum()));
-        let tie = ((units.cap_max >> units.shift) / TIE_PART).min(u16::MAX.into()) as u16;
+        let cost_factor = scale.factor * f64::from(1 << units.score_shift());
+        let tie = ((units.cap_max >> units.cost_shift) / TIE_PART).min(u16::MAX.into()) as u16;
         vectorised!(units.isa, _S => for (block, &is_near_flat) in subproblem.blocks.iter().zip(&flats.is_near) {
             for pixel in block.pixels() {
                 let (y, x) = (block.top + pixel.0, block.left + pixel.1);
@@ -104,12 +115,12 @@ impl Pyramid {
                 if cell > FINEST {
                     sums = merge(&sums, (block.height.div_ceil(cell / 2), block.width.div_ceil(cell / 2)), lanes, 2);
                 }
-                append_costs(costs, &sums, &block.palette, scale.factor / cell as f64, is_near_flat);
+                append_costs(costs, &sums, &block.palette, cost_factor / cell as f64, is_near_flat);
             }
         });
 
         // A block holds its strengths in words, and with the penalty's common factor.
-        let factor = scale.factor / f64::from(units.penalty.step.max(1) << units.shift);
+        let factor = scale.strength_factor / f64::from(units.penalty.step.max(1) << units.shift);
         let level = |(cell, costs): (usize, Vec<u16>)| {
             let word = |sum: u64| (sum as f64 * factor / cell as f64).round() as u16;
             let (height, width) = (height.div_ceil(cell), width.div_ceil(cell));

@@ -2,7 +2,7 @@
 //!
 //! Inside the solver everything is a *cost*, to be minimised: a pixel's best score less a label's, and an edge's
 //! penalty above its least. A labeling's *energy* is the sum of its costs, so `score = ceiling - energy`, and a lower
-//! bound on the energy is an upper bound on the score. Costs are held in units of `2^-shift`.
+//! bound on the energy is an upper bound on the score. Costs are held in `2^-shift` of the grid's units.
 //!
 //! With `C` the largest cap of an edge, a message lies in `0..=C`. A label that costs more than `4 C` is beaten whatever
 //! its neighbours say, so costs are clipped a little above that, and no sum in a kernel passes `9 C + 5`.
@@ -23,7 +23,9 @@ pub(crate) struct Units<W> {
     pub labels: usize,
     pub penalty: Penalty<W>,
     pub shift: u32,
-    /// Pixel costs are lowered to this, in the model's units, before they enter a message.
+    /// One step of the grid's scores is 2^this of these units.
+    pub cost_shift: u32,
+    /// Pixel costs are lowered to this, in steps, before they enter a message.
     pub clip: W,
     /// The most that an edge can charge.
     pub cap_max: u32,
@@ -33,29 +35,41 @@ pub(crate) struct Units<W> {
     pub isa: Isa,
 }
 
-fn cap_max(grid: &dyn Grid, strength_max: u32) -> u64 {
-    u64::from(strength_max.max(1)) * u64::from(penalty::span(grid.penalty()))
+fn cap_max(table: Option<&[u32]>, strength_max: u32) -> u64 {
+    u64::from(strength_max.max(1)) * u64::from(penalty::span(table))
 }
 
 /// Whether 16 bits are enough for this model's messages.
 pub(crate) fn fits_narrow(grid: &dyn Grid) -> bool {
-    (9 * cap_max(grid, grid.strength_max()) + 5) << NARROW_SHIFT_MIN <= u64::from(u16::MAX)
+    grid.score_shift() == 0
+        && (9 * cap_max(grid.penalty(), grid.strength_max()) + 5) << NARROW_SHIFT_MIN <= u64::from(u16::MAX)
 }
 
 impl<W: Word> Units<W> {
     pub fn new(grid: &dyn Grid, isa: Isa) -> Self {
-        Self::for_strengths(grid, grid.strength_max(), isa)
+        Self::of_parts(grid.shape().labels, grid.penalty(), grid.strength_max(), grid.score_shift(), isa)
     }
 
-    /// For a model with the labels and the penalty of `grid`, and strengths of its own.
-    pub fn for_strengths(grid: &dyn Grid, strength_max: u32, isa: Isa) -> Self {
-        let (cap, room) = (cap_max(grid, strength_max), u64::from(W::MAX.get().min(i32::MAX as u32)));
-        let shift = (room / (9 * cap + 5)).checked_ilog2().unwrap_or(0).min(SHIFT_MAX);
-        let clip = (room >> shift).saturating_sub(5 * cap + 4).min(u16::MAX.into());
-        let labels = grid.shape().labels;
-        let penalty = Penalty::new(grid.penalty(), labels);
-        let padding = W::of(((4 * cap + 1).saturating_sub(clip) << shift) as u32);
-        Units { labels, penalty, shift, clip: W::of(clip as u32), padding, cap_max: (cap << shift) as u32, isa }
+    /// For a grid of which only this much is known.
+    pub fn of_parts(labels: usize, table: Option<&[u32]>, strength_max: u32, score_shift: u32, isa: Isa) -> Self {
+        let (cap, room) = (cap_max(table, strength_max), u64::from(W::MAX.get().min(i32::MAX as u32)));
+        let shift = (room / (9 * cap + 4 + (1 << score_shift))).checked_ilog2().unwrap_or(0).min(SHIFT_MAX);
+        let clip = ((room >> shift).saturating_sub(5 * cap + 4) >> score_shift).min(u16::MAX.into());
+        Units {
+            labels,
+            penalty: Penalty::new(table, labels),
+            shift,
+            cost_shift: shift + score_shift,
+            clip: W::of(clip as u32),
+            padding: W::of(((4 * cap + 1).saturating_sub(clip << score_shift) << shift) as u32),
+            cap_max: (cap << shift) as u32,
+            isa,
+        }
+    }
+
+    /// See [`Grid::score_shift`].
+    pub fn score_shift(&self) -> u32 {
+        self.cost_shift - self.shift
     }
 
     /// The vectors that all of a pixel's labels fill.

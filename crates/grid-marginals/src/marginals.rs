@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytemuck::cast_slice;
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
-use seamline_model::{Grid, InputError, Isa, Needs, Patch, Record, Rect, Round, TileId, Tiling};
+use seamline_model::{
+    Grid, InputError, Isa, Needs, OFFSET_BITS, Patch, Record, Rect, Round, TileId, Tiling, power_of_two,
+};
 use twox_hash::XxHash3_64;
 
 use crate::config::{MarginalsConfig, is_chain};
@@ -20,10 +22,16 @@ const PASSES: u32 = 6;
 /// temperature that gives so many, where one unit of score is already tens of thousands of nats.
 const NATS_MAX: f64 = (1u64 << 36) as f64;
 
+/// A score that has no weight at any temperature.
+const RULED_OUT: f32 = f32::MIN / 2.0;
+
 /// A grid and the config to find its marginals with.
 pub struct Marginals {
     grid: Arc<dyn Grid>,
     penalty: Option<Vec<f32>>,
+    /// The grid's units in a step of its scores.
+    step: f32,
+    has_holes: bool,
     inference: Inference,
     policy: MarginalsPolicy,
 }
@@ -33,11 +41,12 @@ impl Marginals {
     pub fn new(grid: Arc<dyn Grid>, config: MarginalsConfig, isa: Isa) -> Result<Marginals, InputError> {
         config.check()?;
         let (shape, tiling) = (grid.shape(), Tiling::of(&*grid, config.fitted(grid.shape()).tile)?);
-        // Every product of a strength and a penalty is far below 2^24, and so exact in an `f32`.
+        // Every strength and every penalty is at most 2^24, and so exact in an `f32`.
         let penalty = grid.penalty().map(|table| table.iter().map(|&penalty| penalty as f32).collect());
         let penalty_max = grid.penalty().map_or(1, |table| table.iter().copied().max().unwrap_or(0));
         let cost_max = f64::from(grid.strength_max()) * f64::from(penalty_max);
-        let temperature = config.temperature.max((cost_max + f64::from(u16::MAX)) / NATS_MAX);
+        let step = power_of_two(grid.score_shift() as i32);
+        let temperature = config.temperature.max((cost_max + step * f64::from(u16::MAX)) / NATS_MAX);
         let settings = Settings {
             labels: shape.labels,
             temperature,
@@ -49,8 +58,15 @@ impl Marginals {
                 _ => config.row_share.unwrap_or(0.5),
             },
         };
-        let policy = MarginalsPolicy { config, tiling, is_exact: is_chain(shape), temperature };
-        Ok(Marginals { inference: Inference::new(settings, isa).with_momentum(), grid, penalty, policy })
+        let offset_unit = step / power_of_two(OFFSET_BITS as i32);
+        let policy = MarginalsPolicy { config, tiling, is_exact: is_chain(shape), temperature, offset_unit };
+        let inference = Inference::new(settings, isa).with_momentum();
+        Ok(Marginals { inference, grid, penalty, step: step as f32, has_holes: false, policy })
+    }
+
+    /// If a grid has pixels without data, the least `i16` rules a label out at any temperature.
+    pub fn with_holes(self, has_holes: bool) -> Marginals {
+        Marginals { has_holes, ..self }
     }
 
     pub(crate) fn tiling(&self) -> Tiling {
@@ -77,7 +93,9 @@ impl Marginals {
         let tile = Tile { height, width, across: &across, along: &along, penalty, skip: None };
         let mut read = |y: usize, row: &mut [f32]| {
             let scores = &patch.scores[y * row.len()..];
-            row.iter_mut().zip(scores).for_each(|(slot, &score)| *slot = score.into());
+            for (slot, &score) in row.iter_mut().zip(scores) {
+                *slot = if self.has_holes && score == i16::MIN { RULED_OUT } else { f32::from(score) * self.step };
+            }
         };
         let mut take = |y, row: &[f32]| planes.iter_mut().for_each(|planes| planes.put(y, row));
         self.inference.run(tile, visit, &mut read, &mut take)

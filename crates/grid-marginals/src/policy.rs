@@ -28,7 +28,7 @@ pub struct PartialSums {
     /// On log Z, in [`UNIT`]s.
     pub bound: i128,
     /// See [`Grid::offset`](seamline_model::Grid::offset).
-    pub offset: i64,
+    pub offset: i128,
     pub disagreement: f64,
     /// Whether some tile is still improving its multipliers.
     pub is_balancing: bool,
@@ -89,6 +89,8 @@ pub struct MarginalsPolicy {
     pub is_exact: bool,
     /// The temperature of the tiles, which may be above that of the config.
     pub temperature: f64,
+    /// The grid's units in one of an offset.
+    pub offset_unit: f64,
 }
 
 impl Policy for MarginalsPolicy {
@@ -149,7 +151,7 @@ impl Policy for MarginalsPolicy {
     fn report(&self, sums: &PartialSums, state: &State) -> Report {
         // T log Z grows with T, so a bound at a higher temperature holds at a lower one.
         let bound = state.bound as f64 * UNIT * (self.temperature / self.config.temperature);
-        let offset = sums.offset as f64 / self.config.temperature;
+        let offset = sums.offset as f64 * self.offset_unit / self.config.temperature;
         Report {
             log_z_bound: bound + offset + (bound.abs() + offset.abs()) * 4.0 * f64::EPSILON,
             disagreement: sums.disagreement,

@@ -1,9 +1,9 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
 use seamline_io::memory::Admitted;
-use seamline_model::{Decision, InputError, Needs, Program, Round, Step, Turn};
+use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, Turn};
 use seamline_raster::cache::{self, Visit};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::{About, Task};
 
@@ -28,24 +28,29 @@ pub(crate) struct Sourced {
 /// How the solver's numbers differ from those of a grid with fractions.
 pub(crate) struct Units {
     /// What 1 stands for.
+    unit: f64,
+    /// What a step of the scores does.
     quantum: f64,
-    /// See [`About::score_offset`] and [`About::is_rounded`].
+    /// See [`About::score_offset`].
     score_offset: f64,
-    is_rounded: bool,
     temperature: f64,
 }
 
 impl Units {
-    pub fn of(about: &About, task: &Task) -> Option<Units> {
-        let About { fraction_bits, score_offset, is_rounded, .. } = *about;
-        let quantum = 1.0 / (1u64 << fraction_bits?.min(63)) as f64;
-        Some(Units { quantum, score_offset, is_rounded, temperature: task.temperature() })
+    pub fn of(about: &About, grid: &dyn Grid, task: &Task) -> Option<Units> {
+        let unit = 1.0 / (1u64 << about.fraction_bits?.min(63)) as f64;
+        Some(Units {
+            unit,
+            quantum: 1.0 / about.steps_in(grid),
+            score_offset: about.score_offset,
+            temperature: task.temperature(),
+        })
     }
 
     fn restore(&self, event: &mut Value) {
         for key in ["bound", "score"] {
-            if let Some(steps) = event[key].as_f64() {
-                event[key] = (steps * self.quantum + self.score_offset).into();
+            if let Some(units) = event[key].as_f64() {
+                event[key] = (units * self.unit + self.score_offset).into();
             }
         }
         if let Some(bound) = event["log_z_bound"].as_f64() {
@@ -53,9 +58,6 @@ impl Units {
             event["log_z_bound"] = (bound + offset + 4.0 * f64::EPSILON * (bound.abs() + offset.abs())).into();
         }
         event["quantum"] = self.quantum.into();
-        if self.is_rounded {
-            event["rounded_within"] = json!([i16::MIN, i16::MAX].map(|end| f64::from(end) * self.quantum));
-        }
     }
 }
 

@@ -113,11 +113,11 @@ impl Spec {
         let cache_bytes = if let Source::Shared(model) = &self.source { model.cache_bytes() } else { 0 };
         let about = self.source.about();
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
+        let units = opened.grid().and_then(|grid| Units::of(&about, &**grid, &self.task));
         let mut program = self.task.program(opened, &about)?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Wrapped(Masked { program, grid, tiling }));
         }
-        let units = Units::of(&about, &self.task);
         let program = Wrapped(Sourced { program, units, reading_bytes, cache_bytes, held_bytes, admitted });
         Ok(Arc::new(Wrapped(Contained(program))))
     }

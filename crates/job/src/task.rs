@@ -98,7 +98,7 @@ impl Task {
             (Task::GridMarginals(config), Opened::Grid(grid)) => {
                 let in_units = config.in_units(about.fraction_bits)?;
                 about.check_temperature(&*grid, config.temperature)?;
-                Box::new(Marginals::new(grid, in_units, isa)?)
+                Box::new(Marginals::new(grid, in_units, isa)?.with_holes(about.map.has_holes))
             }
             (Task::LabelGraph(config), Opened::Graph(graph)) => Box::new(regions::Labeling::new(graph, *config)?),
             (Task::GraphMarginals(config), Opened::Graph(graph)) => Box::new(regions::Marginals::new(graph, *config)?),

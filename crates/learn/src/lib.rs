@@ -45,5 +45,5 @@ pub use features::{Band, Contrast, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use scenes::{Learning, Plan};
 pub use training::Nested;
-pub use weighted::forget_blocks;
+pub use weighted::{WeightScale, forget_blocks};
 pub use weights::Weights;

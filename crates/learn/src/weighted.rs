@@ -8,17 +8,25 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use seamline_model::{Grid, Image, InputError, Isa, Level, Patch, Rect, Shape, TileId, Tiling};
+use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Remainders, Steps, TOP, power_of_two};
+use seamline_model::{Grid, Image, InputError, Isa, Patch, Rect, Shape, TileId, Tiling};
+use serde::{Deserialize, Serialize};
 
-use crate::matrix::{LANES, Strided, multiply, padded};
+use crate::features::Features;
+use crate::matrix::{Strided, multiply, padded};
 use crate::weights::Weights;
 
-/// The steps in a penalty of 1, when there is a table.
-const PENALTY_STEPS: f32 = 16.0;
-/// The most units that an edge may cost if the solver is to work in 16-bit words.
-const EDGE_UNITS_MAX: f32 = 1819.0;
-const FRACTION_BITS_MAX: u32 = 9;
-/// No score is lower.
+/// The most that the largest penalty of a table can become, and a strength without one. Both are exact in an `f32`.
+const PENALTY_UNITS_MAX: f64 = 8192.0;
+const POTTS_UNITS_MAX: u32 = 1 << 24;
+const SCORE_SHIFT_MAX: u32 = 15;
+
+/// In an export a penalty of 1 has 2^this steps.
+const COARSE_PENALTY_BITS: i32 = 4;
+/// The most units that an edge may cost there, without a table and with one.
+const COARSE_EDGE_MAX: [f64; 2] = [1819.0, 1691.0];
+const COARSE_BITS_MAX: i32 = 9;
+/// No score is lower there.
 const SCORE_MIN: f32 = -(i16::MAX as f32);
 /// So many pixels' scores are made at once, and are rounded while they are still in the nearest cache.
 const BATCH: usize = 12;
@@ -35,10 +43,38 @@ pub fn forget_blocks() {
     KEPT.take();
 }
 
+/// How the numbers of a [grid](Weights::grid) are rounded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WeightScale {
+    /// So finely that a gap can allow for it.
+    Fine(Steps),
+    /// For an export: scores and edges share a unit, which leaves the solver in 16-bit words.
+    Coarse,
+}
+
+impl WeightScale {
+    /// The score that stands for 0, which is each pixel's best.
+    pub fn zero(self) -> i16 {
+        if self == WeightScale::Coarse { 0 } else { TOP }
+    }
+}
+
+/// The powers of two by which numbers are multiplied before they are rounded.
+struct Bits {
+    scores: i32,
+    edges: i32,
+    penalties: i32,
+}
+
 struct Weighted {
     image: Arc<dyn Image>,
     weights: Weights,
-    /// `[feature][label]`, in units. The lanes beyond the last label get a score that never wins.
+    scale: WeightScale,
+    /// In a nat.
+    steps: f64,
+    score_shift: u32,
+    remainders: Remainders,
+    /// `[feature][label]`.
     matrix: Vec<f32>,
     /// By kind.
     strengths: Vec<u32>,
@@ -49,21 +85,43 @@ struct Weighted {
 }
 
 impl Weights {
-    /// A [grid](Weights::grid)'s scores are whole multiples of 2^-this nats: the finest for which its strongest edge
-    /// still leaves the solver in 16-bit words. Learned edges cost at most 10 nats, so a unit is 1/128 nat or less.
-    pub fn fraction_bits(&self) -> u32 {
-        let largest = |values: &[f32]| values.iter().copied().fold(0.0, f32::max);
-        let penalty = self.penalty.as_ref().map_or(1.0, |table| largest(&table.concat()));
-        let nats = largest(&self.recipe.contrast.strengths(&self.strengths)) * penalty;
-        // With a table, the strength and the penalty are each rounded.
-        let room = EDGE_UNITS_MAX - if self.penalty.is_some() { 8.0 * PENALTY_STEPS } else { 0.0 };
-        (0..=FRACTION_BITS_MAX).rev().find(|&bits| nats * (1 << bits) as f32 <= room).unwrap_or(0)
+    /// The finest scale for marginals at a temperature, or for a labeling if that is 0.
+    pub fn scale_for(&self, temperature: f64) -> WeightScale {
+        WeightScale::Fine(Steps::fit(self.edge_cost_max(), temperature, f64::INFINITY))
     }
 
-    /// The model of an image. Each pixel's best score is 0, and none is more than 32,767 units below that.
+    /// A [grid](Weights::grid)'s unit is 2^-this nats.
+    pub fn fraction_bits(&self, scale: WeightScale) -> u32 {
+        self.bits(scale).edges as u32
+    }
+
+    fn penalty_max(&self) -> f64 {
+        self.penalty.as_ref().map_or(1.0, |table| largest(&table.concat()))
+    }
+
+    fn edge_cost_max(&self) -> f64 {
+        largest(&self.recipe.contrast.strengths(&self.strengths)) * self.penalty_max()
+    }
+
+    fn bits(&self, scale: WeightScale) -> Bits {
+        let (has_table, edge_cost_max) = (self.penalty.is_some(), self.edge_cost_max());
+        let finest =
+            |value: f64, most: f64, bits: i32| (0..=bits).rev().find(|&bits| value * power_of_two(bits) <= most);
+        let WeightScale::Fine(steps) = scale else {
+            let bits = finest(edge_cost_max, COARSE_EDGE_MAX[usize::from(has_table)], COARSE_BITS_MAX).unwrap_or(0);
+            return Bits { scores: bits, edges: bits, penalties: if has_table { COARSE_PENALTY_BITS } else { 0 } };
+        };
+        let units_max = if has_table { EDGE_UNITS_MAX } else { POTTS_UNITS_MAX };
+        let wanted = if edge_cost_max > 0.0 { SCORE_SHIFT_MAX } else { 0 };
+        let edges = steps.bits() + steps.score_shift(edge_cost_max, units_max, wanted) as i32;
+        let penalties = finest(self.penalty_max(), PENALTY_UNITS_MAX, 200).filter(|_| has_table).unwrap_or(0);
+        Bits { scores: steps.bits(), edges, penalties }
+    }
+
+    /// The model of an image, in which each pixel's best score is 0.
     ///
     /// Scores are rounded up, and strengths and penalties down, so that a bound holds for the weights as they are.
-    pub fn grid(&self, image: Arc<dyn Image>, isa: Isa) -> Result<Arc<dyn Grid>, InputError> {
+    pub fn grid(&self, image: Arc<dyn Image>, scale: WeightScale, isa: Isa) -> Result<Arc<dyn Grid>, InputError> {
         let invalid = |why| InputError::Invalid(format!("{} {why}", image.name()));
         if !self.is_sound() {
             return Err(invalid("came with weights that do not fit each other; submit it again"));
@@ -72,16 +130,36 @@ impl Weights {
         let Rect { height, width, .. } = image.extent();
         let shape = Shape { height: height as u64, width: width as u64, labels: self.classes.len() };
         let blocks = Tiling::new(shape, self.block()).ok_or_else(|| invalid("is too large; cut it into parts"))?;
-        let whole = |values: &[f32], steps: f32| values.iter().map(|it| (it * steps) as u32).collect();
-        let units = (1 << self.fraction_bits()) as f32;
-        let steps = units / self.penalty.as_ref().map_or(1.0, |_| PENALTY_STEPS);
-        let mut matrix: Vec<f32> = self.layout().matrix(&self.vector()).iter().map(|weight| weight * units).collect();
-        let padding = matrix.len() - (padded(shape.labels) - shape.labels);
-        matrix[padding..].fill(f32::MIN);
+        let bits = self.bits(scale);
+        let scaled = |values: &[f32], bits| -> Vec<f64> {
+            values.iter().map(|&it| f64::from(it) * power_of_two(bits)).collect()
+        };
+        let whole = |values: &[f64]| values.iter().map(|&it| it as u32).collect::<Vec<_>>();
+        let mut strengths = scaled(&self.recipe.contrast.strengths(&self.strengths), bits.edges - bits.penalties);
+        let table = self.penalty.as_ref().map(|table| scaled(&table.concat(), bits.penalties));
+        if self.edge_cost_max() == 0.0 {
+            strengths.fill(0.0);
+        }
+        if largest(&strengths) * table.as_deref().map_or(1.0, largest) > EDGE_UNITS_MAX.into() {
+            return Err(invalid("came with a scale that does not fit its weights; submit it again"));
+        }
+        let remainders = match scale {
+            WeightScale::Fine(steps) => Remainders {
+                in_strengths: strengths.iter().any(|it| it.fract() > 0.0),
+                in_zeros: strengths.iter().any(|&it| it > 0.0 && it < 1.0),
+                in_penalties: table.as_ref().map_or([false; 2], |table| inexact_penalties(table, shape.labels)),
+                ..steps.remainders(false)
+            },
+            WeightScale::Coarse => Remainders::default(),
+        };
         Ok(Arc::new(Weighted {
-            matrix,
-            strengths: whole(&self.recipe.contrast.strengths(&self.strengths), steps),
-            penalty: self.penalty.as_ref().map(|table| whole(&table.concat(), PENALTY_STEPS)),
+            scale,
+            steps: power_of_two(bits.scores),
+            score_shift: (bits.edges - bits.scores) as u32,
+            remainders,
+            matrix: self.layout().matrix(&self.vector()),
+            strengths: whole(&strengths),
+            penalty: table.as_deref().map(whole),
             weights: self.clone(),
             identity: Arc::default(),
             image,
@@ -101,22 +179,54 @@ impl Weights {
     }
 }
 
+fn largest<T: Copy + Into<f64>>(values: &[T]) -> f64 {
+    values.iter().fold(0.0, |largest, &value| value.into().max(largest))
+}
+
+/// See [`Remainders::in_penalties`]. A table without a 0 counts as inexact, since no offset allows for its least entry.
+fn inexact_penalties(table: &[f64], labels: usize) -> [bool; 2] {
+    let mut inexact = [!table.contains(&0.0); 2];
+    for (pair, penalty) in table.iter().enumerate() {
+        inexact[usize::from(pair / labels != pair % labels)] |= penalty.fract() > 0.0;
+    }
+    inexact
+}
+
 impl Weighted {
-    /// Fills the `part` of a patch that covers `rect`.
-    fn make(&self, part: Rect, patch: &mut Patch, rect: Rect) -> Result<(), InputError> {
-        let features = self.weights.recipe.read(&*self.image, part, self.isa)?;
-        let (labels, lanes) = (self.shape().labels, padded(self.shape().labels));
+    /// Gives `take` the scores in nats of a few pixels at a time, with the row and the column of the first in `part`.
+    /// Each pixel's are padded.
+    fn multiply(&self, features: &Features, part: Rect, mut take: impl FnMut(usize, usize, &[f32])) {
+        let lanes = padded(self.shape().labels);
         let mut product = vec![0.0; BATCH * lanes];
         for y in 0..part.height {
-            let first = ((part.top - rect.top) as usize + y) * rect.width + (part.left - rect.left) as usize;
-            let (row, scores) = (features.by_pixel(y), &mut patch.scores[first * labels..][..part.width * labels]);
-            for (batch, scores) in scores.chunks_mut(BATCH * labels).enumerate() {
-                let product = &mut product[..scores.len() / labels * lanes];
-                let pixels = Strided { values: &row.values[batch * BATCH..], ..row };
-                multiply(self.isa, pixels, &self.matrix, lanes, product);
-                round(self.isa, product, labels, scores);
+            let row = features.by_pixel(y);
+            for x in (0..part.width).step_by(BATCH) {
+                let product = &mut product[..BATCH.min(part.width - x) * lanes];
+                multiply(self.isa, Strided { values: &row.values[x..], ..row }, &self.matrix, lanes, product);
+                take(y, x, product);
             }
         }
+    }
+
+    /// Fills the `part` of a patch that covers `rect`.
+    fn make(&self, part: Rect, patch: &mut Patch, rect: Rect) -> Result<(), InputError> {
+        let (features, labels) = (self.weights.recipe.read(&*self.image, part, self.isa)?, self.shape().labels);
+        self.multiply(&features, part, |y, x, product| {
+            let first = ((part.top - rect.top) as usize + y) * rect.width + (part.left - rect.left) as usize + x;
+            let pixels =
+                product.chunks_exact(padded(labels)).zip(patch.scores[first * labels..].chunks_exact_mut(labels));
+            self.isa.run(
+                #[inline(always)]
+                || {
+                    for (values, scores) in pixels {
+                        match self.scale {
+                            WeightScale::Fine(steps) => _ = steps.round(&values[..labels], scores),
+                            WeightScale::Coarse => round_coarsely(&values[..labels], self.steps as f32, scores),
+                        }
+                    }
+                },
+            );
+        });
         let strength = |&kind: &u8| self.strengths.get(usize::from(kind)).copied().unwrap_or(0);
         let [across, along]: [Vec<u32>; 2] = features.kinds.map(|kinds| kinds.iter().map(strength).collect());
         copy_edges([&across, &along], part, patch, rect);
@@ -146,55 +256,11 @@ impl Weighted {
     }
 }
 
-/// Takes each pixel's best score from all of its own, and rounds them up. Only the product's rows are padded.
-fn round(isa: Isa, product: &[f32], labels: usize, scores: &mut [i16]) {
-    let pixels = product.chunks_exact(padded(labels)).zip(scores.chunks_exact_mut(labels));
-    if isa.level() == Level::Plain {
-        for (row, scores) in pixels {
-            let best = row.iter().copied().fold(f32::MIN, f32::max);
-            for (score, value) in scores.iter_mut().zip(row) {
-                *score = (value - best).max(SCORE_MIN).ceil() as i16;
-            }
-        }
-        return;
-    }
-    isa.run(
-        #[inline(always)]
-        || {
-            for (row, scores) in pixels {
-                round_in_lanes(row, scores);
-            }
-        },
-    );
-}
-
-/// Lanes are copied into arrays, since otherwise the compiler must assume that the rows overlap, and uses no vectors.
-#[inline(always)]
-fn round_in_lanes(row: &[f32], scores: &mut [i16]) {
-    // Adding this leaves the nearest whole number in a float's low bits.
-    const ROUNDER: f32 = (3 << 22) as f32;
-    // The compiler finds the greatest of whole numbers in vectors, but not that of floats. These have the same order.
-    let ordered = |bits: i32| bits ^ (bits >> 31 & i32::MAX);
-    let greater = |a: f32, b: f32| if a > b { a } else { b };
-    let best = row.iter().fold(i32::MIN, |best, &value| best.max(ordered(greater(value, f32::MIN).to_bits() as i32)));
-    let best = f32::from_bits(ordered(best) as u32);
-    let whole = |value: f32| {
-        let score = greater(value - best, SCORE_MIN);
-        let nearest = score + ROUNDER;
-        (nearest.to_bits() + u32::from(nearest - ROUNDER < score)) as i16
-    };
-    let Some(last) = scores.len().checked_sub(LANES) else {
-        return scores.iter_mut().zip(row).for_each(|(score, &value)| *score = whole(value));
-    };
-    // The last vector overlaps the one before it.
-    for vector in 0..row.len() / LANES {
-        let first = last.min(vector * LANES);
-        let values: [f32; LANES] = row[first..][..LANES].try_into().expect("it has that length");
-        let mut rounded = [0; LANES];
-        for lane in 0..LANES {
-            rounded[lane] = whole(values[lane]);
-        }
-        scores[first..][..LANES].copy_from_slice(&rounded);
+/// Takes a pixel's best score from all of its own, and rounds them up.
+fn round_coarsely(values: &[f32], steps: f32, scores: &mut [i16]) {
+    let best = values.iter().copied().fold(f32::MIN, f32::max);
+    for (score, value) in scores.iter_mut().zip(values) {
+        *score = ((value - best) * steps).max(SCORE_MIN).ceil() as i16;
     }
 }
 
@@ -213,6 +279,30 @@ impl Grid for Weighted {
 
     fn strength_max(&self) -> u32 {
         self.strengths.iter().copied().max().unwrap_or(0)
+    }
+
+    fn score_shift(&self) -> u32 {
+        self.score_shift
+    }
+
+    fn remainders(&self) -> Remainders {
+        self.remainders
+    }
+
+    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
+        Ok((-i128::from(self.scale.zero()) * rect.area() as i128) << OFFSET_BITS)
+    }
+
+    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+        let (features, labels) = (self.weights.recipe.read(&*self.image, rect, self.isa)?, self.shape().labels);
+        let mut costs = Vec::new();
+        self.multiply(&features, rect, |_, _, product| {
+            for values in product.chunks_exact(padded(labels)).map(|values| &values[..labels]) {
+                let best = f64::from(values.iter().copied().fold(f32::MIN, f32::max));
+                costs.extend(values.iter().map(|&value| (best - f64::from(value)) * self.steps));
+            }
+        });
+        Ok(costs)
     }
 
     fn can_change(&self) -> bool {

@@ -37,7 +37,8 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let settings = Settings::from_iter(arguments.tile.map(|tile| ("tile".into(), tile.into())));
     let doing = format!("reading {} and writing {}", arguments.model, arguments.output.display());
     let _exporting = Reminder::new(|line| terminal::note(line), doing);
-    let model = describe(&arguments.model, &arguments.reading, Goal::Label, &settings)?;
+    let reading = Reading { is_for_export: true, ..arguments.reading };
+    let model = describe(&arguments.model, &reading, Goal::Label, &settings)?;
     let (opened, folder) = (model.open()?, &arguments.output);
     let existed = folder.exists();
     fs::create_dir_all(folder).map_err(|error| {

@@ -34,15 +34,8 @@ pub fn of_ending(done: &Value) -> String {
         add("retired", format!("{gap} of gap is left in tiles that stopped improving, {tiles} in all"));
     }
     if let Some(quantum) = done["quantum"].as_f64() {
-        let steps = 1.0 / quantum;
-        let rounding = match done["rounded_within"][0].as_f64() {
-            Some(least) => format!(
-                "all this is of the model rounded up to multiples of 1/{steps}, and moved to within {} of 0",
-                -least
-            ),
-            None => format!("to multiples of 1/{steps}, which all this allows for"),
-        };
-        add("rounding", rounding);
+        let step = if quantum < 1.0 { format!("1/{}", 1.0 / quantum) } else { quantum.to_string() };
+        add("rounding", format!("to multiples of {step}, which all this allows for"));
     }
     if let Some(seconds) = done["stats"]["seconds"].as_f64() {
         add("time", format!("{seconds:.2} s"));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
 use seamline_model::controller::check_limits;
-use seamline_model::{Grid, InputError, Isa, Label, Needs, Record, Rect, Round, TileId, Tiling};
+use seamline_model::{Grid, InputError, Isa, Label, Needs, OFFSET_BITS, Record, Rect, Round, TileId, Tiling};
 
 use self::tile::{Note, Solver, TileSolver};
 use crate::config::LabelConfig;
@@ -18,6 +18,9 @@ use crate::{decode_labels, opening, units};
 
 /// The most pixels in one tile.
 const TILE_PIXELS_MAX: u64 = 1 << 31;
+
+/// The greatest [score shift](Grid::score_shift) with which a tile's sums have room.
+const SCORE_SHIFT_MAX: u32 = 16;
 
 /// A grid and the config to label it with.
 pub struct Labeling {
@@ -33,9 +36,18 @@ impl Labeling {
         if config.tile == 0 {
             return Err(InputError::Invalid("the tile size must be at least 1".into()));
         }
+        if grid.score_shift() > SCORE_SHIFT_MAX {
+            return Err(InputError::Invalid(format!("{} was not read for a labeling; submit it again", grid.name())));
+        }
         let tiling = Tiling::of(&*grid, config.tile)?;
         let solver = solver(&grid, tiling, config, Isa::best());
-        let policy = LabelPolicy { config, tiling, shift: solver.shift(), unseen: grid.remainders().unseen.into() };
+        let policy = LabelPolicy {
+            config,
+            tiling,
+            shift: solver.shift(),
+            offset_shift: OFFSET_BITS - grid.score_shift(),
+            unseen: grid.remainders().unseen.into(),
+        };
         Ok(Labeling { policy, grid, solver })
     }
 

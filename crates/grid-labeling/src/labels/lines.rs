@@ -52,7 +52,8 @@ impl<W: Word> Subproblem<'_, W> {
         for i in 0..length {
             let (before, belief) = beliefs[..(i + 1) * n].split_at_mut(i * n);
             for (belief, costs) in belief.iter_mut().zip(block.costs(pixel(i))) {
-                *belief = W::In::<S>::widen(costs).min(splat(units.clip)).mul(splat(W::of(1 << units.shift))).lanes();
+                *belief =
+                    W::In::<S>::widen(costs).min(splat(units.clip)).mul(splat(W::of(1 << units.cost_shift))).lanes();
             }
             let (y, x) = pixel(i);
             for (side, arm) in Side::ALL.into_iter().zip(self.arms((block.top + y, block.left + x))) {

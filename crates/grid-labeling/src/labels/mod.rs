@@ -39,7 +39,7 @@ impl<W: Word> Subproblem<'_, W> {
     #[inline(always)]
     fn steered_cost(&self, (y, x): (usize, usize), label: Label) -> Option<i64> {
         let (block, pixel) = self.locate((y, x));
-        let mut cost = i64::from(block.cost(pixel, label)?) << self.units.shift;
+        let mut cost = i64::from(block.cost(pixel, label)?) << self.units.cost_shift;
         let is_outer = [x == 0, y == 0, x + 1 == self.rect.width, y + 1 == self.rect.height];
         if is_outer.contains(&true) {
             for side in Side::ALL.into_iter().filter(|&side| is_outer[side as usize]) {

@@ -202,11 +202,12 @@ impl<'a, W: Word> Loader<'a, W> {
             (sum(across) + sum(down), in_use(across) + in_use(down))
         });
         let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest_usual;
-        let Screened { palette, costs, is_flat, ceiling } = screen(units.isa, scores, cap, choice);
+        let Screened { palette, costs, is_flat, ceiling } =
+            screen(units.isa, scores, cap >> units.score_shift(), choice);
 
         // The edges to the left and above are those of other blocks.
         let others = across.iter().step_by(width + 1).chain(&down[..width]).map(|&other| u64::from(other)).sum::<u64>();
-        let ceiling = ceiling - (strength - others) as i64 * i64::from(units.penalty.floor);
+        let ceiling = (ceiling << units.score_shift()) - (strength - others) as i64 * i64::from(units.penalty.floor);
         let mut block = Block {
             costs,
             input: Input { ceiling, hash, is_flat },

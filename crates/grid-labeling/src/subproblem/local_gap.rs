@@ -145,7 +145,7 @@ impl<W: Word> Subproblem<'_, W> {
                 edges += self.charges(&block.edges[1].strengths[y * width..], row(y - 1), row(y));
             }
         }
-        (costs << self.units.shift) + edges
+        (costs << self.units.cost_shift) + edges
     }
 
     /// What a row of edges charges for the labels of their `first` and `second` pixels.

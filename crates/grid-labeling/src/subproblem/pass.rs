@@ -148,7 +148,7 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     let edges = [height * (width + 1), (height + 1) * width];
     let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
-    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.shift)), Vector::load(&padding)];
+    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.cost_shift)), Vector::load(&padding)];
     let largest = if IS_POTTS { W::of(1) } else { units.penalty.largest };
     let is_simple = !IS_POTTS && penalty.has_zero_diagonal() && n <= SIMPLE_VECTORS_MAX;
     let rows = penalty.rows(way).filter(|_| is_simple).map(|rows| rows.sized(n));
@@ -255,7 +255,8 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
         let index = if way == Way::Forward { i } else { pixels - 1 - i };
         let pixel = (index / block.width, index % block.width);
         let costs = block.costs[index * n..][..n].as_flattened();
-        let mut belief: Vec<i64> = costs.iter().map(|&c| i64::from(c).min(units.clip.wide()) << units.shift).collect();
+        let mut belief: Vec<i64> =
+            costs.iter().map(|&c| i64::from(c).min(units.clip.wide()) << units.cost_shift).collect();
         belief.iter_mut().rev().zip(block.padding(units).iter().rev()).for_each(|(b, padding)| *b += padding.wide());
         for side in Side::ALL {
             belief.iter_mut().zip(block.message(pixel, side).as_flattened()).for_each(|(b, m)| *b += m.wide());

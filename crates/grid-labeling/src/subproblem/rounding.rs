@@ -138,7 +138,7 @@ impl<W: Word> Rounding<'_, W> {
         let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
         let (down_strengths, down) = block.edges[1].first((height + 1) * width, n);
         let steering = block.rims.each_ref().map(|rim| rim.as_ref().map(|rim| &rim.steering[..]));
-        let (clip, unit) = (splat(units.clip), splat(W::of(1 << units.shift)));
+        let (clip, unit) = (splat(units.clip), splat(W::of(1 << units.cost_shift)));
         let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
         let sums = &mut [[W::ZERO; LANES]; VECTORS_MAX][..n];
         let mut chosen = self.choices_behind(labels, way);

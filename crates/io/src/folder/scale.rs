@@ -2,10 +2,10 @@
 //!
 //! A label's *cost* is its pixel's best score less its own. Only costs and strengths decide a labeling or a belief, so
 //! only they are rounded, and always down: a bound then holds for the model as it was given. The best scores are added
-//! up apart, so that a constant costs no precision. A cost so high that its label has no chance is clipped, so that an
-//! outlier costs none either.
+//! up apart, so that a constant costs no precision. A cost so high that its label has no chance has coarser steps, and in
+//! the end is clipped, so that an outlier costs none either.
 
-use seamline_model::{EDGE_COST_MAX, InputError, Rect, Remainders, out_of_reach};
+use seamline_model::{EDGE_COST_MAX, InputError, KNEE, Rect, Remainders, STRETCHED_BITS, out_of_reach};
 use serde::{Deserialize, Serialize};
 
 use super::Arrays;
@@ -15,6 +15,8 @@ use crate::npy::Array;
 /// The most steps in a cost. A pixel's best label scores [`BEST`], so this leaves the least `i16` but one.
 const COST_STEPS_MAX: f64 = 65534.0;
 const BEST: i32 = i16::MAX as i32;
+/// If some cost has more, steps are [stretched](seamline_model::Steps) after so many.
+const PLAIN_STEPS: f64 = (BEST - KNEE as i32) as f64;
 const FRACTION_BITS_MAX: u32 = 40;
 
 /// With fewer steps than this in its greatest cost or strength, nothing is left of a model.
@@ -33,8 +35,10 @@ const SUM_UNITS: f64 = (1u128 << 64) as f64;
 pub struct Purpose {
     /// 0 for a labeling.
     pub temperature: f64,
-    /// Whether the scores must leave room to hold some pixels at a given label.
+    /// Whether some pixels will be held at a given label, which needs room to put the others out of reach.
     pub has_pins: bool,
+    /// Whether it is to become a folder of whole numbers, whose edges cannot have a finer unit than its scores.
+    pub is_for_export: bool,
     /// The only pixels that will be solved.
     pub window: Option<Rect>,
 }
@@ -56,9 +60,11 @@ pub fn steps(fraction_bits: u32) -> f64 {
 }
 
 /// Rounds the scores of one pixel.
-pub fn round_scores(given: &[f64], steps: f64, rounded: &mut [i16]) {
+pub fn round_scores(given: &[f64], scale: Scale, rounded: &mut [i16]) {
+    let (steps, shrink) = (steps(scale.fraction_bits), 1.0 / scale.remainders.stretch.max(1) as f64);
     for (rounded, cost) in rounded.iter_mut().zip(costs(given)) {
-        *rounded = (BEST - (cost * steps).min(COST_STEPS_MAX) as i32) as i16;
+        let stretched = PLAIN_STEPS + (cost * steps - PLAIN_STEPS) * shrink;
+        *rounded = (BEST - (cost * steps).min(stretched).min(COST_STEPS_MAX) as i32) as i16;
     }
 }
 
@@ -66,7 +72,7 @@ fn best(scores: &[f64]) -> f64 {
     scores.iter().copied().fold(f64::MIN, f64::max)
 }
 
-fn costs(scores: &[f64]) -> impl Iterator<Item = f64> {
+pub fn costs(scores: &[f64]) -> impl Iterator<Item = f64> {
     let best = best(scores);
     scores.iter().map(move |score| best - score)
 }
@@ -83,7 +89,7 @@ impl Scale {
         let edge_cost_max = survey.strength_max * greatest_penalty.max(1.0);
         let scores_fit = |bits| {
             let reach = out_of_reach(edge_cost_max * steps(bits), purpose.temperature * steps(bits));
-            (cost_max * steps(bits)).min(reach) + if purpose.has_pins { reach } else { 0.0 } <= COST_STEPS_MAX
+            reach <= PLAIN_STEPS || (cost_max * steps(bits) <= COST_STEPS_MAX && !purpose.has_pins)
         };
         let fits = |&bits: &u32| scores_fit(bits) && edge_cost_max * steps(bits) <= EDGE_COST_MAX.into();
         let fraction_bits = (0..=FRACTION_BITS_MAX).rev().find(fits).unwrap_or(0);
@@ -96,7 +102,9 @@ impl Scale {
             tally.add_edge(strength, least_penalty, greatest_penalty);
             exponents[(strength.abs().to_bits() >> 52) as usize] += u64::from(strength > 0.0);
         })?;
-        let remainders = Remainders { unseen: tally.unseen.ceil() as u64, ..tally.remainders };
+        let is_stretched = cost_max * steps > COST_STEPS_MAX && !purpose.is_for_export;
+        let stretch = u64::from(is_stretched) << fraction_bits.saturating_add_signed(-STRETCHED_BITS);
+        let remainders = Remainders { unseen: tally.unseen.ceil() as u64, stretch, ..tally.remainders };
 
         let median = median(&exponents);
         let has_outlier = scores_fit(fraction_bits + 1) && survey.strength_max > OUTLIER * median;

@@ -54,7 +54,7 @@ fn fractions_are_rounded_once_at_a_stated_scale() {
     assert!((scale.offset - (11.001 - 2.0 * 32767.0 / 8192.0)).abs() < 1e-6);
     let grid = model.open(&Directory::new(&model.path)).unwrap();
     let all = patch(&*grid, grid.shape().rect());
-    assert_eq!((all.scores, all.across), (vec![-27042, 32767, -32767, 32767], vec![0, 12288, 0]));
+    assert_eq!((all.scores, all.across), (vec![-24655, 32767, -24961, 32767], vec![0, 12288, 0]));
     assert_eq!(grid.strength_max(), 12288);
 }
 

@@ -46,6 +46,18 @@ pub struct Reading {
     #[arg(skip)]
     #[serde(skip)]
     pub memory_bytes: Option<u64>,
+
+    /// Whether it is to be written as a folder of whole numbers.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_for_export: bool,
+}
+
+impl Reading {
+    fn purpose(&self, temperature: f64) -> Purpose {
+        let window = self.map.window.map(|Window(rect)| rect);
+        Purpose { temperature, has_pins: self.map.pins.is_some(), is_for_export: self.is_for_export, window }
+    }
 }
 
 /// All that a machine needs in order to open a model. It is small, and pins the files as they were.
@@ -88,9 +100,6 @@ pub struct About {
     /// What has been taken off the score of every labeling, in the user's units.
     #[serde(default)]
     pub score_offset: f64,
-    /// Whether the model is defined by rounding each pixel's scores up, and fitting them into 16 bits.
-    #[serde(default)]
-    pub is_rounded: bool,
     /// Where a grid lies, and what its classes are.
     #[serde(default)]
     pub map: Map,
@@ -119,7 +128,7 @@ impl Model {
         reading.map.check()?;
         let temperature = goal.temperature(settings);
         if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
-            return reading.map.scored(model, temperature);
+            return reading.map.scored(model, reading.purpose(temperature));
         }
         let plain = Model::describe_plain(model, reading, goal, settings)?;
         // Scenes have used the legend, and an image with weights the guide.
@@ -139,17 +148,13 @@ impl Model {
         if goal == Goal::Learn {
             return Scenes::describe(model, reading, settings).map(Model::Scenes);
         }
+        let purpose = reading.purpose(goal.temperature(settings));
         if let Some(weights) = &reading.weights {
-            return Weighted::describe(model, &reading.map, weights).map(Model::Weighted);
+            return Weighted::describe(model, &reading.map, weights, purpose).map(Model::Weighted);
         }
         if model.starts_with("mosaic:") {
             return model.parse().map(Model::Mosaic);
         }
-        let purpose = Purpose {
-            temperature: goal.temperature(settings),
-            has_pins: reading.map.pins.is_some(),
-            window: reading.map.window.map(|Window(rect)| rect),
-        };
         Folder::find(model, purpose).map(Model::Folder)
     }
 
@@ -270,24 +275,15 @@ impl Opened {
 impl About {
     /// A model of whole numbers, of which nothing more is known.
     pub(crate) fn new(name: String, form: Form) -> About {
-        About {
-            name,
-            form,
-            fraction_bits: None,
-            score_offset: 0.0,
-            is_rounded: false,
-            map: Map::default(),
-            inputs: Inputs::default(),
-        }
+        About { name, form, fraction_bits: None, score_offset: 0.0, map: Map::default(), inputs: Inputs::default() }
     }
 
     /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.
     pub(crate) fn check_temperature(&self, grid: &dyn Grid, temperature: f64) -> Result<(), InputError> {
         /// With so many steps in the temperature, rounding moves a belief by less than about 0.01.
         const STEPS_MIN: f64 = 32.0;
-        let is_exact = !self.is_rounded && grid.remainders().is_exact();
-        let steps = (1u64 << self.fraction_bits.unwrap_or(0).min(63)) as f64;
-        if is_exact || temperature * steps >= STEPS_MIN {
+        let steps = self.steps_in(grid);
+        if grid.remainders().is_exact() || temperature * steps >= STEPS_MIN {
             return Ok(());
         }
         Err(InputError::Invalid(format!(
@@ -296,6 +292,11 @@ impl About {
             self.name,
             STEPS_MIN / steps
         )))
+    }
+
+    /// How many steps of its `grid`'s scores make 1.
+    pub(crate) fn steps_in(&self, grid: &dyn Grid) -> f64 {
+        seamline_model::power_of_two(self.fraction_bits.unwrap_or(0).min(63) as i32 - grid.score_shift() as i32)
     }
 
     /// The size of the grid, if the model is one.

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use seamline_model::math::Floats;
-use seamline_model::{Grid, InputError, Isa, Label, Patch, Rect};
+use seamline_model::{Grid, InputError, Isa, KNEE, Label, Patch, Rect, power_of_two};
 use seamline_raster::{NO_CLASS, cache, rects, z_order};
 
 use crate::{About, Blobs, Spec};
@@ -52,6 +52,10 @@ pub struct Conditionals {
     classes: usize,
     /// The bits (nats / ln 2) in one step of the grid's scores.
     step: f32,
+    /// The steps in a unit of the edges.
+    unit: f32,
+    /// See [`Remainders::stretch`](seamline_model::Remainders::stretch).
+    stretch: f32,
     /// The label that stands for a pixel without data.
     hole: Option<Label>,
     /// The penalty table by the other end's label and then the pixel's own, for an edge whose first end is the other
@@ -131,13 +135,16 @@ impl Conditionals {
             extras.reduce(f32::min).unwrap_or(1.0)
         };
         let margins = (0..classes).map(margin).collect();
-        let step = std::f32::consts::LOG2_E / (1u64 << model.fraction_bits.unwrap_or(0)) as f32;
+        let step = std::f32::consts::LOG2_E / model.steps_in(&*grid) as f32;
+        let (unit, stretch) = (power_of_two(-(grid.score_shift() as i32)) as f32, grid.remainders().stretch as f32);
         let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
         Ok(Conditionals {
             grid,
             reading_bytes: 0,
             classes,
             step,
+            unit,
+            stretch,
             hole,
             tables,
             margins,
@@ -193,28 +200,33 @@ impl Conditionals {
     /// A shortcut for the inside of a patch, which needs no exponentials and changes no result.
     #[inline(always)]
     fn is_certain(&self, &Pixel { label, scores, edges }: &Pixel<'_>) -> bool {
-        if edges.iter().any(|&(_, other)| other != label) {
+        if edges.iter().any(|&(_, other)| other != label) || (self.stretch > 1.0 && scores[usize::from(label)] < KNEE) {
             return false;
         }
-        let support =
-            edges.iter().map(|&(strength, _)| strength as f32).sum::<f32>() * self.margins[usize::from(label)];
+        let support = edges.iter().map(|&(strength, _)| strength as f32).sum::<f32>()
+            * self.unit
+            * self.margins[usize::from(label)];
         let own = scores[usize::from(label)];
         // The conversion saturates. Rounding towards 0 may raise the limit by 1, which is taken off first.
         let limit = (f32::from(own) + support - CERTAIN_BITS / self.step - 1.0) as i16;
         count_from(scores, limit) == u16::from(own >= limit)
     }
 
-    /// Writes `s(l)`, up to a constant. These are whole numbers below 2^24, so they are exact.
+    /// Writes `s(l)`, up to a constant.
     #[inline(always)]
     fn score_locally(&self, pixel: &Pixel<'_>, scores: &mut [f32]) {
         widen(pixel.scores, scores);
+        if self.stretch > 1.0 {
+            let knee = f32::from(KNEE);
+            scores.iter_mut().for_each(|score| *score = score.lesser(knee + (*score - knee) * self.stretch));
+        }
         for (side, (strength, other)) in pixel.edges.into_iter().enumerate() {
-            let other = usize::from(other);
+            let (strength, other) = (strength as f32 * self.unit, usize::from(other));
             match &self.tables {
-                None => scores[other] += strength as f32,
+                None => scores[other] += strength,
                 Some(tables) => {
                     for (score, penalty) in scores.iter_mut().zip(&tables[side / 2][other * self.classes..]) {
-                        *score -= strength as f32 * penalty;
+                        *score -= strength * penalty;
                     }
                 }
             }

@@ -1,8 +1,9 @@
-//! An uploaded grid: square blocks, each a [`Patch`].
+//! An uploaded grid: square blocks, each a [`Patch`] and its [offset](Grid::offset).
 
 use std::sync::Arc;
 
 use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Patch, Rect, Remainders, Shape, TileId, Tiling};
+use seamline_model::{EDGE_UNITS_MAX, SCORE_SHIFT_MAX};
 use serde::{Deserialize, Serialize};
 
 use super::{BLOB_BYTES_MAX, PIECES_MAX, Shelf};
@@ -14,9 +15,8 @@ pub(super) struct GridCut {
     strength_max: u32,
     #[serde(default)]
     remainders: Remainders,
-    /// That of the whole grid, once all of it has been read. It counts as the first pixel's.
     #[serde(default)]
-    pub offset: i64,
+    score_shift: u32,
     /// The height and width of a block.
     block: u64,
 }
@@ -29,7 +29,7 @@ impl GridCut {
         let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
         let penalty = grid.penalty().map(<[u32]>::to_vec);
         let (strength_max, remainders) = (grid.strength_max(), grid.remainders());
-        let cut = GridCut { penalty, strength_max, remainders, offset: 0, block: blocks.edge() };
+        let cut = GridCut { penalty, strength_max, remainders, score_shift: grid.score_shift(), block: blocks.edge() };
         Some((cut, blocks.tiles()))
     }
 
@@ -40,6 +40,7 @@ impl GridCut {
         let mut content = Vec::with_capacity(block_bytes(block, grid.shape().labels));
         content.extend(patch.scores.iter().flat_map(|score| score.to_le_bytes()));
         content.extend(patch.across.iter().chain(&patch.along).flat_map(|strength| strength.to_le_bytes()));
+        content.extend(grid.offset(block)?.to_le_bytes());
         Ok(content)
     }
 
@@ -56,15 +57,19 @@ impl GridCut {
         let blocks = Tiling::new(shape, self.block).filter(|_| self.block <= 1 << 20)?;
         let table = self.penalty.as_deref();
         let penalty_max = table.and_then(|table| table.iter().copied().max()).unwrap_or(1).max(1);
+        let cost_max = if self.score_shift > 0 { EDGE_UNITS_MAX } else { EDGE_COST_MAX };
         let sound = table.is_none_or(|table| table.len() == labels * labels)
-            && u64::from(self.strength_max.max(1)) * u64::from(penalty_max) <= u64::from(EDGE_COST_MAX)
+            && u64::from(self.strength_max.max(1)) * u64::from(penalty_max) <= u64::from(cost_max)
+            && self.score_shift <= SCORE_SHIFT_MAX
             && largest_bytes(blocks) <= BLOB_BYTES_MAX;
         sound.then_some(blocks)
     }
 }
 
 fn block_bytes(block: Rect, labels: usize) -> usize {
-    block.area() * labels * size_of::<i16>() + (2 * block.area() + block.height + block.width) * size_of::<u32>()
+    block.area() * labels * size_of::<i16>()
+        + (2 * block.area() + block.height + block.width) * size_of::<u32>()
+        + size_of::<i128>()
 }
 
 fn largest_bytes(blocks: Tiling) -> usize {
@@ -98,8 +103,21 @@ impl Grid for UploadedGrid {
         self.cut.remainders
     }
 
-    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
-        Ok(if (rect.top, rect.left) == (0, 0) { self.cut.offset } else { 0 })
+    fn score_shift(&self) -> u32 {
+        self.cut.score_shift
+    }
+
+    /// That of a block counts as its first pixel's.
+    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
+        let mut sum = 0i128;
+        for id in self.blocks.covering(rect) {
+            let block = self.blocks.rect(id);
+            if block.top >= rect.top && block.left >= rect.left {
+                let content = self.shelf.block(id.0, block_bytes(block, self.shape().labels))?;
+                sum = sum.wrapping_add(i128::from_le_bytes(*content.last_chunk().expect("a block ends with it")));
+            }
+        }
+        Ok(sum)
     }
 
     /// The blobs cannot change, but the files that they came from could, and a job's records must not tell them apart.
@@ -171,7 +189,7 @@ mod tests {
             Upload { about: About { form, ..good.about.clone() }, ..good.clone() }
         };
         let cut = |penalty, strength_max, block| Upload {
-            cut: Cut::Grid(GridCut { penalty, strength_max, remainders: Remainders::default(), offset: 0, block }),
+            cut: Cut::Grid(GridCut { penalty, strength_max, remainders: Remainders::default(), score_shift: 0, block }),
             ..good.clone()
         };
         let read = |upload: &Upload| {

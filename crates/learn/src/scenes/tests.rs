@@ -257,13 +257,22 @@ fn check_grid(labels: usize, windows: usize) {
     assert_eq!(crate::Weights::from_json("it", weights.to_json((), ()).as_bytes()).as_ref(), Ok(&weights));
 
     let features = |rect| weights.recipe.read(&*scenes[0], rect, Isa::best()).unwrap();
-    let (grid, all, mut whole) =
-        (weights.grid(scenes[0].clone(), Isa::best()).unwrap(), features(scenes[0].extent()), Patch::default());
+    let (grid, all, mut whole) = (
+        weights.grid(scenes[0].clone(), weights.scale_for(0.0), Isa::best()).unwrap(),
+        features(scenes[0].extent()),
+        Patch::default(),
+    );
     grid.read(grid.shape().rect(), &mut whole).unwrap();
-    assert!((900..=1819).contains(&grid.strength_max()), "the units are the finest that fit 16-bit words");
+    assert!((1 << 23..=1 << 24).contains(&grid.strength_max()), "the units are the finest that fit");
+    let coarse = weights.grid(scenes[0].clone(), crate::WeightScale::Coarse, Isa::best()).unwrap();
+    assert!((900..=1819).contains(&coarse.strength_max()), "an export's are the finest that fit 16-bit words");
     for isa in Isa::available() {
         let mut patch = Patch::default();
-        weights.grid(scenes[0].clone(), isa).unwrap().read(grid.shape().rect(), &mut patch).unwrap();
+        weights
+            .grid(scenes[0].clone(), weights.scale_for(0.0), isa)
+            .unwrap()
+            .read(grid.shape().rect(), &mut patch)
+            .unwrap();
         assert!(patch == whole, "{isa:?} differs");
     }
     for (top, left) in [(0, 0), (127, 127), (128, 60), (149, 139)] {

@@ -7,10 +7,12 @@
 //! where `first` is the left or upper pixel. A model is never held whole: it is read a [`Patch`] at a time.
 
 mod rounding;
+mod steps;
 
 use serde::{Deserialize, Serialize};
 
-pub use rounding::{Remainders, out_of_reach};
+pub use rounding::{OFFSET_BITS, Remainders, in_offset_units, out_of_reach};
+pub use steps::{KNEE, MARKED, SCORE_SHIFT_MAX, STRETCHED_BITS, Steps, TOP, power_of_two};
 
 /// A pixel's class.
 pub type Label = u8;
@@ -20,6 +22,9 @@ pub const LABELS_MAX: usize = 256;
 
 /// The largest allowed product of a strength and a penalty.
 pub const EDGE_COST_MAX: u32 = 1 << 20;
+
+/// The same for a grid whose edges have a finer unit than its scores.
+pub const EDGE_UNITS_MAX: u32 = 1 << 27;
 
 /// The size of a grid model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,8 +168,14 @@ pub trait Grid: Send + Sync {
     /// The `[labels][labels]` penalty table, or `None` for Potts: 1 where the labels differ.
     fn penalty(&self) -> Option<&[u32]>;
 
-    /// No strength is larger than this, and its product with any penalty is at most [`EDGE_COST_MAX`].
+    /// No strength is larger than this, and its product with any penalty is at most [`EDGE_COST_MAX`], or with a score
+    /// shift [`EDGE_UNITS_MAX`].
     fn strength_max(&self) -> u32;
+
+    /// A *step* of the scores is 2^this *units*, in which edges, energies and bounds are counted.
+    fn score_shift(&self) -> u32 {
+        0
+    }
 
     /// Whether two reads of one rectangle could differ, as they can for a file and cannot for a formula.
     fn can_change(&self) -> bool;
@@ -177,10 +188,23 @@ pub trait Grid: Send + Sync {
         Remainders::default()
     }
 
-    /// What has been taken off every labeling of `rect` so that its scores fit into 16 bits. Reports add it back.
+    /// What has been taken off every labeling of `rect` so that its scores fit into 16 bits, in 2^-[`OFFSET_BITS`]
+    /// steps. Reports add it back.
+    ///
     /// Ask only after `rect` has been read. Over any parts of the grid, the offsets add up to that of the whole.
-    fn offset(&self, _rect: Rect) -> Result<i64, InputError> {
+    fn offset(&self, _rect: Rect) -> Result<i128, InputError> {
         Ok(0)
+    }
+
+    /// By how many steps each label of each pixel lies below that pixel's best, before any rounding or clipping.
+    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+        let (mut patch, mut costs) = (Patch::default(), Vec::new());
+        self.read(rect, &mut patch)?;
+        for scores in patch.scores.chunks_exact(self.shape().labels) {
+            let best = scores.iter().copied().fold(i16::MIN, i16::max);
+            costs.extend(scores.iter().map(|&score| f64::from(best.abs_diff(score))));
+        }
+        Ok(costs)
     }
 
     /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read.

@@ -167,7 +167,7 @@ impl Order<'_> {
     fn send(&mut self, progress: impl FnMut(f32)) -> Result<(), Error> {
         if let (Some(transfer), Input::Uploaded(plan)) = (&self.transfer, &mut self.request.model) {
             self.client.wait(transfer.send(&self.client.place, progress))?;
-            plan.place(&transfer.source.1, transfer.names.borrow().clone())?;
+            plan.place(transfer.names.borrow().clone());
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Pixels without data, which are no part of the graph.
 //!
-//! In a patch, a hole has no edges, the score 0 for class 0, and the least `i16` for all others. So it adds nothing to a
-//! score, a bound or log Z, and no solver need know of it. No other pixel of such a grid has that least score, so the
+//! In a patch, a hole has no edges, the score that stands for 0 for class 0, and the least `i16` for all others. So it
+//! adds nothing to a score, a bound or log Z. No other pixel of such a grid has that least score, so the
 //! holes can be found again in any copy of the grid, such as an upload.
 
 use std::sync::Arc;
@@ -16,8 +16,9 @@ const HOLE: i16 = i16::MIN;
 /// The holes of one tile, in a form that is small enough to travel with its output.
 pub struct Holes;
 
-/// The grid, with a hole wherever the image that it was made from has no data. No score of it may be the least `i16`.
-pub fn with_holes(grid: Arc<dyn Grid>, image: Arc<dyn Image>) -> Arc<dyn Grid> {
+/// The grid, with a hole wherever the image that it was made from has no data. No score of it may be the least `i16`,
+/// and at every pixel the score `zero` must stand for 0.
+pub fn with_holes(grid: Arc<dyn Grid>, image: Arc<dyn Image>, zero: i16) -> Arc<dyn Grid> {
     let amend = move |rect: Rect, patch: &mut Patch| {
         let rim = rect.grown(1, image.extent());
         let mut pixels = Pixels::default();
@@ -27,13 +28,13 @@ pub fn with_holes(grid: Arc<dyn Grid>, image: Arc<dyn Image>) -> Arc<dyn Grid> {
             image.read(Rect { top, height: rows.min((rim.bottom() - top) as usize), ..rim }, &mut pixels)?;
             valid.extend_from_slice(&pixels.valid);
         }
-        punch(rect, (&valid, rim), patch);
+        punch(rect, (&valid, rim), zero, patch);
         Ok(())
     };
-    Arc::new(Amended { grid, amend })
+    Arc::new(Amended { grid, amend, offset: |_| Ok(0) })
 }
 
-pub(super) fn punch(rect: Rect, (valid, rim): (&[bool], Rect), patch: &mut Patch) {
+pub(super) fn punch(rect: Rect, (valid, rim): (&[bool], Rect), zero: i16, patch: &mut Patch) {
     if valid.iter().fold(true, |all, valid| all & valid) {
         return;
     }
@@ -43,7 +44,7 @@ pub(super) fn punch(rect: Rect, (valid, rim): (&[bool], Rect), patch: &mut Patch
         let pixels = row.chunks_exact_mut(labels).zip(&valid[rects::index(rim, y, rect.left)..]);
         for (scores, _) in pixels.filter(|(_, valid)| !**valid) {
             scores.fill(HOLE);
-            scores[0] = 0;
+            scores[0] = zero;
         }
     }
 }

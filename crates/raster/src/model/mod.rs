@@ -7,6 +7,7 @@
 //! The likeness of two pixels is 1, or comes from a [guide](guide). The distance of two classes is 1 where they differ,
 //! or less between classes that the [legend](Legend) makes kin. Pixels without data are [holes](holes).
 
+mod costs;
 mod guide;
 mod holes;
 mod pins;
@@ -20,6 +21,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Remainders, Shape};
+use seamline_model::{TOP, power_of_two};
 use serde::{Deserialize, Serialize};
 
 use crate::read::{STRIPE_BYTES, TILE_SIDE};
@@ -28,6 +30,7 @@ use guide::Guide;
 pub use holes::{Holes, with_holes};
 pub use pins::Pins;
 use quantise::Quantiser;
+use scale::Scale;
 use scores::Scores;
 pub use window::{Bounds, windowed};
 
@@ -55,8 +58,9 @@ pub struct Scored {
     /// The classes.
     pub legend: Legend,
     guide: Option<Guide>,
-    /// A nat has 2^this steps, unless all is whole.
-    bits: u32,
+    scale: Scale,
+    /// 0 for a labeling.
+    temperature: f64,
 }
 
 struct ScoredGrid {
@@ -65,6 +69,8 @@ struct ScoredGrid {
     has_holes: bool,
     penalty: Option<Vec<u32>>,
     strength: u32,
+    score_shift: u32,
+    remainders: Remainders,
     guide: Option<(Guide, Arc<dyn Image>)>,
 }
 
@@ -79,7 +85,8 @@ impl Scored {
         guide: Option<(&str, f64)>,
     ) -> Result<Scored, InputError> {
         let guide = guide.map(|(name, sharpness)| Guide::describe(name, sharpness, &raster)).transpose()?;
-        let scored = Scored { raster, kind, smoothing, legend, guide, bits: 0 };
+        let scored =
+            Scored { raster, kind, smoothing, legend, guide, scale: Scale::Plain { bits: 0 }, temperature: 0.0 };
         scored.check().map(|()| scored)
     }
 
@@ -159,7 +166,8 @@ impl Scored {
         let header = &self.raster.header;
         let shape = self.shape();
         let is_sparse = header.is_byte && header.is_whole && header.bands > 1 && self.kind == ScoreKind::Probabilities;
-        Scores::bytes_max(pixels.min(shape.pixels()).min(u32::MAX.into()) * shape.labels as u64, is_sparse)
+        let words = shape.labels + if is_sparse { 0 } else { Scores::top_words(self.scale.steps()) };
+        Scores::bytes_max(pixels.min(shape.pixels()).min(u32::MAX.into()) * words as u64, is_sparse)
     }
 
     /// Opens the model, whose rasters must be as they were.
@@ -167,24 +175,31 @@ impl Scored {
         // A description may come over the network.
         self.check()?;
         let penalty = self.legend.penalty();
-        let steps = (1u64 << self.fraction_bits().unwrap_or(0)) as f64;
+        let (units, score_shift) = (power_of_two(self.fraction_bits().unwrap_or(0) as i32), self.score_shift());
         let farthest = penalty.iter().flatten().copied().max().unwrap_or(1);
         // Scores are rounded up, so strengths are rounded down.
-        let strength = ((self.smoothing * steps).min(EDGE_COST_MAX.into()) / f64::from(farthest)) as u32;
+        let edge_cost_max = if score_shift > 0 { scale::EDGE_UNITS_WANTED } else { EDGE_COST_MAX };
+        let given = (self.smoothing * units).min(edge_cost_max.into()) / f64::from(farthest);
+        let strength = given as u32;
         let (is_whole, has_holes) = (self.raster.header.is_whole, self.raster.header.has_holes);
         let quantiser = Quantiser {
             kind: self.kind,
             is_whole,
             has_holes,
-            steps: steps as f32,
+            steps: units as f32,
             edge_cost_max: strength * farthest,
+            temperature: self.temperature,
             isa,
         };
+        let remainders = self.scale.steps().map_or_else(Remainders::default, |steps| Remainders {
+            in_strengths: given.fract() > 0.0 || self.guide.is_some(),
+            ..steps.remainders(is_whole && self.kind == ScoreKind::Logits)
+        });
         let guide =
             self.guide.as_ref().map(|guide| guide.raster.open().map(|image| (guide.clone(), image))).transpose()?;
-        let scores = Scores::new(self.raster.opened()?, quantiser);
+        let scores = Scores::new(self.raster.opened()?, quantiser, self.scale.steps());
         let shape = self.shape();
-        Ok(Arc::new(ScoredGrid { scores, shape, has_holes, penalty, strength, guide }))
+        Ok(Arc::new(ScoredGrid { scores, shape, has_holes, penalty, strength, score_shift, remainders, guide }))
     }
 }
 
@@ -205,8 +220,20 @@ impl Grid for ScoredGrid {
         self.strength
     }
 
-    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
+    fn score_shift(&self) -> u32 {
+        self.score_shift
+    }
+
+    fn remainders(&self) -> Remainders {
+        self.remainders
+    }
+
+    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
         self.scores.offset(rect)
+    }
+
+    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+        self.scores.costs(rect)
     }
 
     fn can_change(&self) -> bool {
@@ -235,7 +262,7 @@ impl Grid for ScoredGrid {
             None => fill_edges(rect, rim, patch, |_, _, _| self.strength),
         }
         if self.has_holes {
-            holes::punch(rect, (&valid.0, rim), patch);
+            holes::punch(rect, (&valid.0, rim), if self.scores.has_tops() { TOP } else { 0 }, patch);
         }
         Ok(())
     }
@@ -263,12 +290,18 @@ fn fill_edges(rect: Rect, rim: Rect, patch: &mut Patch, strength: impl Fn(u32, u
 }
 
 /// A grid of which something is changed as it is read.
-struct Amended<F> {
+struct Amended<F, G> {
     grid: Arc<dyn Grid>,
     amend: F,
+    /// What that adds to a rectangle's [offset](Grid::offset).
+    offset: G,
 }
 
-impl<F: Fn(Rect, &mut Patch) -> Result<(), InputError> + Send + Sync> Grid for Amended<F> {
+impl<F, G> Grid for Amended<F, G>
+where
+    F: Fn(Rect, &mut Patch) -> Result<(), InputError> + Send + Sync,
+    G: Fn(Rect) -> Result<i128, InputError> + Send + Sync,
+{
     fn name(&self) -> &str {
         self.grid.name()
     }
@@ -289,8 +322,16 @@ impl<F: Fn(Rect, &mut Patch) -> Result<(), InputError> + Send + Sync> Grid for A
         self.grid.remainders()
     }
 
-    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
-        self.grid.offset(rect)
+    fn score_shift(&self) -> u32 {
+        self.grid.score_shift()
+    }
+
+    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
+        Ok(self.grid.offset(rect)? + (self.offset)(rect)?)
+    }
+
+    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+        self.grid.costs(rect)
     }
 
     fn can_change(&self) -> bool {

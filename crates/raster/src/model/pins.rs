@@ -3,16 +3,32 @@
 use std::sync::Arc;
 
 use seamline_io::CodeTable;
-use seamline_model::{Grid, InputError, Patch, Pixels, Rect, UNLABELED, out_of_reach};
+use seamline_model::{Grid, Image, InputError, Label, MARKED, Patch, Pixels, Rect, TOP, UNLABELED};
+use seamline_model::{in_offset_units, out_of_reach, power_of_two};
 use serde::{Deserialize, Serialize};
 
 use super::quantise::FLOOR;
 use super::{Amended, holes};
-use crate::{Header, Legend, Raster};
+use crate::{Header, Legend, Raster, rects};
+
+/// The most rows and columns whose offset is found at a time.
+const PART: (usize, usize) = (8, 64);
 
 /// A raster of one band: a class's code for each pinned pixel, and 255, a negative number or no data for the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pins(pub Raster);
+
+/// A grid and its pins.
+struct Pinned {
+    grid: Arc<dyn Grid>,
+    image: Arc<dyn Image>,
+    has_holes: bool,
+    /// By their codes.
+    classes: Vec<Option<Label>>,
+    is_255_free: bool,
+    /// The least score that leaves a class at the floor without a chance.
+    least: i16,
+}
 
 impl Pins {
     /// Checks the raster `name` against the model, which has this name and lies on this grid.
@@ -37,7 +53,8 @@ impl Pins {
             return invalid("does not fit the model; give one band of classes, with 255 where a pixel is free");
         }
         let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
-        let reach = out_of_reach((grid.strength_max() * penalty_max).into(), temperature);
+        let step = power_of_two(grid.score_shift() as i32);
+        let reach = out_of_reach(f64::from(grid.strength_max() * penalty_max) / step, temperature / step);
         let Ok(least) = i16::try_from((f64::from(FLOOR) + reach).ceil() as i64) else {
             return invalid(
                 "cannot hold pixels against edges so strong, or at so high a temperature; scale the model down",
@@ -45,30 +62,84 @@ impl Pins {
         };
         let classes = legend.classes_by_code(labels);
         let is_255_free = !matches!(classes.get(usize::from(UNLABELED)), Some(Some(_))) || labels > UNLABELED.into();
-        let amend = move |rect: Rect, patch: &mut Patch| {
-            let mut pins = Pixels::default();
-            image.read(rect, &mut pins)?;
-            for (i, (scores, &pin)) in patch.scores.chunks_exact_mut(labels).zip(&pins.values).enumerate() {
-                let is_free = pin < 0.0
-                    || pin == f32::from(CodeTable::WIDE_NODATA)
-                    || (is_255_free && pin == f32::from(UNLABELED));
-                if !pins.valid[i] || is_free || (has_holes && holes::is_hole(scores)) {
+        let pinned = Arc::new(Pinned { grid: grid.clone(), image, has_holes, classes, is_255_free, least });
+        let again = pinned.clone();
+        let amend = move |rect: Rect, patch: &mut Patch| pinned.amend(rect, patch);
+        Ok(Arc::new(Amended { grid, amend, offset: move |rect| again.offset(rect) }))
+    }
+}
+
+impl Pinned {
+    /// The pinned pixels of `rect`, each with its class.
+    fn find(&self, rect: Rect) -> Result<Vec<(usize, Result<usize, InputError>)>, InputError> {
+        let mut pins = Pixels::default();
+        self.image.read(rect, &mut pins)?;
+        let is_free = |pin: f32| {
+            pin < 0.0 || pin == f32::from(CodeTable::WIDE_NODATA) || (self.is_255_free && pin == f32::from(UNLABELED))
+        };
+        let class = |i: usize, pin: f32| {
+            let class = self.classes.get(pin as usize).copied().flatten().filter(|_| pin.fract() == 0.0);
+            class.map(usize::from).ok_or_else(|| {
+                let (name, labels) = (self.image.name(), self.grid.shape().labels);
+                let y = rect.top as usize + i / rect.width;
+                let x = rect.left as usize + i % rect.width;
+                InputError::Invalid(format!(
+                    "{name} holds {pin} at row {y}, column {x}; give a class below {labels} or its value in the legend, or 255 for a free pixel"
+                ))
+            })
+        };
+        let pinned = pins.values.iter().enumerate().filter(|&(i, &pin)| pins.valid[i] && !is_free(pin));
+        Ok(pinned.map(|(i, &pin)| (i, class(i, pin))).collect())
+    }
+
+    /// The score that stands for this one as it is, unless its pixel is marked.
+    fn unmarked(&self, score: i16) -> i16 {
+        if score == MARKED && self.grid.remainders().has_marks { TOP } else { score }
+    }
+
+    /// The score that a pinned class is given for its own.
+    fn held(&self, own: i16) -> i16 {
+        self.unmarked(own.max(self.least))
+    }
+
+    fn amend(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        let labels = self.grid.shape().labels;
+        for (i, class) in self.find(rect)? {
+            let scores = &mut patch.scores[i * labels..][..labels];
+            if !(self.has_holes && holes::is_hole(scores)) {
+                let class = class?;
+                let own = self.held(scores[class]);
+                scores.fill(FLOOR);
+                scores[class] = own;
+            }
+        }
+        Ok(())
+    }
+
+    /// What the pinned classes score in the model beyond what they are [held](Self::held) at. One that is ruled out
+    /// altogether, as by a probability of 0, counts as its pixel's best.
+    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
+        let (shape, mut patch, mut sum) = (self.grid.shape(), Patch::default(), 0);
+        let is_ruled_out = |cost: f64| in_offset_units(cost, shape.pixels()).is_none();
+        for part in rects::parts(rect, PART.0, PART.1) {
+            let (pins, mut costs) = (self.find(part)?, Vec::new());
+            if !pins.is_empty() {
+                self.grid.read(part, &mut patch)?;
+            }
+            for (i, class) in pins {
+                let scores = &patch.scores[i * shape.labels..][..shape.labels];
+                if self.has_holes && holes::is_hole(scores) {
                     continue;
                 }
-                let Some(&Some(class)) = classes.get(pin as usize).filter(|_| pin.fract() == 0.0) else {
-                    let name = image.name();
-                    let y = rect.top as usize + i / rect.width;
-                    let x = rect.left as usize + i % rect.width;
-                    return Err(InputError::Invalid(format!(
-                        "{name} holds {pin} at row {y}, column {x}; give a class below {labels} or its value in the legend, or 255 for a free pixel"
-                    )));
-                };
-                let own = scores[usize::from(class)];
-                scores.fill(FLOOR);
-                scores[usize::from(class)] = own.max(least);
+                let (class, best) = (class?, self.unmarked(scores.iter().copied().fold(i16::MIN, i16::max)));
+                if costs.is_empty() && scores[class] != best {
+                    costs = self.grid.costs(part)?;
+                }
+                let cost = if scores[class] == best { 0.0 } else { costs[i * shape.labels + class] };
+                let given = f64::from(best) - if is_ruled_out(cost) { 0.0 } else { cost };
+                sum += in_offset_units(given - f64::from(self.held(scores[class])), shape.pixels()).unwrap_or(0);
             }
-            Ok(())
-        };
-        Ok(Arc::new(Amended { grid, amend }))
+        }
+        Ok(sum)
     }
 }

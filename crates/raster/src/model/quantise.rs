@@ -1,4 +1,4 @@
-//! Floats to 16-bit scores, by one rule that looks at nothing but the pixel itself.
+//! Values to 16-bit scores that keep their own size, by one rule that looks at nothing but the pixel itself.
 //!
 //! Scores are rounded up, so that a bound holds for the scores as they were given.
 //!
@@ -7,8 +7,8 @@
 //! That changes no choice, since a class at the floor is out of reach. It changes every labeling's score by one
 //! [offset](Quantiser::offset), which reports add back.
 
-use seamline_model::Isa;
 use seamline_model::math::ln_f32;
+use seamline_model::{Isa, out_of_reach};
 
 use super::ScoreKind;
 
@@ -19,7 +19,7 @@ pub(super) const FLOOR: i16 = i16::MIN + 1;
 const PROBABILITY_MAX: f32 = 1.001;
 
 /// In an integer type, 0 stands for anything up to a half.
-const WHOLE_ZERO: f32 = 0.25;
+pub(super) const WHOLE_ZERO: f32 = 0.25;
 
 pub(super) struct Quantiser {
     pub kind: ScoreKind,
@@ -28,18 +28,25 @@ pub(super) struct Quantiser {
     /// In a nat.
     pub steps: f32,
     pub edge_cost_max: u32,
+    /// 0 for a labeling.
+    pub temperature: f64,
     pub isa: Isa,
 }
 
-/// The least score that four neighbours cannot outweigh against the floor, even in marginals.
-fn above_floor(edge_cost_max: u32) -> i32 {
-    const MARGIN: i32 = 8192;
-    i32::from(FLOOR) + 4 * edge_cost_max as i32 + MARGIN
-}
-
 impl Quantiser {
+    /// The steps by which a class must lie below the best if it is to have no chance.
+    fn reach(&self) -> f64 {
+        out_of_reach(self.edge_cost_max.into(), self.temperature * f64::from(self.steps))
+    }
+
+    /// The least score that leaves a class at the floor without a chance, and some more.
+    fn above_floor(&self) -> i32 {
+        const MARGIN: f64 = 8192.0;
+        (f64::from(FLOOR) + self.reach().max(4.0 * f64::from(self.edge_cost_max) + MARGIN)).min(i16::MAX.into()) as i32
+    }
+
     /// Fills the scores of some pixels, and says whether one was moved, or else which pixel holds what value that is no
-    /// probability.
+    /// probability, or is a logit that has a chance and lies below the range.
     pub fn row(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<bool, (usize, f32)> {
         self.isa.run(
             #[inline(always)]
@@ -65,13 +72,16 @@ impl Quantiser {
     #[inline(always)]
     fn mend(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<bool, (usize, f32)> {
         let mut has_moved = false;
-        let (labels, well_within) = (values.len() / valid.len(), above_floor(self.edge_cost_max) + 1..i16::MAX.into());
+        let (labels, well_within) = (values.len() / valid.len(), self.above_floor() + 1..i16::MAX.into());
         let pixels = values.chunks_exact(labels).zip(scores.chunks_exact_mut(labels)).enumerate();
         for (x, (values, scores)) in pixels.filter(|&(x, _)| valid[x]) {
             if let Some(&wrong) = values.iter().find(|&&value| !self.allows(value)) {
                 return Err((x, wrong));
             }
             if !well_within.contains(&scores.iter().fold(i16::MIN, |best, &score| best.max(score)).into()) {
+                if let Some(lost) = self.lost(values) {
+                    return Err((x, lost));
+                }
                 self.fit(values, scores);
                 has_moved |= self.offset(values) != 0.0;
             }
@@ -79,8 +89,15 @@ impl Quantiser {
         Ok(has_moved)
     }
 
+    /// A whole logit that the range cannot hold, although its class has a chance.
+    fn lost(&self, values: &[f32]) -> Option<f32> {
+        let (best, range) = (self.best_and_moved(values).0, f64::from(u16::MAX));
+        let is_lost = |&value: &f32| (range + 1.0..self.reach()).contains(&(best - f64::from(value)));
+        values.iter().copied().find(is_lost).filter(|_| self.is_whole && self.kind == ScoreKind::Logits)
+    }
+
     #[inline(always)]
-    fn allows(&self, value: f32) -> bool {
+    pub fn allows(&self, value: f32) -> bool {
         self.kind == ScoreKind::Logits || (value >= 0.0) & (self.is_whole | (value <= PROBABILITY_MAX))
     }
 
@@ -115,7 +132,7 @@ impl Quantiser {
         changed == 0
     }
 
-    fn in_steps(&self, values: &[f32]) -> impl Iterator<Item = f64> {
+    pub fn in_steps(&self, values: &[f32]) -> impl Iterator<Item = f64> {
         values.iter().map(|&value| match self.kind {
             ScoreKind::Logits => f64::from(value) * f64::from(self.steps),
             ScoreKind::Probabilities => self.log(value).into(),
@@ -127,7 +144,7 @@ impl Quantiser {
         let (least, best) =
             self.in_steps(values).fold((f64::MAX, f64::MIN), |(least, best), it| (least.min(it), best.max(it)));
         let (floor, ceiling) = (f64::from(self.floor()), f64::from(i16::MAX));
-        let moved = if least < floor { best.max(above_floor(self.edge_cost_max).into()) } else { best }.min(ceiling);
+        let moved = if least < floor { best.max(self.above_floor().into()) } else { best }.min(ceiling);
         (best, moved)
     }
 
@@ -159,7 +176,15 @@ mod tests {
     use super::*;
 
     fn quantiser(kind: ScoreKind) -> Quantiser {
-        Quantiser { kind, is_whole: false, has_holes: true, steps: 256.0, edge_cost_max: 512, isa: Isa::best() }
+        Quantiser {
+            kind,
+            is_whole: false,
+            has_holes: true,
+            steps: 256.0,
+            edge_cost_max: 512,
+            temperature: 0.0,
+            isa: Isa::best(),
+        }
     }
 
     fn scores(kind: ScoreKind, values: &[f32]) -> Result<Vec<i16>, (usize, f32)> {

@@ -1,26 +1,41 @@
 //! How many steps a raster's nat has. It is fixed before the raster is read, from a sample at most.
 
-use seamline_model::{InputError, Pixels, Rect};
+use seamline_io::Purpose;
+use seamline_model::{InputError, Pixels, Rect, Steps};
+use serde::{Deserialize, Serialize};
 
 use super::{ScoreKind, Scored};
 use crate::rects;
 
-/// A nat usually has 2^this steps, which leaves room for scores from -128 to 128.
+/// How scores become whole numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Scale {
+    /// Each is [rounded up](super::quantise) by itself, to 2^-`bits` nats. That is for whole numbers, of which nothing
+    /// is lost, and for an export.
+    Plain { bits: u32 },
+    /// Only a pixel's [costs](super::costs) are rounded, so finely that a gap can allow for it.
+    Costs(Steps),
+}
+
+impl Scale {
+    pub fn steps(self) -> Option<Steps> {
+        if let Scale::Costs(steps) = self { Some(steps) } else { None }
+    }
+}
+
+/// Edges that are not whole steps have a finer unit, of which the strongest costs up to so many.
+pub(super) const EDGE_UNITS_WANTED: u32 = 1 << 24;
+const SCORE_SHIFT_WANTED: u32 = 10;
+/// No probability in a byte costs more nats than this.
+const BYTE_COST_MAX: f64 = 6.93;
+
+/// In an export a nat usually has 2^this steps, which leaves room for scores from -128 to 128.
 const USUAL_BITS: u32 = 8;
 const FRACTION_BITS_MAX: u32 = 40;
-
-/// For a labeling, steps are made coarser until an edge costs at most so many. The solver then works in 16 bits.
+/// They are made coarser until an edge costs at most so many. The solver then works in 16 bits.
 const EDGE_STEPS_WANTED: f64 = 1800.0;
 /// They are made finer if it costs fewer than so many.
 const EDGE_STEPS_MIN: f64 = 64.0;
-/// For marginals an edge may cost so many, which is a quarter of the range below 0.
-const EDGE_STEPS_MAX: f64 = 8191.0;
-/// The most steps in a temperature. The range is then at least 64 nats to either side of 0.
-const TEMPERATURE_STEPS_MAX: f64 = 511.0;
-/// A temperature gets up to so many steps even if pixels must then be moved to fit, which costs a second reading.
-const TEMPERATURE_STEPS_NEEDED: f64 = 127.0;
-/// Probabilities in bytes are never moved, since a table converts them. They fit with up to so many bits.
-const BYTE_BITS_MAX: u32 = 12;
 /// Steps that are finer than usual leave room for best scores of twice what the sample has.
 const SAMPLED_STEPS_MAX: f64 = 16384.0;
 /// The best class of probabilities lies at most so many nats from 0, unless they are in a type wider than a byte.
@@ -46,41 +61,57 @@ fn bits_for(nats: f64, steps_max: f64) -> u32 {
 }
 
 impl Scored {
-    /// Chooses the steps for marginals at a temperature, or for a labeling if that is 0.
-    pub fn scaled_for(self, temperature: f64) -> Result<Scored, InputError> {
-        let is_weak = self.smoothing > 0.0 && self.smoothing * f64::from(1 << USUAL_BITS) < EDGE_STEPS_MIN;
-        let wanted = if temperature > 0.0 {
-            bits_for(temperature, TEMPERATURE_STEPS_MAX).min(bits_for(self.smoothing, EDGE_STEPS_MAX))
-        } else if is_weak {
-            bits_for(self.smoothing, EDGE_STEPS_WANTED)
+    /// Chooses the steps.
+    pub fn scaled_for(self, purpose: Purpose) -> Result<Scored, InputError> {
+        let header = &self.raster.header;
+        let scale = if self.is_whole() {
+            Scale::Plain { bits: 0 }
+        } else if purpose.is_for_export {
+            Scale::Plain { bits: self.bits_for_export()? }
         } else {
-            bits_for(self.smoothing, EDGE_STEPS_WANTED).min(USUAL_BITS)
+            // A pin rules classes out, which takes the whole range.
+            let is_bounded =
+                header.is_byte && header.is_whole && self.kind == ScoreKind::Probabilities && !purpose.has_pins;
+            let cost_max = if is_bounded { BYTE_COST_MAX } else { f64::INFINITY };
+            Scale::Costs(Steps::fit(self.smoothing, purpose.temperature, cost_max))
         };
-        if wanted <= USUAL_BITS {
-            return Ok(Scored { bits: wanted, ..self });
+        Ok(Scored { scale, temperature: purpose.temperature, ..self })
+    }
+
+    fn bits_for_export(&self) -> Result<u32, InputError> {
+        let wanted = bits_for(self.smoothing, EDGE_STEPS_WANTED);
+        let is_weak = self.smoothing > 0.0 && self.smoothing * f64::from(1 << USUAL_BITS) < EDGE_STEPS_MIN;
+        if !is_weak {
+            return Ok(wanted.min(USUAL_BITS));
         }
-        let room = bits_for(self.sampled_best_max()?, SAMPLED_STEPS_MAX);
-        let mut needed = if temperature > 0.0 { bits_for(temperature, TEMPERATURE_STEPS_NEEDED) } else { 0 };
-        if self.raster.header.is_byte && self.kind == ScoreKind::Probabilities {
-            needed = needed.min(BYTE_BITS_MAX);
-        }
-        Ok(Scored { bits: room.max(needed).clamp(USUAL_BITS, wanted), ..self })
+        Ok(bits_for(self.sampled_best_max()?, SAMPLED_STEPS_MAX).clamp(USUAL_BITS, wanted))
     }
 
-    /// Whether the steps lose something of the scores or of the edges.
-    pub fn is_rounded(&self) -> bool {
-        !self.is_exact_in(self.fraction_bits().unwrap_or(0))
+    /// Whole numbers are used as they are, just as a folder's are.
+    fn is_whole(&self) -> bool {
+        self.raster.header.is_whole && self.kind == ScoreKind::Logits && self.has_whole_edges(1.0)
     }
 
-    fn is_exact_in(&self, bits: u32) -> bool {
-        let is_whole = self.raster.header.is_whole && self.kind == ScoreKind::Logits;
-        let is_plain = self.guide.is_none() && self.legend.penalty().is_none();
-        is_whole && is_plain && (self.smoothing * (1u64 << bits) as f64).fract() == 0.0
+    /// Whether every edge costs whole steps, if a nat has so many.
+    fn has_whole_edges(&self, steps: f64) -> bool {
+        self.guide.is_none() && self.legend.penalty().is_none() && (self.smoothing * steps).fract() == 0.0
     }
 
-    /// `Some(k)` if the grid is in steps of 2^-k nats. Whole numbers are used as they are, just as a folder's are.
+    /// See [`Grid::score_shift`](seamline_model::Grid::score_shift).
+    pub(super) fn score_shift(&self) -> u32 {
+        self.scale.steps().map_or(0, |steps| {
+            let wanted =
+                if self.smoothing == 0.0 || self.has_whole_edges(steps.in_one()) { 0 } else { SCORE_SHIFT_WANTED };
+            steps.score_shift(self.smoothing, EDGE_UNITS_WANTED, wanted)
+        })
+    }
+
+    /// `Some(k)` if the grid's unit is 2^-k nats, and `None` if it has the raster's own numbers.
     pub fn fraction_bits(&self) -> Option<u32> {
-        (!self.is_exact_in(0)).then_some(self.bits.min(FRACTION_BITS_MAX))
+        match self.scale {
+            Scale::Plain { bits } => (!self.is_whole()).then_some(bits.min(FRACTION_BITS_MAX)),
+            Scale::Costs(steps) => Some(self.score_shift().saturating_add_signed(steps.bits())),
+        }
     }
 
     /// How far from 0 a pixel's best score lies at most, going by a sample.

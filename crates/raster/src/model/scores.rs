@@ -10,9 +10,10 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_model::{Image, InputError, OFFSET_BITS, Pixels, Rect, Steps, TOP, in_offset_units};
 
 use super::ScoreKind;
+use super::costs::{CostTable, TOP_WORDS};
 use super::quantise::Quantiser;
 use super::sparse::{Sparse, Table};
 use crate::cache::{Key, Owner, Room, Value};
@@ -23,8 +24,6 @@ const EXPECTED_MAX: usize = 16;
 
 /// The marks of moved pixels. It is a prime, so that few of the squares near each other share a mark.
 const MARKS: u64 = 4093;
-/// The offsets of all pixels add up to at most so many steps.
-const OFFSET_MAX: f64 = (1u64 << 62) as f64;
 
 /// The kinds of entry in the cache.
 const CELL: u64 = 0;
@@ -34,14 +33,28 @@ pub(super) struct Scores {
     pub raster: Opened,
     labels: usize,
     quantiser: Quantiser,
-    /// If the values are bytes, and each has a score of its own whatever else its pixel holds.
-    table: Option<Table>,
+    /// If the scores are [costs](super::costs).
+    steps: Option<Steps>,
+    /// If the values are bytes that a table can convert.
+    table: Option<AnyTable>,
     owner: Owner,
     scratch: BlockStore,
     /// The blocks that tiles will soon want, each with one of its cells, soonest first.
     expected: Mutex<VecDeque<(Rect, Key)>>,
     /// The squares of [`TILE_SIDE`] in which a pixel may have been moved to fit. Only those have an offset.
     moved: Vec<AtomicBool>,
+}
+
+enum AnyTable {
+    Plain(Box<Table>),
+    Costs(Box<CostTable>),
+}
+
+/// What is read of a cell.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Plane {
+    Scores,
+    Tops,
 }
 
 /// The scores of a rectangle.
@@ -55,6 +68,7 @@ struct Cell {
 
 enum Rows {
     Sparse(Sparse),
+    /// Each row has its scores, and then its tops if there are any.
     Dense(Vec<i16>),
 }
 
@@ -64,14 +78,17 @@ pub(super) struct Valid(pub Vec<bool>);
 
 impl Scores {
     /// A raster with one band has two labels: the band is the second one's probability, or its log odds.
-    pub fn new(raster: Opened, quantiser: Quantiser) -> Scores {
+    pub fn new(raster: Opened, quantiser: Quantiser, steps: Option<Steps>) -> Scores {
         let bands = raster.header().bands;
-        let table = raster.byte_values().filter(|_| bands > 1).and_then(|values| quantiser.table(&values));
-        let table = table.map(|scores| Table { scores, isa: quantiser.isa });
+        let table = raster.byte_values().filter(|_| bands > 1).and_then(|values| match steps {
+            Some(steps) => quantiser.cost_table(steps, &values).map(|table| AnyTable::Costs(table.into())),
+            None => quantiser.table(&values).map(|scores| AnyTable::Plain(Table { scores, isa: quantiser.isa }.into())),
+        });
         Scores {
             raster,
             labels: bands.max(2),
             quantiser,
+            steps,
             table,
             owner: Owner::new(),
             scratch: BlockStore::new(),
@@ -113,9 +130,13 @@ impl Scores {
 
     /// Fills in the scores of `rect`, and says which pixels of `rim`, around it, have data.
     pub fn read(&self, rect: Rect, rim: Rect, scores: &mut [i16]) -> Result<Valid, InputError> {
+        self.read_plane(Plane::Scores, rect, rim, scores)
+    }
+
+    fn read_plane(&self, plane: Plane, rect: Rect, rim: Rect, scores: &mut [i16]) -> Result<Valid, InputError> {
         if self.raster.block_around(rect.top, rect.left).is_none() {
             let (cells, valid) = self.convert(rim, vec![rim])?;
-            self.copy(&cells[0], rect, (scores, rect));
+            self.copy(plane, &cells[0], rect, (scores, rect));
             return Ok(valid);
         }
         for (block, part) in self.blocks(rect) {
@@ -124,7 +145,7 @@ impl Scores {
                 let part = part.intersection(place).expect("the cell touches the part");
                 if !key.is_there() {
                     if let Some(kept) = self.scratch.spilled(place) {
-                        self.copy_spilled((&kept, place), part, (scores, rect))?;
+                        self.copy_spilled(plane, (&kept, place), part, (scores, rect))?;
                         continue;
                     }
                     self.work_ahead_of(block);
@@ -133,7 +154,7 @@ impl Scores {
                     let (cells, _) = self.load(block)?;
                     Ok(cells.into_iter().find(|cell| cell.rect == place).expect("it lies in the block"))
                 })?;
-                self.copy(&cell, part, (scores, rect));
+                self.copy(plane, &cell, part, (scores, rect));
                 if cell.note_read(part) {
                     key.was_read_whole();
                 }
@@ -142,12 +163,46 @@ impl Scores {
         self.valid(rim)
     }
 
-    /// The steps that were taken off the pixels of `rect`, which has been read. Where one was moved, it reads again.
-    ///
-    /// A pixel counts as it was moved if a class is certain, by an infinite logit, or if all are too low to be counted.
-    pub fn offset(&self, rect: Rect) -> Result<i64, InputError> {
-        let extent = self.raster.header().extent();
-        let limit = OFFSET_MAX / (extent.height as f64 * extent.width as f64);
+    /// The words that a pixel has beside its scores.
+    pub fn top_words(steps: Option<Steps>) -> usize {
+        steps.map_or(0, |_| TOP_WORDS)
+    }
+
+    pub fn has_tops(&self) -> bool {
+        self.steps.is_some()
+    }
+
+    fn words(&self) -> usize {
+        self.labels + Scores::top_words(self.steps)
+    }
+
+    /// What was taken off the pixels of `rect`, which has been read.
+    pub fn offset(&self, rect: Rect) -> Result<i128, InputError> {
+        match self.steps {
+            Some(steps) => {
+                Ok(self.sum_of_tops(steps, rect)? - ((i128::from(TOP) * rect.area() as i128) << OFFSET_BITS))
+            }
+            None => self.sum_of_moves(rect),
+        }
+    }
+
+    fn sum_of_tops(&self, steps: Steps, rect: Rect) -> Result<i128, InputError> {
+        let (mut sum, mut tops) = (0, Vec::new());
+        for part in rects::parts(rect, TILE_SIDE, TILE_SIDE).flat_map(|square| rects::parts(square, 16, TILE_SIDE)) {
+            tops.resize(part.area() * TOP_WORDS, 0);
+            let Valid(valid) = self.read_plane(Plane::Tops, part, part, &mut tops)?;
+            for (i, &top) in tops.as_chunks::<TOP_WORDS>().0.iter().enumerate() {
+                let top: f32 = bytemuck::cast(top);
+                if valid.get(i) != Some(&false) && top.abs() < f32::MAX {
+                    sum += self.counted(f64::from(top) * steps.in_one(), part, i)?;
+                }
+            }
+        }
+        Ok(sum)
+    }
+
+    /// Where a pixel was moved, this reads again.
+    fn sum_of_moves(&self, rect: Rect) -> Result<i128, InputError> {
         let (mut sum, mut floats) = (0, Pixels::default());
         let rows = (STRIPE_BYTES / (TILE_SIDE * self.labels * size_of::<f32>())).max(1);
         let squares = rects::parts(rect, TILE_SIDE, TILE_SIDE);
@@ -155,19 +210,38 @@ impl Scores {
         for stripe in marked.flat_map(|square| rects::parts(square, rows, TILE_SIDE)) {
             self.read_floats(stripe, &mut floats)?;
             for (i, values) in floats.values.chunks_exact(self.labels).enumerate().filter(|&(i, _)| floats.valid[i]) {
-                let is_certain = values.iter().any(|&value| value >= f32::MAX);
-                let offset = if is_certain { 0.0 } else { self.quantiser.offset(values) };
-                if offset > limit {
-                    let (y, x) = (stripe.top + (i / stripe.width) as u64, stripe.left + (i % stripe.width) as u64);
-                    return Err(InputError::Invalid(format!(
-                        "{} holds a score at row {y}, column {x} that is too high for any bound; clip the scores",
-                        self.raster.name()
-                    )));
-                }
-                sum += if offset < -limit { 0 } else { offset as i64 };
+                sum += self.counted(self.quantiser.offset(values), stripe, i)?;
             }
         }
         Ok(sum)
+    }
+
+    /// So many steps as the part of an offset that pixel `i` of `rect` has. What is too low to be counted adds nothing.
+    fn counted(&self, steps: f64, rect: Rect, i: usize) -> Result<i128, InputError> {
+        let header = self.raster.header();
+        in_offset_units(steps, header.height * header.width).or((steps < 0.0).then_some(0)).ok_or_else(|| {
+            let (y, x) = (rect.top + (i / rect.width) as u64, rect.left + (i % rect.width) as u64);
+            InputError::Invalid(format!(
+                "{} holds a score at row {y}, column {x} that is too high for any bound; clip the scores",
+                self.raster.name()
+            ))
+        })
+    }
+
+    /// See [`Grid::costs`](seamline_model::Grid::costs).
+    pub fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+        let (mut floats, mut costs) = (Pixels::default(), Vec::new());
+        self.read_floats(rect, &mut floats)?;
+        for values in floats.values.chunks_exact_mut(self.labels) {
+            if let Some(steps) = self.steps {
+                values.iter_mut().for_each(|value| *value = self.quantiser.logit(*value));
+                steps.costs(values, &mut costs);
+            } else {
+                let best = self.quantiser.in_steps(values).fold(f64::MIN, f64::max);
+                costs.extend(self.quantiser.in_steps(values).map(|score| best - score));
+            }
+        }
+        Ok(costs)
     }
 
     /// The mark of the square that holds this rectangle's corner.
@@ -273,6 +347,9 @@ impl Scores {
     }
 
     fn append_floats(&self, stripe: Rect, floats: &mut Pixels, cells: &mut [Cell]) -> Result<(), InputError> {
+        if let Some(steps) = self.steps {
+            return self.append_costs(steps, stripe, floats, cells);
+        }
         // Most stripes have no hole and no value that needs more than rounding, and one pass over them is enough.
         let mut is_unmarked = self.raster.header().bands > 1 && self.raster.read_unmarked(stripe, floats)?;
         if !is_unmarked {
@@ -294,7 +371,7 @@ impl Scores {
                 }
                 let valid = &floats.valid[first..][..part.width];
                 let outcome = self.quantiser.row(&floats.values[values], valid, &mut all[start..]);
-                if outcome.map_err(|(x, value)| self.no_probability(value, y, part.left + x as u64))? {
+                if outcome.map_err(|(x, value)| self.refusal(value, y, part.left + x as u64))? {
                     for square in rects::cells(Rect { top: y, height: 1, ..part }, TILE_SIDE, TILE_SIDE) {
                         self.mark_of(square).store(true, Ordering::Relaxed);
                     }
@@ -304,10 +381,32 @@ impl Scores {
         Ok(())
     }
 
+    fn append_costs(
+        &self,
+        steps: Steps,
+        stripe: Rect,
+        floats: &mut Pixels,
+        cells: &mut [Cell],
+    ) -> Result<(), InputError> {
+        self.read_floats(stripe, floats)?;
+        for Cell { rect, rows, .. } in cells {
+            let (Some(part), Rows::Dense(all)) = (rect.intersection(stripe), rows) else { continue };
+            for y in part.top..part.bottom() {
+                let (first, start) = (rects::index(stripe, y, part.left), all.len());
+                all.resize(start + part.width * self.words(), 0);
+                let values = &floats.values[first * self.labels..][..part.width * self.labels];
+                let outcome =
+                    self.quantiser.costs_of_row(steps, values, &floats.valid[first..][..part.width], &mut all[start..]);
+                outcome.map_err(|(x, value)| self.refusal(value, y, part.left + x as u64))?;
+            }
+        }
+        Ok(())
+    }
+
     fn empty_cell(&self, rect: Rect) -> Cell {
         let rows = match self.table {
             Some(_) => Rows::Sparse(Sparse::with_capacity(rect.height, rect.width * self.labels)),
-            None => Rows::Dense(Vec::with_capacity(rect.area() * self.labels)),
+            None => Rows::Dense(Vec::with_capacity(rect.area() * self.words())),
         };
         Cell { rect, rows, unread: u64::MAX.into(), scratch: self.scratch.clone() }
     }
@@ -326,37 +425,51 @@ impl Scores {
         Ok(())
     }
 
-    fn no_probability(&self, value: f32, y: u64, x: u64) -> InputError {
-        let name = self.raster.name();
-        InputError::Invalid(format!(
-            "{name} holds {value} at row {y}, column {x}, which is no probability; if these are logits, say so"
-        ))
+    fn refusal(&self, value: f32, y: u64, x: u64) -> InputError {
+        let why = match self.quantiser.kind {
+            ScoreKind::Probabilities => "is no probability; if these are logits, say so",
+            ScoreKind::Logits => {
+                "lies over 65,535 below its pixel's best and still has a chance; give these logits as floats"
+            }
+        };
+        InputError::Invalid(format!("{} holds {value} at row {y}, column {x}, which {why}", self.raster.name()))
+    }
+
+    /// The words that a pixel has in a plane, and where those of the pixel at `y` and `x` are in a dense cell.
+    fn place_in(&self, plane: Plane, cell: Rect, y: u64, x: u64) -> (usize, usize) {
+        let (depth, start) =
+            if plane == Plane::Scores { (self.labels, 0) } else { (TOP_WORDS, cell.width * self.labels) };
+        (depth, (y - cell.top) as usize * cell.width * self.words() + start + (x - cell.left) as usize * depth)
     }
 
     fn copy_spilled(
         &self,
+        plane: Plane,
         (kept, place): (&ScratchBlock, Rect),
         part: Rect,
         (scores, rect): (&mut [i16], Rect),
     ) -> Result<(), InputError> {
         (part.top..part.bottom()).try_for_each(|y| {
-            let into = &mut scores[rects::index(rect, y, part.left) * self.labels..][..part.width * self.labels];
-            let offset = rects::index(place, y, part.left) * self.labels * size_of::<i16>();
-            kept.read_at(offset as u64, bytemuck::cast_slice_mut(into))
+            let (depth, at) = self.place_in(plane, place, y, part.left);
+            let into = &mut scores[rects::index(rect, y, part.left) * depth..][..part.width * depth];
+            kept.read_at((at * size_of::<i16>()) as u64, bytemuck::cast_slice_mut(into))
         })
     }
 
-    /// Copies `part` of a cell into the scores of a rectangle that holds it.
-    fn copy(&self, cell: &Cell, part: Rect, (scores, rect): (&mut [i16], Rect)) {
-        let first = (part.left - cell.rect.left) as usize * self.labels;
+    /// Copies `part` of a cell into the scores, or the tops, of a rectangle that holds it.
+    fn copy(&self, plane: Plane, cell: &Cell, part: Rect, (scores, rect): (&mut [i16], Rect)) {
+        let (first, isa) = ((part.left - cell.rect.left) as usize * self.labels, self.quantiser.isa);
         for y in part.top..part.bottom() {
-            let into = &mut scores[rects::index(rect, y, part.left) * self.labels..][..part.width * self.labels];
+            let (depth, at) = self.place_in(plane, cell.rect, y, part.left);
+            let into = &mut scores[rects::index(rect, y, part.left) * depth..][..part.width * depth];
             let row = (y - cell.rect.top) as usize;
             match (&cell.rows, &self.table) {
-                (Rows::Sparse(sparse), Some(table)) => sparse.read(row, first, table, into),
-                (Rows::Dense(all), _) => {
-                    into.copy_from_slice(&all[row * cell.rect.width * self.labels + first..][..into.len()]);
-                }
+                (Rows::Dense(all), _) => into.copy_from_slice(&all[at..][..into.len()]),
+                (Rows::Sparse(sparse), Some(AnyTable::Plain(table))) => sparse.read(row, first, table, into),
+                (Rows::Sparse(sparse), Some(AnyTable::Costs(table))) => match plane {
+                    Plane::Scores => sparse.read_costs(row, first, self.labels, table, into, isa),
+                    Plane::Tops => sparse.read_tops(row, first, self.labels, table, into, isa),
+                },
                 (Rows::Sparse(_), None) => unreachable!("only a table makes a cell sparse"),
             }
         }

@@ -7,7 +7,9 @@ use bytemuck::cast;
 use fearless_simd::prelude::{SimdBase, SimdMask};
 use fearless_simd::{i16x8, i16x32, mask16x32, u8x16, u8x64};
 use seamline_model::simd::{Simd, prefetch};
-use seamline_model::{Isa, Level, vectorised};
+use seamline_model::{Isa, Level, Steps, vectorised};
+
+use super::costs::{CostTable, TOP_WORDS};
 
 /// The bytes that one mask stands for.
 const GROUP: usize = u64::BITS as usize;
@@ -108,6 +110,73 @@ impl Sparse {
                 }
             }
         });
+    }
+
+    /// The same by a table of costs, for pixels of so many labels.
+    pub fn read_costs(&self, y: usize, first: usize, labels: usize, table: &CostTable, scores: &mut [i16], isa: Isa) {
+        isa.run(
+            #[inline(always)]
+            || {
+                let mut values = self.values_from(y, first);
+                for (first, scores) in (first..).step_by(labels).zip(scores.chunks_exact_mut(labels)) {
+                    let bytes = self.take_pixel(&mut values, y, first, labels);
+                    let row = &table.scores[usize::from(bytes.iter().copied().fold(0, u8::max))];
+                    scores.fill(row[0]);
+                    let mut bytes = bytes.iter();
+                    for (start, mut mask) in self.masks_of(y, first, labels) {
+                        for &byte in bytes.by_ref().take(mask.count_ones() as usize) {
+                            scores[start + mask.trailing_zeros() as usize - first] = row[usize::from(byte)];
+                            mask &= mask - 1;
+                        }
+                    }
+                    if table.has_marks {
+                        Steps::mark(scores);
+                    }
+                }
+            },
+        );
+    }
+
+    /// The tops of those pixels.
+    pub fn read_tops(&self, y: usize, first: usize, labels: usize, table: &CostTable, tops: &mut [i16], isa: Isa) {
+        isa.run(
+            #[inline(always)]
+            || {
+                let mut values = self.values_from(y, first);
+                for (first, top) in (first..).step_by(labels).zip(tops.as_chunks_mut::<TOP_WORDS>().0) {
+                    let best = self.take_pixel(&mut values, y, first, labels).iter().copied().fold(0, u8::max);
+                    *top = cast(table.logits[usize::from(best)]);
+                }
+            },
+        );
+    }
+
+    /// The bytes that are not 0, from the byte `first` of row `y` on.
+    #[inline(always)]
+    fn values_from(&self, y: usize, first: usize) -> &[u8] {
+        &self.values[self.rows[y].1 + self.count(y, 0, first)..]
+    }
+
+    /// Takes those of one pixel off the front of `values`.
+    #[inline(always)]
+    fn take_pixel<'a>(&self, values: &mut &'a [u8], y: usize, first: usize, labels: usize) -> &'a [u8] {
+        values.split_off(..self.count(y, first, labels)).expect("each bit has its value")
+    }
+
+    #[inline(always)]
+    fn count(&self, y: usize, first: usize, bytes: usize) -> usize {
+        self.masks_of(y, first, bytes).map(|(_, mask)| mask.count_ones() as usize).sum()
+    }
+
+    /// The masks of so many bytes of row `y`, without the bits of any others, each with the byte of its lowest bit.
+    #[inline(always)]
+    fn masks_of(&self, y: usize, first: usize, bytes: usize) -> impl Iterator<Item = (usize, u64)> {
+        let (masks, end) = (&self.masks[self.rows[y].0..], first + bytes);
+        (first / GROUP..end.div_ceil(GROUP)).map(move |group| {
+            let start = group * GROUP;
+            let wanted = (u64::MAX << first.saturating_sub(start)) & (u64::MAX >> (start + GROUP).saturating_sub(end));
+            (start, masks[group] & wanted)
+        })
     }
 }
 

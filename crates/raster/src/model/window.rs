@@ -72,8 +72,16 @@ impl Grid for Windowed {
         self.grid.remainders()
     }
 
-    fn offset(&self, rect: Rect) -> Result<i64, InputError> {
+    fn score_shift(&self) -> u32 {
+        self.grid.score_shift()
+    }
+
+    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
         self.grid.offset(self.in_whole(rect))
+    }
+
+    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+        self.grid.costs(self.in_whole(rect))
     }
 
     fn can_change(&self) -> bool {

@@ -25,7 +25,7 @@ use crate::guesses::Guesses;
 use crate::limits::Limits;
 use crate::policy::{PartialSums, TileGap};
 use crate::pyramid::Scale;
-use crate::schedule::Schedule;
+use crate::schedule::{Schedule, share};
 use crate::seam::{Border, End, Seam};
 use crate::seam_messages::{Detail, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
@@ -56,16 +56,23 @@ pub struct Note {
     input_hash: u64,
     ceiling: i64,
     /// See [`Grid::offset`].
-    offset: i64,
+    offset: i128,
     bound: i64,
     /// Inside the tile, without its seams.
     inside: Balance,
-    /// The part of that energy and gap which allows for the rounding of the model.
+    /// What its labels may lose besides, through the rounding of the model. `inside` has only the [owed] part of it.
     remainder: i64,
+    owed_remainder: i64,
     /// Sums over all rounds so far.
     border_bytes: u64,
     pixel_sweeps: u64,
     digest: Digest,
+}
+
+/// The part of a remainder that counts in a tile's debt. No work lessens a remainder, so it may take only some of what
+/// the tolerance allows for this energy. If it is larger, the tile sleeps once it has done what it can.
+fn owed(remainder: i64, tolerance: f64, energy: i64) -> i64 {
+    remainder.min(share(0.75 * tolerance, energy))
 }
 
 /// The two borders of one of a tile's seams.
@@ -149,7 +156,8 @@ impl<W: Word> Solver for TileSolver<W> {
         if note.standing.visits == 0 {
             return PartialSums::default();
         }
-        let mut energy = note.inside.energy;
+        let unowed = note.remainder - note.owed_remainder;
+        let mut energy = note.inside.energy + unowed;
         let mut bound = note.bound;
         let mut remainder = note.remainder;
         let mut seams = Balance::default();
@@ -165,7 +173,8 @@ impl<W: Word> Solver for TileSolver<W> {
                 bound += sums.bound;
                 remainder += seam_remainder;
             }
-            let (gap, energy) = (sums.local_gap + seam_remainder, sums.energy + seam_remainder);
+            let owed = owed(seam_remainder, self.config.tolerance, sums.energy);
+            let (gap, energy) = (sums.local_gap + owed, sums.energy + owed);
             seams = seams + Balance { gap, energy, flat_pixels: 0 };
             neighbours = neighbours + other.balance;
             progress_round = progress_round.max(other.progress_round);
@@ -181,7 +190,7 @@ impl<W: Word> Solver for TileSolver<W> {
         let has_retired = situation.has_retired();
         PartialSums {
             ceiling: note.ceiling.into(),
-            offset: note.offset.into(),
+            offset: note.offset,
             energy: energy.into(),
             bound: bound.into(),
             remainder: remainder.into(),
@@ -194,7 +203,7 @@ impl<W: Word> Solver for TileSolver<W> {
             } else {
                 (-shared.debt(Allowance::plain(self.config.tolerance))).into()
             },
-            worst: TileGap { tile, local_gap: own.gap, bound: own.energy - own.gap },
+            worst: TileGap { tile, local_gap: own.gap + unowed, bound: own.energy - own.gap },
             steps: u64::from(note.standing.visits + note.standing.coarse_rounds),
             border_bytes: note.border_bytes,
             pixel_sweeps: note.pixel_sweeps,
@@ -225,7 +234,7 @@ impl<W: Word> TileSolver<W> {
 
     /// A remainder in the job's units. One that is cut short still leaves a gap beyond any tolerance.
     fn in_units(&self, remainder: u64) -> i64 {
-        (remainder.min(1 << 44) as i64) << self.units.shift
+        (remainder.min(1 << (56 - self.units.shift)) as i64) << self.units.shift
     }
 
     fn neighbours(&self, tile: TileId, record: &Record, inbox: &[Border]) -> Vec<Neighbour> {

@@ -11,7 +11,7 @@ use seamline_model::report::Digest;
 use seamline_model::{InputError, Label, Rect, Side};
 
 use super::attempt::{Coarse, Solution};
-use super::{Neighbour, Note, Step, Task, labels_along};
+use super::{Neighbour, Note, Step, Task, labels_along, owed};
 use crate::certificate::Certificate;
 use crate::codec::Compressed;
 use crate::flats::Flats;
@@ -78,7 +78,8 @@ impl<W: Word> Task<'_, W> {
         // Solve it.
         let is_wide = flats.is_wide(schedule.wide_blocks);
         let effort = self.effort(visit, is_wide);
-        let solved = solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), tolerance, effort)?;
+        let solved =
+            solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), self.left_by_rounding(tolerance), effort)?;
         if let Some(certificate) = certificate {
             certificate.take_in(&subproblem);
         }
@@ -118,6 +119,15 @@ impl<W: Word> Task<'_, W> {
             state = Packed(codec::encode_front(&coarse, &kept.join()));
         }
         Ok(Step { record, state, ..Step::default() })
+    }
+
+    /// The part of a tolerance that the rounding of the model leaves to the solver. A first visit must guess.
+    fn left_by_rounding(&self, tolerance: f64) -> f64 {
+        if self.note.standing.visits == 0 {
+            return if self.solver.grid.remainders().in_costs { 0.7 * tolerance } else { tolerance };
+        }
+        let energy = self.note.inside.energy;
+        tolerance - owed(self.note.remainder, tolerance, energy) as f64 / energy.max(1) as f64
     }
 
     /// The labels that the last visit left in the tile's output.
@@ -233,7 +243,9 @@ impl<W: Word> Task<'_, W> {
     ) -> Result<super::Record, InputError> {
         let grid = &*self.solver.grid;
         let remainder = self.solver.in_units(grid.remainders().within(grid, self.rect, &solved.labels)?);
-        let energy = solved.local_gap.energy() + remainder;
+        let tolerance = self.turn.directive.allowance(self.solver.config.tolerance).tolerance;
+        let owed_remainder = owed(remainder, tolerance, solved.local_gap.energy());
+        let energy = solved.local_gap.energy() + owed_remainder;
         let flat_pixels = if standing.has_pyramid { self.rect.area() as i64 } else { 0 };
         let mut inside = Balance { gap: energy - subproblem.bound(), energy, flat_pixels };
         let mut ends = Vec::new();
@@ -262,6 +274,7 @@ impl<W: Word> Task<'_, W> {
             bound: subproblem.bound(),
             inside,
             remainder,
+            owed_remainder,
             border_bytes: self.note.border_bytes + borders.iter().map(seamline_model::codec::size).sum::<u64>(),
             pixel_sweeps: self.note.pixel_sweeps + solved.pixel_sweeps,
             digest: Digest::of(&codec::encode(&self.rect), &solved.labels),

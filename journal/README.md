@@ -253,7 +253,7 @@ These pages cover many bugs at once:
 - [S25. A job replaced any file whose name is not UTF-8](S25-a-name-that-is-not-utf-8.md)
 - [S26. A leader that dies between a commit and its record (open)](S26-a-commit-without-its-record.md)
 - [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
-- [S28. A hard link under a root (open)](S28-hard-links.md)
+- [S28. A hard link under a root](S28-hard-links.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps
@@ -293,7 +293,8 @@ These pages cover many bugs at once:
 - [M13. Padding that is ignored was refused](M13-padding.md)
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
 - [M15. The bound of a raster (fixed), and its gap (open)](M15-the-gap-of-a-raster.md)
-- [M16, M17. Large robust regions, and large graphs with hard constraints (open)](M16-M17-large-regions-and-large-hard-graphs.md)
+- [M16, M33. Exact marginals of large robust regions](M16-M33-exact-robust-regions.md)
+- [M17. A large graph with hard constraints (open)](M17-a-hard-graph-in-parts.md)
 - [M18. A raster was refused at a low temperature](M18-a-raster-at-a-low-temperature.md)
 - [M19, M20. Large scores in a graph](M19-M20-large-scores-in-a-graph.md)
 - [M21, M22. What 16 bits cannot hold (open)](M21-M22-what-16-bits-cannot-hold.md)

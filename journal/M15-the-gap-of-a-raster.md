@@ -1,13 +1,21 @@
-# M15. The bound of a raster (fixed), and its gap (open)
+# M15. The bound and the gap of a raster were those of another model
 
-**How it showed.** With 200 added to every logit, the labels were as good, but the score and the bound were too low by a constant. And with `--tolerance 0`, a raster of logits reports a gap of 0 for labels that are a few millionths from the best. Learned weights have the second fault only.
+**How it showed.** With 200 added to every logit, the score and the bound were too low by a constant. And with `--tolerance 0`, a raster of logits reported a gap of 0 for labels that were not the best. Learned weights had the second fault only.
 
-**The cause.** A raster is not surveyed, so its scores keep their own offset within 16 bits, and a nat has only 256 steps. A pixel that did not fit was moved, and nothing counted by how much.
+**The cause.** A raster is not surveyed, so its scores kept their own size within 16 bits, and a nat had only 256 steps. Nothing counted what rounding lost. To count it was no cure, since at 256 steps that is several times the default tolerance.
 
-**The fix, of the bound.** The reader marks the squares in which it has moved a pixel. In its first round a tile reads those again, adds up what was taken off (`Grid::offset`), and keeps the sum in its note. The reports add it back. An upload carries the sum of the whole raster.
+**The fix.** Rasters and weights are now rounded as [folders](M1-M2-rounding-a-float-grid.md) are, but by a rule that needs no survey (`model::Steps`).
 
-**What stands in the way of the gap.** The allowance of [M1](M1-M2-rounding-a-float-grid.md) counts a step for each cost that is paid. At 256 steps that is several times the default tolerance, so no raster would converge. A fix needs finer steps, and with them wider words for every raster. That has not been built. Reports say by `quantum` and `rounded_within` that the gap is that of the rounded model.
+- Only costs are rounded: a pixel's best score less each other one. The best scores wait in the cache beside the costs, and each tile adds up its own in its first round (`Grid::offset`). Each block of an upload carries its sum.
+- The step follows from the strongest edge and the temperature, since those say which costs can matter. Costs beyond that have coarser steps, which only `--confidence` needs.
+- A cost of less than a step would pass for a tie, so its pixel is marked. True ties, as in a cloud, then cost no allowance.
+- Edges have a finer unit than scores (`Grid::score_shift`), because under a guide the edges that are cut are the weakest.
+- Each tile adds to its energy the most that rounding can have hidden. The solver aims at what that leaves of the tolerance. If it leaves nothing, tiles sleep once they have done what they can, and the job stalls and says why.
 
-**The tests.** `test_fractions.py`: logits of any size, and the gap, which is expected to fail. `cluster/test_uploaded_fractions.py`. The fuzzer no longer excuses rasters beyond the range.
+Whole logits with a whole smoothing are still used as they are. `export` keeps the old rounding, since a folder has one unit.
 
-**The cost.** A tile with a moved pixel is read twice in its first round, and such parts of an upload too. Other rasters are read as before. Notes, partial sums and an upload's description have a new field. An infinite logit still makes its class certain, and counts as the top of the range. A finite one so high that the offsets could add up to 2^62 steps fails the job as bad input.
+**The tests.** `test_fractions.py`, `cluster/test_uploaded_fractions.py`, and the fuzzer `test_random_maps.py`, which has guides, legends, weights, tables, pins and holes. `tools/audit.py` now holds a raster's tiles against the model as given, and no longer against its own copy of the rounding.
+
+**The cost.** Rasters and weights are solved in 32-bit words, and a tile is read once more in each visit. On one thread of a busy machine, six small rasters took about three times the processor time. All still converged in round 1, with up to 0.05% of gap from rounding.
+A cached pixel of floats takes 4 bytes more. A tolerance below the rounding is out of reach, and so is the default one if the smoothing is far stronger than the scores. Labels, scores and beliefs of rasters and weights differ a little from before.
+Descriptions, notes, partial sums and an upload's blocks have new fields, and reports have lost `rounded_within`.

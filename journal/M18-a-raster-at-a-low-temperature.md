@@ -8,4 +8,4 @@
 
 **The test.** `test_fractions.py`: marginals at a low temperature.
 
-**The cost.** At such temperatures a tile is read twice in its first round.
+**The cost.** None is left, since M15's later fix rounds only differences within a pixel, and moves nothing.

@@ -4,8 +4,8 @@
 
 **The cause.** The step came from the smoothing alone, so the range of the scores could be a few nats, or a step many.
 
-**The fix.** For marginals, a raster's and a folder's steps follow the temperature, and pins are held 16 temperatures beyond the edges' reach. Steps finer than 1/256 are taken only as far as a sample of the logits leaves room. A temperature of less than 32 steps is refused, as are pins that the range cannot hold.
+**The fix.** For marginals, a raster's and a folder's steps follow the temperature, and pins are held 16 temperatures beyond the edges' reach. A temperature of less than 32 steps is refused, as are pins that the range cannot hold.
 
 **The tests.** `test_fractions.py`: any temperature; and the fuzzer.
 
-**The cost.** A low temperature or a weak smoothing reads up to 64 windows of the raster first. Some very low temperatures that gave wrong beliefs are now refused.
+**The cost.** Some very low temperatures that gave wrong beliefs are now refused.

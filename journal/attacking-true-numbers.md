@@ -8,11 +8,11 @@ Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 - Models of whole numbers have exact marginals at temperatures from 1e-6 to 1e5, and none is refused.
 - The checker as it was before the fixes accepts the reports and certificates of 25 random integer grids, with tables and up to 65 labels.
 - Bounds with `--weights` are true against dynamic programming (now in `test_fractions.py`).
-- Pins on float folders give the right labels and beliefs. A pin on a class that has no chance adds a constant to the score and the bound, on any grid.
+- Pins on float folders give the right labels and beliefs. A pin on a class that had no chance added a constant to the score and the bound, which became [M23](M23-a-pin-without-a-chance.md).
 
 **What broke, and is fixed.** [A raster's bound](M15-the-gap-of-a-raster.md) was false for large logits. [Rasters were refused](M18-a-raster-at-a-low-temperature.md) at a temperature of 0.01. [One huge entry](M19-M20-large-scores-in-a-graph.md) hid a graph's gap.
 
-**What broke, and is open.** [M20](M19-M20-large-scores-in-a-graph.md), [M21 and M22](M21-M22-what-16-bits-cannot-hold.md). In all three the bound is true.
+**What broke, and was left open then.** [M20](M19-M20-large-scores-in-a-graph.md), [M21](M21-learned-penalties.md) and [M22](M22-M24-high-temperatures.md). In all three the bound is true.
 
 **The changed tests.**
 

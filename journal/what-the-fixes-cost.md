@@ -17,6 +17,7 @@ More faults need the operator, the README's learned map is a little worse, and a
 
 The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md) (job 1). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
 which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.
+[An honest gap for rasters](M15-the-gap-of-a-raster.md) came later, and makes labeling a raster take about three times the processor time.
 Not measured here: [a warm start](N3-N5-a-warm-start-only-starts.md) often saves no time once the scenes have changed, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
 and [under 512 MiB](K12-what-one-process-needs.md) the solver may be up to a quarter slower.
 
@@ -56,6 +57,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,
   so `benches/learning_maps.py network` now misses two of its bars. In return, longer training no longer spoils the weights.
+- A raster, or a map from learned weights, [cannot reach a tolerance below 0.01% to 0.05%](M15-the-gap-of-a-raster.md), and ends as `stalled` if its smoothing is far stronger than its scores.
 - A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph with fractions and an entry beyond 2^24 [cannot reach a gap of 0](M19-M20-large-scores-in-a-graph.md).
 
 ## Formats and protocols

@@ -19,6 +19,7 @@ The program is SEAMLINE_BIN, or this checkout's release build. Exits 1 on the fi
 """
 import argparse
 import json
+import math
 import random
 import tempfile
 from pathlib import Path
@@ -69,15 +70,19 @@ class Folder:
 
 
 class Probabilities:
-    """Byte probabilities and their guide, made into a model by the formulas in docs/rasters.md."""
+    """Byte probabilities and their guide, made into a model by the formulas in docs/rasters.md.
 
-    # The model is in steps of 1/256 nat.
-    fraction_bits = 8
+    Its scores are kept as finely as the job's edges, so the job's figures are held against the model as it was given.
+    """
+
+    # The job's scores are in steps of 2^-this nats, and each pixel's best is so many steps.
+    STEP_BITS, TOP = 13, 32766
 
     def __init__(self, name, smoothing, guide):
         import zarr
 
-        require(guide and smoothing and smoothing <= 7, "give the job's --guide, and its --smoothing, of at most 7")
+        require(guide and smoothing and 2 <= 8 * smoothing <= 1024, "give the job's --guide, and its --smoothing, from 1/4 to 128")
+        self.fraction_bits = min(self.STEP_BITS + 10, int(np.log2(2**24 / smoothing)))
         self.probabilities, self.guide = zarr.open_array(name, mode="r"), zarr.open_array(guide, mode="r")
         self.shape, self.strength = self.probabilities.shape[1:], int(smoothing * 2**self.fraction_bits)
         self.options = "--scores", "probabilities", "--smoothing", smoothing, "--guide", guide
@@ -97,11 +102,15 @@ class Probabilities:
         return [(np.diff(image, axis=axis) ** 2).sum(0) for axis in (2, 1)]
 
     def grid(self, window, scratch):
-        scores = np.ceil(np.float32(np.log(np.maximum(np.arange(256), 0.25))) * 2**self.fraction_bits).astype(np.int16)
-        np.save(scratch / "scores.npy", scores[self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0)])
+        units, step = 2**self.fraction_bits, 2 ** (self.fraction_bits - self.STEP_BITS)
+        scores = units * np.log(np.maximum(self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0).astype(float), 0.25))
+        np.save(scratch / "scores.npy", self.TOP * step - np.int64(scores.max(2, keepdims=True) - scores))
         for name, squares in zip(("right", "down"), self.squared_differences(slices(window))):
-            np.save(scratch / f"{name}.npy", np.int16(self.strength / (1 + squares * self.sharpness) ** 2))
-        return check.Grid(scratch)
+            np.save(scratch / f"{name}.npy", np.int32(self.strength / (1 + squares * self.sharpness) ** 2))
+        grid = check.Grid(scratch)
+        # A pixel may lose a step, and each of its two edges a unit. The job's logarithms are those of a float32.
+        grid.allowance, grid.error, grid.offsets = step + 2, units * 2.0**-20, scores.max(2) - self.TOP * step
+        return grid
 
 
 def slices(window):
@@ -183,15 +192,18 @@ def recompute(tile, grid, labels, multipliers):
 
 
 def check_tile(claim, grid, labels, multipliers):
-    """Returns the committed score and bound, and the bound that the multipliers prove."""
+    """Returns the committed score and bound, the bound that the multipliers prove, and what the report adds to all."""
     tile, window = claim["tile"], claim["window"]
     inside = slices((tile["top"] - window["top"], tile["left"] - window["left"], tile["height"], tile["width"]))
     ceiling, score, proved = recompute(inside, grid, labels, multipliers)
     where = f"the tile at {tile['top']},{tile['left']}"
     require(ceiling == claim["ceiling"], f"{where} committed the ceiling {claim['ceiling']}, recomputed {ceiling}")
-    require(score == claim["score"], f"{where} committed the score {claim['score']}, recomputed {score}")
-    require(proved <= claim["bound"], f"{where} committed the bound {claim['bound']}, but its multipliers prove only {proved}")
-    return score, claim["bound"], proved
+    pixels = tile["height"] * tile["width"] << claim["shift"]
+    allowance, error = (pixels * getattr(grid, name, 0) for name in ("allowance", "error"))
+    require(-error <= score - claim["score"] <= allowance + error, f"{where} committed the score {claim['score']}, recomputed {score}")
+    require(proved <= claim["bound"] + error, f"{where} committed the bound {claim['bound']}, but its multipliers prove only {proved}")
+    offset = grid.offsets[inside].sum() if hasattr(grid, "offsets") else 0
+    return claim["score"], claim["bound"], proved, offset
 
 
 def check_tiles(job, count, rng, pixels=()):
@@ -201,16 +213,17 @@ def check_tiles(job, count, rng, pixels=()):
     for tile in sorted(chosen.union(rng.sample(range(tiles), min(count, tiles)))):
         evidence = job.evidence(*divmod(tile, job.columns))
         sums.append(check_tile(*evidence))
-    shift, (score, bound, proved) = evidence[0]["shift"], map(sum, zip(*sums))
+    shift, (score, bound, proved, offset) = evidence[0]["shift"], map(sum, zip(*sums))
     # Committed parts differ from proved ones only by what the code of the borders rounds away.
     print(f"{len(sums)} of {tiles} tiles hold: score {score >> shift} as committed, bound {bound >> shift} committed and {proved >> shift} proved")
-    done = done | {key: round(done[key] * 2**job.model.fraction_bits) for key in ("score", "bound")}
+    done = done | {key: round(done[key] * 2**job.model.fraction_bits - offset) for key in ("score", "bound")}
+    error = math.prod(job.model.shape) * getattr(evidence[1], "error", 0)
     if len(sums) == tiles:
-        require(score >> shift == done["score"], f"the tiles' scores add up to {score >> shift}, not to {done['score']}")
+        require(abs((score >> shift) - done["score"]) <= error, f"the tiles' scores add up to {score >> shift}, not to {done['score']}")
     if done["bound_round"] != done["best_round"]:
         print(f"  these are the bounds of round {done['best_round']}; the one reported is round {done['bound_round']}'s")
     elif len(sums) == tiles:
-        require(bound >> shift == done["bound"], f"the tiles' bounds add up to {bound >> shift}, not to {done['bound']}")
+        require(abs((bound >> shift) - done["bound"]) <= error, f"the tiles' bounds add up to {bound >> shift}, not to {done['bound']}")
 
 
 def check_seams(job, count, rng):

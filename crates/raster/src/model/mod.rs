@@ -193,7 +193,8 @@ impl Scored {
         };
         let remainders = self.scale.steps().map_or_else(Remainders::default, |steps| Remainders {
             in_strengths: given.fract() > 0.0 || self.guide.is_some(),
-            ..steps.remainders(is_whole && self.kind == ScoreKind::Logits)
+            // A labeling is the same whatever type holds the values, so only marginals are told that they are whole.
+            ..steps.remainders(is_whole && self.kind == ScoreKind::Logits && self.temperature > 0.0)
         });
         let guide =
             self.guide.as_ref().map(|guide| guide.raster.open().map(|image| (guide.clone(), image))).transpose()?;

@@ -17,6 +17,9 @@ pub(super) struct GridCut {
     remainders: Remainders,
     #[serde(default)]
     score_shift: u32,
+    /// Whether each block ends with its offset.
+    #[serde(default)]
+    has_offsets: bool,
     /// The height and width of a block.
     block: u64,
 }
@@ -29,7 +32,14 @@ impl GridCut {
         let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
         let penalty = grid.penalty().map(<[u32]>::to_vec);
         let (strength_max, remainders) = (grid.strength_max(), grid.remainders());
-        let cut = GridCut { penalty, strength_max, remainders, score_shift: grid.score_shift(), block: blocks.edge() };
+        let cut = GridCut {
+            penalty,
+            strength_max,
+            remainders,
+            score_shift: grid.score_shift(),
+            has_offsets: true,
+            block: blocks.edge(),
+        };
         Some((cut, blocks.tiles()))
     }
 
@@ -82,6 +92,13 @@ struct UploadedGrid {
     shelf: Shelf,
 }
 
+impl UploadedGrid {
+    fn block(&self, id: TileId) -> Result<Arc<bytes::Bytes>, InputError> {
+        let missing = if self.cut.has_offsets { 0 } else { size_of::<i128>() };
+        self.shelf.block(id.0, block_bytes(self.blocks.rect(id), self.shape().labels) - missing)
+    }
+}
+
 impl Grid for UploadedGrid {
     fn name(&self) -> &str {
         &self.shelf.name
@@ -112,8 +129,8 @@ impl Grid for UploadedGrid {
         let mut sum = 0i128;
         for id in self.blocks.covering(rect) {
             let block = self.blocks.rect(id);
-            if block.top >= rect.top && block.left >= rect.left {
-                let content = self.shelf.block(id.0, block_bytes(block, self.shape().labels))?;
+            if self.cut.has_offsets && block.top >= rect.top && block.left >= rect.left {
+                let content = self.block(id)?;
                 sum = sum.wrapping_add(i128::from_le_bytes(*content.last_chunk().expect("a block ends with it")));
             }
         }
@@ -132,7 +149,7 @@ impl Grid for UploadedGrid {
         let taller = |rect: Rect| Rect { height: rect.height + 1, ..rect };
         for id in self.blocks.covering(rect) {
             let block = self.blocks.rect(id);
-            let content = self.shelf.block(id.0, block_bytes(block, labels))?;
+            let content = self.block(id)?;
             let (scores, strengths) = content.split_at(block.area() * labels * size_of::<i16>());
             let (across, along) = strengths.split_at(wider(block).area() * size_of::<u32>());
             copy((scores, block), (&mut patch.scores, rect), labels, i16::from_le_bytes);
@@ -189,7 +206,14 @@ mod tests {
             Upload { about: About { form, ..good.about.clone() }, ..good.clone() }
         };
         let cut = |penalty, strength_max, block| Upload {
-            cut: Cut::Grid(GridCut { penalty, strength_max, remainders: Remainders::default(), score_shift: 0, block }),
+            cut: Cut::Grid(GridCut {
+                penalty,
+                strength_max,
+                remainders: Remainders::default(),
+                score_shift: 0,
+                has_offsets: true,
+                block,
+            }),
             ..good.clone()
         };
         let read = |upload: &Upload| {

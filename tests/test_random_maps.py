@@ -84,6 +84,7 @@ def random_raster(rng, folder):
     model = rasters.write(folder / "scores.tif", values.transpose(2, 0, 1), mask=~holes if holes.any() else None)
     arguments = model, "--scores", "logits" if is_logits else "probabilities", "--smoothing", smoothing
     right, down, penalty = np.full((shape[0], shape[1] - 1), smoothing), np.full((shape[0] - 1, shape[1]), smoothing), None
+    error = 0 if is_logits else 2e-6
     # The contrast of a wider guide is measured on a sample.
     if rng.random() < 0.4 and shape[1] <= 64:
         guide, sharpness = np.float32(rng.normal(size=(2, *shape[:2])) ** 3), rng.choice([1, 8])
@@ -91,12 +92,14 @@ def random_raster(rng, folder):
         mean = np.concatenate(squares, axis=None).mean()
         right, down = (smoothing / (1 + sharpness * square / (4 * mean)) ** 2 for square in squares)
         arguments += "--guide", rasters.write(folder / "guide.tif", guide), "--sharpness", sharpness
+        # An edge that is below the precision of the smoothing counts as none.
+        error += 2.0**-22 * smoothing
     if rng.random() < 0.3 and shape[2] > 2:
         groups = np.r_[0, 0, 1, rng.integers(0, 3, shape[2] - 3)]
         penalty = np.where(groups == groups[:, None], 0.5, 1) - np.eye(shape[2]) / 2
         (folder / "legend.json").write_text(json.dumps({"classes": [{"name": f"c{i}", "group": f"g{group}"} for i, group in enumerate(groups)]}))
         arguments += "--legend", folder / "legend.json"
-    return Model(arguments, scores, right, down, penalty, holes, unit, 0 if is_logits else 2e-6)
+    return Model(arguments, scores, right, down, penalty, holes, unit, error)
 
 
 def random_weights(rng, folder):

@@ -105,8 +105,10 @@ impl Scale {
         })?;
         let is_stretched = cost_max * steps > COST_STEPS_MAX && !purpose.is_for_export;
         // At a high temperature, costs beyond the knee have a chance, and the stretched steps must reach that far.
-        let beyond = out_of_reach(edge_cost_max * steps, purpose.temperature * steps).min(cost_max * steps) - PLAIN_STEPS;
-        let needed = if is_stretched && purpose.temperature > 0.0 { beyond / (COST_STEPS_MAX - PLAIN_STEPS) } else { 0.0 };
+        let beyond =
+            out_of_reach(edge_cost_max * steps, purpose.temperature * steps).min(cost_max * steps) - PLAIN_STEPS;
+        let needed =
+            if is_stretched && purpose.temperature > 0.0 { beyond / (COST_STEPS_MAX - PLAIN_STEPS) } else { 0.0 };
         if needed > 0.0 && needed > (purpose.temperature * steps / 64.0).min(STRETCH_MAX) {
             return Err(arrays.scores.invalid(format_args!(
                 "differs by up to {cost_max:.3e} within a pixel: no scale holds that at this temperature; \

@@ -18,6 +18,9 @@ const PART: (usize, usize) = (8, 64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pins(pub Raster);
 
+/// A pinned pixel's place in a rectangle, and its class. A wrong class is an error only where there is data.
+type Pin = (usize, Result<usize, InputError>);
+
 /// A grid and its pins.
 struct Pinned {
     grid: Arc<dyn Grid>,
@@ -72,7 +75,7 @@ impl Pins {
 
 impl Pinned {
     /// The pinned pixels of `rect`, each with its class.
-    fn find(&self, rect: Rect) -> Result<Vec<(usize, Result<usize, InputError>)>, InputError> {
+    fn find(&self, rect: Rect) -> Result<Vec<Pin>, InputError> {
         let mut pins = Pixels::default();
         self.image.read(rect, &mut pins)?;
         let is_free = |pin: f32| {

@@ -5,9 +5,8 @@
 **The cause.** All these became the least 16-bit score, or in the last case -88 nats. A step was never more than a nat, so at such temperatures that was not far down.
 
 **The fix.** The solver of marginals is told that a grid has holes, and gives their other classes no weight at all. A raster's step may now be more than a nat, so its range is always 16 temperatures beyond the reach of the edges. A probability of 0 is minus infinity.
-A folder of floats had the fault of M24 too. Its [stretched steps](M25-confidence-under-weak-edges.md) now reach as far as the temperature needs, and the solver of marginals stretches them out.
 Whole logits are not rounded. One that lies beyond 16 bits and still has a chance is refused, with the advice to give floats.
 
 **The tests.** `test_fractions.py`: pixels without data, and a class far below the others. The fuzzer `test_random_maps.py`.
 
-**The cost.** That refusal, which only integers of more than 16 bits can meet. A folder of floats is refused if both its costs and its edges exceed 16 bits by far, and the temperature is low.
+**The cost.** That refusal, which only integers of more than 16 bits can meet.

@@ -4,7 +4,7 @@
 
 **The cause.** Since [M1](M1-M2-rounding-a-float-grid.md), costs are clipped where a label has no chance of being chosen, which is at four times the strongest edge. A confidence also needs the labels beyond that.
 
-**The fix.** The last eighth of the range has steps of 1/256, so it reaches 32 nats further. A labeling takes those costs for lower than they are, which changes no choice. The confidence stretches them out again.
+**The fix.** The last eighth of the range has steps of 1/256, so it reaches 32 nats further. Solvers take those costs for lower than they are, which changes no choice. The confidence stretches them out again.
 
 **The test.** `test_fractions.py`: confidence under weak edges. `fractions_are_rounded_once_at_a_stated_scale` pins the new scores.
 

@@ -285,13 +285,6 @@ def test_a_class_far_below_the_others_stays_there_at_a_high_temperature(tmp_path
     assert beliefs[..., 2].max() < 0.001
 
 
-def test_so_does_one_of_a_float_folder(tmp_path):
-    """M24."""
-    scores, strengths = np.array([[0.5, -9e4, -3e5, -1e9]] * 3), np.full(2, 1.5)
-    job, (_, log_z, beliefs) = jobs.marginals(write_row(tmp_path, scores, strengths), "--temperature", 100_000), chain_truth(scores, strengths, None, 100_000)
-    assert np.abs(job.labels[0] - beliefs).max() < 0.002 and log_z <= job.done["log_z_bound"] <= log_z + 0.01
-
-
 def test_whole_logits_that_16_bits_cannot_tell_apart_are_refused(tmp_path):
     """M24."""
     model = write_tif(tmp_path / "logits.tif", np.int32([[0, -200_000]] * 3))

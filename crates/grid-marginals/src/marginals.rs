@@ -6,7 +6,7 @@ use bytemuck::cast_slice;
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
 use seamline_model::{
-    Grid, InputError, Isa, KNEE, Needs, OFFSET_BITS, Patch, Record, Rect, Round, TileId, Tiling, power_of_two,
+    Grid, InputError, Isa, Needs, OFFSET_BITS, Patch, Record, Rect, Round, TileId, Tiling, power_of_two,
 };
 use twox_hash::XxHash3_64;
 
@@ -31,8 +31,6 @@ pub struct Marginals {
     penalty: Option<Vec<f32>>,
     /// The grid's units in a step of its scores.
     step: f32,
-    /// See [`Remainders::stretch`](seamline_model::Remainders::stretch).
-    stretch: f32,
     has_holes: bool,
     inference: Inference,
     policy: MarginalsPolicy,
@@ -63,8 +61,7 @@ impl Marginals {
         let offset_unit = step / power_of_two(OFFSET_BITS as i32);
         let policy = MarginalsPolicy { config, tiling, is_exact: is_chain(shape), temperature, offset_unit };
         let inference = Inference::new(settings, isa).with_momentum();
-        let stretch = grid.remainders().stretch.max(1) as f32;
-        Ok(Marginals { inference, grid, penalty, step: step as f32, stretch, has_holes: false, policy })
+        Ok(Marginals { inference, grid, penalty, step: step as f32, has_holes: false, policy })
     }
 
     /// If a grid has pixels without data, the least `i16` rules a label out at any temperature.
@@ -94,15 +91,10 @@ impl Marginals {
             [&patch.across, &patch.along].map(|strengths| strengths.iter().map(|&strength| strength as f32).collect());
         let (height, width, penalty) = (rect.height, rect.width, self.penalty.as_deref());
         let tile = Tile { height, width, across: &across, along: &along, penalty, skip: None };
-        // A multiple of the stretch, so that the sums below are exact.
-        let rounded_knee = (f32::from(KNEE) / self.stretch).ceil() * self.stretch;
         let mut read = |y: usize, row: &mut [f32]| {
             let scores = &patch.scores[y * row.len()..];
             for (slot, &score) in row.iter_mut().zip(scores) {
-                let (plain, knee) = (f32::from(score), f32::from(KNEE));
-                let stretched = (plain - knee) * self.stretch + rounded_knee;
-                let steps = if score < KNEE && stretched < plain { stretched } else { plain };
-                *slot = if self.has_holes && score == i16::MIN { RULED_OUT } else { steps * self.step };
+                *slot = if self.has_holes && score == i16::MIN { RULED_OUT } else { f32::from(score) * self.step };
             }
         };
         let mut take = |y, row: &[f32]| planes.iter_mut().for_each(|planes| planes.put(y, row));

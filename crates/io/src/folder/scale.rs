@@ -17,7 +17,6 @@ const COST_STEPS_MAX: f64 = 65534.0;
 const BEST: i32 = i16::MAX as i32;
 /// If some cost has more, steps are [stretched](seamline_model::Steps) after so many.
 const PLAIN_STEPS: f64 = (BEST - KNEE as i32) as f64;
-const STRETCH_MAX: f64 = (1u64 << 62) as f64;
 const FRACTION_BITS_MAX: u32 = 40;
 
 /// With fewer steps than this in its greatest cost or strength, nothing is left of a model.
@@ -104,19 +103,7 @@ impl Scale {
             exponents[(strength.abs().to_bits() >> 52) as usize] += u64::from(strength > 0.0);
         })?;
         let is_stretched = cost_max * steps > COST_STEPS_MAX && !purpose.is_for_export;
-        // At a high temperature, costs beyond the knee have a chance, and the stretched steps must reach that far.
-        let beyond =
-            out_of_reach(edge_cost_max * steps, purpose.temperature * steps).min(cost_max * steps) - PLAIN_STEPS;
-        let needed =
-            if is_stretched && purpose.temperature > 0.0 { beyond / (COST_STEPS_MAX - PLAIN_STEPS) } else { 0.0 };
-        if needed > 0.0 && needed > (purpose.temperature * steps / 64.0).min(STRETCH_MAX) {
-            return Err(arrays.scores.invalid(format_args!(
-                "differs by up to {cost_max:.3e} within a pixel: no scale holds that at this temperature; \
-                 clip the extremes, or scale the model and the temperature down"
-            )));
-        }
-        let usual = 1 << fraction_bits.saturating_add_signed(-STRETCHED_BITS);
-        let stretch = if is_stretched { (needed.ceil() as u64).next_power_of_two().max(usual) } else { 0 };
+        let stretch = u64::from(is_stretched) << fraction_bits.saturating_add_signed(-STRETCHED_BITS);
         let remainders = Remainders { unseen: tally.unseen.ceil() as u64, stretch, ..tally.remainders };
 
         let median = median(&exponents);

@@ -2,7 +2,7 @@
 //!
 //! A pixel's best label scores [`TOP`], and each other one that much less its cost, which is rounded down. Steps are as
 //! fine as lets every label that has a chance keep its cost. Beyond that, below the [`KNEE`], a step is *stretched*. To
-//! a labeling those costs look lower than they are, which keeps its bound true and changes no choice.
+//! a solver those costs look lower than they are, which keeps its bound true and changes no choice.
 //!
 //! A cost of less than a step would pass for a tie. So all scores of such a pixel are raised by 1, which *marks* it.
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_io::CodeTable;
-use seamline_model::{Grid, Image, InputError, KNEE, Label, MARKED, Patch, Pixels, Rect, TOP, UNLABELED};
+use seamline_model::{Grid, Image, InputError, Label, MARKED, Patch, Pixels, Rect, TOP, UNLABELED};
 use seamline_model::{in_offset_units, out_of_reach, power_of_two};
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,6 @@ impl Pins {
                 "cannot hold pixels against edges so strong, or at so high a temperature; scale the model down",
             );
         };
-        let least = if grid.remainders().stretch > 1 { least.max(KNEE) } else { least };
         let classes = legend.classes_by_code(labels);
         let is_255_free = !matches!(classes.get(usize::from(UNLABELED)), Some(Some(_))) || labels > UNLABELED.into();
         let pinned = Arc::new(Pinned { grid: grid.clone(), image, has_holes, classes, is_255_free, least });

@@ -205,14 +205,25 @@ These pages cover many bugs at once:
 - [H10. One machine that killed its processes failed a good job](H10-one-sick-machine.md)
 - [H11. A client stayed with a node that could only say `waiting`](H11-a-stream-that-only-waits.md)
 - [H12. A node of the wheel took its children from whatever was installed](H12-an-upgrade-under-a-node.md)
+- [H13. An output that hung for the leader alone was never published](H13-an-output-that-hangs-for-the-leader.md)
 - [H14. One root that hung kept jobs from reading under the others](H14-a-root-that-hangs.md)
 - [H20. Two waits for one token](H20-two-waits-for-one-token.md)
 - [H21. The check had several users publish to one OUT](H21-one-out-for-several-users.md)
 - [H22. The check took a cut-off node's word that a job stood still](H22-the-word-of-a-cut-off-node.md)
-- [H35. A request's token is looked at twice, and each look may wait (open)](H35-two-looks-at-one-token.md)
+- [H23. A job that was resumed in vain had no reason](H23-resumed-in-vain.md)
+- [H24. A node opened each job's input itself](H24-a-node-opened-its-input.md)
+- [H25. A sick node refused a good submission](H25-a-sick-node-refused-good-input.md)
+- [H26. Stalled calls held memory outside the budget](H26-the-memory-of-stalled-calls.md)
+- [H27. One output that hung took a node's painters for good](H27-a-piece-that-hangs.md)
+- [H28. Two sick machines failed a good job](H28-two-sick-machines.md)
+- [H29. A node waited for ever for its child to start](H29-a-child-that-cannot-start.md)
+- [H30. A home folder that hung kept jobs from opening any file](H30-a-home-folder-that-hangs.md)
+- [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
+- [H35. A request's token was looked at twice, and each look could wait](H35-two-looks-at-one-token.md)
 - [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
 - [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)
 - [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)
+- [H39. When the leader's input hangs, new jobs wait for over 30 s (open)](H39-a-slow-way-out-of-a-hung-input.md)
 
 ### What earlier pages had admitted
 
@@ -234,10 +245,12 @@ These pages cover many bugs at once:
 - [K12. One process went past the least `--memory` that it admitted](K12-what-one-process-needs.md)
 - [K13. A node's children were not counted in its memory](K13-children-and-memory.md)
 - [K14. `--state` emptied a file named `lock`, and `cluster down` stopped nothing in a moved folder](K14-a-lock-and-a-moved-folder.md)
-- [K15. The marks of forgotten jobs are kept for ever](K15-marks-of-forgotten-jobs.md)
+- [K15. The marks of forgotten jobs filled the room for records](K15-marks-of-forgotten-jobs.md)
 - [K16, K17. Two fixes went past limits that were promised](K16-K17-two-limits-as-promised.md)
-- [K18. etcd's own log is outside the budget](K18-etcds-own-log.md)
-- [K19. A node that is too small for the records that are there already](K19-a-node-too-small-for-the-records.md)
+- [K18. etcd's own log was outside the budget](K18-etcds-own-log.md)
+- [K19. A node that was too small for the records went past its memory](K19-a-node-too-small-for-the-records.md)
+- [K20, K21. Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md)
+- [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
 
 ### Access
 

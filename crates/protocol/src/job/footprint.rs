@@ -6,6 +6,7 @@
 use std::iter::Sum;
 use std::ops::Add;
 
+use crate::api::{JobId, Profile};
 use crate::codec::encoded_len;
 use crate::job::ledger::{Header, Ledger, SavedRound};
 
@@ -18,11 +19,18 @@ const RESULT_MEMORY_BYTES: u64 = 256;
 const MARK_MEMORY_BYTES: u64 = 2 << 10;
 /// What a key adds to its value in etcd, with etcd's own bookkeeping.
 const KEY_BYTES: u64 = 128;
+/// What a job's id takes at most in a [page of marks](crate::job::marks) that is stored.
+const ENCODED_ID_BYTES: u64 = 10;
 /// What a header and a fate have besides their texts.
 const FIXED_BYTES: u64 = 256;
 
 /// So much of the records' memory is part of what the driver keeps back for the process itself.
 pub const UNCOUNTED_MEMORY_BYTES: u64 = 4 << 20;
+
+/// The memory that records may take before a node cannot go on. They are admitted for half of that.
+pub fn most_memory(node: &Profile) -> u64 {
+    node.memory.max(2 * UNCOUNTED_MEMORY_BYTES)
+}
 
 /// The bytes that some records take.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,7 +44,11 @@ pub struct Footprint {
 impl Footprint {
     /// That of one job, in a cluster of so many nodes. Each of its rounds is taken to be as large as the last.
     pub fn of(ledger: &Ledger, nodes: usize) -> Footprint {
-        let Some(header) = &ledger.header else { return Footprint { memory: MARK_MEMORY_BYTES, stored: KEY_BYTES } };
+        let Some(header) = &ledger.header else {
+            let packed = ledger.fate.marks.len() as u64;
+            let memory = MARK_MEMORY_BYTES + COPIES_IN_MEMORY * packed * size_of::<JobId>() as u64;
+            return Footprint { memory, stored: KEY_BYTES + packed * ENCODED_ID_BYTES };
+        };
         let last = ledger.last_round();
         let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);
         let reasons = encoded_len(&ledger.fate.failure) + encoded_len(&ledger.fate.publication);
@@ -49,6 +61,15 @@ impl Footprint {
         let results = (shards * replicas).div_ceil(nodes.max(1) as u64).min(shards);
         let tables = JOB_MEMORY_BYTES + rounds * ROUND_MEMORY_BYTES + results * RESULT_MEMORY_BYTES;
         Footprint { memory: COPIES_IN_MEMORY * bytes + tables, stored: bytes + (rounds + 2) * KEY_BYTES + reports }
+    }
+
+    /// The memory that a job takes on any node, however many there are, and without guessing at its rounds' size.
+    pub fn least_memory(ledger: &Ledger) -> u64 {
+        let Some(header) = &ledger.header else { return Footprint::of(ledger, 1).memory };
+        let samples = [ledger.rounds.get(ledger.rounds.len() / 2), ledger.rounds.last()];
+        let round_bytes = samples.into_iter().flatten().map(|round| encoded_len(round) as u64).min().unwrap_or(0);
+        let rounds = ledger.rounds.len() as u64 * (round_bytes + ROUND_MEMORY_BYTES);
+        COPIES_IN_MEMORY * header_bytes(header) + JOB_MEMORY_BYTES + rounds
     }
 
     /// So many parts of a whole.

@@ -35,6 +35,8 @@ pub enum Message {
     Welcome(Join, u64),
     /// The leader does not know this ticket, or no longer.
     Expired(u64),
+    /// The leader gives no session to a node that has less memory than the records of all jobs take: so many bytes.
+    RecordsNeed(u64),
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
@@ -407,6 +409,7 @@ impl Message {
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
             Locate(..) | Located(..) | CopyResults(..) | CheckResults(..) | SoundResult(_) => Lane::Control,
+            RecordsNeed(_) => Lane::Control,
             _ => Lane::Bulk,
         }
     }

@@ -158,7 +158,13 @@ These pages cover many bugs at once:
 - [A19. Both sides of a recovery confirm until they meet (open)](A19-two-sides-of-a-recovery.md)
 - [A20. Merging the owners of files could halt the cluster](A20-merged-owners.md)
 - [A21. The log of a member without a vote could not be salvaged](A21-a-log-without-a-vote.md)
-- [A22. A job that one side of a recovery cancelled can lose the other side's rounds (open)](A22-cancelled-on-one-side.md)
+- [A22. A job that one side of a recovery cancelled lost the other side's rounds](A22-cancelled-on-one-side.md)
+- [A23. Of two jobs under one key, a merge dropped one](A23-two-jobs-under-one-key.md)
+- [A24. A merge could end a job's lifetime early](A24-lifetimes-after-a-merge.md)
+- [A25. A voter whose database had lost a key went its own way](A25-a-voter-that-lost-a-key.md)
+- [A26. Voters started on logs that had lost their ends](A26-logs-that-lost-their-ends.md)
+- [A27. A map that both sides of a recovery had replaced could lose its owner](A27-a-map-that-both-sides-replaced.md)
+- [A28. After a merge, nodes could run a job on its rival's model](A28-the-rivals-program.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -192,6 +198,7 @@ These pages cover many bugs at once:
 - [R35. Users in a file that came back were dropped if there were as many again](R35-two-sets-of-users-of-one-length.md)
 - [R37. A node with the results of a rival submission could never leave](R37-the-results-of-a-rival.md)
 - [R38. One process kept a fetch waiting in silence while its disk was dead](R38-a-silent-wait-on-a-dead-disk.md)
+- [R39. A disk that hung kept the memory of its reads](R39-reads-that-never-end.md)
 
 ### Promises under faults
 
@@ -221,7 +228,7 @@ These pages cover many bugs at once:
 - [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
 - [H35. A request's token was looked at twice, and each look could wait](H35-two-looks-at-one-token.md)
 - [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
-- [H37. Both sides of a recovery publish one job, and its user's next job fails (open)](H37-a-map-published-by-both-sides.md)
+- [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
 - [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)
 - [H39. When the leader's input hangs, new jobs wait for over 30 s (open)](H39-a-slow-way-out-of-a-hung-input.md)
 
@@ -297,11 +304,18 @@ These pages cover many bugs at once:
 - [F23, F24. Places, nodata and scales that were misread](F23-F24-places-nodata-and-scales.md)
 - [F25. A slow detached job replaced the map of a later one](F25-a-slow-detached-job.md)
 - [F26. A detached job replaced the map of a later command](F26-a-detached-job-and-a-later-command.md)
-- [F27. Two late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
+- [F27, F31. Late requests, in a store without conditional copies](F27-stores-without-conditional-copies.md)
 - [F28. A late writer with the latest answer let an older one back in](F28-the-same-answer-let-an-older-one-back-in.md)
 - [F29. A fetch replaced a chunk of its own graph](F29-a-fetch-onto-a-chunk.md)
 - [F30. A detached job stopped a later command](F30-a-detached-job-and-a-running-command.md)
 - [F32, F33, F34. The order of the writers of a plain file](F32-F33-F34-the-order-of-plain-files.md)
+- [F35. A marker that arrived again revived a writer](F35-a-marker-that-arrived-again.md)
+- [F36, F37. Late deletions of sidecars](F36-F37-late-deletions-of-sidecars.md)
+- [F38. Two exports into one folder](F38-two-exports-into-one-folder.md)
+- [F39. The index of a killed writer was renamed, and lost its pieces](F39-a-killed-writers-index-renamed.md)
+- [F40, F42, F43. More files that an output took with it](F40-F42-F43-more-files-that-an-output-took.md)
+- [F41. A job replaced a later command's map that had the old bytes](F41-a-later-map-with-the-old-bytes.md)
+- [F44. A late writer moved a later Zarr aside](F44-a-later-zarr-moved-aside.md)
 
 ### Bounds, labels and marginals
 
@@ -319,10 +333,12 @@ These pages cover many bugs at once:
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
 - [M15. The bound of a raster (fixed), and its gap (open)](M15-the-gap-of-a-raster.md)
 - [M16, M33. Exact marginals of large robust regions](M16-M33-exact-robust-regions.md)
-- [M17. A large graph with hard constraints (open)](M17-a-hard-graph-in-parts.md)
+- [M17. A graph with hard constraints that is searched in parts](M17-a-hard-graph-in-parts.md)
 - [M18. A raster was refused at a low temperature](M18-a-raster-at-a-low-temperature.md)
 - [M19, M20. Large scores in a graph](M19-M20-large-scores-in-a-graph.md)
 - [M21, M22. What 16 bits cannot hold (open)](M21-M22-what-16-bits-cannot-hold.md)
+- [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
+- [M35. Rounding adds up in a flat area of a grid (open)](M35-rounding-in-a-flat-area.md)
 
 ### Learning and Python
 

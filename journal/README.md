@@ -331,12 +331,15 @@ These pages cover many bugs at once:
 - [M12. A grid that is proven in one tile can stall in several (open)](M12-a-proof-that-tiles-cost.md)
 - [M13. Padding that is ignored was refused](M13-padding.md)
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
-- [M15. The bound of a raster (fixed), and its gap (open)](M15-the-gap-of-a-raster.md)
+- [M15. The bound and the gap of a raster were those of another model](M15-the-gap-of-a-raster.md)
 - [M16, M33. Exact marginals of large robust regions](M16-M33-exact-robust-regions.md)
 - [M17. A graph with hard constraints that is searched in parts](M17-a-hard-graph-in-parts.md)
 - [M18. A raster was refused at a low temperature](M18-a-raster-at-a-low-temperature.md)
 - [M19, M20. Large scores in a graph](M19-M20-large-scores-in-a-graph.md)
-- [M21, M22. What 16 bits cannot hold (open)](M21-M22-what-16-bits-cannot-hold.md)
+- [M21. Learned penalties made edges too weak](M21-learned-penalties.md)
+- [M22, M24. At a high temperature, the lowest score ruled nothing out](M22-M24-high-temperatures.md)
+- [M23. A pin on a class without a chance shifted the score and the bound](M23-a-pin-without-a-chance.md)
+- [M25. Confidence was too low for a folder of floats with weak edges](M25-confidence-under-weak-edges.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
 - [M35. Rounding adds up in a flat area of a grid (open)](M35-rounding-in-a-flat-area.md)
 

@@ -43,6 +43,7 @@ time seamline label hard --tile 32 --tolerance 0 --patience 500 --max-rounds 500
 seamline cluster down c
 time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-rounds 20 --threads 4 -o 6.json --json
 ```
+
 - Marginals with [large robust regions](M16-M33-exact-robust-regions.md) take up to a seventh longer on `regions:`, and far longer if the regions have high caps.
 
 ## Availability

@@ -133,6 +133,7 @@ These pages cover many bugs at once:
 - [Attacking the fixes for standstills](attacking-standstills.md)
 - [Attacking the budget](attacking-the-budget.md)
 - [Attacking the quorum's fixes](attacking-the-quorum.md)
+- [Attacking the writers](attacking-the-writers.md)
 - [Attacking the fixes of bounds, gaps and beliefs](attacking-true-numbers.md)
 - [Attacking what is saved](attacking-what-is-saved.md)
 - [Tests that failed under load](tests-that-failed-under-load.md)

@@ -332,3 +332,9 @@ def test_rounding_does_not_add_up_to_a_wrong_belief(tmp_path):
     model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(3000), sides_cost=9.5)
     process = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.1)
     assert process.returncode == 2 and "cannot be rounded" in process.stderr
+
+
+def test_a_graph_of_small_fractions_takes_a_high_temperature(tmp_path):
+    """M36."""
+    graph = Graph([[0.1, 4000.3], [0.2, 0]], [("potts", (0, 1), 900.7)])
+    assert_exact(jobs.marginals(graph.write(tmp_path), "--temperature", 1e5), *graph.truth(1e5)[1:])

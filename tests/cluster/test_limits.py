@@ -65,3 +65,10 @@ def test_more_than_a_thousand_ended_jobs_are_all_kept(up):
     rig.until(lambda: cluster.count_in_logs(f"job {jobs[-1]} is archived"), "the last job to be archived")
     assert {job["job"] for job in cluster.jobs()} == set(jobs)
     assert cluster.fetch(jobs[0]).size == 16
+
+
+def test_the_largest_graph_that_was_measured_fits_its_32_machines(up):
+    """M37. Its worst data would take 250 GiB of disk on each."""
+    cluster = up(3, "--memory", "8GiB", "--disk", "40GiB")
+    process = jobs.run("label", "regions:100e6", "--dry-run", "--json", "--cluster", cluster.folder)
+    assert json.loads(process.stdout.splitlines()[0])["fewest_nodes"] <= 32

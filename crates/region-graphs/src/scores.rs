@@ -20,6 +20,9 @@ pub(crate) const ERROR: f64 = 2e-13;
 /// The fewest bits below the model's unit that messages have.
 const FRACTION_BITS_MIN: u32 = 12;
 
+/// The highest temperature, in the solver's units.
+pub(crate) const TEMPERATURE_MAX: f64 = (1u64 << 48) as f64;
+
 /// A residual has room for so many bits more than a message.
 const RESIDUAL_BITS: u32 = 8;
 
@@ -41,11 +44,15 @@ fn pull(header: &Header) -> u64 {
     header.couplings.pull >> if header.tiles == 1 { RESIDUAL_BITS } else { 0 }
 }
 
-/// The graph in a unit that leaves room for the sum at each variable, as far as it has bits to give up.
-pub(crate) fn with_room_for_pulls(graph: Arc<dyn Graph>) -> Arc<dyn Graph> {
+/// The graph in a unit that leaves room for the sum at each variable and for a temperature, which is in the model's own
+/// units, as far as it has bits to give up.
+pub(crate) fn with_room(graph: Arc<dyn Graph>, temperature: f64) -> Arc<dyn Graph> {
     let header = graph.header();
     let bits_max = header.fraction_bits.saturating_sub(FRACTION_BITS_MIN);
-    let fits = |&bits: &u32| (pull(header) >> bits) + header.couplings.degree < SPAN_MAX as u64;
+    let fits = |&bits: &u32| {
+        let heat = temperature * (1u128 << (header.fraction_bits - bits)) as f64;
+        heat <= TEMPERATURE_MAX && (pull(header) >> bits) + header.couplings.degree < SPAN_MAX as u64
+    };
     match (0..bits_max).find(fits).unwrap_or(bits_max) {
         0 => graph,
         bits => Arc::new(Coarser::new(graph, bits)),

@@ -24,7 +24,7 @@ use self::record::{Border, Note};
 use self::solve::Kept;
 use crate::cycles;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
-use crate::scores::{extra_bits, spare_bits, with_room_for_pulls};
+use crate::scores::{extra_bits, spare_bits, with_room};
 use crate::ties::Ties;
 use crate::witness::{Excuse, Witness};
 
@@ -73,7 +73,7 @@ impl Labeling {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: LabelConfig) -> Result<Labeling, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
-        let graph = with_room_for_pulls(graph);
+        let graph = with_room(graph, 0.0);
         let header = graph.header();
         let whole = (is_read_at_once(header) && graph.has_data())
             .then(|| District::read(&*graph, 0..header.tiles))

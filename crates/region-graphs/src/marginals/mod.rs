@@ -37,13 +37,12 @@ use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::factor_graph::MESSAGE_BYTES_MAX;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
-use crate::scores::{extra_bits, spare_bits, with_room_for_pulls};
+use crate::scores::{TEMPERATURE_MAX, extra_bits, spare_bits, with_room};
 use crate::vectors::LANE_BYTES;
 use crate::witness::{Verdict, Witness};
 
-/// In the solver's units, a temperature is about 2^this if the scores leave room, and never above 2^48.
+/// In the solver's units, a temperature is about 2^this if the scores leave room.
 const TEMPERATURE_BITS: u32 = 32;
-const TEMPERATURE_MAX: f64 = (1u64 << 48) as f64;
 
 /// Everything, besides the graph and its tiles, that decides the marginals.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,7 +134,7 @@ impl Marginals {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
-        let graph = with_room_for_pulls(graph);
+        let graph = with_room(graph, config.temperature);
         let header = graph.header();
         let whole = (is_read_at_once(header) && graph.has_data())
             .then(|| District::read(&*graph, 0..header.tiles))

@@ -96,6 +96,15 @@ impl Service {
         Ok(proven.map(|(user, _)| user).collect())
     }
 
+    /// Whether a file is the one that this job has announced.
+    pub async fn is_work_of(&self, job: u64, occupant: &Occupant) -> Result<bool, Error> {
+        let Some((_, proof)) = self.owners(occupant.file).await?.jobs.into_iter().find(|&(it, _)| it == job) else {
+            return Ok(false);
+        };
+        let occupant = occupant.clone();
+        Ok(proof.is_none() || self.look(move || occupant.proof()).await? == proof.map(Proof))
+    }
+
     /// Records the stamp of a map that was only announced, and those of the sidecars that go with it.
     pub async fn settle_owner(&self, map: &Occupant) -> Result<(), Error> {
         for user in self.proven_owners(map, self.owners(map.file).await?).await? {

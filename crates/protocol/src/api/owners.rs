@@ -31,6 +31,8 @@ pub enum Deed {
         name: u64,
         /// What it can be known by.
         proof: u64,
+        /// Tells the job that has made it from any other, also from one with the same key.
+        job: u64,
     },
     /// It is in place.
     Published(FileVersion),
@@ -43,48 +45,59 @@ pub struct Ownership {
     pub users: Vec<String>,
     /// Those who have announced a file of its name, with that file's proof.
     pub announced: Vec<(String, u64)>,
+    /// The jobs that were the last of their users to announce one. Each is given with its proof, unless it is known to
+    /// have published the file as it is.
+    pub jobs: Vec<(u64, Option<u64>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Owners(BTreeMap<String, Files>);
 
-/// One user's records, by the files' names.
-type Files = BTreeMap<u64, Record>;
+/// One user's records, by the files' names and the sides that made them.
+type Files = BTreeMap<(u64, Side), Record>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Some bits of the cluster's identity. Nothing says which of two sides of a recovery has replaced a file last, so the
+/// records of both are kept, and the file's stamp decides.
+pub(crate) type Side = u16;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Record {
     /// Counts the user's publications.
     serial: u64,
     stamp: Option<u64>,
     /// That of a file which may have taken its place.
     proof: Option<u64>,
+    /// The last that has announced a file.
+    job: Option<u64>,
 }
 
 impl Owners {
     pub fn of(&self, file: FileVersion) -> Ownership {
         let mut ownership = Ownership::default();
         for (user, files) in &self.0 {
-            let Some(record) = files.get(&file.name) else { continue };
-            if record.stamp == Some(file.stamp) {
+            let records = || files.range((file.name, 0)..=(file.name, Side::MAX)).map(|(_, record)| record);
+            if records().any(|record| record.stamp == Some(file.stamp)) {
                 ownership.users.push(user.clone());
             }
-            if let Some(proof) = record.proof {
-                ownership.announced.push((user.clone(), proof));
-            }
+            ownership.announced.extend(records().filter_map(|record| Some((user.clone(), record.proof?))));
+            let current = records().filter(|record| record.proof.is_some() || record.stamp == Some(file.stamp));
+            ownership.jobs.extend(current.filter_map(|record| Some((record.job?, record.proof))));
         }
         ownership
     }
 
     /// To repeat it changes nothing.
-    pub fn record(&mut self, user: &str, deed: Deed) {
+    pub fn record(&mut self, side: Side, user: &str, deed: Deed) {
         let files = self.0.entry(user.to_owned()).or_default();
         let serial = last_serial(files);
-        let (name, stamp, proof) = match deed {
-            Deed::Announced { name, proof } => (name, files.get(&name).and_then(|old| old.stamp), Some(proof)),
-            Deed::Published(file) => (file.name, Some(file.stamp), None),
+        let (Deed::Announced { name, .. } | Deed::Published(FileVersion { name, .. })) = deed;
+        let old = files.get(&(name, side)).copied().unwrap_or_default();
+        let new = match deed {
+            Deed::Announced { proof, job, .. } => Record { serial, proof: Some(proof), job: Some(job), ..old },
+            Deed::Published(file) => Record { serial, stamp: Some(file.stamp), proof: None, ..old },
         };
-        if files.get(&name) != Some(&Record { serial, stamp, proof }) {
-            files.insert(name, Record { serial: serial + 1, stamp, proof });
+        if new != old {
+            files.insert((name, side), Record { serial: serial + 1, ..new });
             self.trim();
         }
     }
@@ -123,11 +136,11 @@ mod tests {
     #[test]
     fn the_two_sides_of_a_recovery_keep_each_others_owners() {
         let mut left = Owners::default();
-        left.record("ada", Deed::Published(file(1, 1)));
+        left.record(0, "ada", Deed::Published(file(1, 1)));
         let mut right = left.clone();
-        left.record("ada", Deed::Published(file(1, 2)));
-        right.record("ada", Deed::Published(file(2, 1)));
-        right.record("bob", Deed::Published(file(3, 1)));
+        left.record(0, "ada", Deed::Published(file(1, 2)));
+        right.record(0, "ada", Deed::Published(file(2, 1)));
+        right.record(0, "bob", Deed::Published(file(3, 1)));
         left.merge(&right);
         right.merge(&left);
         assert_eq!(left, right);
@@ -137,17 +150,28 @@ mod tests {
         );
     }
 
+    /// A27. The side that has published more is not the one that has published last.
+    #[test]
+    fn a_file_that_both_sides_have_replaced_is_still_its_users() {
+        let (mut left, mut right) = (Owners::default(), Owners::default());
+        left.record(1, "ada", Deed::Published(file(1, 1)));
+        left.record(1, "ada", Deed::Published(file(1, 2)));
+        right.record(2, "ada", Deed::Published(file(1, 3)));
+        left.merge(&right);
+        assert_eq!(left.of(file(1, 3)).users, ["ada"]);
+    }
+
     #[test]
     fn a_user_who_publishes_without_end_costs_no_other_a_file_and_an_old_copy_still_catches_up() {
         let mut owners = Owners::default();
-        owners.record("ada", Deed::Published(file(0, 0)));
-        let full =
-            (0..FILES_MAX as u64 - 1).map(|name| (name, Record { serial: name + 1, stamp: Some(1), proof: None }));
+        owners.record(0, "ada", Deed::Published(file(0, 0)));
+        let full = (0..FILES_MAX as u64 - 1)
+            .map(|name| ((name, 0), Record { serial: name + 1, stamp: Some(1), ..Record::default() }));
         owners.0.insert("bob".into(), full.collect());
         let mut old = owners.clone();
         for name in [0, 10_000, 10_001] {
             let before = owners.clone();
-            owners.record("bob", Deed::Published(file(name, 2)));
+            owners.record(0, "bob", Deed::Published(file(name, 2)));
             assert_ne!(owners, before);
         }
         assert_eq!(

@@ -65,6 +65,14 @@ pub fn manifest_beside(file: &Path) -> Option<PathBuf> {
     number.parse::<u32>().ok().map(|_| file.with_file_name(MANIFEST))
 }
 
+/// Those chunks that are symbolic links, if this is a graph's manifest.
+pub fn linked_chunks(manifest: &Path) -> Vec<PathBuf> {
+    let Some(folder) = manifest.parent().filter(|_| manifest.ends_with(MANIFEST)) else { return Vec::new() };
+    let entries = crate::access::to_read(folder).and_then(std::fs::read_dir).into_iter().flatten().flatten();
+    let links = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_symlink()));
+    links.map(|entry| folder.join(entry.file_name())).filter(|link| manifest_beside(link).is_some()).collect()
+}
+
 /// The files of the graph in `folder`.
 pub fn files(folder: &Path, chunks: u32) -> impl Iterator<Item = PathBuf> {
     (0..chunks).map(file_name).chain([MANIFEST.to_owned()]).map(move |name| folder.join(name))
@@ -103,7 +111,8 @@ pub fn read_whole(path: &str, memory_bytes: u64) -> Result<Whole, InputError> {
         .collect::<Result<Vec<_>, _>>()?;
     let whole = gather::gather(&chunks, None, &graph.header, budget);
     chunks.iter().try_for_each(|chunk| chunk.file.check_unchanged())?;
-    Ok(Whole { name: graph.path, graph: whole?, fraction_bits: graph.header.fraction_bits })
+    let Header { fraction_bits, rounding, .. } = graph.header;
+    Ok(Whole { name: graph.path, graph: whole?, fraction_bits, rounding })
 }
 
 impl Chunks {
@@ -112,7 +121,10 @@ impl Chunks {
         let chunks = Chunks::survey(path, memory_bytes, false)?;
         let mut reader = Reader { chunks, budget: Budget::new(memory_bytes), open: Mutex::default() };
         for tile in (0..reader.chunks.header.tiles).map(TileId) {
-            reader.chunks.header.largest = reader.chunks.header.largest.max(reader.gather(tile)?.extent());
+            let piece = reader.gather(tile)?;
+            let header = &mut reader.chunks.header;
+            header.largest = header.largest.max(piece.extent());
+            header.couplings = header.couplings.max(piece.couplings());
         }
         Ok(reader.chunks)
     }

@@ -30,6 +30,7 @@ struct EmptyGrid {
     shape: Shape,
     penalty: Option<Vec<u32>>,
     strength_max: u32,
+    score_shift: u32,
     can_change: bool,
     remainders: Remainders,
 }
@@ -85,6 +86,7 @@ impl EmptyGrid {
             shape: grid.shape(),
             penalty: grid.penalty().map(Vec::from),
             strength_max: grid.strength_max(),
+            score_shift: grid.score_shift(),
             can_change: grid.can_change(),
             remainders: grid.remainders(),
         }
@@ -109,6 +111,10 @@ impl Grid for EmptyGrid {
         self.strength_max
     }
 
+    fn score_shift(&self) -> u32 {
+        self.score_shift
+    }
+
     fn can_change(&self) -> bool {
         self.can_change
     }
@@ -121,7 +127,11 @@ impl Grid for EmptyGrid {
         Err(no_data(&self.name))
     }
 
-    fn offset(&self, _: Rect) -> Result<i64, InputError> {
+    fn costs(&self, _: Rect) -> Result<Vec<f64>, InputError> {
+        Err(no_data(&self.name))
+    }
+
+    fn offset(&self, _: Rect) -> Result<i128, InputError> {
         Err(no_data(&self.name))
     }
 

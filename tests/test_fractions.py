@@ -208,6 +208,15 @@ def test_a_raster_has_marginals_at_a_low_temperature(tmp_path, kind):
     assert job.done["log_z_bound"] >= log_z and np.abs(job.labels[0] - beliefs).max() <= 0.01
 
 
+def test_the_bound_of_probabilities_holds_at_a_very_low_temperature(tmp_path):
+    """M26. The logarithm of each of these is off by its own rounding, 300 times over."""
+    for chance in np.linspace(0.51, 0.69, 10):
+        values = np.float32([[chance, 1 - chance]] * 300)
+        options = "--scores", "probabilities", "--smoothing", 0.01, "--temperature", 0.001
+        log_z = chain_truth(np.log(values.astype(float)), np.full(299, 0.01), None, 0.001)[1]
+        assert log_z <= jobs.marginals(write_tif(tmp_path / "scores.tif", values), *options).done["log_z_bound"] <= log_z + 0.2
+
+
 def test_the_gap_of_a_raster_is_that_of_its_own_numbers(tmp_path):
     """M15."""
     logits, strengths = log_probabilities(1).astype("float32"), np.ones(1999)

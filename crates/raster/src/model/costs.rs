@@ -1,7 +1,7 @@
 //! A raster's values as costs, which are rounded by [`Steps`]. Each pixel's best score, its *top*, is kept apart.
 
 use seamline_model::Steps;
-use seamline_model::math::ln_f32;
+use seamline_model::math::{ERROR_F32, ln_f32};
 
 use super::ScoreKind;
 use super::quantise::{Quantiser, WHOLE_ZERO};
@@ -26,6 +26,17 @@ impl Quantiser {
             ScoreKind::Probabilities if value == 0.0 => f32::MIN,
             ScoreKind::Probabilities => ln_f32(value),
         }
+    }
+
+    /// What a bound on log Z adds to a pixel's `top` for the error of its logarithms, which a low temperature magnifies.
+    pub fn log_error(&self, top: f32, steps: Steps) -> f64 {
+        /// The logarithms of all probabilities lie within so many nats of each other.
+        const RANGE_MAX: f64 = 192.0;
+        if self.kind == ScoreKind::Logits || self.temperature == 0.0 {
+            return 0.0;
+        }
+        let range = (f64::from(u16::MAX) / steps.in_one()).min(RANGE_MAX);
+        f64::from(ERROR_F32) * (f64::from(top.abs()) + range)
     }
 
     /// Fills `row` with the scores of some pixels and then with their tops, or says which pixel holds what value that

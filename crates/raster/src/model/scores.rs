@@ -194,7 +194,11 @@ impl Scores {
             for (i, &top) in tops.as_chunks::<TOP_WORDS>().0.iter().enumerate() {
                 let top: f32 = bytemuck::cast(top);
                 if valid.get(i) != Some(&false) && top.abs() < f32::MAX {
-                    sum += self.counted(f64::from(top) * steps.in_one(), part, i)?;
+                    sum += self.counted(
+                        (f64::from(top) + self.quantiser.log_error(top, steps)) * steps.in_one(),
+                        part,
+                        i,
+                    )?;
                 }
             }
         }

@@ -5,7 +5,7 @@
 **Cause.** A writer asked only whether its marker was there.
 
 **Fix.** It remembers when the store wrote the marker, and one with another time counts as none. The marker is written only if it is absent, so a repeated request changes nothing while the attempt lives.
-A store's clock has whole seconds, so this fails only if the announcement, the revocation and the late request all fall into the same second.
+A store's clock has whole seconds, which left [F45](F45-a-marker-in-the-same-second.md).
 
 **Test.** `test_a_marker_that_arrives_again_revives_no_writer` in `tests/maps/test_overtaken_writers.py`.
 

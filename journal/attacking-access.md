@@ -15,3 +15,7 @@ Somebody who did not write the fixes for S2, S4, S7, S15 and S18 to S23 read the
 [S26](S26-a-commit-without-its-record.md) was fixed later. [S28](S28-hard-links.md) was mended later.
 
 **Tests.** The fixes changed no earlier test. The new tests of owners in a store shared one bucket, which outlives a test, so the one of a dying leader failed if it ran in the same process after another. Each now has its own.
+
+**The second attack** was on S26 and S28 to S30. It found [S31](S31-a-publisher-that-woke-on-a-leader.md), [S32 and S33](S32-S33-after-the-last-look.md), and [S34](S34-a-backup-by-hard-link.md), which the fix of S28 had caused.
+The new test of S28 does not demand what the old one did, that a link to a file which anybody may read is refused. That demand was wrong: whoever makes such a link could copy the file instead, and it would refuse ordinary data sets.
+For files that the link's maker may not read, which the old test never tried, it is strict.

@@ -26,3 +26,22 @@ That is [intended](reading-what-gdal-reads.md), and `docs/rasters.md` now says s
 | `tools/stores.py` | It adds two refusals that S3 makes and moto does not. Stores without conditions are still tested |
 
 `test_mosaics[avx512]` failed on a processor with AVX-512 but without `xsaves`, which the kernels' detection also wants. `tools/jobs.py` now asks for that flag too.
+
+## The second attack
+
+Somebody else then attacked F27, F30 to F44 and H37, together with [the handover of an output](H13-an-output-that-hangs-for-the-leader.md).
+
+**What held.** One user replaced their maps on three nights, by command and by job, in each format, with a confidence, on a disk and in buckets with and without conditions, after `forget` and after a leader's death.
+
+**What broke.** [F45](F45-a-marker-in-the-same-second.md), [F46 and F48](F46-F48-F49-order-without-the-clock.md), [F47](F47-a-late-zarr-on-nfs.md), [S31](S31-a-publisher-that-woke-on-a-leader.md) and [S32](S32-S33-after-the-last-look.md) are mended. F49 and S33 are open.
+
+**Costs that stay.** A job loses its raster to a later command that was killed. It says so, its answer can be fetched, and the next job publishes.
+A map with an `.ovr` or a `.msk` is refused in Google's store and in Azure. That comes before any work and names the way round, and our `.tif` has its overviews inside.
+
+| Changed test | Verdict |
+|---|---|
+| F27's | Stricter. It repeats every request and not just two, for three formats, and looks after each |
+| F30's | Stricter, with four formats and a look at the result. Its timer only ends a command that the test itself keeps frozen while the job runs, so it limits nothing of the system's |
+| `tools/writers.py` | The defaults are as they were. The recorder drops two headers that describe a connection, and no answer |
+
+`test_no_late_request_to_a_store_harms_a_later_map` is slow because it runs two commands for each request. It has no time limit but each command's 900 s.

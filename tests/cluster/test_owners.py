@@ -3,6 +3,7 @@ import contextlib
 import itertools
 import json
 import os
+import shutil
 import threading
 
 import pytest
@@ -77,6 +78,25 @@ def test_a_user_replaces_their_own_files_and_nobody_elses(up, out):
         assert publish(cluster, alice, out / "second.tif", seed, confidence=f"{out}/sure.tif") == "done"
     assert (out / "map.npy").read_bytes() != before[out / "map.npy"]
     assert publish(cluster, add(cluster, "deputy", "--role", "operator"), out / "thesis.pdf") == "done"
+
+
+def test_a_backup_by_hard_link_stops_no_nightly_job(up, out, tmp_path):
+    """S34. The maps are private, and lie in a folder to which anybody may write."""
+    out.chmod(0o1777)
+    jobs.write_mosaic(tmp_path / "model", 16, 16, seed=1)
+    (tmp_path / "legend.json").write_text(json.dumps({"classes": [{"name": f"class {at}"} for at in range(180)]}))
+    cluster = up(1, "--allow-write", out)
+    alice = add(cluster, "alice")
+    for night in range(2):
+        for name in ("map.tif", "map.vrt", "map.zarr", "map.npy"):
+            request = request_for(out / name) | {"model": f"{tmp_path}/model", "reading": {"legend": f"{tmp_path}/legend.json"}}
+            assert ending(cluster, submit(cluster, alice, request)) == "done"
+        for file in contents(out):
+            file.chmod(0o600)
+        shutil.copytree(out, tmp_path / f"backup-{night}", copy_function=os.link)
+    assert (out / "map.tif.aux.xml").stat().st_nlink > 1
+    request = request_for(out / "other.tif") | {"model": f"{out}/map.tif"}
+    assert b"several names" in ask(cluster.addresses()[0], alice, "POST", "jobs", request)[1]
 
 
 def test_to_have_had_a_name_gives_no_right_to_what_has_it_now(up, out):
@@ -323,6 +343,67 @@ def test_a_file_that_is_put_there_while_the_leader_waits_is_kept(up, monkeypatch
         publish(cluster, alice, url)
         assert struck.is_set() and publish(cluster, alice, url, seed=2) == "refused"
         assert store.client.get_object(Bucket=store.bucket, Key="map.vrt")["Body"].read() == b"the only copy"
+
+
+def test_a_file_that_is_put_there_while_the_confidence_is_published_is_kept(up, monkeypatch, out):
+    """S32."""
+    struck = threading.Event()
+
+    def mischief(store, method, path):
+        if method == "PUT" and path.endswith("/sure.vrt") and not struck.is_set():
+            (out / "map.tif").write_bytes(b"the only copy")
+            struck.set()
+
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(1, "--allow-write", store.url, "--allow-write", out)
+        assert publish(cluster, add(cluster, "alice"), out / "map.tif", confidence=f"{store.url}/sure.vrt") == "failed"
+        assert struck.is_set() and contents(out) == {out / "map.tif": b"the only copy"}
+
+
+@pytest.mark.known_bug("S33")
+def test_a_file_that_is_put_there_just_before_the_last_request_is_kept(up, monkeypatch, out):
+    (out / "map.tif").write_bytes(b"the only copy")
+
+    def mischief(store, method, path):
+        if method == "POST" and "uploadId" in path:
+            store.upload(out)
+
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(1, "--allow-write", store.url)
+        publish(cluster, add(cluster, "alice"), f"{store.url}/map.tif")
+        assert store.client.get_object(Bucket=store.bucket, Key="map.tif")["Body"].read() == b"the only copy"
+
+
+def test_a_publisher_that_wakes_when_its_node_leads_again_takes_no_later_map_from_its_user(faults, up, out):
+    """S31, H13. It hangs after its commit, when it looks for the sidecars whose owner it is to record."""
+    cluster = up(3, "--allow-write", out)
+    alice, path = add(cluster, "alice"), out / "map.zarr"
+    signature = lambda: (path / ".zmetadata").read_bytes()
+    assert publish(cluster, alice, path) == "done"
+    old = signature()
+    for pid in cluster.pids.values():
+        faults.add("hang", f"{path}.ovr", group=pid)
+    job = submit(cluster, alice, request_for(path, seed=2))
+    rig.until(lambda: signature() != old and not list(out.glob(".seamline-*")), "the commit")
+    first = cluster.leader()
+
+    def hang_only(*rules):
+        faults.rules = []
+        for name, text in [(first, f"{path}.ovr"), *rules]:
+            faults.add("hang", text, group=cluster.pids[name])
+
+    # The whole folder hangs for that node, so it hands over.
+    hang_only((first, out))
+    assert ending(cluster, job) == "done"
+    hang_only()
+    assert publish(cluster, alice, path, seed=3) == "done"
+    # It gets the lead back as the only node that can write another output.
+    (other := out / "other").mkdir()
+    hang_only(*((name, other) for name in cluster.pids if name != first))
+    assert publish(cluster, alice, other / "map.tif", node=list(cluster.pids).index(first)) == "done"
+    faults.mend()
+    rig.until(lambda: cluster.count_in_logs("has stopped publishing") == cluster.count_in_logs("this node is publishing"), "it to wake")
+    assert publish(cluster, alice, path, seed=4) == "done"
 
 
 def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(relayed, out):

@@ -2,8 +2,10 @@
 import itertools
 import json
 import os
+import platform
 import re
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -260,6 +262,45 @@ def test_a_marker_that_arrives_again_revives_no_writer(out, labels, s3, tmp_path
     assert holds(s3.download(tmp_path) / out, labels[LATER])
 
 
+def test_a_marker_that_arrives_again_in_the_same_second_revives_no_writer(labels, s3, tmp_path):
+    """F45. A store's clock has whole seconds. Both writers put their markers just after one has begun."""
+    url, marker = f"{s3.url}/map.tif", {}
+    is_ready, may_announce = [threading.Event(), threading.Event()], [threading.Event(), threading.Event()]
+    has_listed, is_revived, go_on = threading.Event(), threading.Event(), threading.Event()
+
+    def judge_earlier(method, path):
+        if has_listed.is_set():
+            if "Body" not in marker:
+                marker["Body"] = s3.client.get_object(Bucket=s3.bucket, Key=marker["Key"])["Body"].read()
+                may_announce[1].set()
+            return go_on
+        if method == "PUT" and path.endswith("/unfinished"):
+            marker["Key"] = path.removeprefix(f"/{s3.bucket}/")
+            is_ready[0].set()
+            return may_announce[0]
+        if marker and "list-type" in path:
+            has_listed.set()
+
+    def judge_later(method, path):
+        if method == "PUT" and path.endswith("/unfinished"):
+            is_ready[1].set()
+            return may_announce[1]
+        if method == "POST" and "uploads" in path:
+            s3.client.put_object(Bucket=s3.bucket, **marker)
+            is_revived.set()
+
+    with stores.serving(stores.Proxy(s3.port, judge_earlier)) as first, stores.serving(stores.Proxy(s3.port, judge_later)) as second:
+        writer = lambda model, port: started(jobs.command("label", model, "-o", url), env=os.environ | s3.env(port), stdout=subprocess.DEVNULL)
+        with writer(EARLIER, first) as earlier, writer(LATER, second) as later:
+            assert all(event.wait(SECONDS) for event in is_ready)
+            time.sleep(1 - time.time() % 1)
+            may_announce[0].set()
+            assert later.wait() == 0 and is_revived.is_set()
+            go_on.set()
+            assert earlier.wait() == 1
+    assert holds(s3.download(tmp_path) / "map.tif", labels[LATER])
+
+
 def test_no_mask_is_deleted_in_a_store_where_that_could_come_late(tmp_path):
     """F36."""
     with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
@@ -307,6 +348,53 @@ def test_a_late_writer_of_a_first_zarr_never_moves_the_later_one_aside(labels, t
         shutil.rmtree(out)
         assert overtake("statx", step, ("label", EARLIER, "-o", out), later)
         assert holds(out, labels[LATER]) and out.stat().st_ctime_ns == published[-1]
+
+
+def without_exchange(call, injection, *arguments):
+    """A traced command whose file system cannot exchange two names, as NFS cannot."""
+    return ["strace", "-qq", "-e", f"trace={call},renameat2", "-e", "inject=renameat2:error=EINVAL", "-e", f"inject={call}:{injection}", *jobs.command(*arguments)]
+
+
+def calls_round_the_exchange(call, out):
+    """How many such calls a writer makes before it tries to exchange its folder, and how many in all."""
+    trace = subprocess.run(without_exchange(call, "signal=KILL:when=60000", "label", FIRST, "-o", out), capture_output=True, text=True, timeout=SECONDS)
+    before, is_refused, _ = trace.stderr.partition("RENAME_EXCHANGE")
+    assert trace.returncode == 0 and is_refused
+    return [len(re.findall(r"^(?!renameat2)\w+\(", text, re.MULTILINE)) for text in (before, trace.stderr)]
+
+
+@needs_strace
+def test_a_late_writer_moves_no_later_zarr_aside_where_names_cannot_be_exchanged(labels, tmp_path):
+    """F47. It is frozen at each of its looks after that has failed."""
+    out = tmp_path / "map.zarr"
+    succeed("label", FIRST, "-o", out)
+    before, total = calls_round_the_exchange("statx", out)
+    assert total > before
+    for step in range(before, total):
+        with started(without_exchange("statx", f"signal=STOP:when={step + 1}", "label", EARLIER, "-o", out), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as writer:
+            assert any("stopped by SIGSTOP" in line for line in writer.stderr)
+            succeed("label", LATER, "-o", out)
+            published = out.stat().st_ctime_ns
+            os.killpg(writer.pid, signal.SIGCONT)
+            writer.stderr.read()
+            assert writer.wait() in (0, 1)
+        assert holds(out, labels[LATER]) and out.stat().st_ctime_ns == published and os.listdir(tmp_path) == [out.name]
+
+
+@needs_strace
+def test_a_killed_writer_loses_no_zarr_where_names_cannot_be_exchanged(labels, tmp_path):
+    """F47. It is killed before each of its last renames, and the next writer before its first own step towards OUT."""
+    out, rename = tmp_path / "map.zarr", "rename" if platform.machine() == "x86_64" else "renameat"
+    succeed("label", FIRST, "-o", out)
+    before, total = calls_round_the_exchange(rename, out)
+    assert total >= before + 2
+    for step in range(before, total):
+        killed = subprocess.run(without_exchange(rename, f"signal=KILL:when={step + 1}", "label", EARLIER, "-o", out), capture_output=True, text=True, timeout=SECONDS)
+        assert "RENAME_EXCHANGE" in killed.stderr and killed.returncode != 0
+        assert subprocess.run(traced("renameat2", "signal=KILL", "label", LATER, "-o", out), capture_output=True, timeout=SECONDS).returncode != 0
+        assert holds(out, labels[FIRST]) or holds(out, labels[EARLIER])
+        assert calls_round_the_exchange(rename, out)
+        assert holds(out, labels[FIRST]) and not list(tmp_path.rglob(".seamline-*"))
 
 
 @needs_strace

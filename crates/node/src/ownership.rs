@@ -105,15 +105,16 @@ impl Service {
         Ok(proof.is_none() || self.look(move || occupant.proof()).await? == proof.map(Proof))
     }
 
-    /// Records the stamp of a map that was only announced, and those of the sidecars that go with it.
-    pub async fn settle_owner(&self, map: &Occupant) -> Result<(), Error> {
+    /// What is left to record, and for whom, of a map that was only announced: its sidecars' stamps, and its own.
+    pub async fn unsettled_deeds(&self, map: &Occupant) -> Result<Vec<(String, Deed)>, Error> {
+        let mut deeds = Vec::new();
         for user in self.proven_owners(map, self.owners(map.file).await?).await? {
             let path = map.path.clone();
             for occupant in self.look(move || sidecars(&path)).await?.iter().chain([map]) {
-                self.record_owner(&user, Deed::Published(occupant.file)).await?;
+                deeds.push((user.clone(), Deed::Published(occupant.file)));
             }
         }
-        Ok(())
+        Ok(deeds)
     }
 
     /// Waits for the storage, on a thread that may.

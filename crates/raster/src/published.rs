@@ -105,7 +105,7 @@ fn main_file(output: &Path) -> Result<Option<Object>, InputError> {
         _ => vec![place],
     };
     for file in files {
-        if let Some(object) = file.open()? {
+        if let Some(object) = access::inspect_output(|| file.open())? {
             return Ok(Some(object));
         }
     }

@@ -1,16 +1,31 @@
 //! Which of two writers of a plain file began later.
 //!
 //! Such a writer leaves no marker while it works. But it makes its nameless file before any work, so the time of that
-//! file's birth says when it began, by the file system's own clock. Where the birth says something else or is not known,
-//! the file carries that moment as the time of its last change.
+//! file's birth says when it began, by the file system's own clock. The folder notes the last beginning in an extended
+//! attribute, and each comes after the one before, so the order does not depend on that clock (a Lamport clock).
+//!
+//! Where a file's birth says something else or is not known, the file carries its writer's beginning in the same
+//! attribute. On a file system without attributes it carries it as the time of its last change.
 
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, Instant, SystemTime};
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr, getxattr, lgetxattr, setxattr};
+use rustix::io::Errno;
 
 /// A file system's clock moves in steps, and may lag on a busy machine.
 const SETBACK_MIN: Duration = Duration::from_secs(1);
+
+/// It holds nanoseconds since 1970.
+const ATTRIBUTE: &str = "user.seamline.began";
+
+#[cfg(target_os = "linux")]
+const NO_SUCH_ATTRIBUTE: Errno = Errno::NODATA;
+#[cfg(not(target_os = "linux"))]
+const NO_SUCH_ATTRIBUTE: Errno = Errno::NOATTR;
 
 /// When a writer began, and what was at its output then.
 #[derive(Clone, Copy)]
@@ -25,28 +40,76 @@ pub(super) struct Claim {
 /// A file's number, which may be used again, and when its writer began.
 type Identity = (u64, SystemTime);
 
-/// When the writer of a file began.
-pub(super) fn beginning(file: &Metadata) -> SystemTime {
+fn read_attribute(read: impl FnOnce(&mut [u8]) -> Result<usize, Errno>) -> Result<SystemTime, Errno> {
+    let mut value = [0; 8];
+    read(&mut value)?;
+    Ok(UNIX_EPOCH + Duration::from_nanos(u64::from_le_bytes(value)))
+}
+
+fn attribute_for(began: SystemTime) -> [u8; 8] {
+    (began.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64).to_le_bytes()
+}
+
+fn beginning_by(file: &Metadata, attribute: Result<SystemTime, Errno>) -> SystemTime {
     let changed = file.modified().expect("Unix tells that");
-    file.created().map_or(changed, |born| born.min(changed))
+    let born = file.created().unwrap_or(changed);
+    match attribute {
+        Ok(began) => began,
+        Err(NO_SUCH_ATTRIBUTE) => born,
+        Err(_) => born.min(changed),
+    }
+}
+
+fn beginning_of_open(file: &File) -> io::Result<SystemTime> {
+    Ok(beginning_by(&file.metadata()?, read_attribute(|value| fgetxattr(file, ATTRIBUTE, value))))
+}
+
+/// That of whatever has this name. It takes two calls, between which the file may be replaced.
+pub(super) fn identity(file: &Path) -> Option<Identity> {
+    let attribute = || read_attribute(|value| lgetxattr(file, ATTRIBUTE, value));
+    loop {
+        let before = attribute();
+        let found = file.symlink_metadata().ok()?;
+        if attribute() == before {
+            return Some((found.ino(), beginning_by(&found, before)));
+        }
+    }
+}
+
+/// When the writer of a file began.
+pub(super) fn beginning(file: &Path) -> Option<SystemTime> {
+    identity(file).map(|(_, began)| began)
 }
 
 impl Claim {
-    /// The claim of the writer who has just made this file, and has `found` another at its output.
-    pub fn new(file: &File, found: Option<Metadata>) -> io::Result<Claim> {
-        let began = beginning(&file.metadata()?);
-        Ok(Claim { began, born: (began, Instant::now()), found: found.map(|it| (it.ino(), beginning(&it))) })
+    /// The claim of the writer who has just made this file for that output.
+    pub fn new(file: &File, output: &Path) -> io::Result<Claim> {
+        let began = beginning_of_open(file)?;
+        Ok(Claim { began, born: (began, Instant::now()), found: identity(output) })
+    }
+
+    /// Puts it after all the claims that were queued in this folder before, whatever the clock said then.
+    pub fn queue_in(&mut self, folder: &Path) {
+        if let Ok(last) = read_attribute(|value| getxattr(folder, ATTRIBUTE, value)) {
+            self.began = self.began.max(last + Duration::from_nanos(1));
+        }
+        // If the folder refuses, the clock alone decides.
+        let _ = setxattr(folder, ATTRIBUTE, &attribute_for(self.began), XattrFlags::empty());
     }
 
     /// Whether this is the file that was at the output from the start.
-    pub fn has_found(&self, file: &Metadata) -> bool {
-        self.found == Some((file.ino(), beginning(file)))
+    pub fn has_found(&self, file: Identity) -> bool {
+        self.found == Some(file)
     }
 
     /// Makes a complete file tell when its writer began.
     pub fn date(&self, file: &File) -> io::Result<()> {
-        // A file system that refuses leaves a later time, and the file then stays more often than it must.
-        if beginning(&file.metadata()?) != self.began && file.set_modified(self.began).is_ok() {
+        if beginning_of_open(file)? == self.began {
+            return Ok(());
+        }
+        let noted = fsetxattr(file, ATTRIBUTE, &attribute_for(self.began), XattrFlags::empty());
+        // A file system that refuses both leaves a later time, and the file then stays more often than it must.
+        if noted.is_ok() || file.set_modified(self.began).is_ok() {
             file.sync_all()?;
         }
         Ok(())
@@ -56,7 +119,7 @@ impl Claim {
     /// than their files say.
     pub fn setback(&self, make_file: impl FnOnce() -> io::Result<File>) -> io::Result<Duration> {
         let expected = self.born.0 + self.born.1.elapsed();
-        let setback = expected.duration_since(beginning(&make_file()?.metadata()?)).unwrap_or_default();
+        let setback = expected.duration_since(beginning_of_open(&make_file()?)?).unwrap_or_default();
         Ok(if setback < SETBACK_MIN { Duration::ZERO } else { setback })
     }
 

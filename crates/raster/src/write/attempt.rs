@@ -16,6 +16,7 @@
 
 use std::fmt;
 use std::io::{self, ErrorKind};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,9 @@ use crate::place::{Listed, Moment, Place};
 /// A file that is in an attempt's folder from its beginning to its end. A machine that sees it also knows that it sees
 /// the same storage as the publisher.
 pub(super) const MARKER: &str = "unfinished";
+
+/// The step in which a store's clock moves.
+const CLOCK_STEP: Duration = Duration::from_secs(1);
 
 /// One try at writing a result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +107,18 @@ impl Marker {
         file.make_folders()?;
         file.put_once(pass.hash().as_bytes())?;
         Ok(Marker { folder, written: file.written().map_err(explain)? })
+    }
+
+    /// Waits until the store's clock has moved on since it wrote the markers in these folders. One that arrives again after
+    /// it has been removed then has another time.
+    pub fn wait_to_outdate(&self, mut folders: impl Iterator<Item = Place>) {
+        let may_be_as_young = |folder: Place| match folder.join(MARKER).written() {
+            Ok(written) => written >= self.written,
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        };
+        if self.written.is_some() && folders.any(may_be_as_young) {
+            std::thread::sleep(CLOCK_STEP);
+        }
     }
 
     /// Fails if the attempt has been revoked.

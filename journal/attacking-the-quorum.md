@@ -54,7 +54,7 @@ Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etc
 - **A20** holds, also for three sides that meet in any order, which its unit test now checks. Beside it was [A27](A27-a-map-that-both-sides-replaced.md).
 - **A21** held by reading. Recoveries from members that start from a snapshot were run for the first time, and passed. A learner that starts from one was not run.
 - **Damaged files.** In 108 runs, a power cut damaged some or all of one to five voters: a zeroed page, a truncated or missing file, a flipped bit or a wrong header, in the database or the log, and in some the snapshot.
-  Five runs ended with members that disagreed, which `cluster recover` could not mend: [A25](A25-a-voter-that-lost-a-key.md) and [A26](A26-logs-that-lost-their-ends.md). Both are fixed, and their kinds of damage are now tests. All other runs served the same reports again.
+  Six runs ended with members that disagreed for good: [A25](A25-a-voter-that-lost-a-key.md) and [A26](A26-logs-that-lost-their-ends.md). Both are fixed, and their kinds of damage are now tests. All other runs served the same reports again.
   They needed `cluster recover` if a voter's log or snapshot could not be read at all, or if several databases were damaged.
 - **Old, lagging and empty disks together.** In 28 runs on three to seven nodes, the one sure witness of a job came back 25 s after the others. No node denied the job. Five runs needed `cluster recover`, all with an empty disk.
 - **Bursts of kills, freezes and restarts** of three to six real nodes left no lasting pause: 520 before these fixes, and 505 after all but the last change to A25's. The longest pause was 9 s.

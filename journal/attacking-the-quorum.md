@@ -67,3 +67,4 @@ Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etc
 | (3, 1, 1, 1, 1) | 3 | 2.7 million |
 | (4, 0, 1, 1, 1) | 3 | 4.3 million |
 | (3, 1, 3, 2, 1) | 1 | 11.0 million |
+| (3, 1, 2, 1, 1) | 2 | 9.2 million |

@@ -154,9 +154,29 @@ def test_extreme_graphs(tmp_path, batch):
             assert not is_tree or (job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.02)
 
 
-@pytest.mark.known_bug("M35")
-def test_rounding_does_not_add_up_along_a_flat_row(tmp_path):
-    """M35. The pixels move as one, and each prefers the second class by a thousandth of the temperature."""
-    logits = np.tile(np.float32([0, 0.001]), (1000, 1))
-    job = jobs.marginals(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--smoothing", 100)
-    assert np.abs(job.labels[0] - chain_truth(logits, np.full(999, 100))[2]).max() <= 0.02
+@pytest.mark.parametrize("kind", ["folder", "logits", "probabilities"])
+@pytest.mark.parametrize("pixels, smoothing, cost", [(1000, 100, 0.001), (3000, 8, 0.0007), (20_000, 30, 0.00004), (400, 12, 0.0049)])
+def test_rounding_does_not_add_up_along_a_flat_row(tmp_path, kind, pixels, smoothing, cost):
+    """M35. The pixels move as one, and each prefers the second class by a small part of the temperature."""
+    values = np.tile(np.float32([0, cost]), (pixels, 1))
+    if kind == "folder":
+        model = [write_grid(tmp_path / "model", values[None], np.full((1, pixels - 1), float(smoothing)), np.zeros((0, pixels)))]
+    else:
+        values = np.exp(values) / 3 if kind == "probabilities" else values
+        model = [write_tif(tmp_path / "scores.tif", values), "--scores", kind, "--smoothing", smoothing]
+    job = jobs.marginals(*model)
+    _, log_z, beliefs = chain_truth(np.log(values.astype(float)) if kind == "probabilities" else values, np.full(pixels - 1, smoothing))
+    assert np.abs(job.labels[0] - beliefs).max() <= 0.02
+    assert_bounds(job.done["log_z_bound"], log_z)
+
+
+def test_pins_and_holes_keep_their_meaning_in_a_flat_row(tmp_path):
+    """M35. One pin is on the class that its pixel likes less, by less than a step."""
+    logits, pins = np.tile(np.float32([0, 0.003]), (1000, 1)), np.full((1000, 1), 255, np.uint8)
+    logits[700], pins[[0, 699]] = np.nan, [[0], [1]]
+    options = "--scores", "logits", "--smoothing", 9, "--pins", write_tif(tmp_path / "pins.tif", pins)
+    job = jobs.marginals(write_tif(tmp_path / "logits.tif", logits), *options)
+    logits[0, 1] = logits[699, 0] = -1e4
+    (_, left, beliefs), (_, right, more) = (chain_truth(part, np.full(len(part) - 1, 9)) for part in (logits[:700], logits[701:]))
+    assert np.abs(np.delete(job.labels[0], 700, 0) - np.concatenate([beliefs, more])).max() <= 0.002
+    assert left + right - 1e-9 <= job.done["log_z_bound"] <= left + right + 0.01

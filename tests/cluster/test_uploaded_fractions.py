@@ -8,15 +8,15 @@ from small_models import write_grid
 
 
 @pytest.mark.filterwarnings("ignore")
-@pytest.mark.parametrize("goal", ["label", "marginals"])
+@pytest.mark.parametrize("goal, more", [("label", ()), ("marginals", ()), ("marginals", ("--temperature", 0.1))])
 @pytest.mark.parametrize("kind", ["folder", "raster"])
-def test_offsets_and_outliers_give_the_same_bits_on_a_cluster(calm, tmp_path, goal, kind):
-    """M1, M15."""
+def test_offsets_and_outliers_give_the_same_bits_on_a_cluster(calm, tmp_path, goal, more, kind):
+    """M1, M15. At the low temperature the job reads its costs as floats (M35)."""
     rng = np.random.default_rng(0)
     scores = rng.normal(size=(70, 300, 3)).astype("float32")
     scores[30:, 200:] += 500
     scores[5, 5, 0] = -10_000
-    options = "--tile", 48, "--max-rounds", 4
+    options = "--tile", 48, "--max-rounds", 4, *more
     if kind == "folder":
         model = write_grid(tmp_path / "model", scores, rng.random((70, 299)), rng.random((69, 300)))
     else:

@@ -28,6 +28,7 @@ mod border;
 mod config;
 mod domain;
 mod edge;
+mod fine;
 mod inference;
 mod marginals;
 mod output;
@@ -43,6 +44,7 @@ mod tile;
 mod vector;
 
 pub use config::MarginalsConfig;
+pub use fine::{fine_costs, needs_fine_costs};
 pub use inference::{Inference, Outcome, Visit};
 pub use marginals::Marginals;
 pub use output::decode_beliefs;

@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 use crate::config::{MarginalsConfig, is_chain};
 use crate::output::{self, Planes};
 use crate::policy::{LAG, MarginalsPolicy, PartialSums};
-use crate::{Inference, Outcome, Settings, Tile, Visit};
+use crate::{Inference, fine, Outcome, Settings, Tile, Visit};
 
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;
@@ -32,8 +32,19 @@ pub struct Marginals {
     /// The grid's units in a step of its scores.
     step: f32,
     has_holes: bool,
+    /// Whether it reads the [fine] costs.
+    is_fine: bool,
     inference: Inference,
     policy: MarginalsPolicy,
+}
+
+/// A tile's part of the model.
+#[derive(Default)]
+struct Part {
+    patch: Patch,
+    /// If the job reads [fine] costs: those, and the sum of the best scores that they count from.
+    costs: Vec<f32>,
+    best_scores: i128,
 }
 
 impl Marginals {
@@ -43,8 +54,8 @@ impl Marginals {
         let (shape, tiling) = (grid.shape(), Tiling::of(&*grid, config.fitted(grid.shape()).tile)?);
         // Every strength and every penalty is at most 2^24, and so exact in an `f32`.
         let penalty = grid.penalty().map(|table| table.iter().map(|&penalty| penalty as f32).collect());
-        let penalty_max = grid.penalty().map_or(1, |table| table.iter().copied().max().unwrap_or(0));
-        let cost_max = f64::from(grid.strength_max()) * f64::from(penalty_max);
+        let cost_max = fine::cost_max(&*grid);
+        let is_fine = fine::needs_fine_costs(&*grid, config.temperature);
         let step = power_of_two(grid.score_shift() as i32);
         let temperature = config.temperature.max((cost_max + step * f64::from(u16::MAX)) / NATS_MAX);
         let settings = Settings {
@@ -61,7 +72,7 @@ impl Marginals {
         let offset_unit = step / power_of_two(OFFSET_BITS as i32);
         let policy = MarginalsPolicy { config, tiling, is_exact: is_chain(shape), temperature, offset_unit };
         let inference = Inference::new(settings, isa).with_momentum();
-        Ok(Marginals { inference, grid, penalty, step: step as f32, has_holes: false, policy })
+        Ok(Marginals { inference, grid, penalty, step: step as f32, has_holes: false, is_fine, policy })
     }
 
     /// If a grid has pixels without data, the least `i16` rules a label out at any temperature.
@@ -74,27 +85,35 @@ impl Marginals {
     }
 
     /// Reads a tile's part of the model, and gives its hash, which must be that of the round before, if any.
-    fn read(&self, rect: Rect, before: Option<u64>) -> Result<(Patch, u64), InputError> {
-        let mut patch = Patch::default();
-        self.grid.read(rect, &mut patch)?;
-        let parts = [cast_slice(&patch.scores), cast_slice(&patch.across), cast_slice(&patch.along)];
-        let hash = if self.grid.can_change() { parts.into_iter().fold(0, XxHash3_64::oneshot_with_seed) } else { 0 };
+    fn read(&self, rect: Rect, before: Option<u64>) -> Result<(Part, u64), InputError> {
+        let mut part = Part::default();
+        self.grid.read(rect, &mut part.patch)?;
+        if self.is_fine {
+            part.costs = fine::fine_costs(&*self.grid, rect)?;
+            part.best_scores = fine::reconcile(&*self.grid, &part.patch.scores, &mut part.costs);
+        }
+        let Patch { scores, across, along } = &part.patch;
+        let arrays = [cast_slice(scores), cast_slice(across), cast_slice(along), cast_slice(&part.costs)];
+        let hash_on = |hash, array: &&[u8]| XxHash3_64::oneshot_with_seed(hash, array);
+        let hash = if self.grid.can_change() { arrays[..3 + usize::from(self.is_fine)].iter().fold(0, hash_on) } else { 0 };
         if before.is_some_and(|before| before != hash) {
             return Err(InputError::changed_near(&*self.grid, rect));
         }
-        Ok((patch, hash))
+        Ok((part, hash))
     }
 
     /// Runs a tile, and puts its beliefs in `planes` if there are any.
-    fn infer(&self, rect: Rect, patch: &Patch, visit: Visit<'_>, planes: &mut Option<Planes>) -> Outcome {
+    fn infer(&self, rect: Rect, part: &Part, visit: Visit<'_>, planes: &mut Option<Planes>) -> Outcome {
+        let Part { patch, costs, .. } = part;
         let [across, along]: [Vec<f32>; 2] =
             [&patch.across, &patch.along].map(|strengths| strengths.iter().map(|&strength| strength as f32).collect());
         let (height, width, penalty) = (rect.height, rect.width, self.penalty.as_deref());
         let tile = Tile { height, width, across: &across, along: &along, penalty, skip: None };
         let mut read = |y: usize, row: &mut [f32]| {
-            let scores = &patch.scores[y * row.len()..];
-            for (slot, &score) in row.iter_mut().zip(scores) {
-                *slot = if self.has_holes && score == i16::MIN { RULED_OUT } else { f32::from(score) * self.step };
+            let first = y * row.len();
+            for (i, (slot, &score)) in row.iter_mut().zip(&patch.scores[first..]).enumerate() {
+                let steps = if self.is_fine { -costs[first + i] } else { f32::from(score) };
+                *slot = if self.has_holes && score == i16::MIN { RULED_OUT } else { steps * self.step };
             }
         };
         let mut take = |y, row: &[f32]| planes.iter_mut().for_each(|planes| planes.put(y, row));
@@ -146,6 +165,7 @@ impl Algorithm for Marginals {
         let output = output::bytes_max(scores as usize) as u64;
         // The patch and its strengths, and the beliefs before and after compression.
         let own = 2 * scores + 16 * (rect.area() + rect.height + rect.width) as u64 + 2 * output;
+        let own = own + if self.is_fine { fine::BYTES_PER_SCORE * scores } else { 0 };
         Needs {
             workspace_bytes: needs.workspace_bytes + own,
             output_bytes: output + size_of::<PartialSums>() as u64 * 2,
@@ -166,10 +186,10 @@ impl Algorithm for Marginals {
         for (place, side) in sides().enumerate() {
             inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| &border.0));
         }
-        let (patch, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
+        let (part, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
         let visit = Visit { state: turn.packed_state, inbox, passes, statistics: false };
-        let mut planes = is_wanted.then(|| Planes::new(patch.scores.len()));
-        let outcome = self.infer(rect, &patch, visit, &mut planes);
+        let mut planes = is_wanted.then(|| Planes::new(part.patch.scores.len()));
+        let outcome = self.infer(rect, &part, visit, &mut planes);
 
         let is_sending = outcome.borders.iter().any(|border| !border.is_empty());
         // Nobody would read those of the last round.
@@ -179,7 +199,7 @@ impl Algorithm for Marginals {
         let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
         let note = PartialSums {
             bound: PartialSums::bound_of(outcome.dual, outcome.slack),
-            offset: if turn.round == 0 { self.grid.offset(rect)? } else { last.offset },
+            offset: if turn.round == 0 { self.grid.offset(rect)? + (part.best_scores << OFFSET_BITS) } else { last.offset },
             disagreement: outcome.disagreement,
             is_balancing: passes > 0,
             is_sending,

@@ -86,6 +86,13 @@ impl Task {
         Tiling::new(model.shape()?, self.tile())
     }
 
+    /// Whether it asks the grid for its costs, and not only for its rounded scores.
+    pub(crate) fn needs_fine_costs(&self, grid: &dyn seamline_model::Grid, about: &About) -> bool {
+        let Task::GridMarginals(config) = self else { return false };
+        let in_units = config.in_units(about.fraction_bits);
+        in_units.is_ok_and(|config| seamline_grid_marginals::needs_fine_costs(grid, config.temperature))
+    }
+
     /// Checks the settings against the model, and reads next to none of it.
     pub(crate) fn program(&self, model: Opened, about: &About) -> Result<Box<dyn Program>, InputError> {
         let isa = seamline_io::chosen_isa()?;

@@ -295,7 +295,7 @@ impl Grid for Weighted {
 
     fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
         let (features, labels) = (self.weights.recipe.read(&*self.image, rect, self.isa)?, self.shape().labels);
-        let mut costs = Vec::new();
+        let mut costs = Vec::with_capacity(rect.area() * labels);
         self.multiply(&features, rect, |_, _, product| {
             for values in product.chunks_exact(padded(labels)).map(|values| &values[..labels]) {
                 let best = f64::from(values.iter().copied().fold(f32::MIN, f32::max));

@@ -1,4 +1,5 @@
-//! An uploaded grid: square blocks, each a [`Patch`] and its [offset](Grid::offset).
+//! An uploaded grid: square blocks, each a [`Patch`], its [costs](Grid::costs) if the job needs them, and its
+//! [offset](Grid::offset).
 
 use std::sync::Arc;
 
@@ -17,6 +18,8 @@ pub(super) struct GridCut {
     remainders: Remainders,
     #[serde(default)]
     score_shift: u32,
+    #[serde(default)]
+    has_costs: bool,
     /// Whether each block ends with its offset.
     #[serde(default)]
     has_offsets: bool,
@@ -26,9 +29,9 @@ pub(super) struct GridCut {
 
 impl GridCut {
     /// Blocks as near to the size of a tile as the limits allow, and their number.
-    pub fn plan(grid: &dyn Grid, tile: u64) -> Option<(GridCut, u32)> {
+    pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool) -> Option<(GridCut, u32)> {
         let sizes = (5..=20).filter_map(|power| Tiling::new(grid.shape(), 1 << power));
-        let allowed = sizes.filter(|&blocks| largest_bytes(blocks) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX);
+        let allowed = sizes.filter(|&blocks| largest_bytes(blocks, has_costs) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX);
         let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
         let penalty = grid.penalty().map(<[u32]>::to_vec);
         let (strength_max, remainders) = (grid.strength_max(), grid.remainders());
@@ -37,6 +40,7 @@ impl GridCut {
             strength_max,
             remainders,
             score_shift: grid.score_shift(),
+            has_costs,
             has_offsets: true,
             block: blocks.edge(),
         };
@@ -47,9 +51,12 @@ impl GridCut {
         let block = self.blocks(grid.shape()).expect("the plan is this grid's").rect(TileId(piece));
         let mut patch = Patch::default();
         grid.read(block, &mut patch)?;
-        let mut content = Vec::with_capacity(block_bytes(block, grid.shape().labels));
+        let mut content = Vec::with_capacity(block_bytes(block, grid.shape().labels, self.has_costs));
         content.extend(patch.scores.iter().flat_map(|score| score.to_le_bytes()));
         content.extend(patch.across.iter().chain(&patch.along).flat_map(|strength| strength.to_le_bytes()));
+        if self.has_costs {
+            content.extend(seamline_grid_marginals::fine_costs(grid, block)?.iter().flat_map(|cost| cost.to_le_bytes()));
+        }
         content.extend(grid.offset(block)?.to_le_bytes());
         Ok(content)
     }
@@ -58,7 +65,7 @@ impl GridCut {
     pub fn open(&self, shape: Shape, shelf: Shelf) -> Result<(Opened, u64), InputError> {
         let blocks = self.blocks(shape).filter(|blocks| blocks.tiles() as usize == shelf.pieces());
         let blocks = blocks.ok_or_else(|| shelf.invalid("its description breaks the limits of a model"))?;
-        Ok((Opened::Grid(Arc::new(UploadedGrid { cut: self.clone(), blocks, shelf })), largest_bytes(blocks) as u64))
+        Ok((Opened::Grid(Arc::new(UploadedGrid { cut: self.clone(), blocks, shelf })), largest_bytes(blocks, self.has_costs) as u64))
     }
 
     /// The blocks, if the description keeps all that a [`Grid`] promises.
@@ -71,19 +78,19 @@ impl GridCut {
         let sound = table.is_none_or(|table| table.len() == labels * labels)
             && u64::from(self.strength_max.max(1)) * u64::from(penalty_max) <= u64::from(cost_max)
             && self.score_shift <= SCORE_SHIFT_MAX
-            && largest_bytes(blocks) <= BLOB_BYTES_MAX;
+            && largest_bytes(blocks, self.has_costs) <= BLOB_BYTES_MAX;
         sound.then_some(blocks)
     }
 }
 
-fn block_bytes(block: Rect, labels: usize) -> usize {
-    block.area() * labels * size_of::<i16>()
+fn block_bytes(block: Rect, labels: usize, has_costs: bool) -> usize {
+    block.area() * labels * (size_of::<i16>() + usize::from(has_costs) * size_of::<f32>())
         + (2 * block.area() + block.height + block.width) * size_of::<u32>()
         + size_of::<i128>()
 }
 
-fn largest_bytes(blocks: Tiling) -> usize {
-    block_bytes(blocks.rect(TileId(0)), blocks.shape().labels)
+fn largest_bytes(blocks: Tiling, has_costs: bool) -> usize {
+    block_bytes(blocks.rect(TileId(0)), blocks.shape().labels, has_costs)
 }
 
 struct UploadedGrid {
@@ -95,7 +102,7 @@ struct UploadedGrid {
 impl UploadedGrid {
     fn block(&self, id: TileId) -> Result<Arc<bytes::Bytes>, InputError> {
         let missing = if self.cut.has_offsets { 0 } else { size_of::<i128>() };
-        self.shelf.block(id.0, block_bytes(self.blocks.rect(id), self.shape().labels) - missing)
+        self.shelf.block(id.0, block_bytes(self.blocks.rect(id), self.shape().labels, self.cut.has_costs) - missing)
     }
 }
 
@@ -135,6 +142,20 @@ impl Grid for UploadedGrid {
             }
         }
         Ok(sum)
+    }
+
+    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
+        if !self.cut.has_costs {
+            return Err(self.shelf.invalid("its blocks lack the costs that this job needs"));
+        }
+        let labels = self.shape().labels;
+        let mut costs = vec![0.0; rect.area() * labels];
+        for id in self.blocks.covering(rect) {
+            let (block, content) = (self.blocks.rect(id), self.block(id)?);
+            let stored = &content[block_bytes(block, labels, false) - size_of::<i128>()..];
+            copy((stored, block), (&mut costs, rect), labels, |bytes| f32::from_le_bytes(bytes).into());
+        }
+        Ok(costs)
     }
 
     /// The blobs cannot change, but the files that they came from could, and a job's records must not tell them apart.
@@ -211,6 +232,7 @@ mod tests {
                 strength_max,
                 remainders: Remainders::default(),
                 score_shift: 0,
+                has_costs: false,
                 has_offsets: true,
                 block,
             }),

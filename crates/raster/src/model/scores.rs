@@ -234,7 +234,7 @@ impl Scores {
 
     /// See [`Grid::costs`](seamline_model::Grid::costs).
     pub fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        let (mut floats, mut costs) = (Pixels::default(), Vec::new());
+        let (mut floats, mut costs) = (Pixels::default(), Vec::with_capacity(rect.area() * self.labels));
         self.read_floats(rect, &mut floats)?;
         for values in floats.values.chunks_exact_mut(self.labels) {
             if let Some(steps) = self.steps {

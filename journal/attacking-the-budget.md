@@ -15,7 +15,7 @@ Somebody who did not write the fixes of K1, K2, K8 to K10, K12, A16, R17 to R19,
 - [K18](K18-etcds-own-log.md) and [K19](K19-a-node-too-small-for-the-records.md) were found, and [K15](K15-marks-of-forgotten-jobs.md) was known. All three have been fixed since.
 - With etcd's quota lowered below what it holds, there is no leader, and `forget` gets 503 with "database space exceeded". The quota has to be raised again.
 
-**Not tried.** A graph's piece that decodes to many times its size, and 10,000 ended jobs at once.
+**Not tried** until the second attack, below: a graph's piece that decodes to many times its size, and 10,000 ended jobs at once.
 
 **The tests that changed.**
 
@@ -24,3 +24,35 @@ Somebody who did not write the fixes of K1, K2, K8 to K10, K12, A16, R17 to R19,
 | `test_a_failed_read_of_a_spill_changes_no_bit`, from 20 to 58 MiB | As strict. It demands that a read has failed, and the same bits |
 | `etcd_does_what_the_plain_map_does` | Stricter. It has the same reads, and one of a page |
 | The tests of links | Only a new field of a message |
+
+## A second attack
+
+**What broke.** [Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md), and [a restart undid K17's limit](K22-a-second-share-of-uploads.md). No way past K16's limit was found, by reading.
+
+**Each fix was taken out**, to see its test fail.
+
+| Taken out | Its test |
+|---|---|
+| K16's limit; the room that is kept for small jobs | The test in `storage/room.rs` fails for each. K9's test on real processes does not notice the second |
+| K17's half | Fails: one user takes 132 of 200 MiB |
+| K9: a lack of room counts as an error of the disk again | `[shared]` fails: no small job ends |
+| R17, both parts | Fails, at 153 MiB. No node joins late in it, so the choice of replicas now has a test of its own, in `scheduler/pool.rs` |
+| Reading etcd's quota; the remedy for a full etcd; the pause at the limit | Each of the three tests was still waiting when it was stopped after 250 s. With its fix, each takes under 20 s |
+
+**Filled to each limit.** Three nodes were filled until they refused. Then the leader was killed, and then all of them. Each time an old result was fetched with the same labels, and after `forget` jobs ran again.
+
+| Limit | How it was reached | In `test_budget.py` |
+|---|---|---|
+| Records in memory | Descriptions of 1 MB on nodes of 256 MiB | Yes |
+| etcd's quota | The same, with a quota of 24 MiB | Yes |
+| Uploads | Two users, on disks of 64 MiB | Yes |
+| Disk | 19 results on disks of 32 MiB. The next job waited, and said for how much | No, it takes a minute |
+| Ended jobs | 10,011, on nodes of 1 GiB, whose highest peak was 194 MiB | No, five minutes |
+| Users | 3,000 with names of 64 letters, on nodes of 256 MiB, whose highest peak was 54 MiB. One could still be revoked | No, 25 minutes |
+
+Two of these rooms do not come back with `forget`. An upload stays for an hour after it was last sent, or after its node started, so new uploads wait that long. Tokens never come back, and the refusal says to make new credentials.
+The limit of 1,000 unfinished jobs was not filled.
+
+3,500 jobs were forgotten while a node was down that had 50 of them. After a restart of all three, no job was back, every seventh key was tried and refused, and no disk held more than 43 KB.
+
+On 64 real nodes of 2400 MiB and 7 GiB of disk, a dry run admits `mosaic:200000x200000`. It needs 80.9 of 111 GiB of memory, and would fit on 28 of them.

@@ -244,7 +244,7 @@ def restart_with_memory(cluster, name, memory):
     return cluster.children[-1]
 
 
-@pytest.mark.parametrize("nodes, is_wiped", [(1, False), (3, True)], ids=["its own disk", "from the leader"])
+@pytest.mark.parametrize("nodes, is_wiped", [(1, False), (1, True), (3, True)], ids=["its own disk", "from etcd", "from the leader"])
 def test_a_node_that_is_too_small_for_the_records_keeps_to_its_memory(folders, nodes, is_wiped):
     """K19. It comes back with less memory than the records were admitted for. It says so, and nothing is lost."""
     cluster, name = unequal(folders, *[dict(memory="4GiB", disk="4GiB", replicas=nodes)] * nodes), f"n{nodes}"

@@ -133,6 +133,7 @@ These pages cover many bugs at once:
 - [Attacking the fixes for standstills](attacking-standstills.md)
 - [Attacking the budget](attacking-the-budget.md)
 - [Attacking the quorum's fixes](attacking-the-quorum.md)
+- [Attacking the writers](attacking-the-writers.md)
 - [Attacking the fixes of bounds, gaps and beliefs](attacking-true-numbers.md)
 - [Attacking what is saved](attacking-what-is-saved.md)
 - [Tests that failed under load](tests-that-failed-under-load.md)
@@ -226,11 +227,12 @@ These pages cover many bugs at once:
 - [H29. A node waited for ever for its child to start](H29-a-child-that-cannot-start.md)
 - [H30. A home folder that hung kept jobs from opening any file](H30-a-home-folder-that-hangs.md)
 - [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
+- [H32. A job waited for one node to replay all of a dead one's shards](H32-the-stall-of-the-full-survey.md)
 - [H35. A request's token was looked at twice, and each look could wait](H35-two-looks-at-one-token.md)
 - [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
 - [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
-- [H38. A node that cannot read a folder calls the request wrong (open)](H38-an-error-taken-for-a-file.md)
-- [H39. When the leader's input hangs, new jobs wait for over 30 s (open)](H39-a-slow-way-out-of-a-hung-input.md)
+- [H38. A folder that gave errors was taken for a file, or left out](H38-an-error-taken-for-a-file.md)
+- [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)
 
 ### What earlier pages had admitted
 
@@ -331,14 +333,20 @@ These pages cover many bugs at once:
 - [M12. A grid that is proven in one tile can stall in several (open)](M12-a-proof-that-tiles-cost.md)
 - [M13. Padding that is ignored was refused](M13-padding.md)
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
-- [M15. The bound of a raster (fixed), and its gap (open)](M15-the-gap-of-a-raster.md)
+- [M15. The bound and the gap of a raster were those of another model](M15-the-gap-of-a-raster.md)
 - [M16, M33. Exact marginals of large robust regions](M16-M33-exact-robust-regions.md)
 - [M17. A graph with hard constraints that is searched in parts](M17-a-hard-graph-in-parts.md)
 - [M18. A raster was refused at a low temperature](M18-a-raster-at-a-low-temperature.md)
 - [M19, M20. Large scores in a graph](M19-M20-large-scores-in-a-graph.md)
-- [M21, M22. What 16 bits cannot hold (open)](M21-M22-what-16-bits-cannot-hold.md)
+- [M21. Learned penalties made edges too weak](M21-learned-penalties.md)
+- [M22, M24. At a high temperature, the lowest score ruled nothing out](M22-M24-high-temperatures.md)
+- [M23. A pin on a class without a chance shifted the score and the bound](M23-a-pin-without-a-chance.md)
+- [M25. Confidence was too low for a folder of floats with weak edges](M25-confidence-under-weak-edges.md)
+- [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
 - [M35. Rounding adds up in a flat area of a grid (open)](M35-rounding-in-a-flat-area.md)
+- [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)
+- [M37. The README's large graph needed 6.6 TiB of disk](M37-the-large-graphs-disk.md)
 
 ### Learning and Python
 

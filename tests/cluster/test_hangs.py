@@ -352,6 +352,20 @@ def test_another_node_publishes_an_output_of_which_one_call_hangs_for_the_leader
     publish_through_a_handover(cluster, faults, work.arguments, out / "map.zarr", harm, 4 * PAUSE_SECONDS)
 
 
+@pytest.mark.known_bug("H40", certain=False)
+def test_the_next_leader_does_not_wait_for_pieces_from_the_node_whose_output_hangs(faults, up, tmp_path):
+    """H40. The disk begins to hang while the map is being written."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(4, "--allow-write", out)
+    node = list(cluster.pids).index(cluster.workers()[0])
+    leader = cluster.pids[cluster.leader()]
+    request = {"key": "k", "model": "mosaic:12x60000,seed=1", "config": {"max_rounds": 1}, "output": {"path": str(out / "map.vrt")}}
+    job = users.submit(cluster, cluster.token(), request, node)
+    rig.until(lambda: os.listdir(out), "the writing to begin")
+    faults.add("hang", out, group=leader)
+    assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job, node) == "done")
+
+
 def test_pieces_whose_disk_hangs_keep_no_other_output_waiting(faults, up, tmp_path):
     """H27. The only node has one thread, and is asked to store a piece where it cannot."""
     (out := tmp_path / "out").mkdir()

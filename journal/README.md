@@ -233,6 +233,8 @@ These pages cover many bugs at once:
 - [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
 - [H38. A folder that gave errors was taken for a file, or left out](H38-an-error-taken-for-a-file.md)
 - [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)
+- [H40. After a handover, the next leader can wait another 20 s, with no reason (open)](H40-pieces-for-a-node-that-hangs.md)
+- [H41. A stream's first line has almost no margin (open)](H41-no-margin-for-the-first-line.md)
 
 ### What earlier pages had admitted
 

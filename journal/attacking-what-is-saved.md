@@ -25,3 +25,21 @@ That is one message still in a link: see [R30 and R31](R30-R31-a-link-that-crawl
 | `disk.rs` | Stricter: it demands `Missing`, where any error would do |
 | `FastClock` | As strict: the test waits for the expiry itself, and not for a fixed time |
 | The simulator's checks of endings, uploads and refusals | Stricter, by their diff |
+
+## R28 and R31 to R39, attacked in turn
+
+**What broke.** R32 had left out [logs](R40-a-surplus-log-was-the-last.md). An upload's confirmation [could be a late one](R41-a-late-confirmation.md). R37 [missed shorter rivals, and dropped the results of displaced jobs](R42-R43-the-results-of-rivals.md). All are fixed.
+
+**Seven seeds whose checks were called unfair** were replayed on 726e734, and the checks were unfair.
+
+- In 20270107063, 20270116204, 20270119063 and 20270119723 a blob "stays alone". Its one host had been scrapped or had left, and was then given an old disk. No node ever ran on that disk again.
+- In 20270105424, 20270112239 and 20270119081 clients "wait in vain". Three or four disks were wiped, with no quorum in between that could have repaired anything, and then the inputs were removed.
+
+| Test or check | Verdict |
+|---|---|
+| A scrapped host counts as no copy | Stricter wherever copies are demanded, `check_stored` included. That also no longer excuses a blob because some node once left |
+| `RemovedInputs` keeps the inputs once a quorum of disks was wiped | Fair: a saved round is promised on a quorum. Every deletion is still checked when it happens |
+| `a_result_that_was_rightly_removed_may_be_called_lost` | Stricter than the seed: it asserts that the client was told, and that the bytes were there |
+| R20's forged frame | As strict: it follows the longer key of R35 |
+| R25's test | Stricter: it keeps both cases and adds one |
+| A disk that stays sick need not be cleaned | Fair, since cleaning takes writes, and at 80336a2 no disk stayed sick. But nothing showed that it is cleaned later. Half of them are now mended at the end, and must be |

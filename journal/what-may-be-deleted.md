@@ -16,10 +16,11 @@ The folder is ours because its data folder has our format marker. A folder witho
 | A segment | `runtime/storage/sweep.rs` | It has been written or read whole in this life, and each of its values has been removed by a rule below, or is durable in a later segment. One that cannot be read is set aside, and stays |
 | A damaged value | `Storage::damaged`, `Replica::open_result` | A read succeeded, and gave bytes that fail their checksum |
 | Entries under a fold or a result | `LogCopy::insert` | The entry that replaces them is durable on this disk |
-| A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left |
+| A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left. If the copy is complete itself, they [have just read theirs](R40-a-surplus-log-was-the-last.md) |
 | A copy that the leader rejects | `Jobs::take_copy` | It contradicts the digest that etcd has committed |
 | A surplus result | `control/leader/archive.rs` | As many machines as there are replicas hold it, [have just read it](R32-a-surplus-copy-was-the-last.md), and no earlier order is still open |
-| A result on a node that leaves | the same | Etcd has committed [another submission](R37-the-results-of-a-rival.md) under its key, or a later run |
+| A result on a node that leaves | `Replica::release_rivals` | Etcd has committed [another submission](R37-the-results-of-a-rival.md) under its key. The node knows every job, and [none is to have the result](R42-R43-the-results-of-rivals.md) |
+| A displaced job's result under its former id | `Replica::rename_results` | It is durable on this disk under the new id |
 | The logs of an archived job | `Replica::reconcile` | Etcd has committed the summary, which needs every result on all its replicas |
 | The logs and results of an earlier run | the same | Etcd has committed that a later run has caught up, or that this one was given up |
 | All of a forgotten job | the same, and `Mirror::apply` | Etcd has committed that it is forgotten |
@@ -31,7 +32,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | Parts of the mirror in a segment that returns | `Mirror::assemble` | They [have been merged](R25-files-that-a-recovery-could-not-read.md), and their job is forgotten or its summary is durable |
 | A decision's body | `runtime/decisions.rs` | The frontier has passed it. It can also be decided again |
 | A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the leader has said that this node knows every job |
-| A blob that was handed over | `Blobs::flush` | A majority of its replicas, on other machines, have just written it or read it |
+| A blob that was handed over | `Blobs::flush` | A majority of its replicas, on other machines, have written it or read it [for this very request](R41-a-late-confirmation.md) |
 | A damaged blob | `Blobs::was_read` | A read succeeded, and gave bytes with another hash |
 | A blob that is overwritten, or whose write failed | `Blobs::keep` | The node has the content in hand. The old file is missing, or has failed for 20 s on a disk that takes writes |
 | Spills and the probe | `worker/tiles.rs`, `node/routing.rs` | They are of no use to another life of the node, and this one has dropped them |

@@ -74,10 +74,10 @@ pub enum Message {
     Located(u64, Location),
     /// The leader to a node: get these results from these nodes, and keep them.
     CopyResults(RunId, Vec<(Address, ShardSet)>),
-    /// The leader to a node: read these results, since other copies are to go.
-    CheckResults(RunId, ShardSet),
+    /// The leader to a node: read your logs or results of these shards, since other copies are to go.
+    CheckCopies(RunId, ShardSet),
     /// The answer for one that has just been read, and is intact.
-    SoundResult(ShardId),
+    SoundCopy(ShardId),
     WantResult(ShardId),
     Result(ShardId, Entry),
 
@@ -95,11 +95,12 @@ pub enum Message {
     Loan(Option<Loan>),
     Repayment(Repayment),
 
-    /// Keep this blob, and say so once it is on disk.
-    KeepBlob(BlobId, Bytes, Uploader),
+    /// Keep this blob, and say so once it is on disk. The number tells this request from any other.
+    KeepBlob(BlobId, Bytes, Uploader, u64),
     /// Keep this blob for another hour, and say so if it can be read.
-    RenewBlob(BlobId),
-    KeptBlob(BlobId),
+    RenewBlob(BlobId, u64),
+    /// The answer to the request with that number. A late one says nothing of what the node has now.
+    KeptBlob(BlobId, u64),
     /// The blob that was to be kept or renewed is not here, or cannot be read.
     LacksBlob(BlobId),
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
@@ -408,7 +409,7 @@ impl Message {
         use Message::*;
         match self {
             Hello | Join(_) | Welcome(..) | Expired(_) | Report(_) | News(_) | Ask(..) | Answer(..) => Lane::Control,
-            Locate(..) | Located(..) | CopyResults(..) | CheckResults(..) | SoundResult(_) => Lane::Control,
+            Locate(..) | Located(..) | CopyResults(..) | CheckCopies(..) | SoundCopy(_) => Lane::Control,
             RecordsNeed(_) => Lane::Control,
             _ => Lane::Bulk,
         }
@@ -428,7 +429,7 @@ impl Message {
                 | WantDecisions(..)
                 | WantBlob(_)
                 | KeepBlob(..)
-                | RenewBlob(_)
+                | RenewBlob(..)
         )
     }
 

@@ -1,11 +1,12 @@
 //! What can happen to the result of a job that has ended.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seamline_protocol::{Config, JobId, Request};
+use seamline_protocol::{Config, JobId, Request, audit};
 
 use super::{FOR_GOOD, config, job};
-use crate::agenda::{MILLI, SECOND};
+use crate::agenda::{MILLI, Micros, SECOND};
 use crate::client::{Client, Role};
 use crate::copies::present;
 use crate::disk::Ailment;
@@ -167,10 +168,8 @@ fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> 
     world.conclude()
 }
 
-/// R37. A recovery misses the only node that knows a job, which is submitted and run again. Then that node returns.
-#[test]
-fn a_node_with_the_results_of_a_rival_submission_can_leave() -> Result<(), Violation> {
-    let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 6), MILLI)]);
+/// Once the only job is archived, a recovery misses n0, the only node that still knows it.
+fn recover_without_the_job(world: &mut World) -> Result<(), Violation> {
     world.run_until(|world| world.has_reached("a job is archived"))?;
     world.kill(0, FOR_GOOD)?;
     for host in 1..3 {
@@ -180,6 +179,14 @@ fn a_node_with_the_results_of_a_rival_submission_can_leave() -> Result<(), Viola
     world.put_in_etcd(Default::default());
     world.run_for(5)?;
     assert!(world.recover());
+    Ok(())
+}
+
+/// R37. A recovery misses the only node that knows a job, which is submitted and run again. Then that node returns.
+#[test]
+fn a_node_with_the_results_of_a_rival_submission_can_leave() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 6), MILLI)]);
+    recover_without_the_job(&mut world)?;
     world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
     world.run_until(|world| !world.has_clients())?;
     world.run_for(40)?;
@@ -191,6 +198,77 @@ fn a_node_with_the_results_of_a_rival_submission_can_leave() -> Result<(), Viola
     (0..2).for_each(|host| world.cluster.ask_to_leave(host));
     world.run_until(|world| world.cluster.hosts[..2].iter().all(|host| host.retired))?;
     world.conclude()
+}
+
+/// R42. The same, but the first submission was cancelled, and so has fewer rounds than its rival.
+#[test]
+fn a_node_with_the_results_of_a_shorter_rival_can_leave() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 40), 500 * MILLI)]);
+    let id = world.scenario.jobs[0].id();
+    world.run_until(|world| world.known[0].round >= 2)?;
+    world.employ(0, Client { job: 0, request: Request::Cancel(id), role: Role::Owner });
+    recover_without_the_job(&mut world)?;
+    world.known[0] = Default::default();
+    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
+    world.run_until(|world| !world.has_clients())?;
+    world.run_for(40)?;
+    world.cluster.start(0);
+    world.run_for(30)?;
+    assert!(world.cluster.hosts[0].results(id).next().is_some());
+
+    world.cluster.ask_to_leave(0);
+    world.run_until(|world| world.cluster.hosts[0].retired)
+}
+
+/// A job of so many shards takes its nodes some seconds to rename.
+const DISPLACED_SHARDS: u32 = 1000;
+
+/// N0 is down, with the only results of a job. Its key has since gone to other work, whose tiles take `cost`.
+fn about_to_be_displaced(cost: Micros) -> Result<World, Violation> {
+    let mut first = job("toy", Toy::in_a_row(DISPLACED_SHARDS, 2), 10);
+    first.submission.shards = Some(DISPLACED_SHARDS);
+    let mut world = World::staged(config(3), 3, vec![first]);
+    recover_without_the_job(&mut world)?;
+    world.scenario.jobs[0].source.change();
+
+    let mut other = job("toy", Toy::in_a_row(4, 2), cost);
+    other.submission.spec = "other work".into();
+    world.cluster.sources.insert(other.submission.spec.clone(), other.source.clone());
+    world.employ(0, Client::owner(0, &other));
+    (world.scenario.jobs[0], world.known[0]) = (other, Default::default());
+    world.run_for(40)?;
+    Ok(world)
+}
+
+/// How many results of the displaced job are on some disk under its new id.
+fn renamed_results(world: &World) -> u32 {
+    let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.durable()));
+    let renamed = holdings.filter(|held| held.has_result && held.job != world.scenario.jobs[0].id());
+    renamed.map(|held| held.shard).collect::<BTreeSet<_>>().len() as u32
+}
+
+/// R43.
+#[test]
+fn a_node_that_leaves_as_it_returns_hands_over_the_results_of_a_displaced_job() -> Result<(), Violation> {
+    let mut world = about_to_be_displaced(MILLI)?;
+    world.cluster.start(0);
+    world.cluster.ask_to_leave(0);
+    world.run_until(|world| world.cluster.hosts[0].retired)?;
+    assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    Ok(())
+}
+
+/// R43. The job that has the key is still running.
+#[test]
+fn a_restart_loses_no_result_of_a_displaced_job() -> Result<(), Violation> {
+    let mut world = about_to_be_displaced(100 * SECOND)?;
+    world.cluster.start(0);
+    world.run_until(|world| renamed_results(world) > 0)?;
+    assert!(renamed_results(&world) < DISPLACED_SHARDS && world.known[0].ending.is_none());
+    world.kill(0, SECOND)?;
+    world.run_for(60)?;
+    assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    Ok(())
 }
 
 /// The leader holds copies too, as one of three nodes. Before jobs were archived it kept 2 KB for each shard.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_model::{Round, TileId};
-use seamline_protocol::{Bug, Config, Mode, Request};
+use seamline_protocol::{Bug, Config, Mode, Request, audit};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::MILLI;
@@ -86,6 +86,32 @@ fn a_surplus_result_stays_unless_the_other_copy_can_be_read() -> Result<(), Viol
             world.run_for(60)?;
             assert!(holds_result(&world, 1 - dead), "the last copy that could be read was removed");
         }
+    }
+    Ok(())
+}
+
+/// R40. The same in the seconds before the job is archived, while its copies are still logs.
+#[test]
+fn a_surplus_log_stays_unless_the_other_copy_can_be_read() -> Result<(), Violation> {
+    for delay in 0..4 {
+        let mut world = World::staged(config(1), 2, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+        world.run_until(|world| world.known[0].ending.is_some())?;
+        world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+        let has_log = |host: &usize| !audit(world.cluster.hosts[*host].disk.durable()).is_empty();
+        let keeper = (0..2).find(has_log).unwrap();
+        world.kill(1 - keeper, FOR_GOOD)?;
+        // Fetches put the archiving off.
+        let fetch = Client { job: 0, request: Request::Fetch(world.scenario.jobs[0].id()), role: Role::Visitor };
+        for _ in 0..20 + 2 * delay {
+            world.cluster.alarm(0, Alarm::Ask(Box::new(fetch.clone())));
+            world.run_a_second()?;
+        }
+        assert!(!holds_result(&world, keeper));
+        world.cluster.hosts[1 - keeper].disk = world.cluster.hosts[keeper].disk.clone();
+        world.cluster.hosts[keeper].disk.ailment = Some(Ailment::Dead);
+        world.cluster.start(1 - keeper);
+        world.run_for(120)?;
+        assert!(holds_result(&world, 1 - keeper), "the last copy that could be read was removed");
     }
     Ok(())
 }

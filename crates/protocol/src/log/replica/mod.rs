@@ -22,7 +22,7 @@ use crate::api::{Address, JobId};
 use crate::job::entry::{Entry, Head, Kind};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId};
-use crate::job::result::{RESCUED_SHARD, ShardSet};
+use crate::job::result::{RESCUED_SHARD, ShardSet, rescued_reports};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
@@ -50,7 +50,7 @@ pub struct Replica {
     /// When to look again at the logs that should have become results.
     next_review: Duration,
     reads: BTreeMap<u64, Purpose>,
-    /// The results that a leader wants to be read, and that leader.
+    /// The copies that a leader wants to be read, and that leader.
     unchecked: BTreeMap<RunId, (Address, ShardSet)>,
     /// A result is a copy like any other too, until its job is archived.
     pub results: Results,
@@ -96,9 +96,7 @@ impl Replica {
         let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
         for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
             // Only a view vouches that our ledger is the present one.
-            if ledger.has_outlived(id.run) && world.view.run(run).is_some() {
-                self.discard(storage, id);
-            } else if !needs_log(ledger, id.run) {
+            if (ledger.has_outlived(id.run) && world.view.run(run).is_some()) || !needs_log(ledger, id.run) {
                 self.discard_log(storage, id);
             } else {
                 self.grown.insert(id);
@@ -143,6 +141,23 @@ impl Replica {
                 self.discard(storage, old);
             } else if !storage.is_known(&Key::Result(new)) && !storage.is_congested(cx) {
                 self.read(cx, storage, vec![Key::Result(old)], Purpose::Rename { old, new });
+            }
+        }
+    }
+
+    /// Drops the results of submissions that have lost to a rival under their key, unless a displaced job is to have
+    /// them. Nobody would take them over from a node that leaves. The node must know every job.
+    pub fn release_rivals(&mut self, world: &World, storage: &mut Storage) {
+        for run in self.results.runs() {
+            let Some(ledger) = world.ledger(run.job).filter(|ledger| ledger.header.is_some()) else { continue };
+            let inherits = |heir: &Ledger| {
+                heir.header.as_ref().is_some_and(|header| header.former_id == Some(run.job))
+                    && heir.run_with_results().attempt == run.attempt
+                    && heir.len() <= self.results.rounds(run)
+            };
+            let has_lost = ledger.has_outlived(run) && run != rescued_reports(ledger).run;
+            if has_lost && !world.mirror.ledgers.values().any(inherits) {
+                self.results.remove_runs(storage, run.job, |other| other == run);
             }
         }
     }

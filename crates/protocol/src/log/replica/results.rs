@@ -53,6 +53,10 @@ impl Results {
         self.held.range(RunId::all_of(job)).next().is_some()
     }
 
+    pub fn runs(&self) -> Vec<RunId> {
+        self.held.keys().copied().collect()
+    }
+
     pub fn of_run(&self, run: RunId) -> ShardSet {
         self.held.get(&run).cloned().unwrap_or_default()
     }

@@ -18,7 +18,7 @@ use crate::transport::message::{
 };
 
 const READS_MAX: usize = 4096;
-/// So few results are read at a time for the leader, so that clients' reads do not wait behind them.
+/// So few copies are read at a time for the leader, so that clients' reads do not wait behind them.
 const CHECKS_MAX: usize = 4;
 const BORDER_ROUNDS_MAX: Round = 16;
 
@@ -95,8 +95,8 @@ impl Replica {
         self.read(cx, storage, vec![Key::Result(of)], Purpose::Result(to, of));
     }
 
-    /// Takes the leader's order to read some results, in place of any earlier one for that run.
-    pub fn check_results(
+    /// Takes the leader's order to read some logs or results, in place of any earlier one for that run.
+    pub fn check_copies(
         &mut self,
         cx: &mut Context,
         storage: &mut Storage,
@@ -119,8 +119,14 @@ impl Replica {
                 continue;
             };
             shards.remove(shard);
-            let purpose = Purpose::Check(leader.clone(), run.shard(shard));
-            self.read(cx, storage, vec![Key::Result(run.shard(shard))], purpose);
+            let of = run.shard(shard);
+            let purpose = Purpose::Check(leader.clone(), of);
+            match self.copies.get(&of).filter(|_| !self.results.holds(of)) {
+                // The leader may take it for longer than it is.
+                Some(log) if log.reported.is_none() => {}
+                Some(log) => self.read(cx, storage, log.keys_through(of, Round::MAX), purpose),
+                None => self.read(cx, storage, vec![Key::Result(of)], purpose),
+            }
         }
     }
 
@@ -174,8 +180,9 @@ impl Replica {
                 }
             }
             Purpose::Check(leader, of) => {
-                if self.open_result(cx, storage, of, &log[0]).is_some() {
-                    cx.send(&leader, Message::SoundResult(of));
+                let result = log.first().filter(|entry| entry.head.kind == Kind::Results);
+                if result.is_none_or(|result| self.open_result(cx, storage, of, result).is_some()) {
+                    cx.send(&leader, Message::SoundCopy(of));
                 }
                 self.check_next(cx, storage);
             }

@@ -18,7 +18,7 @@ fn links(address: &str, incarnation: u64) -> Links {
 fn blob(seed: u8, length: usize) -> (BlobId, Message) {
     let content: Bytes = (0..length).map(|at| (at % 251) as u8 ^ seed).collect();
     let id = BlobId::of(&content);
-    (id, Message::KeepBlob(id, content, Default::default()))
+    (id, Message::KeepBlob(id, content, Default::default(), 0))
 }
 
 fn packets(links: &mut Links) -> Vec<Bytes> {
@@ -31,7 +31,7 @@ fn packets(links: &mut Links) -> Vec<Bytes> {
 fn deliver(to: &mut Links, packets: impl IntoIterator<Item = Bytes>) -> Vec<BlobId> {
     let messages = packets.into_iter().flat_map(|packet| to.receive(NOW, Packet::decode(packet).unwrap()));
     let name =
-        |message| if let Message::KeepBlob(_, content, _) = message { BlobId::of(&content) } else { unreachable!() };
+        |message| if let Message::KeepBlob(_, content, ..) = message { BlobId::of(&content) } else { unreachable!() };
     messages.map(name).collect()
 }
 

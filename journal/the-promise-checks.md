@@ -31,10 +31,22 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 726e734 | 768247 | 5 | 15 kinds out of `minority`, `slow`, `outages`, `hung_disk_and_power_cut` and `store_out_of_reach` | 797 | 15 | 1,737 | 52,953 | H39: four jobs. H13: one job. H35: 21 streams |
 | 726e734 | 206271 | 7 | `authority`, `power_cut_with_the_outputs`, `troubled_store`, `kill`, `partition` | 809 | 18 | 1,967 | 67,427 | H37: 101 sights of jobs that had failed, 37 exits. H35: 17 streams. One `full_etcd` of two did not fill it in time |
 | 726e734 | 644550 | 5 | `greed` | 245 | 3 | 671 | 16,964 | None |
+| ae21630 | 359373 | 5 | 14 kinds out of `power`, `voters`, `uploads`, `crashes` and `troubled_store` | 768 | 29 | 1,395 | 45,485 | H35: 50 streams |
+| ae21630 | 974640 | 7 | All nine of `storage`, `authority` and `greed` | 855 | 14 | 2,393 | 73,188 | H38: 11 submissions. H13: one job. H35: seven streams |
+| 4a9c8fc | 688831 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 710 | 28 | 1,323 | 50,375 | None |
+| 4a9c8fc | 145866 | 7 | `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good`, `poison`, `full_room`, `full_etcd` | 752 | 18 | 1,782 | 60,531 | H23: three jobs |
+| 45f25e63 | 470017 | 5 | Nine kinds out of `storage`, `outages`, `minority`, `slow` and `lost_quorum` | 606 | 11 | 874 | 37,571 | H40: two jobs. H41: one stream |
+| a8be6d37 | 908057 | 7 | 11 kinds out of `authority`, `harder_disks`, `disks`, `quorum_gone_for_good` and power cuts | 762 | 12 | 1,552 | 54,307 | H42: two answers. H36: one pause. H41: two streams. One job without a reason at the end of a recovery, which looks like H23 |
+| 1ed84653 | 384959 | 5 | `hung_input`, `failing_input`, `kill`, `freeze_just_over`, `power_cut_of_all` | 402 | 8 | 607 | 24,995 | H43: ten jobs |
+
+## The breaches from ae21630 to 1ed84653
+
+No data was lost, no answer or map was wrong, and no round went back. H37 and H38 did not show again once they were fixed. Since H35's fix three first lines of 23,969 have been late, by at most 0.14 s, and no later line has.
+That is [H41](H41-no-margin-for-the-first-line.md). [H40](H40-pieces-for-a-node-that-hangs.md), [H42](H42-a-job-denied-during-a-merge.md) and [H43](H43-a-worker-that-keeps-its-work.md) are new too. H23 is the false alarm that is described under 258e3d7.
 
 ## The breaches at 726e734
 
-These are 65 minutes of record with 91 faults, at a load of 100 to 230 on 32 cores. The first two runs had the check as it was, and the others have [what is new in it](#what-changed-in-the-check). No data was lost, no answer or map was wrong, and no round went back.
+These are 65 minutes of record with 91 faults, at a load of up to 230 on 32 cores. The first two runs had the check as it was, and the others have [what is new in it](#what-changed-in-the-check). No data was lost, no answer or map was wrong, and no round went back.
 
 - **[H35](H35-two-looks-at-one-token.md):** a stream's first line took up to 1.6 s.
 - **[H36](H36-a-pause-with-every-machine-back.md):** the pause until `cluster recover`, which earlier runs counted as the cost of A3 and A4. It breaks promises 10 and 50, so it now has an ID and a test.

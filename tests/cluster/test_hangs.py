@@ -493,3 +493,16 @@ def test_a_node_that_gives_errors_for_a_folder_does_not_call_the_request_wrong(f
     faults.add("fail", request["model"])
     status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "jobs", request)
     assert status in (422, 503), text
+
+
+@pytest.mark.known_bug("H43", certain=False)
+def test_many_jobs_finish_although_one_workers_input_hangs(faults, up, tmp_path):
+    """H43. Each job brings that worker another read that hangs."""
+    cluster = up(5, "--memory", "1GiB")
+    victim, *others = cluster.workers()
+    node, config = list(cluster.pids).index(others[0]), {"tile": 16, "max_rounds": 10}
+    (tmp_path / "model").mkdir()
+    models = [str(rig.write_frustrated(tmp_path / "model", 64, seed=1)), "mosaic:64x64,seed=1"] * 8
+    faults.add("hang", models[0], group=cluster.pids[victim])
+    submitted = [users.submit(cluster, cluster.token(), {"key": str(key), "model": model, "config": config}, node) for key, model in enumerate(models)]
+    assert users.within(PAUSE_SECONDS, lambda: all(users.state(cluster, job, node) == "done" for job in submitted))

@@ -248,3 +248,15 @@ def test_a_revoked_operator_can_only_look_on_a_node_that_is_cut_off(relayed):
     cluster.heal()
     all_serve(cluster, job)
     assert identities(cluster) == before and session(cluster, alone, deputy) == 401
+
+
+@pytest.mark.known_bug("H42", certain=False)
+def test_the_quorums_nodes_deny_no_job_of_theirs_while_the_sides_of_a_recovery_meet(relayed):
+    """H42."""
+    cluster = relayed("abcde")
+    cluster.voters()
+    cluster.partition("n5")
+    cluster.recover(at="n5")
+    job = finish(cluster, "n1", "precious")
+    cluster.heal()
+    assert not denial(cluster, ["n1", "n2", "n3", "n4"], job, 12)

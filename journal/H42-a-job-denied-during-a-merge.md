@@ -4,4 +4,4 @@
 
 **The cause,** by the logs. The quorum's nodes adopt the new identity at once, and pass questions to its leader. That leader goes on confirming until it finds that one of them has more, and steps down. They should answer 503 until what they bring has been merged.
 
-**The test.** `test_the_quorums_nodes_deny_no_job_of_theirs_while_the_sides_of_a_recovery_meet` in `tests/cluster/test_recoveries.py`. It depends on a race, so it may pass.
+**The test.** `test_the_quorums_nodes_deny_no_job_of_theirs_while_the_sides_of_a_recovery_meet` in `tests/cluster/test_recoveries.py`. It depends on a race, and has not yet failed.

@@ -5,4 +5,4 @@ Promises 14 and 56 say that the others take over.
 
 **The cause** has not been looked for. Earlier runs did not show it, so a recent change to how stalled calls are handled may have brought it.
 
-**The test.** `test_many_jobs_finish_although_one_workers_input_hangs` in `tests/cluster/test_hangs.py`, which may pass. The check shows it with `--faults hung_input --nodes 5`.
+**The test.** `test_many_jobs_finish_although_one_workers_input_hangs` in `tests/cluster/test_hangs.py`, which has not yet failed. The check shows it with `--faults hung_input --nodes 5`.

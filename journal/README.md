@@ -235,6 +235,8 @@ These pages cover many bugs at once:
 - [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)
 - [H40. After a handover, the next leader can wait another 20 s, with no reason (open)](H40-pieces-for-a-node-that-hangs.md)
 - [H41. A stream's first line has almost no margin (open)](H41-no-margin-for-the-first-line.md)
+- [H42. While two sides of a recovery meet, a confirmed job is unknown for a moment (open)](H42-a-job-denied-during-a-merge.md)
+- [H43. Under many jobs, a worker whose input hangs keeps its work (open)](H43-a-worker-that-keeps-its-work.md)
 
 ### What earlier pages had admitted
 

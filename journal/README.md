@@ -200,6 +200,9 @@ These pages cover many bugs at once:
 - [R37. A node with the results of a rival submission could never leave](R37-the-results-of-a-rival.md)
 - [R38. One process kept a fetch waiting in silence while its disk was dead](R38-a-silent-wait-on-a-dead-disk.md)
 - [R39. A disk that hung kept the memory of its reads](R39-reads-that-never-end.md)
+- [R40. A surplus log was the last that could be read](R40-a-surplus-log-was-the-last.md)
+- [R41. A late confirmation of an upload counted for a later request](R41-a-late-confirmation.md)
+- [R42, R43. The results of a rival submission were kept too long, or not long enough](R42-R43-the-results-of-rivals.md)
 
 ### Promises under faults
 

@@ -200,6 +200,9 @@ These pages cover many bugs at once:
 - [R37. A node with the results of a rival submission could never leave](R37-the-results-of-a-rival.md)
 - [R38. One process kept a fetch waiting in silence while its disk was dead](R38-a-silent-wait-on-a-dead-disk.md)
 - [R39. A disk that hung kept the memory of its reads](R39-reads-that-never-end.md)
+- [R40. A surplus log was the last that could be read](R40-a-surplus-log-was-the-last.md)
+- [R41. A late confirmation of an upload counted for a later request](R41-a-late-confirmation.md)
+- [R42, R43. The results of a rival submission were kept too long, or not long enough](R42-R43-the-results-of-rivals.md)
 
 ### Promises under faults
 
@@ -233,6 +236,10 @@ These pages cover many bugs at once:
 - [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
 - [H38. A folder that gave errors was taken for a file, or left out](H38-an-error-taken-for-a-file.md)
 - [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)
+- [H40. After a handover, the next leader can wait another 20 s, with no reason (open)](H40-pieces-for-a-node-that-hangs.md)
+- [H41. A stream's first line has almost no margin (open)](H41-no-margin-for-the-first-line.md)
+- [H42. While two sides of a recovery meet, a confirmed job is unknown for a moment (open)](H42-a-job-denied-during-a-merge.md)
+- [H43. Under many jobs, a worker whose input hangs keeps its work (open)](H43-a-worker-that-keeps-its-work.md)
 
 ### What earlier pages had admitted
 

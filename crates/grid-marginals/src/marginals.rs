@@ -13,7 +13,7 @@ use twox_hash::XxHash3_64;
 use crate::config::{MarginalsConfig, is_chain};
 use crate::output::{self, Planes};
 use crate::policy::{LAG, MarginalsPolicy, PartialSums};
-use crate::{Inference, fine, Outcome, Settings, Tile, Visit};
+use crate::{Inference, Outcome, Settings, Tile, Visit, fine};
 
 /// The passes that a tile makes between two looks at its neighbours.
 const PASSES: u32 = 6;
@@ -95,7 +95,8 @@ impl Marginals {
         let Patch { scores, across, along } = &part.patch;
         let arrays = [cast_slice(scores), cast_slice(across), cast_slice(along), cast_slice(&part.costs)];
         let hash_on = |hash, array: &&[u8]| XxHash3_64::oneshot_with_seed(hash, array);
-        let hash = if self.grid.can_change() { arrays[..3 + usize::from(self.is_fine)].iter().fold(0, hash_on) } else { 0 };
+        let hash =
+            if self.grid.can_change() { arrays[..3 + usize::from(self.is_fine)].iter().fold(0, hash_on) } else { 0 };
         if before.is_some_and(|before| before != hash) {
             return Err(InputError::changed_near(&*self.grid, rect));
         }
@@ -199,7 +200,11 @@ impl Algorithm for Marginals {
         let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
         let note = PartialSums {
             bound: PartialSums::bound_of(outcome.dual, outcome.slack),
-            offset: if turn.round == 0 { self.grid.offset(rect)? + (part.best_scores << OFFSET_BITS) } else { last.offset },
+            offset: if turn.round == 0 {
+                self.grid.offset(rect)? + (part.best_scores << OFFSET_BITS)
+            } else {
+                last.offset
+            },
             disagreement: outcome.disagreement,
             is_balancing: passes > 0,
             is_sending,

@@ -31,7 +31,8 @@ impl GridCut {
     /// Blocks as near to the size of a tile as the limits allow, and their number.
     pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool) -> Option<(GridCut, u32)> {
         let sizes = (5..=20).filter_map(|power| Tiling::new(grid.shape(), 1 << power));
-        let allowed = sizes.filter(|&blocks| largest_bytes(blocks, has_costs) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX);
+        let allowed =
+            sizes.filter(|&blocks| largest_bytes(blocks, has_costs) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX);
         let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
         let penalty = grid.penalty().map(<[u32]>::to_vec);
         let (strength_max, remainders) = (grid.strength_max(), grid.remainders());
@@ -55,7 +56,8 @@ impl GridCut {
         content.extend(patch.scores.iter().flat_map(|score| score.to_le_bytes()));
         content.extend(patch.across.iter().chain(&patch.along).flat_map(|strength| strength.to_le_bytes()));
         if self.has_costs {
-            content.extend(seamline_grid_marginals::fine_costs(grid, block)?.iter().flat_map(|cost| cost.to_le_bytes()));
+            content
+                .extend(seamline_grid_marginals::fine_costs(grid, block)?.iter().flat_map(|cost| cost.to_le_bytes()));
         }
         content.extend(grid.offset(block)?.to_le_bytes());
         Ok(content)
@@ -65,7 +67,10 @@ impl GridCut {
     pub fn open(&self, shape: Shape, shelf: Shelf) -> Result<(Opened, u64), InputError> {
         let blocks = self.blocks(shape).filter(|blocks| blocks.tiles() as usize == shelf.pieces());
         let blocks = blocks.ok_or_else(|| shelf.invalid("its description breaks the limits of a model"))?;
-        Ok((Opened::Grid(Arc::new(UploadedGrid { cut: self.clone(), blocks, shelf })), largest_bytes(blocks, self.has_costs) as u64))
+        Ok((
+            Opened::Grid(Arc::new(UploadedGrid { cut: self.clone(), blocks, shelf })),
+            largest_bytes(blocks, self.has_costs) as u64,
+        ))
     }
 
     /// The blocks, if the description keeps all that a [`Grid`] promises.

@@ -351,7 +351,7 @@ These pages cover many bugs at once:
 - [M25. Confidence was too low for a folder of floats with weak edges](M25-confidence-under-weak-edges.md)
 - [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
-- [M35. Rounding adds up in a flat area of a grid (open)](M35-rounding-in-a-flat-area.md)
+- [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)
 - [M37. The README's large graph needed 6.6 TiB of disk](M37-the-large-graphs-disk.md)
 

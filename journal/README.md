@@ -294,6 +294,9 @@ These pages cover many bugs at once:
 - [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
 - [S28. A hard link under a root](S28-hard-links.md)
 - [S29, S30. A file that came while the leader waited](S29-S30-a-file-that-came-while-the-leader-waited.md)
+- [S31. A publisher that woke when its node led again](S31-a-publisher-that-woke-on-a-leader.md)
+- [S32, S33. A file that came after the last look](S32-S33-after-the-last-look.md)
+- [S34. A backup by hard link stopped a nightly job](S34-a-backup-by-hard-link.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps
@@ -325,6 +328,9 @@ These pages cover many bugs at once:
 - [F40, F42, F43. More files that an output took with it](F40-F42-F43-more-files-that-an-output-took.md)
 - [F41. A job replaced a later command's map that had the old bytes](F41-a-later-map-with-the-old-bytes.md)
 - [F44. A late writer moved a later Zarr aside](F44-a-later-zarr-moved-aside.md)
+- [F45. A marker that arrived again within its second](F45-a-marker-in-the-same-second.md)
+- [F46, F48, F49. The order of plain files, without the clock](F46-F48-F49-order-without-the-clock.md)
+- [F47. A late writer moved a later Zarr aside on NFS](F47-a-late-zarr-on-nfs.md)
 
 ### Bounds, labels and marginals
 

@@ -33,7 +33,7 @@ Somebody else then attacked F27, F30 to F44 and H37, together with [the handover
 
 **What held.** One user replaced their maps on three nights, by command and by job, in each format, with a confidence, on a disk and in buckets with and without conditions, after `forget` and after a leader's death.
 
-**What broke.** [F45](F45-a-marker-in-the-same-second.md), [F46 and F48](F46-F48-F49-order-without-the-clock.md), [F47](F47-a-late-zarr-on-nfs.md), [S31](S31-a-publisher-that-woke-on-a-leader.md) and [S32](S32-S33-after-the-last-look.md) are mended. F49 and S33 are open.
+**What broke.** [F45](F45-a-marker-in-the-same-second.md), [F46 and F48](F46-F48-F49-order-without-the-clock.md), [F47](F47-a-late-zarr-on-nfs.md), [S31](S31-a-publisher-that-woke-on-a-leader.md) and [S32](S32-S33-after-the-last-look.md) are mended. F49 and S33 are open. [F50](F50-a-piece-that-landed-late.md) made an existing test fail by chance.
 
 **Costs that stay.** A job loses its raster to a later command that was killed. It says so, its answer can be fetched, and the next job publishes.
 A map with an `.ovr` or a `.msk` is refused in Google's store and in Azure. That comes before any work and names the way round, and our `.tif` has its overviews inside.

@@ -3,6 +3,7 @@ import contextlib
 import json
 import subprocess
 import threading
+import time
 import uuid
 
 import numpy as np
@@ -174,6 +175,28 @@ def test_the_next_leader_publishes(cluster, store, expected, tmp_path, fault, ou
         rig.until(lambda: "has stopped publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the old leader to stop")
         assert_published(store.s3.download(tmp_path / "later"), expected, out)
     assert len(store.s3.keys()) == files
+
+
+@pytest.mark.parametrize("out", [".vrt", ".zarr"])
+def test_a_piece_that_lands_after_the_next_leader_has_published_is_removed(cluster, store, out):
+    """F50. The nodes go on repeating their uploads for the first leader, unless the second is so slow that they give up."""
+    folders, held, has_landed = [], set(), threading.Event()
+
+    def is_late(path):
+        if path.endswith("/unfinished") and not folders:
+            folders.append(path.removesuffix("unfinished"))
+        return folders and path.startswith(folders[0]) and not path.endswith(("/unfinished", "/0-0.tif"))
+
+    store.victims = lambda path: is_late(path) and not held.add(path)
+    job = detach(cluster, MODEL, "-o", f"{store.s3.url}/map{out}")
+    rig.until(lambda: len(held) >= 2, "a node other than the leader to store a piece")
+    cluster.kill(cluster.leader())
+    assert ending(cluster, job)["state"] == "done"
+    store.victims = lambda path: is_late(path) and has_landed.set()
+    has_landed.wait(15)
+    # The request is on its way to the store by then.
+    time.sleep(1)
+    rig.until(lambda: not [key for key in store.s3.keys() if is_late(f"/{store.s3.bucket}/{key}")], "the pieces to be removed")
 
 
 def test_a_job_that_loses_its_quorum_while_publishing_says_why_it_waits(cluster, store, expected, tmp_path):

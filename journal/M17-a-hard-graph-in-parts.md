@@ -14,4 +14,4 @@
 
 **The tests.** `test_graph_truth.py`: several districts; too large to search at once; a question that the search cannot settle. `brute_force.rs` holds districts and small windows to enumeration.
 
-**The cost.** A graph on which the search gives up no longer gets marginals, even if it has a labeling. The search reads the whole graph on one thread: for marginals once in round 0, and for labeling twice in each process, if it is needed. Each node reserves about 56 MiB and a byte or two for each variable for it, but marginals no longer reserve up to 300 MiB for each thread. The directive of a labeling has a new field.
+**The cost.** A graph on which the search gives up no longer gets marginals, even if it has a labeling. The search reads the whole graph on one thread: for marginals once in round 0, and for labeling twice in each process, if it is needed. Each node reserves about 56 MiB and a byte or two for each variable for it, but marginals no longer reserve up to 300 MiB for each thread. The directive of a labeling has a new field. See also [M39](M39-dead-ends-in-two-dimensions.md) and [M40](M40-the-memory-of-the-search.md).

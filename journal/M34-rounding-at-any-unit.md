@@ -13,4 +13,4 @@
 
 **The tests.** `test_graph_truth.py`: a fine unit; rounding does not add up. `test_random_fractions.py` has a new fuzzer of extreme graphs, which checks the gap at scales from 1e-10 to 1e6.
 
-**The cost.** A graph whose fractions were rounded ends as `stalled` with `--tolerance 0`, at a gap of about 1e-9, and its bound is higher by 2.3e-7 for a thousand factors. Marginals of a graph with more than a thousand factors are refused at a temperature of 1 if its tables have -1e9 for "forbidden". Write `-inf` there.
+**The cost.** A graph whose fractions were rounded ends as `stalled` with `--tolerance 0`, at a gap of about 1e-9, and its bound is higher by 2.3e-7 for a thousand factors. The refusal of graphs that have -1e9 for "forbidden" became [M38](M38-a-huge-number-for-forbidden.md).

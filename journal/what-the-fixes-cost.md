@@ -59,7 +59,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - An output that is silent for over 45 s [moves the lead to another node](H13-an-output-that-hangs-for-the-leader.md), which starts all outputs again. A poison tile [is tried on three machines](H28-two-sick-machines.md).
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
-- A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one.
+- A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one, [about eight times](M39-dead-ends-in-two-dimensions.md) after a dead end.
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,

@@ -282,8 +282,7 @@ def test_an_outlier_does_not_spoil_the_beliefs_of_a_graph(tmp_path):
     """M19."""
     _, model, chain = chain_with_an_outlier(tmp_path, 1e-3)
     assert np.abs(jobs.marginals(model, "--temperature", 0.004).labels - chain_truth(*chain, None, 0.004)[2]).max() <= 0.01
-    refused = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.001)
-    assert refused.returncode == 2 and "cannot be rounded" in refused.stderr
+    assert np.abs(jobs.marginals(model, "--temperature", 0.001).labels - chain_truth(*chain, None, 0.001)[2]).max() <= 1e-4
 
 
 @pytest.mark.parametrize("tile", [8192, 64], ids=["control", "tiles of 64"])
@@ -316,6 +315,10 @@ def test_a_fine_unit_does_not_hide_the_gap_of_a_graph(tmp_path, unit, outlier):
     job, best = jobs.label(graph.write(tmp_path / "model")), chain_truth(scores, np.full(299, 0.7 * unit))[0]
     assert job.done["gap"] is None or job.done["gap"] >= (best - graph.score(job.labels)) / (scores.max(1).sum() - best)
     assert job.done["status"] == "stalled" and "rounded" in job.done["hint"]
+    if outlier:
+        beliefs = chain_truth(scores, np.full(299, 0.7 * unit), None, unit)[2]
+        assert np.abs(jobs.marginals(tmp_path / "model", "--temperature", unit).labels - beliefs).max() < 1e-3
+        return
     refused = jobs.run("marginals", tmp_path / "model", "-o", tmp_path / "beliefs.npy", "--temperature", unit)
     assert refused.returncode == 2 and "cannot be rounded" in refused.stderr
 
@@ -327,8 +330,8 @@ def test_a_graph_whose_factors_all_have_their_way_has_no_gap(tmp_path):
 
 
 def test_rounding_does_not_add_up_to_a_wrong_belief(tmp_path):
-    """M34. The variables move as one. Each prefers label 1 by a sixtieth of the unit that the outlier leaves."""
-    scores = np.tile([0, 1e-6, -1e9], (3000, 1))
+    """M34. The variables move as one. Each prefers label 1 by a sixtieth of the unit that the outliers leave."""
+    scores = np.tile([0, 1e-6, -1e9, -1e8], (3000, 1))
     model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(3000), sides_cost=9.5)
     process = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.1)
     assert process.returncode == 2 and "cannot be rounded" in process.stderr
@@ -338,3 +341,70 @@ def test_a_graph_of_small_fractions_takes_a_high_temperature(tmp_path):
     """M36."""
     graph = Graph([[0.1, 4000.3], [0.2, 0]], [("potts", (0, 1), 900.7)])
     assert_exact(jobs.marginals(graph.write(tmp_path), "--temperature", 1e5), *graph.truth(1e5)[1:])
+
+
+@pytest.mark.parametrize("chunks", [1, 3])
+@pytest.mark.parametrize("violations", [0, 2])
+@pytest.mark.parametrize("kind", ["table", "cost", "cap"])
+def test_a_huge_number_may_stand_for_forbidden_in_a_large_graph(tmp_path, kind, violations, chunks):
+    """M38. Each violation is a variable that has nothing but huge entries."""
+    scores = np.random.default_rng(0).normal(size=(1500, 3))
+    strengths = np.where(np.arange(1499) % 50 == 7, 1e9 if kind == "cost" else 8.3, 0.7)
+    penalty = np.array([[0, 1, 1e9 / 0.7], [1, 0, 1], [1e9 / 0.7, 1, 0]]) if kind == "table" else None
+    if kind == "table":
+        strengths[:] = 0.7
+    _, log_z, beliefs = chain_truth(scores, strengths, penalty)
+    scores[:violations] -= 1e9
+    region = {"table": lambda cost: ("dense", -cost * penalty), "cost": lambda cost: ("potts", cost), "cap": lambda cost: ("robust", (cost, 1e9))}[kind]
+    regions = [(region(cost)[0], scope, region(cost)[1]) for scope, cost in zip(chain_scopes(1500), strengths)]
+    job = jobs.marginals(Graph(scores, regions).write(tmp_path / "graph", np.arange(1500) * chunks // 1500))
+    assert_exact(job, log_z - 1e9 * violations, beliefs)
+
+
+def test_small_preferences_add_up_rightly_beside_a_huge_number(tmp_path):
+    """M38, and M34's graph with one kind of outlier."""
+    scores = np.tile([0, 1e-6, -1e9], (3000, 1))
+    job = jobs.marginals(write_chunk(tmp_path, scores=scores, sides_scopes=chain_scopes(3000), sides_cost=9.5), "--temperature", 0.1)
+    assert np.abs(job.labels - chain_truth(scores, np.full(2999, 9.5), None, 0.1)[2]).max() < 1e-4
+
+
+def test_a_hub_of_whole_numbers_may_have_many_huge_costs(tmp_path):
+    """M38. They add up to more than a message can carry."""
+    scores = np.random.default_rng(0).integers(0, 2, (201, 2))
+    model = write_chunk(tmp_path, scores=scores, spokes_scopes=[(0, leaf) for leaf in range(1, 201)], spokes_cost=10**9)
+    log_z = np.logaddexp(*scores.sum(0))
+    assert_exact(jobs.marginals(model, "--tile", 64), log_z, np.exp(scores.sum(0) - log_z))
+
+
+def lattice_scopes(side):
+    at = np.arange(side * side).reshape(side, side)
+    return np.r_[np.c_[at[:, :-1].ravel(), at[:, 1:].ravel()], np.c_[at[:-1].ravel(), at[1:].ravel()]]
+
+
+def test_a_large_hard_lattice_with_evidence_has_marginals(tmp_path):
+    """M39. Neighbours' heights differ by at most 1, and one in a hundred is known. Counting numbers make the round quick."""
+    heights = (2 + 2 * np.sin(np.add.outer(np.arange(400), np.arange(400)) / 9)).round().astype(int).ravel()
+    is_known = np.random.default_rng(0).random(len(heights)) < 0.01
+    scores = np.where(is_known[:, None] & (np.arange(5) != heights[:, None]), -np.inf, 0)
+    table = np.where(np.abs(np.subtract.outer(np.arange(5), np.arange(5))) > 1, -np.inf, 0)
+    model = write_chunk(tmp_path, scores=scores, steps_scopes=lattice_scopes(400), steps_tables=[table], steps_counts=1.0)
+    assert (jobs.marginals(model, "--max-rounds", 1).labels.argmax(1) == heights)[is_known].all()
+
+
+def test_marginals_of_a_hard_lattice_fit_a_small_node(tmp_path):
+    """M40."""
+    model = write_chunk(tmp_path, labels=np.full(250 * 250, 5), differ_scopes=lattice_scopes(250), differ_tables=[np.where(np.eye(5), -np.inf, 0)])
+    jobs.succeed("marginals", model, "--dry-run", "--threads", 1, "--memory", "512MiB")
+
+
+def test_rounding_does_not_add_up_over_the_branches_of_a_tree(tmp_path):
+    """M41. Each level of a binary tree acts on the root more than the level above it."""
+    scopes, row = np.c_[np.arange(1, 8191), np.arange(8190) // 2], np.array([0, 1e-6])
+    belief = row / 0.1
+    for _ in range(12):
+        belief = row / 0.1 + 2 * np.logaddexp(belief, belief[::-1] - 3)
+    model = write_chunk(tmp_path / "one", scores=np.tile([*row, -1e9], (8191, 1)), sides_scopes=scopes, sides_cost=0.3)
+    assert jobs.marginals(model, "--temperature", 0.1).labels[0, :2] == pytest.approx(np.exp(belief - np.logaddexp(*belief)), abs=1e-4)
+    model = write_chunk(tmp_path / "two", scores=np.tile([*row, -1e9, -1e8], (8191, 1)), sides_scopes=scopes, sides_cost=0.3)
+    refused = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.1)
+    assert refused.returncode == 2 and "cannot be rounded" in refused.stderr

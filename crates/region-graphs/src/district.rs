@@ -143,13 +143,18 @@ pub(crate) fn incoherent(graph: &dyn Graph) -> InputError {
 
 /// `None` if the pieces contradict each other.
 pub(crate) fn join(pieces: &[Arc<Piece>], tiles: &Range<u32>) -> Option<Piece> {
+    join_by(pieces, |variable| tiles.contains(&variable.tile.0))
+}
+
+/// The same for pieces that need not be whole tiles.
+pub(crate) fn join_by(pieces: &[Arc<Piece>], is_own: impl Fn(&Variable) -> bool) -> Option<Piece> {
     let mut own: Vec<_> =
         pieces.iter().flat_map(|piece| piece.own_variables().iter().zip(piece.own_scores())).collect();
     own.sort_unstable_by_key(|(variable, _)| variable.number);
     if !own.is_sorted_by(|(one, _), (next, _)| one.number < next.number) {
         return None;
     }
-    let outside = pieces.iter().flat_map(|piece| &piece.variables).filter(|variable| !tiles.contains(&variable.tile.0));
+    let outside = pieces.iter().flat_map(|piece| &piece.variables).filter(|variable| !is_own(variable));
     let ghosts: BTreeMap<u64, Variable> = outside.map(|variable| (variable.number, *variable)).collect();
     let mut joined = Piece {
         variables: own.iter().map(|(variable, _)| **variable).chain(ghosts.into_values()).collect(),

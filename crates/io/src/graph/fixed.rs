@@ -61,7 +61,8 @@ impl Losses {
     /// What is lost at a unit of 2^-`bits`.
     pub fn at(&self, bits: u32) -> Rounding {
         let terms = if self.exact_bits > bits { self.terms } else { 0 };
-        Rounding { terms, least_lead: (self.least_lead * (1u64 << bits) as f64).min(SCORE_MAX as f64) as u64 }
+        let least_lead = (self.least_lead * (1u64 << bits) as f64).min(SCORE_MAX as f64) as u64;
+        Rounding { terms, least_lead, ..Rounding::default() }
     }
 }
 

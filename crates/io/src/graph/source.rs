@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use seamline_model::InputError;
-use seamline_model::graph::{Graph, Header, Joined, MemoryGraph};
+use seamline_model::graph::{Graph, Header, Joined, Lift, MemoryGraph};
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{self, Chunks, MANIFEST};
@@ -28,6 +28,8 @@ pub struct Options<'a> {
     pub memory_bytes: Option<u64>,
     /// Whether the job is to use features. It turns them on for `regions:`.
     pub needs_features: bool,
+    /// What to do to the huge entries of a folder of chunks.
+    pub lift: Lift,
 }
 
 /// All that a machine needs in order to open a graph, cut into tiles.
@@ -54,6 +56,8 @@ struct Held {
     path: String,
     evidence: Option<PathBuf>,
     tile: u64,
+    #[serde(default)]
+    lift: Lift,
     /// Covers every piece, so a machine that reads and cuts the graph again is sure to have the same tiles.
     digest: String,
     /// In the process that described it, the graph itself.
@@ -135,9 +139,10 @@ impl GraphSource {
         } else {
             let path = absolute(Path::new(model))?.to_string_lossy().into_owned();
             if is_uai(&path) || options.tile.is_some() || chunks::count(&path)? == 1 {
-                Origin::Held(Held::read(path, options.evidence.map(absolute).transpose()?, tile, memory_bytes)?)
+                let evidence = options.evidence.map(absolute).transpose()?;
+                Origin::Held(Held::read(path, evidence, tile, options.lift, memory_bytes)?)
             } else {
-                Origin::Chunks(Chunks::describe(&path, memory_bytes)?)
+                Origin::Chunks(Chunks::describe(&path, options.lift, memory_bytes)?)
             }
         };
         GraphSource::of(origin)
@@ -153,6 +158,14 @@ impl GraphSource {
         match &self.origin {
             Origin::Scenes { graphs, .. } => graphs.iter().any(GraphSource::is_held),
             origin => matches!(origin, Origin::Held(_)),
+        }
+    }
+
+    /// Whether it is read from a folder of chunks.
+    pub fn is_in_chunks(&self) -> bool {
+        match &self.origin {
+            Origin::Held(held) => !is_uai(&held.path),
+            origin => matches!(origin, Origin::Chunks(_)),
         }
     }
 
@@ -222,16 +235,22 @@ impl Origin {
 }
 
 impl Held {
-    fn read(path: String, evidence: Option<PathBuf>, tile: u64, memory_bytes: u64) -> Result<Held, InputError> {
+    fn read(
+        path: String,
+        evidence: Option<PathBuf>,
+        tile: u64,
+        lift: Lift,
+        memory_bytes: u64,
+    ) -> Result<Held, InputError> {
         let whole = match is_uai(&path) {
             true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes)?,
-            false => chunks::read_whole(&path, memory_bytes)?,
+            false => chunks::read_whole(&path, lift, memory_bytes)?,
         };
         let (graph, mut hasher) = (whole.cut_within(tile, memory_bytes)?, blake3::Hasher::new());
         for piece in graph.pieces() {
             hasher.update(&postcard::to_stdvec(&**piece).expect("a piece can be encoded"));
         }
-        Ok(Held { path, evidence, tile, digest: hasher.finalize().to_string(), graph: Some(Arc::new(graph)) })
+        Ok(Held { path, evidence, tile, lift, digest: hasher.finalize().to_string(), graph: Some(Arc::new(graph)) })
     }
 
     fn open(&self) -> Result<Arc<MemoryGraph>, InputError> {
@@ -239,7 +258,7 @@ impl Held {
             return Ok(graph.clone());
         }
         // It was read once, so what stops it now is this machine's trouble.
-        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, most_of_memory());
+        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.lift, most_of_memory());
         let again = again.map_err(|error| InputError::Unreadable(error.to_string()))?;
         again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::changed(&self.path))
     }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use seamline_io::graph::{GraphSource, Options, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
 use seamline_model::InputError;
-use seamline_model::graph::{Graph, Header};
+use seamline_model::graph::{Graph, Header, Lift};
 use seamline_raster::Inputs;
+use seamline_region_graphs::Marginals;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -68,11 +69,22 @@ impl GraphModel {
             usual_tile: None,
             memory_bytes: reading.memory_bytes,
             needs_features: goal == Goal::Learn || weights.is_some(),
+            lift: Lift::default(),
         };
         if goal == Goal::Learn {
             return GraphModel::annotated(model, options, &complete(settings, "learn from a graph")?, weights);
         }
-        let source = GraphSource::describe(model, options)?;
+        let mut source = GraphSource::describe(model, options)?;
+        let temperature = goal.temperature(settings);
+        let may_lift = goal == Goal::Marginals && weights.is_none() && source.is_in_chunks();
+        if may_lift && !Marginals::has_unit_for(source.open()?, temperature) {
+            let lift = Lift::of(&*source.open()?, temperature)?;
+            if let Some(lift) = lift {
+                // It may be held in memory, where only one need fit.
+                drop(source);
+                source = GraphSource::describe(model, Options { lift, ..options })?;
+            }
+        }
         match weights {
             Some(weights) => GraphModel::weighted(source, weights),
             None => Ok(GraphModel { source, role: Role::Given }),

@@ -43,7 +43,7 @@ impl GraphWeights {
         }
         // The weights' own floats are no finer than the unit, so what ties in units counts as a tie.
         let terms = given.variables.saturating_add(largest.links.saturating_mul(given.tiles.into()));
-        let rounding = Rounding { terms, least_lead: 1 };
+        let rounding = Rounding { terms, least_lead: 1, ..Rounding::default() };
         // Strengths are not known until the features are read. The unit has room for a pull of 2^27 nats.
         let couplings = Couplings { degree: given.couplings.degree, ..Couplings::default() };
         Ok(Header {

@@ -21,7 +21,7 @@ impl Coarser {
         let terms = header.variables.saturating_add(header.largest.links.saturating_mul(header.tiles.into()));
         // Where a reader has added up factors that it had rounded, their sum is rounded again.
         let terms = if header.rounding.terms > 0 { header.rounding.terms.saturating_mul(2) } else { terms };
-        header.rounding = Rounding { terms, least_lead: header.rounding.least_lead >> bits };
+        header.rounding = Rounding { terms, least_lead: header.rounding.least_lead >> bits, ..header.rounding };
         header.largest.magnitude = (header.largest.magnitude >> bits) + 1;
         header.fraction_bits -= bits;
         Coarser { graph, header }

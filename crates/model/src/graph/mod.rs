@@ -10,6 +10,7 @@
 mod check;
 mod coarser;
 mod joined;
+mod lift;
 mod memory;
 mod output;
 mod piece;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use coarser::Coarser;
 pub use joined::Joined;
+pub use lift::Lift;
 pub use memory::MemoryGraph;
 pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
 pub use piece::{Couplings, Extent, Features, Piece, Region, UNLABELED, Variable};
@@ -70,6 +72,9 @@ pub struct Rounding {
     pub terms: u64,
     /// The whole units by which every factor's best entries led its others. If that is 0, rounding may have made a tie.
     pub least_lead: u64,
+    /// What was done to huge entries before they were rounded.
+    #[serde(default)]
+    pub lift: Lift,
 }
 
 impl Header {

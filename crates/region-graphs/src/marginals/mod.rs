@@ -38,8 +38,9 @@ use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::factor_graph::MESSAGE_BYTES_MAX;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
 use crate::scores::{TEMPERATURE_MAX, extra_bits, spare_bits, with_room};
+use crate::search::Outcome;
 use crate::vectors::LANE_BYTES;
-use crate::witness::{Verdict, Witness};
+use crate::witness::Witness;
 
 /// In the solver's units, a temperature is about 2^this if the scores leave room.
 const TEMPERATURE_BITS: u32 = 32;
@@ -79,11 +80,17 @@ const TEMPERATURE_UNITS_MIN: f64 = 64.0;
 const ACTING_FACTORS_MAX: f64 = 65536.0;
 
 /// Whether rounding could move a belief at a temperature, which is in the model's units. The errors of a variable's own
-/// factors add up, and so do those of the variables that move with it: along a chain about `exp(coupling / temperature)`.
+/// factors add up, and so do those of the variables that move with it. A region passes on at most
+/// `tanh(span / 2 temperature)` of a change, and the sum over ever longer paths is finite only if that outweighs their
+/// branching (Dobrushin's condition).
 fn is_too_coarse(header: &Header, temperature: f64) -> bool {
     let own = header.couplings.degree as f64 + 1.0;
     let is_hard = header.hard_span.is_some();
-    let along = if is_hard { f64::INFINITY } else { exp(header.couplings.strongest as f64 / temperature) };
+    let passed = 1.0 - 2.0 / (1.0 + exp((header.couplings.strongest as f64 / temperature).min(50.0)));
+    let has_large_regions = header.largest.links > 2 * header.largest.regions;
+    let branches = if has_large_regions { header.variables } else { header.couplings.degree.saturating_sub(1).max(1) };
+    let growth = passed * branches as f64;
+    let along = if is_hard || growth >= 1.0 { f64::INFINITY } else { 1.0 / (1.0 - growth) };
     let acting = (own * along).min(ACTING_FACTORS_MAX.max(own)).min(header.rounding.terms as f64);
     header.rounding.terms > 0 && temperature < TEMPERATURE_UNITS_MIN.max(UNITS_PER_FACTOR * acting)
 }
@@ -149,11 +156,17 @@ impl Marginals {
                 temperature: scale.temperature,
                 tiles: header.tiles,
                 has_counts: header.has_counts,
+                lift: header.rounding.lift,
             },
             graph,
             scale,
             cost,
         })
+    }
+
+    /// Whether some unit is fine enough for a temperature, and has room for the graph's sums.
+    pub fn has_unit_for(graph: Arc<dyn Graph>, temperature: f64) -> bool {
+        Scale::new(temperature, with_room(graph, temperature).header()).is_ok()
     }
 
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
@@ -275,7 +288,9 @@ impl Algorithm for Marginals {
 
     fn needs(&self) -> Needs {
         let (header, needs) = (self.graph.header(), self.needs_for_messages());
-        let search_bytes = self.witness().map_or(0, |witness| witness.bytes(header));
+        // The search is over before its thread needs the workspace for a tile.
+        let search_bytes =
+            self.witness().map_or(0, |witness| witness.bytes(header).saturating_sub(needs.workspace_bytes));
         Needs { open_bytes: needs.open_bytes.saturating_add(search_bytes), ..needs }
     }
 
@@ -293,8 +308,8 @@ impl Algorithm for Marginals {
             self.eliminate(turn, &piece, &neighbours)?
         };
         let Record { borders, note, output } = &mut step.record;
-        note.sums.is_infeasible |= before.is_infeasible || matches!(verdict, Some(Verdict::Impossible));
-        note.sums.may_be_infeasible = before.may_be_infeasible || matches!(verdict, Some(Verdict::Unknown));
+        note.sums.is_infeasible |= before.is_infeasible || verdict == Some(Outcome::Impossible);
+        note.sums.may_be_infeasible = before.may_be_infeasible || verdict == Some(Outcome::OutOfBudget);
         note.sums.cut_regions = piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64;
         note.sums.border_bytes = before.border_bytes + borders.iter().map(codec::size).sum::<u64>();
         note.sums.digest = Digest::of(&piece.tile.0.to_le_bytes(), output);

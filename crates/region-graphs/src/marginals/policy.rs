@@ -5,6 +5,7 @@
 
 use seamline_model::Round;
 use seamline_model::controller::{Assessment, Policy, Standing, Sum};
+use seamline_model::graph::Lift;
 use seamline_model::graph::Score;
 use seamline_model::report::{Digest, Failure, Status};
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,7 @@ pub struct MarginalsPolicy {
     pub tiles: u32,
     /// With counting numbers the looseness is not estimated.
     pub has_counts: bool,
+    pub lift: Lift,
 }
 
 impl Policy for MarginalsPolicy {
@@ -149,7 +151,8 @@ impl Policy for MarginalsPolicy {
     fn direct(&self, _: Round, _: &mut State, _: bool) {}
 
     fn report(&self, sums: &PartialSums, state: &State) -> Report {
-        Report { log_z_bound: state.log_z_bound, disagreement: sums.disagreement, digest: sums.digest }
+        let log_z_bound = state.log_z_bound.map(|bound| self.lift.undo(bound, self.config.temperature));
+        Report { log_z_bound, disagreement: sums.disagreement, digest: sums.digest }
     }
 
     fn summarise(&self, status: Option<Status>, sums: &PartialSums, state: &State) -> Summary {

@@ -5,11 +5,15 @@
 //! in memory, as those of chains, rings, trees and narrow bands do at any length.
 //!
 //! Otherwise the search moves over the kernels like a window, and the older half of each window keeps its labels for
-//! good. It can then meet a dead end that proves nothing. No method could always answer, since the question is
-//! NP-complete, so the third verdict is that it does not know.
+//! good. It can then meet a dead end that proves nothing, as it soon does in two dimensions, where the districts beside
+//! a window are far from it in the order. A second search then takes each district with a [halo](patch) on all sides, in
+//! which it may change earlier labels. No method could always answer, since the question is NP-complete, so the third
+//! verdict is that it does not know.
 
+mod patch;
 mod reduction;
 
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
@@ -24,6 +28,8 @@ use crate::search::{Outcome, Search};
 const WINDOW_BYTES: u64 = 16 << 20;
 /// The table entries that the search of one window may spend.
 const BUDGET: u64 = 1 << 30;
+/// The halos that are tried around a district, until one allows a labeling.
+const RADII: [u32; 3] = [0, 24, 192];
 
 /// Runs a wait for another thread's work, and may tell a watchdog that the waiting thread does not hang.
 pub type Excuse = fn(&mut dyn FnMut());
@@ -95,9 +101,9 @@ impl Witness {
         labels.saturating_add(searching).saturating_add(self.districts.bytes(header).saturating_mul(2))
     }
 
-    /// The verdict, in which only the variables of the kernels have their labels.
-    pub fn decide(&self, graph: &dyn Graph) -> Result<Verdict, InputError> {
-        Ok(self.search(graph)?.map_or_else(|verdict| verdict, |labels| Verdict::Allowed(Arc::new(labels))))
+    /// Whether there is a witness, without its labels.
+    pub fn decide(&self, graph: &dyn Graph) -> Result<Outcome, InputError> {
+        self.search(graph, &mut Labels::new(graph.header()))
     }
 
     /// The verdict with all labels. One thread finds it, and the others wait.
@@ -108,8 +114,9 @@ impl Witness {
         if let Some(verdict) = &*found {
             return Ok(verdict.clone());
         }
-        let verdict = match self.search(graph)? {
-            Ok(mut labels) => {
+        let mut labels = Labels::new(graph.header());
+        let verdict = match self.search(graph, &mut labels)? {
+            Outcome::Found => {
                 for tiles in self.districts.each() {
                     let piece = District::read(graph, tiles)?.joined;
                     let extended = Reduction::of(&piece).extend(labels.of(&piece));
@@ -117,19 +124,40 @@ impl Witness {
                 }
                 Verdict::Allowed(Arc::new(labels))
             }
-            Err(verdict) => verdict,
+            Outcome::Impossible => Verdict::Impossible,
+            Outcome::OutOfBudget => Verdict::Unknown,
         };
         Ok(found.insert(verdict).clone())
     }
 
-    /// Labels for the variables of all kernels, or else the verdict.
-    fn search(&self, graph: &dyn Graph) -> Result<Result<Labels, Verdict>, InputError> {
-        let (mut labels, mut window) = (Labels::new(graph.header()), Vec::new());
+    /// Looks for labels for the variables of all kernels.
+    fn search(&self, graph: &dyn Graph, labels: &mut Labels) -> Result<Outcome, InputError> {
+        match self.by_windows(graph, labels)? {
+            Outcome::OutOfBudget if !self.districts.is_whole() => self.by_patches(graph, labels),
+            outcome => Ok(outcome),
+        }
+    }
+
+    /// After each district, the labels satisfy every constraint that holds no variable of a later one.
+    fn by_patches(&self, graph: &dyn Graph, labels: &mut Labels) -> Result<Outcome, InputError> {
+        'districts: for tiles in self.districts.each() {
+            let Some(kernel) = kernel_of(graph, tiles.clone())?.map(Arc::new) else { return Ok(Outcome::Impossible) };
+            for radius in RADII {
+                let patch = patch::around(graph, self.districts, (&tiles, &kernel), radius, self.window_bytes)?;
+                if solve(patch, tiles.start, labels) == Outcome::Found {
+                    continue 'districts;
+                }
+            }
+            return Ok(Outcome::OutOfBudget);
+        }
+        Ok(Outcome::Found)
+    }
+
+    fn by_windows(&self, graph: &dyn Graph, labels: &mut Labels) -> Result<Outcome, InputError> {
+        let mut window = Vec::new();
         let (mut bytes, mut first_tile) = (0, 0);
         for tiles in self.districts.each() {
-            let Some(mut kernel) = Reduction::of(&District::read(graph, tiles.clone())?.joined).kernel() else {
-                return Ok(Err(Verdict::Impossible));
-            };
+            let Some(mut kernel) = kernel_of(graph, tiles.clone())? else { return Ok(Outcome::Impossible) };
             kernel.tile = TileId(tiles.start);
             bytes += kernel.extent().bytes();
             window.push(Arc::new(kernel));
@@ -138,18 +166,23 @@ impl Witness {
                 continue;
             }
             let joined = district::join(&window, &(first_tile..tiles.end));
-            match solve(joined.ok_or_else(|| district::incoherent(graph))?, first_tile, &mut labels) {
+            match solve(joined.ok_or_else(|| district::incoherent(graph))?, first_tile, labels) {
                 Outcome::Found => {}
-                Outcome::Impossible if first_tile == 0 => return Ok(Err(Verdict::Impossible)),
-                Outcome::Impossible | Outcome::OutOfBudget => return Ok(Err(Verdict::Unknown)),
+                Outcome::Impossible if first_tile == 0 => return Ok(Outcome::Impossible),
+                Outcome::Impossible | Outcome::OutOfBudget => return Ok(Outcome::OutOfBudget),
             }
             while bytes > self.window_bytes / 2 {
                 bytes -= window.remove(0).extent().bytes();
             }
             first_tile = window.first().map_or(tiles.end, |oldest| oldest.tile.0);
         }
-        Ok(Ok(labels))
+        Ok(Outcome::Found)
     }
+}
+
+/// A district's kernel, or `None` if the district allows nothing.
+fn kernel_of(graph: &dyn Graph, tiles: Range<u32>) -> Result<Option<Piece>, InputError> {
+    Ok(Reduction::of(&District::read(graph, tiles)?.joined).kernel())
 }
 
 /// Labels a window's variables. A ghost from before the window keeps its label, and one from beyond it may take any.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use seamline_model::InputError;
+use seamline_model::graph::Lift;
 
 use super::column::{Column, Rule};
 use super::npz;
@@ -48,6 +49,7 @@ pub enum Tables {
 struct Unclaimed<'a> {
     file: &'a str,
     arrays: BTreeMap<String, Array>,
+    lift: Lift,
 }
 
 impl Unclaimed<'_> {
@@ -57,7 +59,7 @@ impl Unclaimed<'_> {
         let found = array.shape();
         let agrees = |(&found, &wanted): (&u64, &u64)| found == wanted || wanted == ANY && found > 0;
         if found.len() == shape.len() && found.iter().zip(shape).all(agrees) || found.is_empty() && shape.len() == 1 {
-            return Ok(Some(Column { array, rule }));
+            return Ok(Some(Column { array, rule, lift: self.lift }));
         }
         let wanted: Vec<String> =
             shape.iter().map(|&n| if n == ANY { "any".to_owned() } else { n.to_string() }).collect();
@@ -71,8 +73,8 @@ impl Unclaimed<'_> {
 
 impl Chunk {
     /// Reads the headers and the variables' numbers.
-    pub fn open(index: u32, file: Arc<dyn Blob>, budget: &Budget) -> Result<Chunk, InputError> {
-        let mut rest = Unclaimed { file: file.name(), arrays: npz::arrays(&file)? };
+    pub fn open(index: u32, file: Arc<dyn Blob>, lift: Lift, budget: &Budget) -> Result<Chunk, InputError> {
+        let mut rest = Unclaimed { file: file.name(), arrays: npz::arrays(&file)?, lift };
         // Any array may be read whole, and all pass through doubles.
         let values = |array: &Array| array.shape().iter().fold(1u64, |values, &length| values.saturating_mul(length));
         let largest = rest.arrays.values().map(values).max().unwrap_or(0);

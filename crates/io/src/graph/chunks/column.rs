@@ -1,6 +1,7 @@
 //! One array of a chunk, whose values are checked as they are read.
 
 use seamline_model::InputError;
+use seamline_model::graph::Lift;
 
 use crate::npy::Array;
 
@@ -51,6 +52,8 @@ impl Rule {
 pub struct Column {
     pub array: Array,
     pub rule: Rule,
+    /// Applies to scores and costs.
+    pub lift: Lift,
 }
 
 impl Column {
@@ -73,10 +76,16 @@ impl Column {
 
     /// The same for rows that may hold anything beyond the labels in use. The caller must check what it uses.
     pub fn read_padded(&self, rows: &[usize]) -> Result<Vec<f64>, InputError> {
-        match self.array.shape() {
-            [] => Ok(self.array.read_doubles(&[0])?.repeat(rows.len())),
-            _ => self.array.read_doubles(rows),
+        let mut values = match self.array.shape() {
+            [] => self.array.read_doubles(&[0])?.repeat(rows.len()),
+            _ => self.array.read_doubles(rows)?,
+        };
+        match self.rule {
+            Rule::Score => values.iter_mut().for_each(|score| *score = self.lift.apply(*score)),
+            Rule::Cost => values.iter_mut().for_each(|cost| *cost = -self.lift.apply(-*cost)),
+            _ => {}
         }
+        Ok(values)
     }
 
     /// Holds some of a row's values to the rule.

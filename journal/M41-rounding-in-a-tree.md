@@ -1,6 +1,6 @@
 # M41. Rounding added up over the branches of a tree
 
-**How it showed.** In a binary tree of 8,191 variables that hardly prefer a label, with couplings of 3 temperatures and -1e9 for a third label, the root's belief was off by 0.3, and the job `converged`.
+**How it showed.** In a binary tree of 8,191 variables that hardly prefer a label, with couplings of 3 temperatures and -1e9 for a third label, the root's belief was off by 0.37, and the job `converged`.
 
 **The cause.** [M34](M34-rounding-at-any-unit.md) estimates how many rounded factors act on one belief, but did so as if the graph were a chain. In a tree the paths multiply faster than their influence fades.
 

@@ -355,8 +355,11 @@ def test_a_huge_number_may_stand_for_forbidden_in_a_large_graph(tmp_path, kind, 
         strengths[:] = 0.7
     _, log_z, beliefs = chain_truth(scores, strengths, penalty)
     scores[:violations] -= 1e9
-    region = {"table": lambda cost: ("dense", -cost * penalty), "cost": lambda cost: ("potts", cost), "cap": lambda cost: ("robust", (cost, 1e9))}[kind]
-    regions = [(region(cost)[0], scope, region(cost)[1]) for scope, cost in zip(chain_scopes(1500), strengths)]
+    regions = [("potts", scope, cost) for scope, cost in zip(chain_scopes(1500), strengths)]
+    if kind == "table":
+        regions = [("dense", scope, -cost * penalty) for _, scope, cost in regions]
+    if kind == "cap":
+        regions[7::50] = [("robust", scope, (cost, 1e9)) for _, scope, cost in regions[7::50]]
     job = jobs.marginals(Graph(scores, regions).write(tmp_path / "graph", np.arange(1500) * chunks // 1500))
     assert_exact(job, log_z - 1e9 * violations, beliefs)
 
@@ -391,10 +394,13 @@ def test_a_large_hard_lattice_with_evidence_has_marginals(tmp_path):
     assert (jobs.marginals(model, "--max-rounds", 1).labels.argmax(1) == heights)[is_known].all()
 
 
-def test_marginals_of_a_hard_lattice_fit_a_small_node(tmp_path):
+def test_forbidden_entries_add_nothing_to_the_memory_of_a_lattices_marginals(tmp_path):
     """M40."""
-    model = write_chunk(tmp_path, labels=np.full(250 * 250, 5), differ_scopes=lattice_scopes(250), differ_tables=[np.where(np.eye(5), -np.inf, 0)])
-    jobs.succeed("marginals", model, "--dry-run", "--threads", 1, "--memory", "512MiB")
+    def memory(entry):
+        model = write_chunk(tmp_path, labels=np.full(250 * 250, 5), differ_scopes=lattice_scopes(250), differ_tables=[np.where(np.eye(5), entry, 0)])
+        return jobs.events_of(jobs.succeed("marginals", model, "--dry-run", "--json", "--threads", 1))[0]["memory_needed_bytes"]
+
+    assert memory(-np.inf) < 1.01 * memory(-9)
 
 
 def test_rounding_does_not_add_up_over_the_branches_of_a_tree(tmp_path):

@@ -13,7 +13,6 @@
 mod patch;
 mod reduction;
 
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
@@ -141,9 +140,11 @@ impl Witness {
     /// After each district, the labels satisfy every constraint that holds no variable of a later one.
     fn by_patches(&self, graph: &dyn Graph, labels: &mut Labels) -> Result<Outcome, InputError> {
         'districts: for tiles in self.districts.each() {
-            let Some(kernel) = kernel_of(graph, tiles.clone())?.map(Arc::new) else { return Ok(Outcome::Impossible) };
+            let Some(centre) = patch::constraints_of(graph, tiles.clone())?.map(Arc::new) else {
+                return Ok(Outcome::Impossible);
+            };
             for radius in RADII {
-                let patch = patch::around(graph, self.districts, (&tiles, &kernel), radius, self.window_bytes)?;
+                let patch = patch::around(graph, self.districts, (&tiles, &centre), radius, self.window_bytes)?;
                 if solve(patch, tiles.start, labels) == Outcome::Found {
                     continue 'districts;
                 }
@@ -157,7 +158,9 @@ impl Witness {
         let mut window = Vec::new();
         let (mut bytes, mut first_tile) = (0, 0);
         for tiles in self.districts.each() {
-            let Some(mut kernel) = kernel_of(graph, tiles.clone())? else { return Ok(Outcome::Impossible) };
+            let Some(mut kernel) = Reduction::of(&District::read(graph, tiles.clone())?.joined).kernel() else {
+                return Ok(Outcome::Impossible);
+            };
             kernel.tile = TileId(tiles.start);
             bytes += kernel.extent().bytes();
             window.push(Arc::new(kernel));
@@ -178,11 +181,6 @@ impl Witness {
         }
         Ok(Outcome::Found)
     }
-}
-
-/// A district's kernel, or `None` if the district allows nothing.
-fn kernel_of(graph: &dyn Graph, tiles: Range<u32>) -> Result<Option<Piece>, InputError> {
-    Ok(Reduction::of(&District::read(graph, tiles)?.joined).kernel())
 }
 
 /// Labels a window's variables. A ghost from before the window keeps its label, and one from beyond it may take any.

@@ -1,4 +1,4 @@
-//! A district's kernel with a halo: the variables of other kernels that lie within some distance of it.
+//! A district's constraints with a halo: the variables of other districts that lie within some distance of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -7,29 +7,34 @@ use std::sync::Arc;
 use seamline_model::graph::{Graph, Piece, Region, Variable};
 use seamline_model::{InputError, TileId};
 
-use super::kernel_of;
-use crate::district::{self, Districts};
+use super::reduction::Reduction;
+use crate::district::{self, District, Districts};
 use crate::ragged::Ragged;
 
-/// The patch around a district's `kernel`. Its halo has the nearest districts first, and as many as fit in `bytes_max`.
+/// What a district forbids, or `None` if that is all of some variable's labels.
+pub(super) fn constraints_of(graph: &dyn Graph, tiles: Range<u32>) -> Result<Option<Piece>, InputError> {
+    Ok(Reduction::without_elimination(&District::read(graph, tiles)?.joined).kernel())
+}
+
+/// The patch around a district's constraints. Its halo has the nearest districts first, and as many as fit in `bytes_max`.
 pub(super) fn around(
     graph: &dyn Graph,
     districts: Districts,
-    (tiles, kernel): (&Range<u32>, &Arc<Piece>),
+    (tiles, centre): (&Range<u32>, &Arc<Piece>),
     radius: u32,
     bytes_max: u64,
 ) -> Result<Piece, InputError> {
     let district_of = |variable: &Variable| districts.around(variable.tile).start;
-    let (mut parts, mut bytes) = (vec![kernel.clone()], kernel.extent().bytes());
+    let (mut parts, mut bytes) = (vec![centre.clone()], centre.extent().bytes());
     let mut seen = BTreeSet::from([tiles.start]);
     // The distance of each variable that has been reached, by its district and number.
     let mut reached: BTreeMap<(u32, u64), u32> =
-        kernel.variables[kernel.own..].iter().map(|ghost| ((district_of(ghost), ghost.number), 1)).collect();
+        centre.variables[centre.own..].iter().map(|ghost| ((district_of(ghost), ghost.number), 1)).collect();
     loop {
         reached.retain(|(district, _), distance| *distance <= radius && !seen.contains(district));
         let Some((&(next, _), _)) = reached.iter().min_by_key(|&(_, distance)| distance) else { break };
         seen.insert(next);
-        let Some(other) = kernel_of(graph, districts.around(TileId(next)))? else { continue };
+        let Some(other) = constraints_of(graph, districts.around(TileId(next)))? else { continue };
         let start = |variable: &Variable| reached.get(&(next, variable.number)).copied().unwrap_or(u32::MAX);
         let distances = spread(&other, other.variables.iter().map(start).collect(), radius);
         let part = crop(&other, |place| place < other.own && distances[place] <= radius);

@@ -55,6 +55,15 @@ fn allowed(scores: &[Score]) -> Vec<Score> {
 
 impl<'a> Reduction<'a> {
     pub fn of(piece: &'a Piece) -> Reduction<'a> {
+        Reduction::eliminating(piece, true)
+    }
+
+    /// Only the piece's constraints, with all its variables, which is much quicker.
+    pub fn without_elimination(piece: &'a Piece) -> Reduction<'a> {
+        Reduction::eliminating(piece, false)
+    }
+
+    fn eliminating(piece: &'a Piece, may_any_go: bool) -> Reduction<'a> {
         let mut reduction = Reduction {
             piece,
             domains: piece.own_scores().map(allowed).collect(),
@@ -68,7 +77,7 @@ impl<'a> Reduction<'a> {
         };
         let hard = |table: &Vec<Score>| table.contains(&FORBIDDEN).then(|| reduction.share(allowed(table)));
         let tables: Vec<Option<Rc<[Score]>>> = piece.tables.iter().map(hard).collect();
-        let mut may_go = vec![true; piece.own];
+        let mut may_go = vec![may_any_go; piece.own];
         for (place, region) in piece.regions.iter().enumerate() {
             let Table::Dense(table) = region.table else { continue };
             let own = || region.scope.iter().filter(|&&variable| (variable as usize) < piece.own);

@@ -27,3 +27,22 @@ Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 | `xsaves` in `tools/jobs.py` | Right. `fearless_simd` demands that feature for its AVX-512 level, and some virtual machines hide it. The AVX-512 kernels go untested there |
 
 `test_random_fractions.py` has fixed seeds and the engine is deterministic, so it cannot fail by chance.
+
+## The third attack, on region graphs
+
+Somebody who did not write them attacked the fixes of M16, M17, M20, M33, M34, M36 and M37, mostly by comparing with the program before them.
+
+**What broke, and is fixed.** Marginals were refused [if -1e9 stood for "forbidden"](M38-a-huge-number-for-forbidden.md), even for whole numbers. [Large hard lattices with evidence](M39-dead-ends-in-two-dimensions.md) got none. The search [reserved too much memory](M40-the-memory-of-the-search.md). And [in a tree](M41-rounding-in-a-tree.md) rounding still moved a belief by 0.37.
+
+**What held.**
+- The UAI competition's models get the same labels and beliefs as before, bit for bit. Their gaps rise by less than 1e-8. Stalling at `--tolerance 0` is right, since such a gap is not proven to be 0.
+- Robust regions of up to 20,000 members take about the memory that they did. One of 10,000 members and 20 labels takes ten times as long, since it is now exact.
+- Robust regions and huge entries give the same bits for any threads, shards and instruction set.
+
+**What was not tried.** No graph was made to outgrow the disk that M37 admits it with. Admission still allows for 64 tiles at their worst, so only larger graphs can. Learning still takes a large robust region's common label as latent, which [the guide](../docs/region-graphs.md#learning) now says.
+
+| Changed test | Verdict |
+|---|---|
+| `test_graph_truth.py`, the warning of M10 and the rest of M16 | As strict. The old region is now held to its exact marginals, and the new one has the same allowance for each variable. The open test checks log Z, since its beliefs are uniform by symmetry |
+| `test_graph_truth.py`, M17 and M20 | Stricter: they must pass, and the labels are checked |
+| The golden answer `marginals-graph` | Rightly changed, since the robust regions of `regions:` now count in full |

@@ -30,6 +30,12 @@ That is one message still in a link: see [R30 and R31](R30-R31-a-link-that-crawl
 
 **What broke.** R32 had left out [logs](R40-a-surplus-log-was-the-last.md). An upload's confirmation [could be a late one](R41-a-late-confirmation.md). R37 [missed shorter rivals, and dropped the results of displaced jobs](R42-R43-the-results-of-rivals.md). All are fixed.
 
+**What held.** Nothing was found in R28, R33, R34, R36, R38 and R39, by reading and by their tests.
+R31 does no harm on real thin links. With `benches/thin_links.py --seed 41 --runs 1`, on a busy host, no node was taken for dead and the lead never changed.
+Eight nodes took 38 s to learn and 5.5 s to label. Four on one link took 135 s to learn, as on 726e734, and showed 8 pauses where that showed 5.
+
+Seeds 36, 103, 56 and 631 find R1, R2, R8 and R14 when those are planted. Each test searches up to 40,000 seeds, so a change of the protocol only changes which one it is.
+
 **Seven seeds whose checks were called unfair** were replayed on 726e734, and the checks were unfair.
 
 - In 20270107063, 20270116204, 20270119063 and 20270119723 a blob "stays alone". Its one host had been scrapped or had left, and was then given an old disk. No node ever ran on that disk again.

@@ -294,6 +294,9 @@ These pages cover many bugs at once:
 - [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
 - [S28. A hard link under a root](S28-hard-links.md)
 - [S29, S30. A file that came while the leader waited](S29-S30-a-file-that-came-while-the-leader-waited.md)
+- [S31. A publisher that woke when its node led again](S31-a-publisher-that-woke-on-a-leader.md)
+- [S32, S33. A file that came after the last look](S32-S33-after-the-last-look.md)
+- [S34. A backup by hard link stopped a nightly job](S34-a-backup-by-hard-link.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps
@@ -325,6 +328,9 @@ These pages cover many bugs at once:
 - [F40, F42, F43. More files that an output took with it](F40-F42-F43-more-files-that-an-output-took.md)
 - [F41. A job replaced a later command's map that had the old bytes](F41-a-later-map-with-the-old-bytes.md)
 - [F44. A late writer moved a later Zarr aside](F44-a-later-zarr-moved-aside.md)
+- [F45. A marker that arrived again within its second](F45-a-marker-in-the-same-second.md)
+- [F46, F48, F49. The order of plain files, without the clock](F46-F48-F49-order-without-the-clock.md)
+- [F47. A late writer moved a later Zarr aside on NFS](F47-a-late-zarr-on-nfs.md)
 
 ### Bounds, labels and marginals
 
@@ -351,7 +357,7 @@ These pages cover many bugs at once:
 - [M25. Confidence was too low for a folder of floats with weak edges](M25-confidence-under-weak-edges.md)
 - [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
-- [M35. Rounding adds up in a flat area of a grid (open)](M35-rounding-in-a-flat-area.md)
+- [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)
 - [M37. The README's large graph needed 6.6 TiB of disk](M37-the-large-graphs-disk.md)
 

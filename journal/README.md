@@ -360,6 +360,10 @@ These pages cover many bugs at once:
 - [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)
 - [M37. The README's large graph needed 6.6 TiB of disk](M37-the-large-graphs-disk.md)
+- [M38. Marginals were refused if -1e9 stood for "forbidden"](M38-a-huge-number-for-forbidden.md)
+- [M39. A large hard lattice with evidence got no marginals](M39-dead-ends-in-two-dimensions.md)
+- [M40. Marginals of a hard graph needed half as much memory again](M40-the-memory-of-the-search.md)
+- [M41. Rounding added up over the branches of a tree](M41-rounding-in-a-tree.md)
 
 ### Learning and Python
 

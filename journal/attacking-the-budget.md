@@ -53,6 +53,6 @@ Somebody who did not write the fixes of K1, K2, K8 to K10, K12, A16, R17 to R19,
 Two of these rooms do not come back with `forget`. An upload stays for an hour after it was last sent, or after its node started, so new uploads wait that long. Tokens never come back, and the refusal says to make new credentials.
 The limit of 1,000 unfinished jobs was not filled.
 
-3,500 jobs were forgotten while a node was down that had 50 of them. After a restart of all three, no job was back, every seventh key was tried and refused, and no disk held more than 43 KB.
+3,500 jobs were forgotten while a node was down that had 50 of them. After a restart of all three, no job was back, and every seventh key was tried and refused.
 
 On 64 real nodes of 2400 MiB and 7 GiB of disk, a dry run admits `mosaic:200000x200000`. It needs 80.9 of 111 GiB of memory, and would fit on 28 of them.

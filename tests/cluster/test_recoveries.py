@@ -1,6 +1,7 @@
 """A recovery leaves nobody out for good. What either side has confirmed is merged when they meet."""
 import functools
 import shutil
+import time
 
 import pytest
 
@@ -208,6 +209,34 @@ def test_of_two_jobs_under_one_key_none_is_lost_when_the_sides_of_a_recovery_mee
         assert sorted(f"was job {job}" in it["model"] for it in twins) == [False, True]
         assert {cluster.fetch(it["job"]).tobytes() for it in twins} == labels
         assert (it := status(cluster, "n1", same))["state"] == "cancelled" and it["saved_round"] >= further
+
+
+@pytest.mark.parametrize("forgetful, other", [("n1", "n4"), ("n4", "n1")])
+def test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key(relayed, forgetful, other):
+    """K23. Each side has a job under one key. One side forgets its own, and so many more that their marks are packed."""
+    cluster, _ = recovered_apart(relayed)
+
+    def submit(side, key, model):
+        request = {"key": key, "name": side, "model": model}
+        return rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
+
+    def submit_and_forget(key):
+        job = submit(forgetful, key, "mosaic:4x4")
+        cancel(cluster, forgetful, job)
+        rig.until(lambda: call(cluster, forgetful, "DELETE", f"jobs/{job}")[0] in (200, 404), "the job to be forgotten")
+
+    job = submit(other, "one key", "mosaic:16x16")
+    rig.until(lambda: status(cluster, other, job)["state"] == "done", "the job to end")
+    submit_and_forget("one key")
+    rig.side_by_side(submit_and_forget, [f"key {number}" for number in range(40)])
+    # Nothing shows the packing, which takes a heartbeat or two. If it is late, the test is only easier to pass.
+    time.sleep(4)
+    meet(cluster)
+
+    rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == 2 for name in cluster.pids), "the two jobs that were not forgotten")
+    (kept,) = (it for it in cluster.get("jobs") if it["key"] == "one key")
+    assert kept["name"] == other
+    assert cluster.fetch(kept["job"]).tobytes() == jobs.label("mosaic:16x16").labels.tobytes()
 
 
 def test_two_jobs_that_run_under_one_key_each_keep_their_own_model_when_the_sides_meet(relayed, tmp_path):

@@ -6,9 +6,9 @@
 use std::iter::Sum;
 use std::ops::Add;
 
-use crate::api::{JobId, Profile};
+use crate::api::Profile;
 use crate::codec::encoded_len;
-use crate::job::ledger::{Header, Ledger, SavedRound};
+use crate::job::ledger::{Header, Ledger, PackedMark, SavedRound};
 
 /// A node may hold a ledger so many times: in its mirror, as the leader, and on the way to or from a disk or etcd.
 const COPIES_IN_MEMORY: u64 = 3;
@@ -19,8 +19,8 @@ const RESULT_MEMORY_BYTES: u64 = 256;
 const MARK_MEMORY_BYTES: u64 = 2 << 10;
 /// What a key adds to its value in etcd, with etcd's own bookkeeping.
 const KEY_BYTES: u64 = 128;
-/// What a job's id takes at most in a [page of marks](crate::job::marks) that is stored.
-const ENCODED_ID_BYTES: u64 = 10;
+/// What a mark takes at most in a [page](crate::job::marks) that is stored.
+const ENCODED_MARK_BYTES: u64 = 25;
 /// What a header and a fate have besides their texts.
 const FIXED_BYTES: u64 = 256;
 
@@ -46,8 +46,8 @@ impl Footprint {
     pub fn of(ledger: &Ledger, nodes: usize) -> Footprint {
         let Some(header) = &ledger.header else {
             let packed = ledger.fate.marks.len() as u64;
-            let memory = MARK_MEMORY_BYTES + COPIES_IN_MEMORY * packed * size_of::<JobId>() as u64;
-            return Footprint { memory, stored: KEY_BYTES + packed * ENCODED_ID_BYTES };
+            let memory = MARK_MEMORY_BYTES + COPIES_IN_MEMORY * packed * size_of::<PackedMark>() as u64;
+            return Footprint { memory, stored: KEY_BYTES + packed * ENCODED_MARK_BYTES };
         };
         let last = ledger.last_round();
         let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);

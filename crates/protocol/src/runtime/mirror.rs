@@ -179,7 +179,7 @@ impl Mirror {
         // Even with nothing new, the leader evidently does not know what we have.
         self.changed.insert(job);
         self.save(storage, job);
-        for &job in new_page.iter().flat_map(|marks| marks.iter()) {
+        for job in new_page.iter().flat_map(|marks| marks.iter()).map(|mark| mark.job) {
             if let Some(nonce) = self.ledgers.get(&job).map(|ledger| ledger.nonce) {
                 self.packed.insert(job);
                 self.apply(storage, &Delta { job, nonce, parts: Vec::new() });

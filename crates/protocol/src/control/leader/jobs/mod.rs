@@ -66,7 +66,8 @@ impl Jobs {
 
     /// That of a job's draft.
     pub fn version(&self, id: JobId) -> Version {
-        self.get(id).map(|job| job.draft.version()).unwrap_or_default()
+        let Some(job) = self.get(id) else { return Version::default() };
+        job.committed.mark_of(id).map_or_else(|| job.draft.version(), |mark| Ledger::of_mark(mark).version())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
@@ -120,15 +121,15 @@ impl Jobs {
         self.users = users;
         // Etcd keeps a rival that has lost. One that was displaced must not win now, whoever else has come since.
         let ids: BTreeSet<JobId> = ledgers.iter().map(|ledger| ledger.job).collect();
-        let pages: Vec<_> = ledgers.iter().filter(|it| it.is_page()).map(|page| page.fate.marks.clone()).collect();
-        let exists = |id: JobId| ids.contains(&id) || pages.iter().any(|marks| marks.binary_search(&id).is_ok());
+        let pages: Vec<_> = ledgers.iter().filter(|it| it.is_page()).cloned().collect();
+        let exists = |id: JobId| ids.contains(&id) || pages.iter().any(|page| page.has_mark_of(id));
         let is_displaced = |ledger: &Ledger| exists(JobId::of(&displaced_key(ledger.job, ledger.nonce)));
         let (displaced, others): (Vec<Ledger>, Vec<Ledger>) = ledgers.into_iter().partition(is_displaced);
         for ledger in others {
             self.load_ledger(cx, ledger);
         }
         for page in self.ids(|job| job.committed.is_page()) {
-            self.note_page(page);
+            self.note_page(cx, page);
         }
         for ledger in displaced {
             self.load_ledger(cx, ledger);
@@ -142,13 +143,13 @@ impl Jobs {
         }
         if ledger.version().is_rival_of(&self.version(id)) {
             if self.settle_rivalry(cx, ledger) {
-                self.apply_commit(&all);
+                self.note_commit(&all);
             }
         } else if ledger.version().adds_to(&self.version(id))
             && let Some(job) = self.edit(id)
         {
             job.draft = ledger;
-            self.apply_commit(&all);
+            self.note_commit(&all);
         }
     }
 
@@ -162,13 +163,13 @@ impl Jobs {
         let was_displaced = self.get(JobId::of(&displaced_key(id, rival.nonce))).is_some();
         let is_same_work = theirs.fingerprint == ours.fingerprint;
         let has_won = theirs.adds_to(&ours) && (is_same_work || theirs.is_forgotten() || !was_displaced);
-        let Some(job) = self.edit(id) else { return false };
         if has_won {
+            let Some(job) = self.edit(id) else { return false };
             std::mem::swap(&mut job.draft, &mut rival);
         }
         let loser = rival;
         if is_same_work {
-            if !job.draft.fate.forgotten {
+            if let Some(job) = self.edit(id).filter(|job| !job.draft.fate.forgotten) {
                 job.draft.fate.merge_outcome(&loser.fate);
             }
         } else if let Some(displaced) = loser.displaced() {
@@ -215,13 +216,6 @@ impl Jobs {
 
     /// Etcd has committed some parts of a ledger.
     pub fn note_commit(&mut self, delta: &Delta) {
-        self.apply_commit(delta);
-        if self.jobs.get(&delta.job).is_some_and(|job| job.committed.is_page()) {
-            self.note_page(delta.job);
-        }
-    }
-
-    fn apply_commit(&mut self, delta: &Delta) {
         let Some(job) = self.edit(delta.job) else { return };
         let run = job.committed.run();
         let was_over = job.is_over();

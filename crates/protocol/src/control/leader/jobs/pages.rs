@@ -41,13 +41,17 @@ impl Jobs {
     }
 
     /// Etcd has a page. After a recovery it may also have a job that the page names, from a survivor with an old disk.
-    pub(super) fn note_page(&mut self, page: JobId) {
+    /// Or it has a rival of that job, which is treated as the rival of a loose mark is.
+    pub fn note_page(&mut self, cx: &Context, page: JobId) {
         self.pages.insert(page);
-        for &id in self.jobs[&page].committed.fate.marks.clone().iter() {
-            if let Some(job) = self.edit(id) {
-                job.draft.forget();
-                self.packed.insert(id);
+        for &mark in self.jobs[&page].committed.fate.marks.clone().iter() {
+            let Some(ours) = self.jobs.get(&mark.job).map(|job| job.draft.version()) else { continue };
+            let loose = Ledger::of_mark(mark);
+            if loose.version().is_rival_of(&ours) {
+                self.settle_rivalry(cx, loose);
             }
+            self.edit(mark.job).expect("it was there just now").draft.forget();
+            self.packed.insert(mark.job);
         }
     }
 

@@ -291,6 +291,23 @@ def test_a_voter_that_was_paused_starts_on_no_stale_reports(folders, tmp_path, p
     all_serve(cluster, job)
 
 
+def test_a_recovery_tells_an_outdated_log_from_the_newest(up):
+    """A29, whose harm the simulator stages. Etcd's leader dies, the others go on, and one of them survives beside it."""
+    cluster = up(5)
+    before = finish(cluster, "n1", "before")
+    (outdated,) = rig.until(lambda: cluster.having("etcd leader"), "etcd's leader")
+    newest, *gone = (name for name in cluster.pids if name != outdated)
+    cluster.kill(outdated)
+    after = finish(cluster, newest, "after")
+    all_serve(cluster, before, after, names=[newest])
+    cluster.kill(newest, *gone)
+    cluster.start(outdated, newest)
+    cluster.recover(at=newest)
+    all_serve(cluster, before, after, names=[outdated, newest])
+    has_said_so = lambda name: "another survivor has a newer log" in (cluster.folder / f"logs/{name}.log").read_text()
+    assert has_said_so(outdated) and not has_said_so(newest)
+
+
 def flip_a_bit_of(cluster, name, report):
     """The file also has stale copies of the page, and the same report under other keys."""
     (database,) = cluster.disk(name).glob("etcd/*/data/member/snap/db")

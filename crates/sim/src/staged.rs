@@ -8,6 +8,7 @@ mod authority;
 mod decisions;
 mod lost_input;
 mod marks;
+mod merges;
 mod old_seeds;
 mod poison;
 mod refusals;

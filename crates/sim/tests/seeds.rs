@@ -140,6 +140,11 @@ fn seeds_that_once_failed_pass() {
         20_270_107_205,
         20_270_107_266,
         20_270_107_504,
+        // A rival took a job's place during a fetch (A30), and a stopped job had been further (A31).
+        20_270_215_410,
+        20_270_214_093,
+        // The survivors held two ends of one job.
+        20_270_210_991,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

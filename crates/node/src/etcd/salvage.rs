@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::EtcdReply;
+use seamline_protocol::{ClusterIdentity, EtcdReply};
 use tokio::time::{sleep, timeout};
 
 use super::directory::client_url;
@@ -54,6 +54,15 @@ pub async fn salvage(
     };
     let _ = child.kill().await;
     outcome
+}
+
+/// Whether the recovery that made this identity has found a newer log than the one in a former member's folder.
+pub async fn is_outdated(identity: &ClusterIdentity, home: &Path) -> bool {
+    let nonce = home.file_name().and_then(|name| u64::from_str_radix(name.to_str()?, 16).ok());
+    let data = home.join("data");
+    let log = tokio::task::spawn_blocking(move || Wal::read(&data)?.log()).await;
+    let (Some(nonce), Ok(Ok(log))) = (nonce, log) else { return false };
+    identity.knows_a_newer_log(nonce, log.position.last_term)
 }
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {

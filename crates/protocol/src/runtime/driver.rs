@@ -36,7 +36,12 @@ pub enum Input {
     /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part.
     Identity(ClusterIdentity),
     /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
-    Salvaged(Vec<(String, Bytes)>),
+    Salvaged {
+        /// All that its log would make, were every entry committed.
+        values: Vec<(String, Bytes)>,
+        /// Whether another survivor [has a newer log](ClusterIdentity::knows_a_newer_log).
+        is_outdated: bool,
+    },
     /// The nodes that run the voters of the cluster's own etcd, as far as this node knows.
     Voters(Vec<Address>),
     /// What the driver waits for, if it has long got no further with an [output](crate::Node::unpublished).

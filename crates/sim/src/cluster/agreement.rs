@@ -22,7 +22,10 @@ impl<A> Cluster<A> {
     pub fn recover(&mut self, survivors: &[usize]) {
         let addresses = survivors.iter().map(|&host| self.hosts[host].config.profile.address.clone()).collect();
         let random = self.dice.among(1..=u64::MAX);
-        let identity = self.identity.as_ref().expect("the cluster was created").successor(random, addresses);
+        let old = self.identity.as_ref().expect("the cluster was created");
+        let mut identity = old.successor(random, addresses);
+        let logs = survivors.iter().flat_map(|&host| &self.hosts[host].disk.member);
+        identity.note_logs(old.nonce, logs.filter(|data| data.cluster == old.nonce).map(|data| data.last.term));
         self.tell(format_args!("RECOVER on {survivors:?}"));
         self.found(identity, survivors);
     }
@@ -60,7 +63,8 @@ impl<A> Cluster<A> {
                 self.hosts[host].disk.directory = Default::default();
                 self.hosts[host].disk.identity = Some(other.clone());
                 if let Some(data) = self.hosts[host].disk.member.take() {
-                    self.give(host, Input::Salvaged(pairs(data.content())));
+                    let is_outdated = other.knows_a_newer_log(data.cluster, data.last.term);
+                    self.give(host, Input::Salvaged { values: pairs(data.content()), is_outdated });
                 }
                 self.give(host, Input::Identity(other.clone()));
             }

@@ -37,7 +37,7 @@ impl World {
     }
 
     /// Has the job submitted again, and its status read, once a second. The referee checks each answer.
-    fn pester(&mut self, seconds: u64) -> Result<(), Violation> {
+    pub(super) fn pester(&mut self, seconds: u64) -> Result<(), Violation> {
         let submission = self.scenario.jobs[0].submission.clone();
         for _ in 0..seconds {
             for request in [Request::Submit(submission.clone()), Request::Status(self.scenario.jobs[0].id())] {

@@ -31,7 +31,7 @@ impl World {
     }
 
     /// The host of etcd's leader, and those of the other members.
-    fn etcd_roles(&self) -> (usize, Vec<usize>) {
+    pub(super) fn etcd_roles(&self) -> (usize, Vec<usize>) {
         let hosts = &self.cluster.hosts;
         let leads =
             |host: &usize| hosts[*host].process.as_ref().and_then(|it| it.member.as_ref()).is_some_and(|it| it.leads);

@@ -157,7 +157,13 @@ impl World {
         }
         for (job, known) in self.scenario.jobs.iter().zip(&mut self.known) {
             let copies = held.iter().filter(|status| status.job == job.id());
-            let best = copies.max_by_key(|status| (status.saved_round, status.state.has_ended()));
+            let best = copies.clone().max_by_key(|status| (status.saved_round, status.state.has_ended()));
+            // One side of an earlier recovery may have cancelled a job that has failed on the other. Only one end can stay.
+            let is_cancelled = copies.clone().any(|status| status.state == JobState::Cancelled);
+            let ending = best.map(|status| match &status.state {
+                JobState::Failed(_) if is_cancelled => JobState::Cancelled,
+                state => state.clone(),
+            });
             let round = best.map_or(0, |status| status.saved_round);
             if round < known.round {
                 self.cluster.chronicle.reach("a recovery loses rounds that were shown");
@@ -165,7 +171,7 @@ impl World {
             *known = Known {
                 shards: best.map(|status| status.shards),
                 round,
-                ending: best.map(|status| status.state.clone()).filter(JobState::has_ended),
+                ending: ending.filter(JobState::has_ended),
                 users_version,
                 // A job that is lost altogether may be submitted anew.
                 round_before_recovery: best.map_or(0, |_| known.round_before_recovery.max(known.round)),
@@ -183,7 +189,7 @@ impl World {
         let has_recovered = self.cluster.identity.as_ref().is_some_and(|identity| identity.recoveries > 0);
         require!(has_recovered, Contract, "a node is merged in, though the cluster was never recovered");
         self.cluster.chronicle.reach("a node that a recovery has missed is merged in");
-        self.known.iter_mut().for_each(|known| known.has_met_latecomer = true);
+        self.known.iter_mut().for_each(|known| known.latecomers += 1);
         Ok(())
     }
 }

@@ -92,10 +92,8 @@ impl Recover {
         }
         for job in &uncertain {
             let round = job.recovered_at.unwrap_or_default();
-            print(format!(
-                "Job {} goes on from round {round}. Clients may have seen later rounds, or an end.",
-                job.job
-            ))?;
+            let verb = if job.state.has_ended() { "was found at" } else { "goes on from" };
+            print(format!("Job {} {verb} round {round}. Clients may have seen later rounds, or an end.", job.job))?;
         }
         print(listing::of_jobs(&[kept, uncertain].concat()))
     }

@@ -20,4 +20,4 @@ A node reports after how many rounds it made its results. The leader ignores tho
 **Tests.** `test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other`, with either side cancelling first, and with the input removed. `a_merge_takes_back_no_round_and_no_end_in_any_order` goes through all pairs and triples of 33 states.
 It takes the place of `a_round_beyond_the_end_of_an_archived_job_adds_nothing`, which demanded the bug. What that test guarded against, a merge that never ends, the new one checks for every pair.
 
-**The cost.** The formats of headers, fates, versions and reports have changed. A round that a survivor's etcd had logged but never committed now also counts for a job that was cancelled and archived, as it did before the archiving. That job's result is then recomputed for the later round.
+**The cost.** The formats of headers, fates, versions and reports have changed. The fix let a round that was never committed lengthen an archived job, which is [A29](A29-a-round-that-was-never-committed.md). If the longer side's outputs are gone, see [A32](A32-a-longer-ledger-without-its-outputs.md).

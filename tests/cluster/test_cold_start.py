@@ -292,12 +292,18 @@ def test_a_voter_that_was_paused_starts_on_no_stale_reports(folders, tmp_path, p
 
 
 def test_a_recovery_tells_an_outdated_log_from_the_newest(up):
-    """A29, whose harm the simulator stages. Etcd's leader dies, the others go on, and one of them survives beside it."""
+    """A29, whose harm the simulator stages. A voter dies, the others elect a new leader, and one of them survives beside it."""
     cluster = up(5)
     before = finish(cluster, "n1", "before")
-    (outdated,) = rig.until(lambda: cluster.having("etcd leader"), "etcd's leader")
-    newest, *gone = (name for name in cluster.pids if name != outdated)
+    outdated, newest, *gone = cluster.pids
     cluster.kill(outdated)
+    is_one_of_four = lambda name: (it := etcd(cluster, name)).get("is_voter") and len(it["voters"]) == 4
+    # The others' etcd may go on in the same term, so each of them is restarted.
+    for name in (newest, *gone):
+        rig.until(lambda: all(is_one_of_four(it) for it in (newest, *gone)), "the others to be the voters")
+        cluster.kill(name)
+        cluster.start(name)
+        all_serve(cluster, before, names=[name])
     after = finish(cluster, newest, "after")
     all_serve(cluster, before, after, names=[newest])
     cluster.kill(newest, *gone)

@@ -9,7 +9,7 @@ A node reports after how many rounds it made its results. The leader ignores tho
 
 | One side | The other | The merge |
 |---|---|---|
-| Cancelled, or failed | Running or paused, or stopped too | Stopped, at the later round of the two |
+| Cancelled, or failed | Running or paused, or stopped too | Stopped, at the later round of the two. A cancel counts before a failure |
 | Cancelled, or failed | Done | Done. If it was cancelled, an output that is not in place yet is abandoned, and the result can still be fetched |
 | Publishing, or abandoned | Published | Published |
 | Rewound | Archived at a later round | That side's results count, and nothing is recomputed |

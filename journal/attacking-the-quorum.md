@@ -68,3 +68,27 @@ Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etc
 | (4, 0, 1, 1, 1) | 3 | 4.3 million |
 | (3, 1, 3, 2, 1) | 1 | 11.0 million |
 | (3, 1, 2, 1, 1) | 2 | 9.2 million |
+| (5, 0, 1, 1, 1) | 1 | 2.6 million |
+| (5, 0, 2, 0, 1) | 1 | 3.0 million |
+
+## A third attack
+
+Somebody who wrote none of them attacked the fixes of A22 to A28.
+
+- **The merge** broke in four places: [A29](A29-a-round-that-was-never-committed.md), [A30](A30-a-rival-during-a-fetch.md) and [A31](A31-a-stopped-job-that-had-been-further.md) are fixed, and [A32](A32-a-longer-ledger-without-its-outputs.md) is open. Pages of marks forgot rivals, which is [K23](K23-a-page-and-a-rival.md). Three sides were not run with real nodes.
+- **The comparison of voters** (A25) harmed no healthy cluster. Three and five nodes went through 39 power cuts and 91 starts of a member on its own data, with freezes, while clients submitted, cancelled and forgot 5,900 jobs. No member was taken for damaged.
+  Two voters of three that had lost their last revisions served the same report again, in both of two runs. If their damage is equal it goes unnoticed, since they agree, and only the mirrors then guard what was confirmed.
+- **A24's test** fails without its fix. A27's was only read: with one record for a name, the higher serial wins, and the test fails.
+
+| Changed test | Verdict |
+|---|---|
+| `a_round_beyond_the_end_of_an_archived_job_adds_nothing` | **Weaker.** It also guarded a confirmed cancel against a round that was never committed, and its successor did not. A29's test does |
+| `a_submission_from_after_a_recovery_beats_any_rival_from_before` | Right. Its successor demands the same of different jobs, and more of equal ones |
+| A22's test with real nodes | Stricter: four cases, the labels, and a power cut |
+| The cold start's model forbids a majority of old disks | As strict. It never has fewer than two voters, so with one damaged disk nothing is left out. With more, what is left out is A18 |
+| The mirror's test of parts without a header | As strict. Which fate the part holds does not matter to it |
+| The simulator's operator | Stricter, as the table above says |
+| The referee lets a stopped job gain rounds | **Too wide.** One latecomer excused any number of gains for ever. Now each excuses one change |
+
+One check was wrong, and its replacement has yet to be checked by somebody else. In seed 20270210991 the survivors of a third recovery held two confirmed ends of one job, a cancel and a failure. Only one can stay, and the referee expected whichever it had read last.
+It now expects the cancel, as [the table of the merge](A22-cancelled-on-one-side.md) has it, and lets a latecomer's cancel take the place of a failure.

@@ -166,6 +166,10 @@ These pages cover many bugs at once:
 - [A26. Voters started on logs that had lost their ends](A26-logs-that-lost-their-ends.md)
 - [A27. A map that both sides of a recovery had replaced could lose its owner](A27-a-map-that-both-sides-replaced.md)
 - [A28. After a merge, nodes could run a job on its rival's model](A28-the-rivals-program.md)
+- [A29. A round that was never committed lengthened a cancelled job](A29-a-round-that-was-never-committed.md)
+- [A30. A fetch went on with the shards of a job that a rival had replaced](A30-a-rival-during-a-fetch.md)
+- [A31. After a recovery, a stopped job did not say that it may have been further](A31-a-stopped-job-that-had-been-further.md)
+- [A32. A stopped job can gain rounds whose outputs no machine has (open)](A32-a-longer-ledger-without-its-outputs.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -267,6 +271,7 @@ These pages cover many bugs at once:
 - [K19. A node that was too small for the records went past its memory](K19-a-node-too-small-for-the-records.md)
 - [K20, K21. Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md)
 - [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
+- [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
 
 ### Access
 

@@ -336,6 +336,7 @@ These pages cover many bugs at once:
 - [F45. A marker that arrived again within its second](F45-a-marker-in-the-same-second.md)
 - [F46, F48, F49. The order of plain files, without the clock](F46-F48-F49-order-without-the-clock.md)
 - [F47. A late writer moved a later Zarr aside on NFS](F47-a-late-zarr-on-nfs.md)
+- [F50. A piece that landed after its attempt was cleared away](F50-a-piece-that-landed-late.md)
 
 ### Bounds, labels and marginals
 

@@ -5,7 +5,7 @@ A loose mark tells the two apart, and the other job goes on under a new id. Once
 
 **The cause.** A page kept only ids.
 
-**The fix.** It keeps each mark's nonce and fingerprint too, and the leader settles a rivalry with a packed mark as with a loose one. It sends a node no page while it has yet to read something from that node.
+**The fix.** It keeps each mark's nonce and fingerprint too, and the leader settles a rivalry with a packed mark as with a loose one. It sends no page while a merge is under way, since a node may have the only copy of a rival.
 
 **The test.** `test_recoveries.py::test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key`.
 

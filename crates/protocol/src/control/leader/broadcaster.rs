@@ -146,7 +146,9 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     if committer.leadership.is_merging() {
         // The node's may be the only copy of a rival, until all that the merge has made of it is committed.
         let is_rival = |id: &JobId| peer.known(*id).is_rival_of(&jobs.version(*id));
-        kept.extend(peer.unequal.iter().copied().filter(is_rival));
+        // A page of marks would make the node drop such a rival too.
+        let is_page = |id: &JobId| jobs.get(*id).is_some_and(|job| job.committed.is_page());
+        kept.extend(peer.unequal.iter().copied().filter(|id| is_rival(id) || is_page(id)));
     }
     let ledgers = ledger_news(cx, peer, to, jobs, &kept);
     if peer.users_version != jobs.users.version() && jobs.users.version().rows > 0 {
@@ -196,10 +198,6 @@ fn ledger_news(cx: &mut Context, peer: &mut Peer, to: &Address, jobs: &Jobs, kep
             continue;
         }
         peer.unequal.insert(id);
-        // A page would make the node drop any rival of its marks, and the leader may have yet to read that.
-        if job.committed.is_page() && !kept.is_empty() {
-            continue;
-        }
         if peer.parcels.get(&id).is_some_and(|(then, _)| *then == known) {
             continue;
         }

@@ -200,6 +200,9 @@ These pages cover many bugs at once:
 - [R37. A node with the results of a rival submission could never leave](R37-the-results-of-a-rival.md)
 - [R38. One process kept a fetch waiting in silence while its disk was dead](R38-a-silent-wait-on-a-dead-disk.md)
 - [R39. A disk that hung kept the memory of its reads](R39-reads-that-never-end.md)
+- [R40. A surplus log was the last that could be read](R40-a-surplus-log-was-the-last.md)
+- [R41. A late confirmation of an upload counted for a later request](R41-a-late-confirmation.md)
+- [R42, R43. The results of a rival submission were kept too long, or not long enough](R42-R43-the-results-of-rivals.md)
 
 ### Promises under faults
 
@@ -235,6 +238,8 @@ These pages cover many bugs at once:
 - [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)
 - [H40. After a handover, the next leader can wait another 20 s, with no reason (open)](H40-pieces-for-a-node-that-hangs.md)
 - [H41. A stream's first line has almost no margin (open)](H41-no-margin-for-the-first-line.md)
+- [H42. While two sides of a recovery meet, a confirmed job is unknown for a moment (open)](H42-a-job-denied-during-a-merge.md)
+- [H43. Under many jobs, a worker whose input hangs keeps its work (open)](H43-a-worker-that-keeps-its-work.md)
 
 ### What earlier pages had admitted
 
@@ -346,7 +351,7 @@ These pages cover many bugs at once:
 - [M25. Confidence was too low for a folder of floats with weak edges](M25-confidence-under-weak-edges.md)
 - [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
-- [M35. Rounding adds up in a flat area of a grid (open)](M35-rounding-in-a-flat-area.md)
+- [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)
 - [M37. The README's large graph needed 6.6 TiB of disk](M37-the-large-graphs-disk.md)
 

@@ -12,4 +12,4 @@ etcd's collector now lets the heap grow by a quarter, where the default is to do
 
 **The cost.** To empty the log takes 6,000 entries on small nodes, which is about 2 s of a core on each voter, and 15,000 on others. So nodes of 256 MiB take about 12 MB of large descriptions in a few seconds. A submission that waits for over 12 s is told to try again.
 
-**Not covered.** Your own etcd is never padded. A new leader counts from zero, and goes by its own `--memory`. Rounds, small jobs and changes of the users are counted and pushed out, but are never held back.
+**Not covered.** Your own etcd is never padded. A new leader [counts on from the last](K24-a-new-leader-and-etcds-log.md), but goes by its own `--memory`. Rounds, small jobs and changes of the users are counted and pushed out, but are never held back.

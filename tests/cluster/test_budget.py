@@ -223,18 +223,38 @@ def test_jobs_that_are_forgotten_give_all_their_room_back(start):
         answer(cluster, operator, "DELETE", f"jobs/{taken[0]}")
 
 
+def memory_of_etcd(cluster, name):
+    children = [pid for path in Path(f"/proc/{cluster.pids[name]}/task").glob("*/children") for pid in path.read_text().split()]
+    (etcd,) = (pid for pid in children if "etcd" in Path(f"/proc/{pid}/comm").read_text())
+    return memory_of(etcd, "RssAnon")
+
+
+def submit_and_forget(cluster, model, times):
+    for _ in range(times):
+        (job,), _ = fill(cluster, cluster.token(), model, 1)
+        answer(cluster, cluster.token(), "POST", f"jobs/{job}/cancel")
+        answer(cluster, cluster.token(), "DELETE", f"jobs/{job}")
+
+
 def test_large_jobs_that_are_forgotten_at_once_leave_nothing_in_etcds_memory(start):
     """K18. Their descriptions have 76 MB together."""
     cluster = start(1, "--memory", "256MiB")
-    token = cluster.token()
-    children = [pid for path in Path(f"/proc/{cluster.pids['n1']}/task").glob("*/children") for pid in path.read_text().split()]
-    (etcd,) = (pid for pid in children if "etcd" in Path(f"/proc/{pid}/comm").read_text())
-    model, before = wordy_pixel(cluster, token, 950_000), memory_of(etcd, "RssAnon")
-    for _ in range(80):
-        (job,), _ = fill(cluster, token, model, 1)
-        answer(cluster, token, "POST", f"jobs/{job}/cancel")
-        answer(cluster, token, "DELETE", f"jobs/{job}")
-    assert memory_of(etcd, "RssAnon") - before < 48 * MIB
+    model, before = wordy_pixel(cluster, cluster.token(), 950_000), memory_of_etcd(cluster, "n1")
+    submit_and_forget(cluster, model, 80)
+    assert memory_of_etcd(cluster, "n1") - before < 48 * MIB
+
+
+def test_a_new_leader_counts_what_the_last_one_has_left_in_etcds_memory(start):
+    """K24. No leader writes enough by itself to have to empty etcd's log. Together they write 76 MB."""
+    cluster = start(1, "--memory", "256MiB")
+    model, before = wordy_pixel(cluster, cluster.token(), 950_000), memory_of_etcd(cluster, "n1")
+    for term in range(7):
+        if term:
+            cluster.kill("n1")
+            cluster.start("n1")
+        submit_and_forget(cluster, model, 8)
+        print("GROWTH", time.time(), (memory_of_etcd(cluster, "n1") - before) / MIB)
+    assert memory_of_etcd(cluster, "n1") - before < 72 * MIB
 
 
 def restart_with_memory(cluster, name, memory):

@@ -85,7 +85,7 @@ pub use codec::{DISK_VERSION, WIRE_VERSION};
 #[cfg(feature = "planted-bugs")]
 pub use compute::replay_check::check_replay;
 pub use compute::task::{Finished, Task, panic_message};
-pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY};
+pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY, inherited_log_bytes};
 pub use job::result::{RESCUED_SHARD, shards_with_reports};
 pub use log::audit::{Holding, audit, audit_decisions, audit_mirror};
 pub use node::Node;

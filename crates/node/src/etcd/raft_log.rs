@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use seamline_protocol::{EtcdOp, Input};
+use seamline_protocol::{EtcdOp, Input, inherited_log_bytes};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -33,7 +33,8 @@ pub fn entries_between_snapshots(memory_bytes: u64) -> u64 {
     if memory_bytes < 1 << 30 { 1000 } else { 10_000 }
 }
 
-/// What this node has written lately. Other nodes' entries can only make that leave the log sooner.
+/// What this node has written lately, and the leaders before it. Other nodes' entries can only make that leave the log
+/// sooner.
 pub struct RaftLog {
     bytes_max: u64,
     entries_kept: u64,
@@ -64,8 +65,13 @@ impl RaftLog {
     pub fn note(&self, op: &EtcdOp, has_succeeded: bool) {
         let EtcdOp::Swap { put, delete, .. } = op else { return };
         let put_bytes = put.iter().map(|(key, value)| key.len() + value.len());
-        let bytes = put_bytes.chain(delete.iter().map(String::len)).sum::<usize>() as u64;
+        let mut bytes = put_bytes.chain(delete.iter().map(String::len)).sum::<usize>() as u64;
         let mut recent = self.recent.lock().unwrap();
+        if let Some(inherited) = inherited_log_bytes(op) {
+            // That includes whatever is left of this node's own earlier writes.
+            *recent = Recent::default();
+            bytes += inherited;
+        }
         let entries = recent.entries;
         recent.writes.push_back((entries, bytes));
         recent.bytes += bytes;
@@ -85,8 +91,8 @@ impl RaftLog {
         }
     }
 
-    fn room(&self) -> u64 {
-        self.bytes_max.saturating_sub(self.recent.lock().unwrap().bytes)
+    fn bytes(&self) -> u64 {
+        self.recent.lock().unwrap().bytes
     }
 }
 
@@ -94,8 +100,9 @@ impl RaftLog {
 pub async fn keep_short(etcd: Arc<Etcd>, driver: Driver) {
     let log = &etcd.raft_log;
     loop {
-        let room = log.room();
-        driver.input(Input::EtcdLogRoom(room));
+        let bytes = log.bytes();
+        let room = log.bytes_max.saturating_sub(bytes);
+        driver.input(Input::EtcdLog { bytes, room });
         if room >= log.bytes_max / 4 {
             log.has_grown.notified().await;
             continue;

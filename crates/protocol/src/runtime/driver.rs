@@ -49,8 +49,13 @@ pub enum Input {
     DiskBytes(u64),
     /// Etcd takes no writes once it holds so many bytes.
     EtcdQuota(u64),
-    /// So many more bytes may be written to etcd before its members have to drop older entries from their memory.
-    EtcdLogRoom(u64),
+    /// Etcd's members keep their log's recent entries in memory.
+    EtcdLog {
+        /// The size of those entries.
+        bytes: u64,
+        /// So many more bytes may be written before the members have to drop older entries.
+        room: u64,
+    },
 }
 
 /// Something for the driver to do. None of it may block the node.

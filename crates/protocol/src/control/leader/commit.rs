@@ -140,6 +140,7 @@ impl Committer {
     ) {
         self.leadership.serial += 1;
         self.leadership.clock = self.clock(cx);
+        self.leadership.log_bytes = cx.etcd_log_bytes;
         self.began = (cx.now, cx.wall);
         if cx.config.is_alone() {
             let changes = Changes { deltas: deltas.collect(), users, needless_marks };

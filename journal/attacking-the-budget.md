@@ -56,3 +56,31 @@ The limit of 1,000 unfinished jobs was not filled.
 3,500 jobs were forgotten while a node was down that had 50 of them. After a restart of all three, no job was back, and every seventh key was tried and refused.
 
 On 64 real nodes of 2400 MiB and 7 GiB of disk, a dry run admits `mosaic:200000x200000`. It needs 80.9 of 111 GiB of memory, and would fit on 28 of them.
+
+## A third attack
+
+Somebody who wrote none of them tried to break the fixes of K15 and K18 to K22.
+
+**What broke.** [A page of marks forgot a rival](K23-a-page-and-a-rival.md), and [each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md). Both are fixed.
+The HTTP API's page said that a repeated `forget` gets 404. An operator has always got 200, and the page now says so.
+
+**What held.**
+
+- The leader was killed six times amid large submissions. No job was lost, none came back, and none waited for long.
+- A forgotten job gets the same answers to seven requests and five commands while its mark is loose, once it is packed, and after a restart of all nodes. Its key stays refused.
+- Three nodes of 256 MiB were filled with descriptions, and one was recovered alone. It had every job, and its peak was 121 MiB.
+- The tests of the authority, the voters, cold starts and crashes pass with etcd's new settings.
+- By reading, no submission can end a node that is up: records are admitted only into memory that every such node has free.
+
+**Suspected by reading, and not shown.**
+
+- Salvage reads all of an old etcd at once, and the reports of archived jobs count only against etcd's room. Half a million rounds of them might take a survivor with less than 1 GiB past its memory. To make so many takes over an hour.
+- A node that is too small to count for the room can still be ended by the rounds of running jobs. If most voters are such nodes, they need more memory, or the cluster a recovery, before `forget` works.
+- If both sides of a recovery forget their jobs under one key, only one mark counts. An old disk can then bring the other job back, under a new id.
+
+**Not tried.** Packed weights, and the sixteenth of the disk that a restart opens again, which no user can bring about.
+
+| Test that changed | Verdict |
+|---|---|
+| `test_a_node_that_is_too_small_for_the_records_keeps_to_its_memory` | As strict on memory, with the same jobs and limit, and with two more ways in. It no longer demands an answer from that node, which is K19's recorded cost. It adds that nothing is lost |
+| The seeds' `loose_marks_max` of 1 or 2 | As strict. It draws no random number, so no seed's jobs or faults change. With 2, a single mark still stays loose |

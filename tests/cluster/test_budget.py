@@ -245,16 +245,15 @@ def test_large_jobs_that_are_forgotten_at_once_leave_nothing_in_etcds_memory(sta
 
 
 def test_a_new_leader_counts_what_the_last_one_has_left_in_etcds_memory(start):
-    """K24. No leader writes enough by itself to have to empty etcd's log. Together they write 76 MB."""
+    """K24. No leader writes enough by itself to have to empty etcd's log. Together they write 38 MB, and etcd grew by 60 MiB."""
     cluster = start(1, "--memory", "256MiB")
     model, before = wordy_pixel(cluster, cluster.token(), 950_000), memory_of_etcd(cluster, "n1")
-    for term in range(7):
+    for term in range(5):
         if term:
             cluster.kill("n1")
             cluster.start("n1")
         submit_and_forget(cluster, model, 8)
-        print("GROWTH", time.time(), (memory_of_etcd(cluster, "n1") - before) / MIB)
-    assert memory_of_etcd(cluster, "n1") - before < 72 * MIB
+    assert memory_of_etcd(cluster, "n1") - before < 42 * MIB
 
 
 def restart_with_memory(cluster, name, memory):

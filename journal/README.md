@@ -272,6 +272,7 @@ These pages cover many bugs at once:
 - [K20, K21. Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md)
 - [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
 - [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
+- [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
 
 ### Access
 

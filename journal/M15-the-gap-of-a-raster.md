@@ -17,5 +17,5 @@ Whole logits with a whole smoothing are still used as they are. `export` keeps t
 **The tests.** `test_fractions.py`, `cluster/test_uploaded_fractions.py`, and the fuzzer `test_random_maps.py`, which has guides, legends, weights, tables, pins and holes. `tools/audit.py` now holds a raster's tiles against the model as given, and no longer against its own copy of the rounding.
 
 **The cost.** Rasters and weights are solved in 32-bit words, and a tile is read once more in each visit. On one thread of a busy machine, six small rasters took about three times the processor time. All still converged in round 1, with up to 0.05% of gap from rounding.
-A thread needs about 4 bytes more for each score of a tile, such as 11 MiB for 24 classes, so two tests that only just fitted into 128 MiB now allow that much more. A cached pixel of floats takes 4 bytes more. A tolerance below the rounding is out of reach, and so is the default one if the smoothing is far stronger than the scores. Labels, scores and beliefs of rasters and weights differ a little from before.
+A thread needs about 4 bytes more for each score of a tile, such as 11 MiB for 24 classes, which became [M28](M28-rasters-refused-for-memory.md). A cached pixel of floats takes 4 bytes more. A tolerance below the rounding is out of reach, and so was the default one under strong smoothing, which became [M27](M27-rounding-took-the-whole-tolerance.md). Labels, scores and beliefs of rasters and weights differ a little from before.
 Descriptions, notes, partial sums and an upload's blocks have new fields, and reports have lost `rounded_within`.

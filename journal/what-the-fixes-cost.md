@@ -17,7 +17,7 @@ More faults need the operator, the README's learned map is a little worse, and a
 
 The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md) (job 1). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
 which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.
-[An honest gap for rasters](M15-the-gap-of-a-raster.md) came later, and makes labeling a raster take about three times the processor time, and 11 MiB more on each thread for 24 classes.
+[An honest gap for rasters](M15-the-gap-of-a-raster.md) came later, and makes labeling a raster take about three times the processor time. Its messages take twice the memory, which [a tighter count](M28-rasters-refused-for-memory.md) makes up for up to about 40 classes. With 180, a thread needs about 45 MiB more.
 Not measured here: [a warm start](N3-N5-a-warm-start-only-starts.md) often saves no time once the scenes have changed, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
 and [under 512 MiB](K12-what-one-process-needs.md) the solver may be up to a quarter slower.
 
@@ -64,7 +64,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,
   so `benches/learning_maps.py network` now misses two of its bars. In return, longer training no longer spoils the weights.
-- A raster, or a map from learned weights, [cannot reach a tolerance below 0.01% to 0.05%](M15-the-gap-of-a-raster.md), and ends as `stalled` if its smoothing is far stronger than its scores.
+- A raster, or a map from learned weights, [cannot reach a tolerance below about 0.02%](M27-rounding-took-the-whole-tolerance.md), and ends as `stalled` if its scores differ by less than about a thousandth of its smoothing.
 - A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph whose fractions were rounded [seldom reaches a gap of 0](M34-rounding-at-any-unit.md).
 
 ## Formats and protocols

@@ -313,3 +313,21 @@ def test_confidence_is_right_under_weak_edges(tmp_path, kind):
     agreeing = np.eye(4)[labels]
     local = scores + 0.05 * (np.r_[agreeing[1:], [[0] * 4]] + np.r_[[[0] * 4], agreeing[:-1]])
     assert np.abs(rasters.read(confidence)[0] - np.exp(local[np.arange(300), labels]) / np.exp(local).sum(1)).max() < 0.002
+
+
+@pytest.mark.parametrize("source", ["smoothing", "guide", "weights"])
+def test_scores_that_are_weak_beside_the_edges_still_converge(tmp_path, source):
+    """M27. The labeling pays many small costs, and even steps lost more of them than the tolerance allows."""
+    rng = np.random.default_rng(0)
+    logits = np.float32(0.05 * rng.normal(size=(3, 60, 60)))
+    logits[0, :, :30] += 0.1
+    logits[1, :, 30:] += 0.1
+    model = rasters.write(tmp_path / "logits.tif", logits)
+    (tmp_path / "weights.json").write_text(json.dumps(weights_by_hand(np.eye(3), 8, None)))
+    guide = rasters.write(tmp_path / "guide.tif", np.float32(rng.normal(size=(1, 60, 60)) + 9 * (np.arange(60) < 30)))
+    options = {
+        "smoothing": ("--scores", "logits", "--smoothing", 8),
+        "guide": ("--scores", "logits", "--guide", guide),
+        "weights": ("--weights", tmp_path / "weights.json"),
+    }
+    assert jobs.label(model, *options[source]).done["status"] == "converged"

@@ -75,14 +75,16 @@ class Probabilities:
     Its scores are kept as finely as the job's edges, so the job's figures are held against the model as it was given.
     """
 
-    # The job's scores are in steps of 2^-this nats, and each pixel's best is so many steps.
-    STEP_BITS, TOP = 13, 32766
+    # Four of the job's strongest edges cost fewer than so many steps, and each pixel's best score is so many.
+    REACH, TOP = 57343, 32766
+    # A step has 2^this units.
+    SCORE_SHIFT = 10
 
     def __init__(self, name, smoothing, guide):
         import zarr
 
         require(guide and smoothing and 2 <= 8 * smoothing <= 1024, "give the job's --guide, and its --smoothing, from 1/4 to 128")
-        self.fraction_bits = min(self.STEP_BITS + 10, int(np.log2(2**24 / smoothing)))
+        self.fraction_bits = int(np.log2(self.REACH / (4 * smoothing))) + self.SCORE_SHIFT
         self.probabilities, self.guide = zarr.open_array(name, mode="r"), zarr.open_array(guide, mode="r")
         self.shape, self.strength = self.probabilities.shape[1:], int(smoothing * 2**self.fraction_bits)
         self.options = "--scores", "probabilities", "--smoothing", smoothing, "--guide", guide
@@ -102,14 +104,16 @@ class Probabilities:
         return [(np.diff(image, axis=axis) ** 2).sum(0) for axis in (2, 1)]
 
     def grid(self, window, scratch):
-        units, step = 2**self.fraction_bits, 2 ** (self.fraction_bits - self.STEP_BITS)
+        units, step = 2**self.fraction_bits, 2**self.SCORE_SHIFT
         scores = units * np.log(np.maximum(self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0).astype(float), 0.25))
         np.save(scratch / "scores.npy", self.TOP * step - np.int64(scores.max(2, keepdims=True) - scores))
         for name, squares in zip(("right", "down"), self.squared_differences(slices(window))):
             np.save(scratch / f"{name}.npy", np.int32(self.strength / (1 + squares * self.sharpness) ** 2))
         grid = check.Grid(scratch)
-        # A pixel may lose a step, and each of its two edges a unit. The job's logarithms are those of a float32.
-        grid.allowance, grid.error, grid.offsets = step + 2, units * 2.0**-20, scores.max(2) - self.TOP * step
+        # A pixel may lose two units or a part of its cost, and each of its two edges a unit.
+        grid.allowance, grid.lost_part = 4, 2.0**-12
+        # The job's logarithms are those of a float32.
+        grid.error, grid.offsets = units * 2.0**-20, scores.max(2) - self.TOP * step
         return grid
 
 
@@ -200,6 +204,7 @@ def check_tile(claim, grid, labels, multipliers):
     require(ceiling == claim["ceiling"], f"{where} committed the ceiling {claim['ceiling']}, recomputed {ceiling}")
     pixels = tile["height"] * tile["width"] << claim["shift"]
     allowance, error = (pixels * getattr(grid, name, 0) for name in ("allowance", "error"))
+    allowance += (ceiling - score) * getattr(grid, "lost_part", 0)
     require(-error <= score - claim["score"] <= allowance + error, f"{where} committed the score {claim['score']}, recomputed {score}")
     require(proved <= claim["bound"] + error, f"{where} committed the bound {claim['bound']}, but its multipliers prove only {proved}")
     offset = grid.offsets[inside].sum() if hasattr(grid, "offsets") else 0

@@ -49,8 +49,10 @@ def test_a_border_without_data_changes_nothing_inside(tmp_path):
     assert (plain.done["score"], plain.done["bound"]) == (holed.done["score"], holed.done["bound"])
     assert (holed.labels[2:3, 4:54] == plain.labels).all()
     chosen = np.take_along_axis(scores, plain.labels[None], 0).sum(dtype=float) - 1.5 * (np.diff(plain.labels) != 0).sum()
-    costs = (scores.max(0) - np.take_along_axis(scores, plain.labels[None], 0).astype(float)) * 8192
-    assert plain.done["score"] == pytest.approx(chosen - (np.ceil(costs) - costs).sum() / 8192, abs=1 / 8192) and plain.done["score"] <= chosen
+    costs = scores.max(0) - np.take_along_axis(scores, plain.labels[None], 0).astype(float)
+    costs = costs[costs > 0]
+    spacings = np.maximum(2 ** (np.floor(np.log2(costs)) - 12), plain.done["quantum"])
+    assert plain.done["score"] == pytest.approx(chosen - (spacings - costs % spacings).sum(), abs=1e-6) and plain.done["score"] <= chosen
     # Each hole would add ln 3 if it were a free pixel.
     bound = lambda model: rasters.run("marginals", model, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy")["log_z_bound"]
     assert bound(models[1]) == pytest.approx(np.log(np.exp(scores).sum(0)).sum(), abs=0.01)

@@ -153,4 +153,4 @@ def test_floats_that_do_not_fit_in_memory_give_the_same_bits(tmp_path):
     options = tmp_path / "a.zarr", *LOGITS, "--max-rounds", 1, "--threads", 2
     expected = jobs.label(*options).answer
     for scratch in ("1GiB", "0"):
-        assert jobs.label(*options, "--memory", "143MiB", env={"SEAMLINE_SCRATCH": scratch}).answer == expected
+        assert jobs.label(*options, "--memory", "128MiB", env={"SEAMLINE_SCRATCH": scratch}).answer == expected

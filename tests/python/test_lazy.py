@@ -68,14 +68,14 @@ def test_ten_times_the_memory(tmp_path, keeps_coordinates):
             values = np.zeros((40, 256, 256), np.float32)
             values[sum(block_id) % 40] = 3
             return values
-        scores = dask.array.map_blocks(block, chunks=((40,), (256,) * 12, (256,) * 12), dtype=np.float32, meta=np.empty((0, 0, 0)))
+        scores = dask.array.map_blocks(block, chunks=((40,), (256,) * 12, (256,) * 11), dtype=np.float32, meta=np.empty((0, 0, 0)))
         scores[:, :1, :1].compute()
         before = peak()
         model = xarray.DataArray(scores, dims=("class", "y", "x")) if {keeps_coordinates} else scores
-        labels = seamline.label(model, scores="logits", smoothing=1, memory="140MiB", threads=2).labels
+        labels = seamline.label(model, scores="logits", smoothing=1, memory="128MiB", threads=2).labels
         print(json.dumps([scores.nbytes, peak() - before, int(labels[300, 600])]))
     """
     ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert ended.returncode == 0, ended.stderr
     size, growth, label = json.loads(ended.stdout)
-    assert size >= 10 * (140 << 20) and growth <= 140 << 20 and label == 3
+    assert size >= 10 * (128 << 20) and growth <= 128 << 20 and label == 3

@@ -21,8 +21,8 @@ const HEADER_BYTES: usize = 128;
 const NOTE_BYTES: usize = 256;
 const BLOCK_BYTES: usize = 1024;
 
-/// A minimum cut has a node for each pixel and two queues, in vectors that grow by doubling.
-const CUT_BYTES_A_PIXEL: usize = 144;
+/// A minimum cut has a node for each pixel, its number and two queues. To fuse its result takes two lists of pixels.
+const CUT_BYTES_A_PIXEL: usize = 88;
 
 /// The compressor's own memory, and all that is too small to count.
 const SUNDRY_BYTES: usize = 1 << 20;

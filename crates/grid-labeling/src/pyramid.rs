@@ -53,7 +53,7 @@ impl Scale {
             grid.penalty().map(|table| table.iter().map(|penalty| (penalty + divisor / 2) / divisor).collect());
         let strength_max = (CAP / penalty::span(table.as_deref()).max(1)).max(1);
         let strength_factor = f64::from(strength_max) / f64::from(grid.strength_max().max(1));
-        let units = Units::of_parts(grid.shape().labels, table.as_deref(), strength_max, 0, isa);
+        let units = Units::of_parts(grid.shape().labels, table.as_deref(), strength_max, 0, false, isa);
         Scale { units, factor: strength_factor / f64::from(divisor), strength_factor }
     }
 
@@ -102,15 +102,19 @@ impl Pyramid {
         let cost_factor = scale.factor * f64::from(1 << units.score_shift());
         let tie = ((units.cap_max >> units.cost_shift) / TIE_PART).min(u16::MAX.into()) as u16;
         vectorised!(units.isa, _S => for (block, &is_near_flat) in subproblem.blocks.iter().zip(&flats.is_near) {
-            for pixel in block.pixels() {
+            let lanes = block.vectors() * LANES;
+            let mut steps = block.costs.as_flattened().to_vec();
+            if units.is_curved {
+                steps.iter_mut().for_each(|cost| *cost = seamline_model::curve::in_steps(*cost));
+            }
+            for (pixel, steps) in block.pixels().zip(steps.chunks_exact(lanes)) {
                 let (y, x) = (block.top + pixel.0, block.left + pixel.1);
-                let is_tied = block.costs(pixel).as_flattened().iter().map(|&cost| u16::from(cost <= tie)).sum::<u16>() > 1;
+                let is_tied = steps.iter().map(|&cost| u16::from(cost <= tie)).sum::<u16>() > 1;
                 let strength = |side| block.strength(pixel, side).get();
                 rows.set((y, x), [strength(Side::Left), strength(Side::Right)], is_tied);
                 columns.set((x, y), [strength(Side::Top), strength(Side::Bottom)], is_tied);
             }
-            let lanes = block.vectors() * LANES;
-            let mut sums = merge(block.costs.as_flattened(), (block.height, block.width), lanes, FINEST);
+            let mut sums = merge(&steps, (block.height, block.width), lanes, FINEST);
             for (&cell, costs) in CELLS.iter().zip(&mut costs).rev() {
                 if cell > FINEST {
                     sums = merge(&sums, (block.height.div_ceil(cell / 2), block.width.div_ceil(cell / 2)), lanes, 2);

@@ -7,10 +7,10 @@
 //! With `C` the largest cap of an edge, a message lies in `0..=C`. A label that costs more than `4 C` is beaten whatever
 //! its neighbours say, so costs are clipped a little above that, and no sum in a kernel passes `9 C + 5`.
 
-use seamline_model::Grid;
+use seamline_model::{Grid, curve};
 
 use crate::penalty::{self, Penalty};
-use crate::simd::{Isa, LANES, Word};
+use crate::simd::{Isa, LANES, Lanes, Simd, Vector, Word};
 
 /// Finer units than this buy nothing, and certificates must fit in 32 bits.
 const SHIFT_MAX: u32 = 12;
@@ -25,7 +25,9 @@ pub(crate) struct Units<W> {
     pub shift: u32,
     /// One step of the grid's scores is 2^this of these units.
     pub cost_shift: u32,
-    /// Pixel costs are lowered to this, in steps, before they enter a message.
+    /// Whether a block's costs are codes of the [curve], and not steps.
+    pub is_curved: bool,
+    /// A block's costs are lowered to this before they enter a message.
     pub clip: W,
     /// The most that an edge can charge.
     pub cap_max: u32,
@@ -47,24 +49,69 @@ pub(crate) fn fits_narrow(grid: &dyn Grid) -> bool {
 
 impl<W: Word> Units<W> {
     pub fn new(grid: &dyn Grid, isa: Isa) -> Self {
-        Self::of_parts(grid.shape().labels, grid.penalty(), grid.strength_max(), grid.score_shift(), isa)
+        Self::of_parts(
+            grid.shape().labels,
+            grid.penalty(),
+            grid.strength_max(),
+            grid.score_shift(),
+            grid.remainders().is_curved,
+            isa,
+        )
     }
 
     /// For a grid of which only this much is known.
-    pub fn of_parts(labels: usize, table: Option<&[u32]>, strength_max: u32, score_shift: u32, isa: Isa) -> Self {
+    pub fn of_parts(
+        labels: usize,
+        table: Option<&[u32]>,
+        strength_max: u32,
+        score_shift: u32,
+        is_curved: bool,
+        isa: Isa,
+    ) -> Self {
         let (cap, room) = (cap_max(table, strength_max), u64::from(W::MAX.get().min(i32::MAX as u32)));
-        let shift = (room / (9 * cap + 4 + (1 << score_shift))).checked_ilog2().unwrap_or(0).min(SHIFT_MAX);
+        let widest_step = if is_curved { curve::spacing(curve::KNEE_CODE - 1) >> curve::FINE_BITS } else { 1 };
+        let shift = (room / (9 * cap + 4 + (u64::from(widest_step) << score_shift)))
+            .checked_ilog2()
+            .unwrap_or(0)
+            .min(SHIFT_MAX);
         let clip = ((room >> shift).saturating_sub(5 * cap + 4) >> score_shift).min(u16::MAX.into());
+        let code = if is_curved { curve::encode((clip << curve::FINE_BITS) as f64) } else { clip as u16 };
+        let clip = if is_curved { curve::in_steps(code).into() } else { clip };
         Units {
             labels,
             penalty: Penalty::new(table, labels),
             shift,
             cost_shift: shift + score_shift,
-            clip: W::of(clip as u32),
+            is_curved,
+            clip: W::of(code.into()),
             padding: W::of(((4 * cap + 1).saturating_sub(clip << score_shift) << shift) as u32),
             cap_max: (cap << shift) as u32,
             isa,
         }
+    }
+
+    /// One of a block's costs, in these units.
+    #[inline(always)]
+    pub fn cost(&self, cost: u16) -> i64 {
+        if self.is_curved {
+            i64::from(curve::decode(cost)) << (self.cost_shift - curve::FINE_BITS)
+        } else {
+            i64::from(cost) << self.cost_shift
+        }
+    }
+
+    /// A vector of them, as they enter a message.
+    #[inline(always)]
+    pub fn clipped<S: Simd>(&self, costs: &Lanes<u16>) -> W::In<S> {
+        let splat = W::In::<S>::splat;
+        if size_of::<W>() == size_of::<u16>() || !self.is_curved {
+            return W::In::<S>::widen(costs).min(splat(self.clip)).mul(splat(W::of(1 << self.cost_shift)));
+        }
+        let mut lanes = [W::ZERO; LANES];
+        for (lane, &code) in lanes.iter_mut().zip(costs) {
+            *lane = W::of(curve::decode(code.min(self.clip.get() as u16)) << (self.cost_shift - curve::FINE_BITS));
+        }
+        Vector::load(&lanes)
     }
 
     /// See [`Grid::score_shift`].

@@ -40,6 +40,9 @@ impl Marginals {
     /// Checks the config against the model, without reading any scores.
     pub fn new(grid: Arc<dyn Grid>, config: MarginalsConfig, isa: Isa) -> Result<Marginals, InputError> {
         config.check()?;
+        if grid.remainders().is_curved {
+            return Err(InputError::Invalid(format!("{} was not read for marginals; submit it again", grid.name())));
+        }
         let (shape, tiling) = (grid.shape(), Tiling::of(&*grid, config.fitted(grid.shape()).tile)?);
         // Every strength and every penalty is at most 2^24, and so exact in an `f32`.
         let penalty = grid.penalty().map(|table| table.iter().map(|&penalty| penalty as f32).collect());

@@ -1,7 +1,7 @@
 //! The solver's program, with what it cannot know of where its model comes from.
 
 use seamline_io::memory::Admitted;
-use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, Turn};
+use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, Turn, curve};
 use seamline_raster::cache::{self, Visit};
 use serde_json::Value;
 
@@ -29,7 +29,7 @@ pub(crate) struct Sourced {
 pub(crate) struct Units {
     /// What 1 stands for.
     unit: f64,
-    /// What a step of the scores does.
+    /// What the finest step of the scores does.
     quantum: f64,
     /// See [`About::score_offset`].
     score_offset: f64,
@@ -39,9 +39,10 @@ pub(crate) struct Units {
 impl Units {
     pub fn of(about: &About, grid: &dyn Grid, task: &Task) -> Option<Units> {
         let unit = 1.0 / (1u64 << about.fraction_bits?.min(63)) as f64;
+        let fine_bits = if grid.remainders().is_curved { curve::FINE_BITS } else { 0 };
         Some(Units {
             unit,
-            quantum: 1.0 / about.steps_in(grid),
+            quantum: 1.0 / about.steps_in(grid) / f64::from(1 << fine_bits),
             score_offset: about.score_offset,
             temperature: task.temperature(),
         })

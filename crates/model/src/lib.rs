@@ -34,7 +34,7 @@ mod wrapper;
 pub use dense::DenseGrid;
 pub use grid::{EDGE_COST_MAX, EDGE_UNITS_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
 pub use grid::{KNEE, MARKED, OFFSET_BITS, Remainders, SCORE_SHIFT_MAX, STRETCHED_BITS, Steps, TOP};
-pub use grid::{in_offset_units, out_of_reach, power_of_two};
+pub use grid::{curve, in_offset_units, out_of_reach, power_of_two};
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use lockstep::{Lockstep, inbox};
 pub use program::{Decision, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};

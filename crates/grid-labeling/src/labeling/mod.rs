@@ -36,7 +36,8 @@ impl Labeling {
         if config.tile == 0 {
             return Err(InputError::Invalid("the tile size must be at least 1".into()));
         }
-        if grid.score_shift() > SCORE_SHIFT_MAX {
+        let score_shift_min = if grid.remainders().is_curved { seamline_model::curve::FINE_BITS } else { 0 };
+        if !(score_shift_min..=SCORE_SHIFT_MAX).contains(&grid.score_shift()) {
             return Err(InputError::Invalid(format!("{} was not read for a labeling; submit it again", grid.name())));
         }
         let tiling = Tiling::of(&*grid, config.tile)?;

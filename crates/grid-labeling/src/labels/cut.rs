@@ -46,12 +46,13 @@ pub(super) struct Cut {
 }
 
 impl Cut {
+    /// It takes at once all the memory that it can need, since vectors that grow would take up to twice as much.
     pub fn new(pixels: usize) -> Cut {
         Cut {
-            nodes: Vec::new(),
+            nodes: Vec::with_capacity(pixels),
             node_of: vec![NONE; pixels],
-            active: VecDeque::new(),
-            orphans: VecDeque::new(),
+            active: VecDeque::with_capacity(pixels),
+            orphans: VecDeque::with_capacity(pixels),
             paths: 0,
         }
     }

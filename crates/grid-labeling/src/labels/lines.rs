@@ -37,7 +37,7 @@ impl<W: Word> Subproblem<'_, W> {
     ) {
         let (units, n, singles) = (self.units, block.vectors(), block.palette.singles());
         let penalty = block.table.as_ref().unwrap_or(&units.penalty);
-        let (load, splat) = (W::In::<S>::load, W::In::<S>::splat);
+        let load = W::In::<S>::load;
         let add = |sums: &mut [Lanes<W>], terms: &[Lanes<W>]| {
             for (sum, term) in sums.iter_mut().zip(terms) {
                 *sum = load(sum).add(load(term)).lanes();
@@ -52,8 +52,7 @@ impl<W: Word> Subproblem<'_, W> {
         for i in 0..length {
             let (before, belief) = beliefs[..(i + 1) * n].split_at_mut(i * n);
             for (belief, costs) in belief.iter_mut().zip(block.costs(pixel(i))) {
-                *belief =
-                    W::In::<S>::widen(costs).min(splat(units.clip)).mul(splat(W::of(1 << units.cost_shift))).lanes();
+                *belief = units.clipped::<S>(costs).lanes();
             }
             let (y, x) = pixel(i);
             for (side, arm) in Side::ALL.into_iter().zip(self.arms((block.top + y, block.left + x))) {

@@ -24,7 +24,7 @@ struct Arm<W> {
 /// The pixels at which two labelings differ.
 fn differences(one: &[Label], other: &[Label]) -> Vec<usize> {
     let (runs, others) = (one.as_chunks::<RUN>().0, other.as_chunks::<RUN>().0);
-    let mut pixels = Vec::new();
+    let mut pixels = Vec::with_capacity(one.len());
     let mut compare = |range: std::ops::Range<usize>| pixels.extend(range.filter(|&pixel| one[pixel] != other[pixel]));
     for i in (0..runs.len()).filter(|&i| runs[i] != others[i]) {
         compare(i * RUN..(i + 1) * RUN);
@@ -39,7 +39,7 @@ impl<W: Word> Subproblem<'_, W> {
     #[inline(always)]
     fn steered_cost(&self, (y, x): (usize, usize), label: Label) -> Option<i64> {
         let (block, pixel) = self.locate((y, x));
-        let mut cost = i64::from(block.cost(pixel, label)?) << self.units.cost_shift;
+        let mut cost = self.units.cost(block.cost(pixel, label)?);
         let is_outer = [x == 0, y == 0, x + 1 == self.rect.width, y + 1 == self.rect.height];
         if is_outer.contains(&true) {
             for side in Side::ALL.into_iter().filter(|&side| is_outer[side as usize]) {
@@ -122,7 +122,7 @@ impl<W: Word> Subproblem<'_, W> {
 
     /// Takes from `proposal` each connected area in which it differs from `labels` and is better.
     pub fn fuse(&self, labels: &mut [Label], proposal: &[Label]) {
-        let (mut is_seen, mut area) = (vec![false; labels.len()], Vec::new());
+        let (mut is_seen, mut area) = (vec![false; labels.len()], Vec::with_capacity(labels.len()));
         for start in differences(labels, proposal) {
             if is_seen[start] {
                 continue;

@@ -52,7 +52,7 @@ pub(crate) struct Block<W> {
     pub palette: Palette,
     /// The model's table, merged for the palette. `None` where the model's own penalty serves.
     pub table: Option<Penalty<W>>,
-    /// `[pixel][vector]`, exact, in the model's units.
+    /// `[pixel][vector]`, exact, as the grid has them. See [`Units::cost`].
     pub costs: Vec<Lanes<u16>>,
     /// Those that run across, then those that run down.
     pub edges: [Edges<W>; 2],
@@ -74,7 +74,7 @@ pub(crate) struct Block<W> {
 /// [measuring](super::Subproblem::measure) need only read those of the pixels that have changed since.
 pub(crate) struct Rounded {
     pub labels: [[Label; EDGE]; EDGE],
-    /// In the model's units.
+    /// In the job's units.
     pub costs: i64,
 }
 

@@ -11,7 +11,7 @@ use twox_hash::XxHash3_64;
 use super::block::{Block, Input, Rim, axis};
 use super::keep::KeptBlock;
 use super::palette::{Palette, Translation};
-use super::screening::{Choice, Demands, OVERRUN, Scores, Screened, screen};
+use super::screening::{Choice, Demands, OVERRUN, Scores, Screened, screen, screen_curved};
 use super::{Beyond, EDGE, Subproblem};
 use crate::penalty::Way;
 use crate::simd::{LANES, Lanes, Word, sized, vectorised};
@@ -203,7 +203,7 @@ impl<'a, W: Word> Loader<'a, W> {
         });
         let cap = strength.div_ceil(edges.max(1).into()) as u32 * units.penalty.step * units.penalty.largest_usual;
         let Screened { palette, costs, is_flat, ceiling } =
-            screen(units.isa, scores, cap >> units.score_shift(), choice);
+            if units.is_curved { screen_curved } else { screen }(units.isa, scores, cap >> units.score_shift(), choice);
 
         // The edges to the left and above are those of other blocks.
         let others = across.iter().step_by(width + 1).chain(&down[..width]).map(|&other| u64::from(other)).sum::<u64>();

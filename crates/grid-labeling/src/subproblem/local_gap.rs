@@ -128,9 +128,9 @@ impl<W: Word> Subproblem<'_, W> {
         let (labels, stride) = (&labels[block.top * self.rect.width + block.left..], self.rect.width);
         let row = |y: usize| &labels[y * stride..][..width];
         let row_costs = |y: usize, labels: &[Label]| {
-            let run = Run { first: y * width, step: 1, count: width };
             debug_assert!(labels.iter().all(|&label| block.palette.own_lane(label).is_some()), "each has its own lane");
-            block.sum_at(&block.costs, run, labels)
+            let cost = |(x, &label)| block.costs((y, x)).as_flattened()[block.palette.lane(label)];
+            labels.iter().enumerate().map(cost).map(|cost| self.units.cost(cost)).sum::<i64>()
         };
         let mut costs = block.rounded.as_ref().map_or(0, |rounded| rounded.costs);
         let mut edges = 0;
@@ -145,7 +145,7 @@ impl<W: Word> Subproblem<'_, W> {
                 edges += self.charges(&block.edges[1].strengths[y * width..], row(y - 1), row(y));
             }
         }
-        (costs << self.units.cost_shift) + edges
+        costs + edges
     }
 
     /// What a row of edges charges for the labels of their `first` and `second` pixels.

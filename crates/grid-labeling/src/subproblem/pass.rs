@@ -148,11 +148,11 @@ fn pass_fast<S: Simd, W: Word, const IS_POTTS: bool>(
     let edges = [height * (width + 1), (height + 1) * width];
     let (across_strengths, across) = (&across.strengths[..edges[0]], &mut across.messages[..edges[0] * n]);
     let (down_strengths, down) = (&down.strengths[..edges[1]], &mut down.messages[..edges[1] * n]);
-    let scale = [W::In::<S>::splat(units.clip), Vector::splat(W::of(1 << units.cost_shift)), Vector::load(&padding)];
+    let scale = (units, W::In::<S>::load(&padding));
     let largest = if IS_POTTS { W::of(1) } else { units.penalty.largest };
     let is_simple = !IS_POTTS && penalty.has_zero_diagonal() && n <= SIMPLE_VECTORS_MAX;
     let rows = penalty.rows(way).filter(|_| is_simple).map(|rows| rows.sized(n));
-    let (mut constants, shares) = (0, &mut [[scale[0]; 2]; VECTORS_MAX][..n]);
+    let (mut constants, shares) = (0, &mut [[scale.1; 2]; VECTORS_MAX][..n]);
     by_diagonals::<W>(
         [height, width, n],
         way,
@@ -214,7 +214,7 @@ fn send<S: Simd, W: Word>(
 #[inline(always)]
 fn send_ahead<S: Simd, W: Word>(
     costs: &[Lanes<u16>],
-    [clip, unit, padding]: [W::In<S>; 3],
+    (units, padding): (&Units<W>, W::In<S>),
     behind: [&[Lanes<W>]; 2],
     shares: &mut [[W::In<S>; 2]],
     [across, down]: [&mut [Lanes<W>]; 2],
@@ -224,7 +224,7 @@ fn send_ahead<S: Simd, W: Word>(
     let (load, splat, middle) = (W::In::<S>::load, W::In::<S>::splat, W::of(W::MAX.get() / 2 + 1));
     let (mut least_across, mut least_down) = (splat(W::MAX), splat(W::MAX));
     for i in 0..costs.len() {
-        let own = W::In::<S>::widen(&costs[i]).min(clip).mul(unit).add(load(&behind[0][i])).add(load(&behind[1][i]));
+        let own = units.clipped::<S>(&costs[i]).add(load(&behind[0][i])).add(load(&behind[1][i]));
         let own = if size_of::<W>() > size_of::<u16>() && i + 1 == costs.len() { own.add(padding) } else { own };
         let (from_across, from_down) = (load(&across[i]), load(&down[i]));
         let (to_across, to_down) = match split {
@@ -255,8 +255,7 @@ fn pass_plain<S: Simd, W: Word>(block: &mut Block<W>, units: &Units<W>, way: Way
         let index = if way == Way::Forward { i } else { pixels - 1 - i };
         let pixel = (index / block.width, index % block.width);
         let costs = block.costs[index * n..][..n].as_flattened();
-        let mut belief: Vec<i64> =
-            costs.iter().map(|&c| i64::from(c).min(units.clip.wide()) << units.cost_shift).collect();
+        let mut belief: Vec<i64> = costs.iter().map(|&c| units.cost(c.min(units.clip.get() as u16))).collect();
         belief.iter_mut().rev().zip(block.padding(units).iter().rev()).for_each(|(b, padding)| *b += padding.wide());
         for side in Side::ALL {
             belief.iter_mut().zip(block.message(pixel, side).as_flattened()).for_each(|(b, m)| *b += m.wide());

@@ -42,7 +42,7 @@ impl<W: Word> Subproblem<'_, W> {
                 Way::Backward => rounding.choose::<S>(labels, next, Way::Backward),
             };
             regrets[index] = regret;
-            self.blocks[index].take_labels(&chosen, labels, stride);
+            self.blocks[index].take_labels(self.units, &chosen, labels, stride);
         });
     }
 }
@@ -50,7 +50,7 @@ impl<W: Word> Subproblem<'_, W> {
 impl<W: Word> Block<W> {
     /// Writes the labels of the `chosen` lanes among the subproblem's, and [remembers](Rounded) them.
     #[inline(always)]
-    fn take_labels(&mut self, chosen: &Choices, labels: &mut [Label], stride: usize) {
+    fn take_labels(&mut self, units: &Units<W>, chosen: &Choices, labels: &mut [Label], stride: usize) {
         let (width, lanes) = (self.width, self.vectors() * LANES);
         let mut singles = [0; LABELS_MAX];
         singles[..self.palette.singles().len()].copy_from_slice(self.palette.singles());
@@ -60,7 +60,7 @@ impl<W: Word> Block<W> {
             let (row, chosen) = (&mut rounded.labels[y][..width], &chosen[y + 1][1..][..width]);
             for x in 0..width {
                 row[x] = singles[usize::from(chosen[x])];
-                sum += i64::from(costs[x * lanes + usize::from(chosen[x])]);
+                sum += units.cost(costs[x * lanes + usize::from(chosen[x])]);
             }
             labels[(self.top + y) * stride + self.left..][..width].copy_from_slice(row);
         });
@@ -138,7 +138,6 @@ impl<W: Word> Rounding<'_, W> {
         let (across_strengths, across) = block.edges[0].first(height * (width + 1), n);
         let (down_strengths, down) = block.edges[1].first((height + 1) * width, n);
         let steering = block.rims.each_ref().map(|rim| rim.as_ref().map(|rim| &rim.steering[..]));
-        let (clip, unit) = (splat(units.clip), splat(W::of(1 << units.cost_shift)));
         let not_single = load(&from_fn(|i| if (n - 1) * LANES + i < singles { W::ZERO } else { W::MAX }));
         let sums = &mut [[W::ZERO; LANES]; VECTORS_MAX][..n];
         let mut chosen = self.choices_behind(labels, way);
@@ -176,7 +175,7 @@ impl<W: Word> Rounding<'_, W> {
                 let messages = [ahead[0].message(across, n), ahead[1].message(down, n)];
                 let mut lowest = splat(W::MAX);
                 for (i, costs) in costs[pixel * n..][..n].iter().enumerate() {
-                    let own = W::In::<S>::widen(costs).min(clip).mul(unit);
+                    let own = units.clipped::<S>(costs);
                     let sum = own.add(load(&messages[0][i])).add(load(&messages[1][i]));
                     (sums[i], lowest) = (sum.lanes(), lowest.min(sum));
                 }

@@ -10,7 +10,7 @@
 
 use std::array::from_fn;
 
-use seamline_model::{LABELS_MAX, Label};
+use seamline_model::{LABELS_MAX, Label, MARKED, TOP, curve};
 
 use super::EDGE;
 use super::palette::{Palette, TOGETHER};
@@ -94,6 +94,25 @@ pub(super) fn screen(isa: Isa, scores: Scores<'_>, cap: u32, choice: Choice<'_>)
         5..=6 => vectorised!(isa, S => Screening::<6>::run::<S>(scores, cap, choice)),
         7.. => vectorised!(isa, S => Screening::<8>::run::<S>(scores, cap, choice)),
     }
+}
+
+/// The same for scores on the [curve]. The palette is chosen from their whole steps, and the costs stay codes.
+pub(super) fn screen_curved(isa: Isa, scores: Scores<'_>, cap: u32, choice: Choice<'_>) -> Screened {
+    let stride = scores.width * scores.labels;
+    let (mut words, mut marks) = (vec![0; scores.height * stride + OVERRUN], 0);
+    vectorised!(isa, _S => for (row, even) in scores.words.chunks(scores.stride).zip(words.chunks_mut(stride)).take(scores.height) {
+        let (row, mut highest) = (&row[..stride], i16::MIN);
+        for (even, &score) in even.iter_mut().zip(row) {
+            *even = lowered(TOP, curve::in_steps(TOP.wrapping_sub(score.min(TOP)) as u16));
+            highest = highest.max(score);
+        }
+        if highest == MARKED {
+            marks += row.chunks_exact(scores.labels).filter(|pixel| pixel.contains(&MARKED)).count() as i64;
+        }
+    });
+    let Screened { palette, is_flat, .. } = screen(isa, Scores { words: &words, stride, ..scores }, cap, choice);
+    let coded = screen(isa, scores, cap, Choice::Given(&palette));
+    Screened { is_flat, ceiling: coded.ceiling - marks, ..coded }
 }
 
 /// The same as `saturating_sub_unsigned`, in a form that is vectorised.

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use seamline_model::math::Floats;
-use seamline_model::{Grid, InputError, Isa, KNEE, Label, Patch, Rect, power_of_two};
+use seamline_model::{Grid, InputError, Isa, KNEE, Label, Patch, Rect, curve, power_of_two};
 use seamline_raster::{NO_CLASS, cache, rects, z_order};
 
 use crate::{About, Blobs, Spec};
@@ -56,6 +56,7 @@ pub struct Conditionals {
     unit: f32,
     /// See [`Remainders::stretch`](seamline_model::Remainders::stretch).
     stretch: f32,
+    is_curved: bool,
     /// The label that stands for a pixel without data.
     hole: Option<Label>,
     /// The penalty table by the other end's label and then the pixel's own, for an edge whose first end is the other
@@ -139,6 +140,7 @@ impl Conditionals {
         let (unit, stretch) = (power_of_two(-(grid.score_shift() as i32)) as f32, grid.remainders().stretch as f32);
         let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
         Ok(Conditionals {
+            is_curved: grid.remainders().is_curved,
             grid,
             reading_bytes: 0,
             classes,
@@ -200,7 +202,10 @@ impl Conditionals {
     /// A shortcut for the inside of a patch, which needs no exponentials and changes no result.
     #[inline(always)]
     fn is_certain(&self, &Pixel { label, scores, edges }: &Pixel<'_>) -> bool {
-        if edges.iter().any(|&(_, other)| other != label) || (self.stretch > 1.0 && scores[usize::from(label)] < KNEE) {
+        if self.is_curved
+            || edges.iter().any(|&(_, other)| other != label)
+            || (self.stretch > 1.0 && scores[usize::from(label)] < KNEE)
+        {
             return false;
         }
         let support = edges.iter().map(|&(strength, _)| strength as f32).sum::<f32>()
@@ -216,7 +221,14 @@ impl Conditionals {
     #[inline(always)]
     fn score_locally(&self, pixel: &Pixel<'_>, scores: &mut [f32]) {
         widen(pixel.scores, scores);
-        if self.stretch > 1.0 {
+        if self.is_curved {
+            let best = pixel.scores.iter().copied().fold(i16::MIN, i16::max);
+            for (score, &own) in scores.iter_mut().zip(pixel.scores) {
+                let code = best.abs_diff(own);
+                let beyond = f32::from(code.saturating_sub(curve::KNEE_CODE)) * self.stretch;
+                *score = -(curve::decode(code) as f32) / (1 << curve::FINE_BITS) as f32 - beyond;
+            }
+        } else if self.stretch > 1.0 {
             let knee = f32::from(KNEE);
             scores.iter_mut().for_each(|score| *score = score.lesser(knee + (*score - knee) * self.stretch));
         }

@@ -6,6 +6,7 @@
 //!
 //! where `first` is the left or upper pixel. A model is never held whole: it is read a [`Patch`] at a time.
 
+pub mod curve;
 mod rounding;
 mod steps;
 

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::steps::{KNEE, MARKED, power_of_two};
-use super::{Grid, InputError, Label, Patch, Rect};
+use super::{Grid, InputError, Label, Patch, Rect, curve};
 
 /// A label that lies so many temperatures below another has a belief of about one in ten million.
 const NEGLIGIBLE_NATS: f64 = 16.0;
@@ -41,6 +41,9 @@ pub struct Remainders {
     pub in_costs: bool,
     /// Whether a pixel is [marked](super::Steps) if one of its costs has become 0.
     pub has_marks: bool,
+    /// Whether a pixel's best score less another is a code of the [curve], which only a labeling understands. A mark
+    /// then adds nothing to a score, and the [score shift](Grid::score_shift) is at least [`curve::FINE_BITS`].
+    pub is_curved: bool,
     /// How many steps each step below the [`KNEE`] stands for. 0 if there is no knee.
     pub stretch: u64,
     /// Whether a strength above 0 may have lost up to 1.
@@ -79,7 +82,11 @@ impl Remainders {
                 for (i, scores) in patch.scores.chunks_exact(grid.shape().labels).enumerate() {
                     let (y, x) = (top + i / width, left + i % width);
                     let at = y * rect.width + x;
-                    loss = loss.saturating_add(self.of_pixel(scores, labels[at]).saturating_mul(step));
+                    loss = loss.saturating_add(if self.is_curved {
+                        self.of_curved_pixel(scores, labels[at]).saturating_mul(step >> curve::FINE_BITS)
+                    } else {
+                        self.of_pixel(scores, labels[at]).saturating_mul(step)
+                    });
                     if x > 0 {
                         loss = loss.saturating_add(of_edge(patch.across[i + i / width], labels[at - 1], labels[at]));
                     }
@@ -107,6 +114,18 @@ impl Remainders {
             let of_strength = if self.in_strengths { penalty } else { 0 };
             let of_penalty = if self.in_penalties[usize::from(first != second)] { strength + 1 } else { 0 };
             u64::from(of_strength) + u64::from(of_penalty)
+        }
+    }
+
+    /// In fine steps.
+    fn of_curved_pixel(self, scores: &[i16], label: Label) -> u64 {
+        let own = scores[usize::from(label)];
+        let best = scores.iter().copied().fold(own, i16::max);
+        match best.abs_diff(own) {
+            0 => u64::from(best == MARKED),
+            code @ ..curve::KNEE_CODE => curve::spacing(code).into(),
+            _ if own <= 1 - i16::MAX => self.clipped,
+            code => self.stretch.saturating_mul(u64::from(code - curve::KNEE_CODE + 1) << curve::FINE_BITS),
         }
     }
 

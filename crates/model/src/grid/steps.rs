@@ -5,9 +5,12 @@
 //! a solver those costs look lower than they are, which keeps its bound true and changes no choice.
 //!
 //! A cost of less than a step would pass for a tie. So all scores of such a pixel are raised by 1, which *marks* it.
+//!
+//! For a labeling, the scores down to the knee are not evenly spaced, but follow a [curve](super::curve).
 
 use serde::{Deserialize, Serialize};
 
+use super::curve;
 use super::rounding::{Remainders, out_of_reach};
 
 /// The score of a pixel's best label, unless the pixel is marked.
@@ -33,6 +36,7 @@ pub const SCORE_SHIFT_MAX: u32 = 100;
 pub struct Steps {
     /// The model's own unit has 2^this steps.
     bits: i32,
+    is_curved: bool,
 }
 
 /// 2^`bits`, for `bits` within a thousand of 0.
@@ -43,13 +47,21 @@ pub fn power_of_two(bits: i32) -> f64 {
 
 impl Steps {
     /// The finest for a model with these edges and this temperature, in which no cost is above `cost_max`.
+    /// A labeling has a temperature of 0.
     pub fn fit(edge_cost_max: f64, temperature: f64, cost_max: f64) -> Steps {
+        let is_curved = temperature == 0.0 && edge_cost_max > 0.0;
+        let cost_max = if is_curved { f64::INFINITY } else { cost_max };
         let fits = |&bits: &i32| {
             let steps = power_of_two(bits);
             out_of_reach(edge_cost_max * steps, temperature * steps).min(cost_max * steps) <= PLAIN_STEPS
                 && edge_cost_max * steps <= super::EDGE_COST_MAX.into()
         };
-        Steps { bits: BITS.rev().find(fits).unwrap_or(*BITS.start()) }
+        Steps { bits: BITS.rev().find(fits).unwrap_or(*BITS.start()), is_curved }
+    }
+
+    /// See [`Remainders::is_curved`].
+    pub fn is_curved(self) -> bool {
+        self.is_curved
     }
 
     /// The model's own unit has 2^this steps.
@@ -75,7 +87,14 @@ impl Steps {
     /// What it takes off the costs, which may be whole numbers.
     pub fn remainders(self, is_whole: bool) -> Remainders {
         let in_costs = !is_whole || self.bits() < 0;
-        Remainders { in_costs, has_marks: in_costs, stretch: self.stretch(), clipped: u64::MAX, ..Default::default() }
+        Remainders {
+            in_costs,
+            has_marks: in_costs,
+            stretch: self.stretch(),
+            clipped: u64::MAX,
+            is_curved: self.is_curved,
+            ..Default::default()
+        }
     }
 
     #[inline(always)]
@@ -90,7 +109,14 @@ impl Steps {
         const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
         let lesser = |a: f64, b: f64| if a < b { a } else { b };
         let steps = cost * self.in_one();
-        let stretched = PLAIN_STEPS + (steps - PLAIN_STEPS) * power_of_two(-(self.bits() - STRETCHED_BITS).max(0));
+        let knee = if self.is_curved { curve::KNEE_STEPS.into() } else { PLAIN_STEPS };
+        let stretched = PLAIN_STEPS + (steps - knee) * power_of_two(-(self.bits() - STRETCHED_BITS).max(0));
+        if self.is_curved {
+            let fine_steps = steps * power_of_two(curve::FINE_BITS as i32);
+            let beyond = (lesser(stretched, ALL_STEPS).floor() + NO_ROOM_FOR_FRACTIONS).to_bits() as u16;
+            let code = if steps < knee { curve::encode(fine_steps) } else { beyond };
+            return TOP.wrapping_sub(code as i16) + i16::from((fine_steps > 0.0) & (fine_steps < 1.0));
+        }
         let whole = (lesser(steps, lesser(stretched, ALL_STEPS)).floor() + NO_ROOM_FOR_FRACTIONS).to_bits() as i16;
         TOP.wrapping_sub(whole) + i16::from((steps > 0.0) & (steps < 1.0))
     }
@@ -141,10 +167,19 @@ mod tests {
 
     #[test]
     fn costs_are_rounded_down_and_a_near_tie_is_marked() {
-        let (steps, mut scores) = (Steps::fit(1.0, 0.0, f64::INFINITY), [0; 5]);
+        let (steps, mut scores) = (Steps::fit(1.0, 0.1, f64::INFINITY), [0; 5]);
         assert_eq!(steps.round(&[2.0, 3.0, 2.9, -5.0, f32::NEG_INFINITY], &mut scores), 3.0);
         assert_eq!(scores, [TOP - 8192, TOP, TOP - 819, KNEE - 256, -i16::MAX]);
         steps.round(&[3.0, 3.0, 2.99999, 2.0, f32::NAN], &mut scores);
         assert_eq!(scores, [MARKED, MARKED, MARKED, MARKED - 8192, 1 - i16::MAX]);
+    }
+
+    #[test]
+    fn a_labeling_keeps_small_costs_more_finely() {
+        let (steps, mut scores) = (Steps::fit(1.0, 0.0, f64::INFINITY), [0; 5]);
+        steps.round(&[-1.0, 0.0, -1e-5, -9.0, f32::NEG_INFINITY], &mut scores);
+        assert_eq!(scores, [TOP.wrapping_sub_unsigned(11 << 12), TOP, TOP - 41, KNEE - 256, -i16::MAX]);
+        steps.round(&[0.0, 0.0, -1e-7, -1e-5, f32::NAN], &mut scores);
+        assert_eq!(scores, [MARKED, MARKED, MARKED, MARKED - 41, 1 - i16::MAX]);
     }
 }

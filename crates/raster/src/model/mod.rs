@@ -146,11 +146,14 @@ impl Scored {
         self.guide.as_ref().map(|guide| &guide.raster)
     }
 
-    /// The memory that reading takes on each thread: a block, its cells and two more, and a patch of the guide.
+    /// The memory that reading takes on each thread: a block, its cells and one more, and a patch of the guide.
     pub fn reading_bytes(&self) -> u64 {
         let guide = self.guide.as_ref().map_or(0, |guide| guide.raster.header.pixels_bytes(PATCH_PIXELS));
-        let neighbours = if self.raster.block_pixels > 0 { 2 * TILE_SIDE * TILE_SIDE } else { PATCH_PIXELS / 4 };
+        let neighbours = if self.raster.block_pixels > 0 { TILE_SIDE * TILE_SIDE } else { PATCH_PIXELS / 4 };
         let cells = self.cells_bytes(self.raster.block_pixels.saturating_add(neighbours as u64));
+        // The block as it is stored has been dropped by the time its cells are made.
+        let shared = if self.is_sparse() { 0 } else { self.cells_bytes(self.raster.block_pixels) };
+        let cells = cells - shared.min(self.raster.passing_bytes);
         let decoding = self.rasters().map(|raster| raster.reading_bytes);
         decoding.chain([guide, cells, 4 * STRIPE_BYTES as u64]).fold(0, u64::saturating_add)
     }
@@ -162,10 +165,13 @@ impl Scored {
         own.saturating_add(self.guide.as_ref().map_or(0, guide))
     }
 
-    fn cells_bytes(&self, pixels: u64) -> u64 {
+    fn is_sparse(&self) -> bool {
         let header = &self.raster.header;
-        let shape = self.shape();
-        let is_sparse = header.is_byte && header.is_whole && header.bands > 1 && self.kind == ScoreKind::Probabilities;
+        header.is_byte && header.is_whole && header.bands > 1 && self.kind == ScoreKind::Probabilities
+    }
+
+    fn cells_bytes(&self, pixels: u64) -> u64 {
+        let (shape, is_sparse) = (self.shape(), self.is_sparse());
         let words = shape.labels + if is_sparse { 0 } else { Scores::top_words(self.scale.steps()) };
         Scores::bytes_max(pixels.min(shape.pixels()).min(u32::MAX.into()) * words as u64, is_sparse)
     }

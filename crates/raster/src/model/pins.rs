@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seamline_io::CodeTable;
 use seamline_model::{Grid, Image, InputError, Label, MARKED, Patch, Pixels, Rect, TOP, UNLABELED};
-use seamline_model::{in_offset_units, out_of_reach, power_of_two};
+use seamline_model::{curve, in_offset_units, out_of_reach, power_of_two};
 use serde::{Deserialize, Serialize};
 
 use super::quantise::FLOOR;
@@ -58,6 +58,7 @@ impl Pins {
         let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
         let step = power_of_two(grid.score_shift() as i32);
         let reach = out_of_reach(f64::from(grid.strength_max() * penalty_max) / step, temperature / step);
+        let reach = if grid.remainders().is_curved { curve::KNEE_CODE.into() } else { reach };
         let Ok(least) = i16::try_from((f64::from(FLOOR) + reach).ceil() as i64) else {
             return invalid(
                 "cannot hold pixels against edges so strong, or at so high a temperature; scale the model down",

@@ -23,7 +23,7 @@ impl Scale {
     }
 }
 
-/// Edges that are not whole steps have a finer unit, of which the strongest costs up to so many.
+/// Edges that are not whole steps, and curved costs, have a finer unit, of which the strongest costs up to so many.
 pub(super) const EDGE_UNITS_WANTED: u32 = 1 << 24;
 const SCORE_SHIFT_WANTED: u32 = 10;
 /// No probability in a byte costs more nats than this.
@@ -100,8 +100,11 @@ impl Scored {
     /// See [`Grid::score_shift`](seamline_model::Grid::score_shift).
     pub(super) fn score_shift(&self) -> u32 {
         self.scale.steps().map_or(0, |steps| {
-            let wanted =
-                if self.smoothing == 0.0 || self.has_whole_edges(steps.in_one()) { 0 } else { SCORE_SHIFT_WANTED };
+            let wanted = if steps.is_curved() || (self.smoothing > 0.0 && !self.has_whole_edges(steps.in_one())) {
+                SCORE_SHIFT_WANTED
+            } else {
+                0
+            };
             steps.score_shift(self.smoothing, EDGE_UNITS_WANTED, wanted)
         })
     }

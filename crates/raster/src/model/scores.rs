@@ -361,6 +361,7 @@ impl Scores {
         }
         for Cell { rect, rows, .. } in cells {
             let (Some(part), Rows::Dense(all)) = (rect.intersection(stripe), rows) else { continue };
+            all.reserve_exact(rect.area() * self.words() - all.len());
             for y in part.top..part.bottom() {
                 let first = rects::index(stripe, y, part.left);
                 let values = first * self.labels..(first + part.width) * self.labels;
@@ -395,6 +396,7 @@ impl Scores {
         self.read_floats(stripe, floats)?;
         for Cell { rect, rows, .. } in cells {
             let (Some(part), Rows::Dense(all)) = (rect.intersection(stripe), rows) else { continue };
+            all.reserve_exact(rect.area() * self.words() - all.len());
             for y in part.top..part.bottom() {
                 let (first, start) = (rects::index(stripe, y, part.left), all.len());
                 all.resize(start + part.width * self.words(), 0);
@@ -410,7 +412,8 @@ impl Scores {
     fn empty_cell(&self, rect: Rect) -> Cell {
         let rows = match self.table {
             Some(_) => Rows::Sparse(Sparse::with_capacity(rect.height, rect.width * self.labels)),
-            None => Rows::Dense(Vec::with_capacity(rect.area() * self.words())),
+            // It takes its memory only after the block has been decoded, which frees some.
+            None => Rows::Dense(Vec::new()),
         };
         Cell { rect, rows, unread: u64::MAX.into(), scratch: self.scratch.clone() }
     }

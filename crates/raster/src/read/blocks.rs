@@ -205,6 +205,12 @@ impl<D: Decoder> Blocks<D> {
         self.block_around(0, 0).map_or(0, |block| block.area() as u64)
     }
 
+    /// The memory for reading such a rectangle that is free again once its first pixel has been read.
+    pub fn passing_bytes(&self) -> u64 {
+        let layout = self.decoder.layout();
+        if self.is_cached() && layout.read_together() == layout.block { self.decoder.packed_bytes_max() } else { 0 }
+    }
+
     /// Whether decoded blocks wait in memory. Otherwise the file is read in place, or they go to the scratch space.
     fn is_cached(&self) -> bool {
         let Layout { extent, block: (height, width), .. } = self.decoder.layout();

@@ -27,3 +27,24 @@ Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 | `xsaves` in `tools/jobs.py` | Right. `fearless_simd` demands that feature for its AVX-512 level, and some virtual machines hide it. The AVX-512 kernels go untested there |
 
 `test_random_fractions.py` has fixed seeds and the engine is deterministic, so it cannot fail by chance.
+
+## The finer rounding of rasters and learned weights
+
+Somebody who did not write the fixes of M15 and M21 to M26 compared them with the program before them, on a real network's scores.
+There were ten kinds of input: floats, bytes, a sigmoid, sharp and weak scores, and clouds. Each was labeled with and without a guide, at smoothings from 1 to 30, and with pins and a legend.
+
+**What broke, and is fixed.** About a third of those jobs [no longer converged](M27-rounding-took-the-whole-tolerance.md), among them `--guide` with every default. Some [no longer fitted into their memory](M28-rasters-refused-for-memory.md).
+
+**What held.** Weights learned from real scenes, with and without a table, converge on new scenes and on flat areas. So do marginals at temperatures from 0.01 to 100,000.
+An export is a coarser model than its raster, which the page on checking a proof now says too.
+
+**The changed tests.**
+
+| Test | Verdict |
+|---|---|
+| `maps/test_mosaics.py`, `python/test_lazy.py` | Not as strict, since their memory had been raised. Both are as they were again |
+| `test_fractions.py` | Stricter: a score may be off by a sixteenth as much, and only downwards. `rounded_within` left the reports |
+| The border test of `maps/test_jobs.py` | As strict but for one step of 1/8192. It now pins the rounding of M27 to within 1e-6 |
+| `folders.rs`, `learn/scenes/tests.rs` | They pin the new rounding as exactly as the old |
+| `tools/audit.py` | Looser for a raster's score, which may be too low by what rounding can lose, but held against the model as given and not against a copy of the rounding. Folders are still exact. M27 made the allowance relative |
+| The fuzzer's allowance for a guide | No bug. An edge that rounds to 0 can only raise the bound. The score may be too high by a ten-millionth of the smoothing for each such edge, which is the precision of the float32 that the edge is computed in |

@@ -10,7 +10,7 @@ Under a guide the smoothing is strong and the edges that are cut are weak, so th
 The codes are in the order of their costs, so the cache, uploads, pins and holes hold them as they held steps. The solver decodes a cost where it uses one, and chooses a block's palette from whole steps as before.
 Marginals, folders and exports keep even steps.
 
-**The tests.** `test_fractions.py`: scores that are weak beside the edges. The fuzzer `test_random_maps.py`, whose limits follow the `quantum` and so are tighter now. `tools/audit.py` allows a part in 4,096 of a tile's energy, and no longer a step for each pixel.
+**The tests.** `test_fractions.py`: scores that are weak beside the edges. The fuzzer `test_random_maps.py`, whose limits follow the `quantum` and so are tighter now, except under a learned table. `tools/audit.py` allows a part in 4,096 of a tile's energy, and no longer a step for each pixel.
 
 **The cost.** Each block is screened twice, and the confidence of a raster's labels has no shortcut for pixels that are certain. Labels and scores differ a little, and the `quantum` of a labeling is 512 times as fine.
 A description and an upload's remainders have a new field.

@@ -35,6 +35,8 @@ There were ten kinds of input: floats, bytes, a sigmoid, sharp and weak scores, 
 
 **What broke, and is fixed.** About a third of those jobs [no longer converged](M27-rounding-took-the-whole-tolerance.md), among them `--guide` with every default. Some [no longer fitted into their memory](M28-rasters-refused-for-memory.md).
 
+**What is open.** A learned table can still [take the whole tolerance](M29-cheap-borders-of-a-learned-table.md), in a map that was made to show it.
+
 **What held.** Weights learned from real scenes, with and without a table, converge on new scenes and on flat areas. So do marginals at temperatures from 0.01 to 100,000.
 An export is a coarser model than its raster, which the page on checking a proof now says too.
 

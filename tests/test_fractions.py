@@ -331,3 +331,14 @@ def test_scores_that_are_weak_beside_the_edges_still_converge(tmp_path, source):
         "weights": ("--weights", tmp_path / "weights.json"),
     }
     assert jobs.label(model, *options[source]).done["status"] == "converged"
+
+
+@pytest.mark.known_bug("M29")
+def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path):
+    """M29. The only cost is that of a border between two classes whose penalty is a twentieth of the others'."""
+    features = np.zeros((3, 40, 40), "float32")
+    features[0, :, :20] = features[1, :, 20:] = 5
+    penalty = np.float32([[0, 0.06, 1.2], [0.06, 0, 1.2], [1.2, 1.2, 0]])
+    (tmp_path / "weights.json").write_text(json.dumps(weights_by_hand(np.eye(3), 1.3, penalty)))
+    model = rasters.write(tmp_path / "features.tif", features)
+    assert jobs.label(model, "--weights", tmp_path / "weights.json").done["status"] == "converged"

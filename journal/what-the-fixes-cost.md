@@ -57,9 +57,10 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
   or that [has begun a raster there](F30-a-detached-job-and-a-running-command.md), even if that command was killed. Its `.tif` in a store is [read back once](S26-a-commit-without-its-record.md).
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
 - An output that is silent for over 45 s [moves the lead to another node](H13-an-output-that-hangs-for-the-leader.md), which starts all outputs again. A poison tile [is tried on three machines](H28-two-sick-machines.md).
-- `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md).
+- `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
 - A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one.
+- Marginals of a grid with fractions and strong edges [read their input twice, and need more memory](M35-rounding-in-a-flat-area.md).
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,
@@ -73,4 +74,5 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
+- The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).

@@ -6,7 +6,7 @@
 
 **The fix.** An xarray of floats that states a scale is refused if it holds fractions, unless its file stores floats. It is also refused if scaling would make no fractions and nothing says what its file stores.
 Variables without attributes take those of their `Dataset`, and the check for a mask covers both other cases.
-Two things cannot be seen, and are still scaled again: integers that were scaled by a whole number, and a file of floats that was scaled in place. Both look exactly like stored values.
+[N34](N34-values-that-look-stored.md) deals with integers that were scaled by a whole number, and with a file of floats that was scaled in place.
 
 **The test.** `python/test_coded_arrays.py`: never scaled twice, the kind "split into a dataset", and what an array has lost of its file.
 

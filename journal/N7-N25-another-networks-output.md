@@ -12,7 +12,7 @@ The plan now also holds digests of the arrays, tensors, fractions, ONNX models a
 If such a network agrees everywhere and goes on, the store is marked, and is checked wholly from then on.
 
 **What stays open, and why no fix is possible.** Whether two functions are equal cannot be decided from their text, and a function may read its weights from anywhere. So the only complete check is to make every stored window again on every call.
-That is to give up resuming, which is promised too, and is tested with a function that is worded differently from the first. What a `lambda` itself says, whole numbers, and weights that a function fetches while it runs are therefore not seen.
+That is to give up resuming, which is promised too, and is tested with a function that is worded differently from the first. Whole numbers, weights that were only added or swapped, and those that a function fetches while it runs are therefore not seen. Nor is the text of a `lambda`, unless it [wraps no other code](N31-what-a-network-refers-to.md).
 The digest of a PyTorch module has not been run, for want of PyTorch.
 
 **The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file, and other weights or code in six places.

@@ -62,6 +62,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
 - A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one, [about eight times](M39-dead-ends-in-two-dimensions.md) after a dead end.
 - Marginals of a grid with fractions and strong edges [read their input twice, and need more memory](M35-rounding-in-a-flat-area.md).
+- An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,

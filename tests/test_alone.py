@@ -1,4 +1,5 @@
 """One process alone: it resumes from --state, keeps to --memory, and opens no socket."""
+import json
 import os
 import subprocess
 import sys
@@ -8,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import annotated
 import jobs
 
 CONFIG = ("--tolerance", 0, "--tile", 16, "--max-rounds", 60)
@@ -74,10 +76,10 @@ def test_a_damaged_state_costs_only_time(tmp_path, model, damage):
     assert jobs.label(model, *CONFIG, *state).answer == jobs.label(model, *CONFIG).answer
 
 
-def answer_and_peak(output, *arguments):
+def answer_and_peak(output, *arguments, goal="label"):
     """The peak is in MiB. A child's starts from its parent's, so a small Python starts the program."""
     launcher = "import os, sys; print(os.wait4(os.posix_spawn(sys.argv[1], sys.argv[1:], {}), 0)[2].ru_maxrss, file=sys.stderr)"
-    job = jobs.command("label", *arguments, "--threads", 8, "--json", "-o", output)
+    job = jobs.command(goal, *arguments, "--threads", 8, "--json", "-o", output)
     process = subprocess.run([sys.executable, "-S", "-c", launcher, *job], capture_output=True, text=True)
     return jobs.Job.read(process, output).answer, int(process.stderr.split()[-1]) / 1024
 
@@ -98,6 +100,19 @@ def test_so_it_does_with_the_least_memory_that_admits_the_job(tmp_path, tile):
         is_admitted = jobs.run("label", *arguments, "--threads", 8, "--memory", f"{middle}MiB", "--dry-run").returncode == 0
         too_little, enough = (too_little, middle) if is_admitted else (middle, enough)
     assert answer_and_peak(tmp_path / "x.npy", *arguments, "--memory", f"{enough}MiB")[1] <= enough
+
+
+def test_so_it_does_for_the_marginals_of_weights_with_many_features(tmp_path):
+    """M50. The edges are strong, so the job reads its costs as floats."""
+    draw = np.random.default_rng(0)
+    truth = np.kron(draw.integers(0, 2, (4, 4), np.uint8), np.ones((8, 8), np.uint8))
+    scenes = annotated.write([(np.float32(draw.normal(size=(32, 32, 8)) + truth[..., None]), truth)], tmp_path / "scenes")
+    weights = json.loads(jobs.learn(scenes, "--labels", 2, "--windows", 4, "--max-rounds", 1).labels.tobytes())
+    (tmp_path / "weights.json").write_text(json.dumps(weights | {"strengths": [5] + [0] * 15}))
+    (tmp_path / "image").mkdir()
+    np.save(tmp_path / "image/features.npy", draw.integers(0, 2, (1024, 1024, 8), np.uint8))
+    arguments = tmp_path / "image", "--weights", tmp_path / "weights.json", "--tile", 1024, "--max-rounds", 1
+    assert answer_and_peak(tmp_path / "x.npy", *arguments, "--memory", "450MiB", goal="marginals")[1] <= 450
 
 
 def test_so_it_does_under_a_wide_limit_when_every_label_is_in_play(tmp_path):

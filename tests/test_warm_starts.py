@@ -47,9 +47,11 @@ def test_a_warm_start_learns_from_corrected_scenes(fault, tmp_path):
 @pytest.mark.parametrize("kinds, earlier, corrected", [
     pytest.param([1, 1, 1151, 1151], [1, 0, 2, 3], [0, 1, 2, 3], id="two rare classes were swapped"),
     pytest.param([80, 1024, 1200], [1, 0, 1], [0, 0, 1], id="a small part of a class was drawn as another"),
+    pytest.param([6, 1098, 1200], [1, 0, 1], [0, 0, 1], id="so was a four-hundredth of the annotations"),
+    pytest.param([2, 1102, 1200], [1, 0, 1], [0, 0, 1], id="so was under a thousandth", marks=pytest.mark.known_bug("N30")),
 ])
 def test_a_warm_start_learns_from_a_small_correction_to_large_scenes(kinds, earlier, corrected, tmp_path):
-    """N27. There are so many fields of each kind of ground, and last night some kinds were drawn as other classes."""
+    """N27, N30. There are so many fields of each kind of ground, and last night some kinds were drawn as other classes."""
     draw = np.random.default_rng(7)
 
     def scene(fields):

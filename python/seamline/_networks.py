@@ -1,13 +1,15 @@
 """The kinds of network that `predict` takes, each as a function from (bands, y, x) to (classes, y, x)."""
 from __future__ import annotations
 
+import contextlib
 import functools
 import hashlib
 import importlib
+import itertools
 import os
 import sys
 import types
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,6 +22,14 @@ Network = Callable[[Array], Any]
 
 # The search for what a function holds ends after so many objects, since one may refer to all that a program has.
 OBJECTS_MAX = 100_000
+# Or after so many numbers, since it may refer to a mosaic on disk. A larger array than ARRAY_NUMBERS_MAX is sampled.
+NUMBERS_MAX = 1 << 30
+ARRAY_NUMBERS_MAX = 1 << 24
+PIECE_NUMBERS = 1 << 16
+# Every window reads the plan, so further digests share one.
+DIGESTS_MAX = 1000
+# What the standard library's other objects hold, such as a logger or a thread, is no part of a network.
+HOLDERS = {"types", "argparse", "collections"}
 
 
 def as_function(network: Any, threads: int | None = None) -> Network:
@@ -65,26 +75,42 @@ class Contents:
     """Digests of what a function or an object refers to. They cannot prove two networks equal, but can show that one has changed."""
 
     weights: list[str] = field(default_factory=list)
-    """Its arrays, tensors, fractions and ONNX models."""
+    """Its arrays, tensors, fractions and ONNX models, and the functions that wrap no other and keep no state."""
     code: dict[str, str] = field(default_factory=dict)
     """Its functions that have names."""
 
     @classmethod
     def of(cls, network: Any) -> Contents:
         contents, waiting, seen = cls(), [network], {id(network): network}
+        numbers_read = 0
         for held in waiting:
-            if (content := bytes_of_weights(held)) is not None:
-                contents.weights.append(hashlib.sha256(content).hexdigest()[:16])
-                continue
-            if isinstance(held, types.FunctionType) and held.__name__ != "<lambda>":
-                listing = [(code.co_code, code.co_names, plain_constants(code)) for code in nested_code(held.__code__)]
-                contents.code[held.__qualname__] = hashlib.sha256(repr(listing).encode()).hexdigest()[:16]
-            for part in parts_of(held):
-                if id(part) not in seen and len(seen) < OBJECTS_MAX:
-                    seen[id(part)] = part
-                    waiting.append(part)
-        contents.weights = sorted(set(contents.weights))
+            if numbers_read >= NUMBERS_MAX:
+                break
+            # An object that cannot be looked into, such as a proxy or a tensor without data, is left to the check of a window.
+            with contextlib.suppress(Exception):
+                if (array := as_weights(held)) is not None:
+                    numbers_read += min(array.size, ARRAY_NUMBERS_MAX)
+                    contents.weights.append(digest_of(pieces_of(array)))
+                    continue
+                parts = parts_of(held)
+                for part in parts:
+                    if id(part) not in seen and len(seen) < OBJECTS_MAX:
+                        seen[id(part)] = part
+                        waiting.append(part)
+                if type(held) is types.FunctionType:
+                    contents.add_code(held, parts)
+        distinct = list(dict.fromkeys(contents.weights))
+        others = [digest_of(map(str.encode, distinct[DIGESTS_MAX:]))] if len(distinct) > DIGESTS_MAX else []
+        contents.weights = sorted(distinct[:DIGESTS_MAX] + others)
         return contents
+
+    def add_code(self, function: types.FunctionType, parts: list[Any]) -> None:
+        listing = [(code.co_code, code.co_names, plain_constants(code)) for code in nested_code(function.__code__)]
+        digest = digest_of([repr(listing).encode()])
+        if function.__name__ != "<lambda>":
+            self.code[function.__qualname__] = digest
+        if all(part is None or issubclass(type(part), (types.ModuleType, float, np.ndarray)) for part in parts):
+            self.weights.append(digest)
 
     def contradicts(self, other: Contents) -> bool:
         """Whether something has been replaced. To wrap a network, as for counting its calls, only adds to it."""
@@ -92,16 +118,31 @@ class Contents:
         return bool(ours - theirs and theirs - ours) or any(other.code.get(name, code) != code for name, code in self.code.items())
 
 
-def bytes_of_weights(held: Any) -> bytes | None:
+def digest_of(pieces: Iterable[bytes]) -> str:
+    digest = hashlib.sha256()
+    for piece in pieces:
+        digest.update(piece)
+    return digest.hexdigest()[:16]
+
+
+def pieces_of(array: Array) -> Iterator[bytes]:
+    """All of an array, or evenly spread pieces of a large one. It is never copied whole."""
+    flat = array.reshape(-1) if array.flags.c_contiguous else array.flat
+    step = max(PIECE_NUMBERS, array.size // (ARRAY_NUMBERS_MAX // PIECE_NUMBERS))
+    return (flat[start : start + PIECE_NUMBERS].tobytes() for start in range(0, array.size, step))
+
+
+def as_weights(held: Any) -> Array | None:
     kind = type(held)
     if issubclass(kind, (float, np.floating, np.ndarray)):
         array = np.asarray(held)
-        return None if array.dtype.hasobject else array.tobytes()
+        return None if array.dtype.hasobject else array
     if "torch" in sys.modules and issubclass(kind, sys.modules["torch"].Tensor):
-        return bytes_of_weights(held.detach().cpu().float().numpy())
+        return as_weights(held.detach().cpu().float().numpy()) if held.numel() <= NUMBERS_MAX else None
     if "onnxruntime" in sys.modules and issubclass(kind, sys.modules["onnxruntime"].InferenceSession):
         path = getattr(held, "_model_path", None)
-        return for_sending(path) if path and os.path.isfile(path) else getattr(held, "_model_bytes", None)
+        model = for_sending(path) if path and os.path.isfile(path) else held._model_bytes
+        return np.frombuffer(hashlib.sha256(model).digest(), np.uint8)
     return None
 
 
@@ -120,11 +161,28 @@ def parts_of(held: Any) -> list[Any]:
         return [held.func, held.args, held.keywords]
     if issubclass(kind, type):
         return [part for base in held.__mro__ if is_users_own(base.__module__) for part in vars(base).values()]
-    if issubclass(kind, (list, tuple, dict)):
-        return list(dict.values(held) if issubclass(kind, dict) else held)
-    if kind is types.ModuleType or kind.__module__.partition(".")[0] in sys.stdlib_module_names - {"types", "argparse"}:
+    if kind in (staticmethod, classmethod) or kind is type(functools.cache(len)):
+        return [held.__wrapped__]
+    if kind is property:
+        return [held.fget]
+    # A subclass's own way to iterate may load data, or never end.
+    for base, items in ((list, list.__iter__), (tuple, tuple.__iter__), (dict, dict.values)):
+        if issubclass(kind, base):
+            return list(itertools.islice(items(held), OBJECTS_MAX))  # type: ignore[operator]
+    if kind is types.ModuleType or str(kind.__module__).partition(".")[0] in sys.stdlib_module_names - HOLDERS:
         return []
-    return [kind, *getattr(held, "__dict__", {}).values()]
+    return [kind, *attributes_of(held)]
+
+
+def attributes_of(held: Any) -> Iterator[Any]:
+    """The values in an object's `__dict__` and its `__slots__`, without running its `__getattr__`."""
+    with contextlib.suppress(AttributeError):
+        yield from list(object.__getattribute__(held, "__dict__").values())
+    for base in type(held).__mro__:
+        for slot in vars(base).values() if "__slots__" in vars(base) else ():
+            if type(slot) is types.MemberDescriptorType:
+                with contextlib.suppress(AttributeError):
+                    yield slot.__get__(held)
 
 
 def is_filled(cell: types.CellType) -> bool:

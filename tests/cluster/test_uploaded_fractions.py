@@ -1,10 +1,12 @@
 """A model with fractions gives one process's bits on a cluster, whether the nodes read it or it is uploaded."""
+import json
+
 import numpy as np
 import pytest
 
 import jobs
 import rasters
-from small_models import write_grid
+from small_models import weights_by_hand, write_grid
 
 
 @pytest.mark.filterwarnings("ignore")
@@ -25,3 +27,17 @@ def test_offsets_and_outliers_give_the_same_bits_on_a_cluster(calm, tmp_path, go
     assert alone.done["bound" if goal == "label" else "log_z_bound"] > 500 * 40 * 100
     for upload in ((), ("--upload",)):
         assert jobs.solve(goal, model, *options, "--cluster", calm.folder, *upload).answer == alone.answer
+
+
+def test_so_do_learned_weights_with_strong_edges_pins_and_a_window(calm, tmp_path):
+    """M35, M50. The tiles, the upload's blocks and the blocks of the features all differ."""
+    rng = np.random.default_rng(0)
+    (tmp_path / "weights.json").write_text(json.dumps(weights_by_hand(rng.normal(size=(3, 3)), 6)))
+    features = rng.normal(size=(3, 90, 200)).astype("float32")
+    features[:, 40:50, 60:70] = np.nan
+    pins = np.where(rng.random((1, 90, 200)) < 0.01, 1, 255).astype("uint8")
+    job = rasters.write(tmp_path / "image.tif", features), "--weights", tmp_path / "weights.json", "--tile", 48, "--max-rounds", 4
+    job += "--pins", rasters.write(tmp_path / "pins.tif", pins), "--window", "5,7,80x190"
+    alone = jobs.marginals(*job)
+    for upload in ((), ("--upload",)):
+        assert jobs.marginals(*job, "--cluster", calm.folder, *upload).answer == alone.answer

@@ -136,7 +136,24 @@ def test_an_xarray_is_never_scaled_twice(step):
     assert seamline.label(scaled, **READ).digest == seamline.label("logits.tif", **READ).digest
 
 
-@pytest.mark.parametrize("kind", ["lazy xarray", "loaded xarray", "dataset"])
+@pytest.mark.parametrize("kind, scale, offset", [(np.int16, 2, 0), (np.int16, 3, 5), (np.int16, 1, -7), (np.float32, 0.25, 0)])
+def test_nor_is_one_whose_values_look_like_stored_ones(kind, scale, offset):
+    """N34. Integers under a whole scale, and the floats of a file of floats."""
+    name = tif("logits.tif", kind(4 * np.tile(fields()[0], 5)), scale, offset)
+    array = rioxarray.open_rasterio(name).load()
+    for honest in [array, array.chunk(100), array.to_dataset("band"), array.transpose("x", "band", "y")]:
+        assert seamline.label(honest, **READ).digest == seamline.label(name, **READ).digest
+    seamline.label(array[1:, 7:, 30:], **READ)
+    seamline.label(seamline.Grid(array, 1, 1))
+    scaled = (array * scale + offset).assign_attrs(array.attrs)
+    array *= scale
+    array += offset
+    for twice in [scaled, array, array.chunk(100), array.to_dataset("band"), seamline.Grid(array, 1, 1)]:
+        with pytest.raises(seamline.BadInput, match="scaled already"):
+            seamline.label(twice, **({} if isinstance(twice, seamline.Grid) else READ))
+
+
+@pytest.mark.parametrize("kind", ["lazy xarray", "loaded xarray", "xarray over dask", "masked xarray", "dataset"])
 def test_a_file_of_floats_may_have_a_scale(kind):
     name = tif("logits.tif", 4 * fields()[0], 1 / 4)
     assert seamline.label(KINDS[kind](name), **READ).digest == seamline.label(name, **READ).digest

@@ -1,10 +1,12 @@
 """A network's output is stored once, window by window, as bytes that `label` reads."""
+import dataclasses
 import functools
 import itertools
 import os
 import signal
 import subprocess
 import sys
+import tracemalloc
 import uuid
 
 import numpy as np
@@ -216,6 +218,16 @@ def favouring_blanks(bias, kind):
         def forward(self, window):
             return with_weights(window, self.layers["head"][0])
 
+    @dataclasses.dataclass(slots=True)
+    class Slotted:
+        head: np.ndarray
+
+        def __call__(self, window):
+            return with_weights(window, self.head)
+
+    class Static:
+        run = staticmethod(lambda window: with_weights(window, weights))
+
     notebook = {"weights": weights, "__name__": "notebook"}
     exec("def by_global(window): return window / 64 + (window == 0) * weights", notebook)
     exec(f"def by_code(window): return window / 64 + (window == 0) * [[[{bias}]], [[0]], [[0]]]", notebook)
@@ -226,11 +238,14 @@ def favouring_blanks(bias, kind):
         "method": Model({"head": [weights]}).forward,
         "global": notebook["by_global"],
         "code": notebook["by_code"],
+        "slots": Slotted(weights),
+        "static": lambda window: Static.run(window),
+        "lambda": eval(f"lambda window: window / 64 + (window == 0) * [[[{bias}]], [[0]], [[0]]]", notebook),
     }[kind]
 
 
 @pytest.mark.parametrize("is_finished", [False, True])
-@pytest.mark.parametrize("kind", ["closure", "number", "partial", "method", "global", "code"])
+@pytest.mark.parametrize("kind", ["closure", "number", "partial", "method", "global", "code", "slots", "static", "lambda"])
 def test_other_weights_or_code_are_checked_on_every_stored_window(image, tmp_path, kind, is_finished):
     """N25. The networks differ only in a blank window, which is never the one that is checked alone."""
     image, store = image.copy(), tmp_path / "out.zarr"
@@ -260,7 +275,6 @@ def test_a_store_that_other_weights_have_finished_is_theirs(image, tmp_path):
         seamline.predict(favouring_blanks(0, "closure"), image, store, **GRID)
 
 
-@pytest.mark.known_bug("N25")
 def test_a_function_that_differs_in_one_window_is_refused(image, tmp_path):
     """N25. The two differ only on pixels that are 0, and those lie in a blank window, which is never the one checked."""
     image = image.copy()
@@ -268,6 +282,58 @@ def test_a_function_that_differs_in_one_window_is_refused(image, tmp_path):
     seamline.predict(lambda window: window / 64, image, tmp_path / "out.zarr", **GRID)
     with pytest.raises(seamline.BadInput):
         seamline.predict(lambda window: window / 64 + (window == 0) * [[[9]], [[0]], [[0]]], image, tmp_path / "out.zarr", **GRID)
+
+
+@pytest.mark.known_bug("N25")
+def test_so_is_one_whose_weights_in_a_file_differ_in_one_window(image, tmp_path):
+    """N25. The function and all that it refers to stay the same."""
+    image, path = image.copy(), str(tmp_path / "weights.npy")
+    image[:, :40, :40] = 0
+
+    def network(window):
+        return window / 64 + (window == 0) * np.load(path)
+
+    np.save(path, np.zeros((3, 1, 1)))
+    seamline.predict(network, image, tmp_path / "out.zarr", **GRID)
+    np.save(path, [[[9]], [[0]], [[0]]])
+    with pytest.raises(seamline.BadInput):
+        seamline.predict(network, image, tmp_path / "out.zarr", **GRID)
+
+
+def test_a_network_may_refer_to_anything(image, tmp_path):
+    """N31. Objects that cannot be looked into, a list that never ends, a terabyte, and many fractions."""
+    class Proxy:
+        __slots__ = ()
+
+        def __getattr__(self, name):
+            raise RuntimeError("outside of its context")
+
+    class Endless(list):
+        def __iter__(self):
+            raise SystemExit("it would never end")
+
+    mosaic = np.broadcast_to(np.uint8(1), (1 << 20, 1 << 20))
+    held = [Proxy(), Endless(), type("Nowhere", (), {"__module__": None})(), type("Odd", (), {"__dict__": 3})(), mosaic]
+    held.append(np.arange(0.5, 20_000).tolist())
+    store, calls = tmp_path / "out.zarr", []
+
+    def network(window):
+        calls.append(len(held))
+        return blur(window)
+
+    tracemalloc.start()
+    try:
+        before = Contents.of(network)
+        assert tracemalloc.get_traced_memory()[1] < 32 << 20
+    finally:
+        tracemalloc.stop()
+    interrupted(network, image, store)
+    missing = WINDOWS - len(chunks(store))
+    calls.clear()
+    assert_is_one_pass(seamline.predict(network, image, store, **GRID), image)
+    assert len(calls) == missing + 1 and (store / "predict.json").stat().st_size < 50_000
+    held[-1][-1] += 1
+    assert Contents.of(network).contradicts(before)
 
 
 def test_an_onnx_file_is_known_by_its_bytes(test_data, image, tmp_path):

@@ -294,14 +294,23 @@ impl Grid for Weighted {
     }
 
     fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        let (features, labels) = (self.weights.recipe.read(&*self.image, rect, self.isa)?, self.shape().labels);
-        let mut costs = Vec::with_capacity(rect.area() * labels);
-        self.multiply(&features, rect, |_, _, product| {
-            for values in product.chunks_exact(padded(labels)).map(|values| &values[..labels]) {
-                let best = f64::from(values.iter().copied().fold(f32::MIN, f32::max));
-                costs.extend(values.iter().map(|&value| (best - f64::from(value)) * self.steps));
-            }
-        });
+        let labels = self.shape().labels;
+        let mut costs = vec![0.0; rect.area() * labels];
+        // Only the features of one block are counted in `reading_bytes`.
+        for block in self.blocks.covering(rect).map(|id| self.blocks.rect(id)) {
+            let part = block.intersection(rect).expect("the block meets the rectangle");
+            let features = self.weights.recipe.read(&*self.image, part, self.isa)?;
+            self.multiply(&features, part, |y, x, product| {
+                let first = ((part.top - rect.top) as usize + y) * rect.width + (part.left - rect.left) as usize + x;
+                let pixels = product.chunks_exact(padded(labels)).map(|values| &values[..labels]);
+                for (values, costs) in pixels.zip(costs[first * labels..].chunks_exact_mut(labels)) {
+                    let best = f64::from(values.iter().copied().fold(f32::MIN, f32::max));
+                    for (cost, &value) in costs.iter_mut().zip(values) {
+                        *cost = (best - f64::from(value)) * self.steps;
+                    }
+                }
+            });
+        }
         Ok(costs)
     }
 

@@ -352,18 +352,25 @@ def test_another_node_publishes_an_output_of_which_one_call_hangs_for_the_leader
     publish_through_a_handover(cluster, faults, work.arguments, out / "map.zarr", harm, 4 * PAUSE_SECONDS)
 
 
-@pytest.mark.known_bug("H40", certain=False)
 def test_the_next_leader_does_not_wait_for_pieces_from_the_node_whose_output_hangs(faults, up, tmp_path):
-    """H40. The disk begins to hang while the map is being written."""
+    """H40. The first leader finds out for one job that the folder hangs, and is then given pieces of the others."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
-    node = list(cluster.pids).index(cluster.workers()[0])
-    leader = cluster.pids[cluster.leader()]
-    request = {"key": "k", "model": "mosaic:12x60000,seed=1", "config": {"max_rounds": 1}, "output": {"path": str(out / "map.vrt")}}
-    job = users.submit(cluster, cluster.token(), request, node)
-    rig.until(lambda: os.listdir(out), "the writing to begin")
-    faults.add("hang", out, group=leader)
-    assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job, node) == "done")
+
+    def has_handed_over():
+        faults.mend()
+        leader, node = cluster.leader(), list(cluster.pids).index(cluster.workers()[0])
+        faults.add("hang", out, group=cluster.pids[leader])
+        keys = [os.urandom(4).hex() for _ in range(4)]
+        request = {"model": "mosaic:2x20000,seed=1,labels=2", "config": {"max_rounds": 1}}
+        submitted = [users.submit(cluster, cluster.token(), {**request, "key": key, "output": {"path": str(out / f"{key}.vrt")}}, node) for key in keys]
+        states = lambda: {users.state(cluster, job, node) for job in submitted}
+        rig.until(lambda: states() <= {"publishing", "done", "failed"}, "the jobs to publish")
+        assert users.within(PAUSE_SECONDS, lambda: states() == {"done"})
+        return cluster.count_in_logs("another node is to publish it") and cluster.count_in_logs("the storage hangs")
+
+    # On a busy machine the lead may move by itself before the harm is felt.
+    rig.until(has_handed_over, "the harm to be felt")
 
 
 def test_pieces_whose_disk_hangs_keep_no_other_output_waiting(faults, up, tmp_path):
@@ -495,14 +502,24 @@ def test_a_node_that_gives_errors_for_a_folder_does_not_call_the_request_wrong(f
     assert status in (422, 503), text
 
 
-@pytest.mark.known_bug("H43", certain=False)
-def test_many_jobs_finish_although_one_workers_input_hangs(faults, up, tmp_path):
-    """H43. Each job brings that worker another read that hangs."""
-    cluster = up(5, "--memory", "1GiB")
-    victim, *others = cluster.workers()
-    node, config = list(cluster.pids).index(others[0]), {"tile": 16, "max_rounds": 10}
+def test_many_jobs_go_on_although_one_workers_input_hangs(faults, up, tmp_path):
+    """H43. Each job is under way on that worker, and brings its only thread another read that hangs. The last reads other files."""
+    cluster = up(4, "--memory", "1GiB")
+    victim = cluster.workers()[0]
     (tmp_path / "model").mkdir()
-    models = [str(rig.write_frustrated(tmp_path / "model", 64, seed=1)), "mosaic:64x64,seed=1"] * 8
+    models = [str(rig.write_frustrated(tmp_path / "model", 64, seed=1))] * 7
+    options = ("--tile", 16, "--shards", 4, *ENDLESS)
+    clients = [cluster.follow(model, *options) for model in models]
+    (tmp_path / "other").mkdir()
+    clients.append(cluster.follow(rig.write_frustrated(tmp_path / "other", 64, seed=2), *options))
+    for client in clients:
+        client.advance(3)
     faults.add("hang", models[0], group=cluster.pids[victim])
-    submitted = [users.submit(cluster, cluster.token(), {"key": str(key), "model": model, "config": config}, node) for key, model in enumerate(models)]
-    assert users.within(PAUSE_SECONDS, lambda: all(users.state(cluster, job, node) == "done" for job in submitted))
+
+    def saved_rounds():
+        return [cluster.status(client.id())["saved_round"] for client in clients]
+
+    before = saved_rounds()
+    have_gone_on = lambda: all(now > then + rig.BEYOND_THE_WINDOW for now, then in zip(saved_rounds(), before))
+    assert users.within(PAUSE_SECONDS, have_gone_on), (before, saved_rounds())
+    assert cluster.count_in_logs("the input does not answer") >= 5, "the fault did not strike"

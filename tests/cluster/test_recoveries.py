@@ -250,7 +250,6 @@ def test_a_revoked_operator_can_only_look_on_a_node_that_is_cut_off(relayed):
     assert identities(cluster) == before and session(cluster, alone, deputy) == 401
 
 
-@pytest.mark.known_bug("H42", certain=False)
 def test_the_quorums_nodes_deny_no_job_of_theirs_while_the_sides_of_a_recovery_meet(relayed):
     """H42."""
     cluster = relayed("abcde")

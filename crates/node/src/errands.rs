@@ -48,6 +48,11 @@ pub(crate) fn hangs(job: JobId) -> bool {
     left_behind().contains(&job)
 }
 
+/// Whether one for any job was.
+pub(crate) fn any_hangs() -> bool {
+    !left_behind().is_empty()
+}
+
 /// Whether so many were that no more should be risked without need.
 pub(crate) fn are_too_many() -> bool {
     left_behind().len() >= LEFT_BEHIND_MAX

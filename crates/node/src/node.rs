@@ -248,6 +248,11 @@ impl Surroundings for Cluster {
         crate::quarantine::stalled_bytes()
     }
 
+    fn blocked_tasks(&self) -> Vec<JobId> {
+        let blocked = self.open_jobs.iter().map(|(&job, subject)| std::iter::repeat_n(job, subject.blocked_tasks()));
+        blocked.flatten().collect()
+    }
+
     fn met(&mut self, identity: ClusterIdentity) {
         let etcd = self.etcd.clone();
         self.runtime.spawn(async move { etcd.meet(&identity).await });

@@ -1,10 +1,10 @@
 //! The calls of one job or request, and what is done about those that bring no answer.
 
 use std::fmt::Display;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError};
 use std::sync::{Arc, Mutex, RwLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_job::Blobs;
@@ -19,9 +19,14 @@ const DEATHS_ALONE: usize = 3;
 /// A call has stalled if it has neither computed nor read anything for this long, at first.
 const PATIENCE: Duration = Duration::from_secs(15);
 
-/// The same while another call on this node has stalled. One mount may hold up many jobs, each of which takes threads
-/// from the rest for as long as it is waited for.
+/// The same while another call on this node has stalled, since one mount may hold up many jobs.
 const PATIENCE_AFTER_A_STALL: Duration = Duration::from_secs(4);
+
+/// A call that hung until it was ended counts as such a stall for this long. Its job may be over in a moment.
+const HANG_REMEMBERED: Duration = Duration::from_secs(30);
+
+/// A task is blocked once it has done neither for this long. It is still waited for, but other jobs get its turn.
+const BLOCKED_AFTER: Duration = Duration::from_secs(1);
 
 /// How long a call that nobody wants any more may go on. To end it costs the other calls in its child their work so far.
 const GRACE: Duration = Duration::from_secs(2);
@@ -34,11 +39,19 @@ static SHARED: Mutex<Weak<Child>> = Mutex::new(Weak::new());
 
 static STALLED_CALLS: AtomicU64 = AtomicU64::new(0);
 static STALLED_BYTES: AtomicU64 = AtomicU64::new(0);
+/// When a call that hung was last ended, unless a stalled one has returned since.
+static LAST_HANG: Mutex<Option<Instant>> = Mutex::new(None);
 static LAST_SUBJECT: AtomicU64 = AtomicU64::new(0);
 
 /// The memory that the stalled calls of this node may hold.
 pub(crate) fn stalled_bytes() -> u64 {
     STALLED_BYTES.load(Ordering::Relaxed)
+}
+
+/// How long a call may be silent, unless its input has turned out to be slow.
+fn usual_patience() -> Duration {
+    let has_hung = LAST_HANG.lock().unwrap().is_some_and(|then| then.elapsed() < HANG_REMEMBERED);
+    if has_hung || STALLED_CALLS.load(Ordering::Relaxed) > 0 { PATIENCE_AFTER_A_STALL } else { PATIENCE }
 }
 
 /// A job, or a client's request, on whose behalf input is read.
@@ -57,6 +70,7 @@ pub(crate) struct Subject {
     /// How many times [`PATIENCE`] a call is waited for. It doubles whenever stalled calls return after all, so that
     /// input which is merely slow is read in the end.
     patience: AtomicU32,
+    blocked_tasks: AtomicUsize,
     is_closed: AtomicBool,
     /// Whether a call has been given up for killing its children, and whether the last had none to run in.
     has_killed: AtomicBool,
@@ -78,6 +92,9 @@ struct Stalled {
     bytes: u64,
     has_returned: bool,
 }
+
+/// Counts a task as blocked, until it is dropped.
+struct Blocked<'a>(&'a AtomicUsize);
 
 /// Why a call has no answer.
 pub(super) enum Setback {
@@ -127,6 +144,7 @@ impl Subject {
             turns: RwLock::default(),
             stalled: Mutex::default(),
             patience: AtomicU32::new(1),
+            blocked_tasks: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             has_killed: AtomicBool::new(false),
             lacks_child: AtomicBool::new(false),
@@ -156,6 +174,11 @@ impl Subject {
 
     pub(super) fn lacks_child(&self) -> bool {
         self.lacks_child.load(Ordering::Relaxed)
+    }
+
+    /// How many of its tiles' turns are [blocked](BLOCKED_AFTER).
+    pub fn blocked_tasks(&self) -> usize {
+        self.blocked_tasks.load(Ordering::Relaxed)
     }
 
     /// Whether any call that has stalled has yet to return.
@@ -231,11 +254,14 @@ impl Subject {
             return Err(Setback::Stall);
         }
         let child = child(self)?;
-        let news = child.call(self.number, &self.spec, request());
-        self.wait_for(Call { child, news })
+        let request = request();
+        let is_task = matches!(request, Request::Advance { .. });
+        let news = child.call(self.number, &self.spec, request);
+        self.wait_for(Call { child, news }, is_task)
     }
 
-    fn wait_for(&self, call: Call) -> Result<Answer, Setback> {
+    fn wait_for(&self, call: Call, is_task: bool) -> Result<Answer, Setback> {
+        let mut blocked = None;
         let mut silent_for = Duration::ZERO;
         let mut unwanted_for = Duration::ZERO;
         loop {
@@ -246,15 +272,23 @@ impl Subject {
                 Err(RecvTimeoutError::Timeout) => silent_for += WAIT,
                 Err(RecvTimeoutError::Disconnected) => return Err(call.death()),
             }
+            if is_task && silent_for >= BLOCKED_AFTER {
+                blocked.get_or_insert_with(|| Blocked::new(&self.blocked_tasks));
+            } else {
+                blocked = None;
+            }
             if self.is_closed() {
                 unwanted_for += WAIT;
             }
             if unwanted_for > GRACE {
+                // The other calls in its child begin again, and must not each be given their whole time again.
+                if silent_for >= PATIENCE_AFTER_A_STALL {
+                    *LAST_HANG.lock().unwrap() = Some(Instant::now());
+                }
                 call.child.end();
                 return Err(Setback::Closed);
             }
-            let patience = if STALLED_CALLS.load(Ordering::Relaxed) > 0 { PATIENCE_AFTER_A_STALL } else { PATIENCE };
-            if silent_for >= patience * self.patience.load(Ordering::Relaxed) {
+            if silent_for >= usual_patience() * self.patience.load(Ordering::Relaxed) {
                 self.stalled.lock().unwrap().push(Stalled::new(call, self.workspace_bytes.load(Ordering::Relaxed)));
                 return Err(Setback::Stall);
             }
@@ -295,6 +329,20 @@ impl Drop for Stalled {
         if self.is_under_way() {
             self.call.child.end();
         }
+        *LAST_HANG.lock().unwrap() = (!self.has_returned).then(Instant::now);
+    }
+}
+
+impl<'a> Blocked<'a> {
+    fn new(count: &'a AtomicUsize) -> Blocked<'a> {
+        count.fetch_add(1, Ordering::Relaxed);
+        Blocked(count)
+    }
+}
+
+impl Drop for Blocked<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

@@ -45,6 +45,8 @@ pub enum Input {
     HandOver(Address),
     /// Calls that have stalled, and are no longer tasks, still hold so much memory.
     StalledBytes(u64),
+    /// The job of each task that has lately neither computed nor read anything, and so needs no processor.
+    BlockedTasks(Vec<JobId>),
     /// Jobs may now use more disk than the node's profile said: so many bytes.
     DiskBytes(u64),
     /// Etcd takes no writes once it holds so many bytes.

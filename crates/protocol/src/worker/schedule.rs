@@ -50,7 +50,9 @@ impl Worker {
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
         let wanted = most(|plan| plan.outline.needs.cache_bytes);
         let for_more_threads = spare - wanted.min(spare / CACHE_PART);
-        let threads_max = (1 + for_more_threads / most(Plan::task_memory).max(1)).min(threads.max(1).into());
+        // A blocked task keeps its memory, but leaves its processor to another.
+        let threads = u64::from(threads.max(1)) + cx.blocked_tasks.len() as u64;
+        let threads_max = (1 + for_more_threads / most(Plan::task_memory).max(1)).min(threads);
         let beside_threads = spare - (threads_max - 1) * most(Plan::task_memory);
         let cache = wanted.min((spare / CACHE_PART).max(beside_threads / 3 * 2));
         let memory = memory - cache;
@@ -86,14 +88,20 @@ impl Worker {
         let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
         jobs.sort_unstable();
         let has_thread = |worker: &Worker| worker.tasks.len() + worker.moving.len() < budget.threads_max;
+        // The place of a blocked task goes neither to its own job, whose next task would block too, nor to a loan.
+        let ordinary_threads = cx.config.profile.threads.max(1) as usize;
+        let has_ordinary_thread = |worker: &Worker| has_thread(worker) && worker.tasks.len() < ordinary_threads;
         for ahead in [false, true] {
             for (place, &(_, job)) in jobs.iter().enumerate() {
                 // A job of many short rounds would otherwise lose its turn whenever it waited for a round to be saved.
                 let standing = world.view.jobs.get(&job).map(|view| &view.standing);
                 let ahead = ahead || (place + 1 < jobs.len() && standing.is_some_and(|it| it.frontier > ROUNDS_FEW));
-                while has_thread(self) && self.grant(cx, world, programs, job, &budget, ahead).is_some() {}
+                let is_blocked = cx.blocked_tasks.contains(&job);
+                let may_start =
+                    |worker: &Worker| if is_blocked { has_ordinary_thread(worker) } else { has_thread(worker) };
+                while may_start(self) && self.grant(cx, world, programs, job, &budget, ahead).is_some() {}
             }
-            while has_thread(self) && self.work_off_loan(cx, programs).is_some() {}
+            while has_ordinary_thread(self) && self.work_off_loan(cx, programs).is_some() {}
         }
         self.keep_helping(cx, world, programs);
     }

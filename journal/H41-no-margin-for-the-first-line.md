@@ -1,7 +1,12 @@
-# H41. A stream's first line has almost no margin (open)
+# H41. A stream's first line waited for the node's state machine
 
-**How it showed.** After [H35](H35-two-looks-at-one-token.md) was fixed, one first line in [the check of the promises](the-promise-checks.md) came after 1.003 s, as the cluster started again after a power cut. The machine had a load of 200 on 32 cores, but did not stall.
+**How it showed.** After [H35](H35-two-looks-at-one-token.md) was fixed, three first lines of 30,117 in [the check of the promises](the-promise-checks.md) came after 1.003 to 1.14 s. The machine had a load of 200 on 32 cores, but did not stall.
 
-**The likely cause,** by reading. A request may wait 0.8 s for the leader. It then reads the users from the node's state machine, with no limit, and that is busy while a leader takes over.
+**The cause,** by reading. A request may wait 0.8 s for the leader. It then asked the node's state machine for the users, twice and with no limit, and that is busy while a leader takes over.
 
-**The test.** `test_every_stream_begins_within_a_second_while_the_cluster_starts_again` in `tests/cluster/test_waiting.py` may fail, but has not yet done so.
+**The fix.** The state machine's loop keeps a copy of the users where any thread can read it, and renews that before it sends anything. So a revocation holds as early as before, and nothing ahead of a stream's first line waits for the loop.
+
+**The test.** `a_request_behind_other_questions_gives_up_in_time_and_lets_in_no_revoked_token` in `crates/node/src/trust/registry.rs` now has a loop that never answers.
+It takes the place of a test that timed 60 streams from outside. That one never showed the bug, and a busy machine could fail it by chance.
+
+**The cost** is none. The margin is 0.2 s, so a node whose threads are not run for that long can still be late.

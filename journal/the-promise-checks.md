@@ -123,6 +123,15 @@ The first three rows of the table are from before the check joined the project. 
 | 42 | `one_key_is_one_job` would find a job that an estimate had started, and `an_end_is_final` one that Ctrl-C had cancelled |
 | 43 to 45, 101 and 102 | `the_later_job_keeps_its_out`. `a_map_is_whole_and_the_latest` now also reads from the store, and after a power cut of the outputs' disk |
 
+### A review of two changes
+
+Somebody who wrote neither has read both, as a change to a fault test demands.
+
+- **Timing streams by packets: accepted.** The limit fell from 1.5 s to the promised 1.0 s, and it found H35 and H41. Only the recorder's own delay is no longer counted. A stream that timed out, or that the tap missed, still goes by the recorder's clock,
+  and a lost stamp can only lengthen a silence. There are two weak points. After the first line any packet from the node counts as a line. And the canary's stall is taken off even if only the canary was stalled, but in the twelve runs whose verdicts were kept it excused none of 101 silences.
+- **Excusing a 422 while that node's input fails: accepted.** The API has had 422 for "this node cannot read the model" since before the list was frozen, so it is the request's answer under promise 40. The excuse covers only submissions, that node and that time, under a fault that is new.
+  Any other status still counts, which is how H38 showed. It is wider than it need be, since it would also pass a 422 for a model outside the failing folder. All 19 in the two records that were searched name an I/O error in that folder.
+
 ## What the check lacks
 
 Only tests check these.

@@ -356,18 +356,21 @@ def test_the_next_leader_does_not_wait_for_pieces_from_the_node_whose_output_han
     """H40. The first leader finds out for one job that the folder hangs, and is then given pieces of the others."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
+    handovers = lambda: cluster.count_in_logs("another node is to publish it")
 
     def has_handed_over():
         faults.mend()
+        before = handovers()
         leader, node = cluster.leader(), list(cluster.pids).index(cluster.workers()[0])
         faults.add("hang", out, group=cluster.pids[leader])
         keys = [os.urandom(4).hex() for _ in range(4)]
-        request = {"model": "mosaic:2x20000,seed=1,labels=2", "config": {"max_rounds": 1}}
+        request = {"model": "mosaic:2x12000,seed=1", "config": {"max_rounds": 1}}
         submitted = [users.submit(cluster, cluster.token(), {**request, "key": key, "output": {"path": str(out / f"{key}.vrt")}}, node) for key in keys]
         states = lambda: {users.state(cluster, job, node) for job in submitted}
-        rig.until(lambda: states() <= {"publishing", "done", "failed"}, "the jobs to publish")
-        assert users.within(PAUSE_SECONDS, lambda: states() == {"done"})
-        return cluster.count_in_logs("another node is to publish it") and cluster.count_in_logs("the storage hangs")
+        rig.until(lambda: handovers() > before or states() <= {"done", "failed"}, "a handover")
+        # The publisher gives up on a piece after 20 s.
+        assert users.within(18, lambda: states() == {"done"})
+        return handovers() > before and cluster.count_in_logs("the storage hangs")
 
     # On a busy machine the lead may move by itself before the harm is felt.
     rig.until(has_handed_over, "the harm to be felt")

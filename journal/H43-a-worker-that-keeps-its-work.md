@@ -13,4 +13,5 @@ And the 4 s held only while a stalled call existed. A small job ends as soon as 
 
 **The test.** `test_many_jobs_go_on_although_one_workers_input_hangs` in `tests/cluster/test_hangs.py`. The test that came with the report could not fail: its jobs began after the fault, and so hung while opening, which takes no solver's thread.
 
-**The cost.** While reads take over a second, a node can have more tasks than `--threads`, within its memory. A node that has memory for only one task still finds out job by job, at 4 s each.
+**The cost.** While reads take over a second, a node can have more tasks than `--threads`, within its memory. A node that holds over half of its memory still finds out job by job, at 4 s each.
+Without that limit the fix broke [H26](H26-the-memory-of-stalled-calls.md), whose test caught it.

@@ -250,7 +250,13 @@ impl Surroundings for Cluster {
 
     fn blocked_tasks(&self) -> Vec<JobId> {
         let blocked = self.open_jobs.iter().map(|(&job, subject)| std::iter::repeat_n(job, subject.blocked_tasks()));
-        blocked.flatten().collect()
+        let blocked: Vec<JobId> = blocked.flatten().collect();
+        // A task may hold more than its plan says, so others take its place only while there is plenty of room.
+        let memory = || seamline_io::access::memory_bytes().zip(crate::quarantine::node_memory_bytes());
+        if blocked.is_empty() || memory().is_some_and(|(limit, held)| held > limit / 2) {
+            return Vec::new();
+        }
+        blocked
     }
 
     fn met(&mut self, identity: ClusterIdentity) {

@@ -13,6 +13,7 @@ import time
 
 import pytest
 
+import jobs
 import network
 import rig
 
@@ -434,6 +435,30 @@ def test_recover_names_and_keeps_the_data_of_etcd_that_it_cannot_read(up):
     kept = list(cluster.folder.glob("n*/unread-etcd-*"))
     assert len(unread) == len(kept) == 3 and all(any(str(folder) in line for line in unread) for folder in kept)
     assert cluster.fetch(earlier.id()).tobytes() == labels.tobytes()
+
+
+def test_recover_does_not_take_data_of_etcd_that_gives_errors_for_none(faults, up):
+    """H53. It would be deleted unread."""
+    cluster = up(3)
+    cluster.voters()
+    cluster.kill(*cluster.pids)
+    for log in cluster.folder.glob("n*/etcd/*/data/member/wal/*.wal"):
+        log.write_bytes(b"\xff" * 4096)
+    for data in cluster.folder.glob("n*/etcd/*/data"):
+        faults.add("fail", data)
+    cluster.start(*cluster.pids)
+    assert len(cluster.recover()["unread"]) == len(list(cluster.folder.glob("n*/unread-etcd-*/data"))) == 3
+
+
+def test_cluster_up_makes_no_new_cluster_in_place_of_one_whose_file_gives_errors(faults, up):
+    """H53."""
+    cluster = up(1)
+    cluster.kill(*cluster.pids)
+    plan = (cluster.folder / "cluster.json").read_bytes()
+    faults.add("fail", cluster.folder / "cluster.json")
+    outcome = jobs.run("cluster", "up", cluster.folder)
+    faults.mend()
+    assert "Input/output error" in outcome.stderr and (cluster.folder / "cluster.json").read_bytes() == plan
 
 
 def test_no_cluster_comes_into_being_until_it_is_created_and_then_only_once(folders):

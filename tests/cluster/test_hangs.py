@@ -300,6 +300,23 @@ def test_a_home_folder_or_a_root_that_hangs_keeps_no_job_from_reading_through_a_
     assert (check("model"), check("keys")) == (200, 422)
 
 
+def test_keys_stay_out_of_reach_while_the_home_folder_gives_errors(faults, folders, tmp_path, monkeypatch):
+    """H52. They lie under the root, and only a link in the home folder says what they are."""
+    for name in ("home", "data/model", "data/keys"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "home/.aws").symlink_to(tmp_path / "data/keys")
+    for name in ("model", "keys"):
+        rig.write_frustrated(tmp_path / "data" / name, 64, seed=1)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    cluster = folders().up("--nodes", 1, roots=[tmp_path / "data"])
+    check = lambda name: users.ask(cluster.addresses()[0], cluster.token(), "POST", "check", {"key": name, "model": f"{tmp_path}/data/{name}"})[0]
+    assert (check("model"), check("keys")) == (200, 422)
+    faults.add("fail", tmp_path / "home", group=cluster.pids["n1"])
+    # The node trusts a lookup for a tenth of a second.
+    time.sleep(0.2)
+    assert (check("model"), check("keys")) == (200, 422)
+
+
 def publish_through_a_handover(cluster, faults, arguments, output, harm, seconds):
     """Has a job publish within `seconds` although `harm` is done to its output, given the leader's name and the workers'.
 
@@ -462,9 +479,8 @@ def test_jobs_whose_server_hangs_keep_no_other_from_starting(folders, tmp_path):
     assert has_ended, "a job that needs no file waits for another's server"
 
 
-@pytest.mark.parametrize("kind", ["pattern", "scenes", "graphs"])
-def test_a_folder_that_gives_errors_is_not_left_out_of_an_input(faults, tmp_path, kind):
-    """H38. The input has two folders, and nothing can be learned of the second."""
+def write_two_folders(tmp_path, kind):
+    """Writes `input/00` and `input/01`, and gives a command that reads both."""
     (folder := tmp_path / "input").mkdir()
     command = ("learn", folder, "--labels", 4, "--max-rounds", 1, "-o", tmp_path / "weights.json")
     if kind == "pattern":
@@ -479,8 +495,15 @@ def test_a_folder_that_gives_errors_is_not_left_out_of_an_input(faults, tmp_path
     else:
         for number in range(2):
             rig.succeed("export", f"regions:300,seed={number},labels=4,features", "-o", folder / f"{number:02}")
+    return command
+
+
+@pytest.mark.parametrize("kind", ["pattern", "scenes", "graphs"])
+def test_a_folder_that_gives_errors_is_not_left_out_of_an_input(faults, tmp_path, kind):
+    """H38. The input has two folders, and nothing can be learned of the second."""
+    command = write_two_folders(tmp_path, kind)
     jobs.succeed(*command)
-    faults.add("fail", folder / "01")
+    faults.add("fail", tmp_path / "input/01")
     outcome = subprocess.run(jobs.command(*command), capture_output=True, text=True)
     assert outcome.returncode != 0 and "Input/output error" in outcome.stderr, outcome.stderr
 
@@ -493,3 +516,66 @@ def test_a_node_that_gives_errors_for_a_folder_does_not_call_the_request_wrong(f
     faults.add("fail", request["model"])
     status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "jobs", request)
     assert status in (422, 503), text
+
+
+@pytest.mark.parametrize("kind", ["pattern", "scenes", "graphs"])
+def test_a_folder_behind_a_link_that_leads_nowhere_is_not_left_out_of_an_input(tmp_path, kind):
+    """H50. The second folder lies on a share, which is then no longer mounted."""
+    command = write_two_folders(tmp_path, kind)
+    (tmp_path / "input/01").rename(tmp_path / "share")
+    (tmp_path / "input/01").symlink_to(tmp_path / "share")
+    (tmp_path / "input/.lock").symlink_to("nowhere")
+    jobs.succeed(*command)
+    (tmp_path / "share").rename(tmp_path / "gone")
+    outcome = jobs.run(*command)
+    assert outcome.returncode != 0 and "input/01 cannot be read" in outcome.stderr, outcome.stderr
+
+
+def test_a_node_leaves_out_no_graph_that_it_may_not_read(folders, tmp_path):
+    """H50."""
+    write_two_folders(tmp_path, "graphs")
+    (tmp_path / "input/01").rename(tmp_path / "outside")
+    (tmp_path / "input/01").symlink_to(tmp_path / "outside")
+    cluster = folders().up("--nodes", 1, roots=[tmp_path / "input"])
+    request = {"key": "k", "goal": "learn", "model": str(tmp_path / "input"), "config": {"labels": 4}}
+    status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "check", request)
+    assert status == 422 and b"input/01" in text, text
+
+
+@pytest.mark.parametrize("part", ["class names", "link"])
+def test_no_map_is_made_without_a_part_of_its_input_that_gives_errors(faults, tmp_path, part):
+    """H51. Either the names of a Zarr store's classes, or the link beside which a raster's world file lies."""
+    logits = rasters.speckled(1, 32, 32)[1]
+    if part == "class names":
+        model, failing = tmp_path / "scores.zarr", tmp_path / "scores.zarr/class/0"
+        rasters.as_xarray(logits).assign_coords({"class": list("abcde")}).to_zarr(model, zarr_format=2)
+    else:
+        model = failing = tmp_path / "link.tif"
+        rasters.write(tmp_path / "scores.tif", logits, transform=None, crs=None)
+        model.symlink_to("scores.tif")
+        model.with_suffix(".tfw").write_text("2\n0\n0\n-2\n100\n200\n")
+    command = ("label", model, "--scores", "logits", "-o", tmp_path / "map.tif")
+    jobs.succeed(*command)
+    faults.add("fail", failing)
+    outcome = jobs.run(*command)
+    assert outcome.returncode != 0 and "Input/output error" in outcome.stderr, outcome.stderr
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.png"])
+def test_no_new_map_is_left_with_old_overviews_that_give_errors(faults, tmp_path, name):
+    """H51. A viewer would show the old map."""
+    jobs.succeed("label", "mosaic:32x32,seed=1", "-o", tmp_path / name)
+    earlier = (tmp_path / name).read_bytes()
+    (overviews := tmp_path / f"{name}.ovr").write_bytes(earlier)
+    faults.add("fail", overviews)
+    outcome = jobs.run("label", "mosaic:32x32,seed=2", "-o", tmp_path / name)
+    assert "Input/output error" in outcome.stderr and (tmp_path / name).read_bytes() == earlier, outcome.stderr
+
+
+@pytest.mark.parametrize(("kind", "looked_for"), [("pattern", "*"), ("scenes", "graph.json")])
+def test_one_error_does_not_make_an_input_pass_for_one_of_another_kind(faults, tmp_path, kind, looked_for):
+    """H51. It would be called wrong, which is final, though only one look for something that is not there has failed."""
+    command = write_two_folders(tmp_path, kind)
+    faults.add("blip", tmp_path / "input" / looked_for)
+    outcome = jobs.run(*command)
+    assert faults.has_struck_once() and "Input/output error" in outcome.stderr, outcome.stderr

@@ -1,15 +1,18 @@
 //! Where the folders that a [fence](crate::access::Fence) names really are.
 //!
 //! Every path of every job is compared with them, so one on a mount that hangs, such as a home folder, must not be waited
-//! for. Each is therefore looked up on another thread. If that takes long, the last answer stands. Only a folder that
-//! has never answered is waited for, since nothing can be allowed without knowing where it is.
+//! for. Each is therefore looked up on another thread. If that takes long or meets a fault, the last answer stands. Only a
+//! folder that has never answered is waited for, since nothing can be allowed without knowing where it is.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+
+use crate::access::{look_at_name, unless_absent};
 
 /// How long a lookup is waited for, if there is an earlier answer.
 const WAIT_MAX: Duration = Duration::from_secs(1);
@@ -26,6 +29,17 @@ struct Landmark {
     /// When the last lookup began, and whether it is still under way.
     asked: Option<Instant>,
     is_pending: bool,
+}
+
+impl Landmark {
+    /// A lookup that has met a fault has only the best guess, which must not take the place of an answer.
+    fn note(&mut self, found: Result<Option<PathBuf>, Option<PathBuf>>) {
+        match found {
+            Ok(real) => self.real = Some(real),
+            Err(guess) => drop(self.real.get_or_insert(guess)),
+        }
+        self.is_pending = false;
+    }
 }
 
 /// The last answers, for a process that takes over this one's fence.
@@ -76,28 +90,35 @@ fn look_up<'a>(known: &'a mut Known, folder: &Path, age_max: Duration) -> &'a La
     }
     let name = folder.to_owned();
     let answer = move || {
-        let real = resolve(&name);
-        let mut known = KNOWN.lock().unwrap();
-        let landmark = known.entry(name).or_default();
-        (landmark.real, landmark.is_pending) = (Some(real), false);
+        let found = resolve_or_guess(&name);
+        KNOWN.lock().unwrap().entry(name).or_default().note(found);
         ANSWERED.notify_all();
     };
     landmark.asked = Some(Instant::now());
     landmark.is_pending = std::thread::Builder::new().name("landmark".into()).spawn(answer).is_ok();
     if !landmark.is_pending {
-        landmark.real = Some(resolve(folder));
+        landmark.note(resolve_or_guess(folder));
     }
     landmark
 }
 
-/// A path without links or `..`, of which the last parts need not exist. A link that leads nowhere has none.
-pub(crate) fn resolve(path: &Path) -> Option<PathBuf> {
-    let path = std::path::absolute(path).ok()?;
-    let existing = path.ancestors().find(|part| part.symlink_metadata().is_ok())?;
-    let mut real = existing.canonicalize().ok()?;
-    for part in path.strip_prefix(existing).ok()?.components() {
-        let Component::Normal(name) = part else { return None };
-        real.push(name);
+/// After a fault, the error has the path with only that part resolved which answers.
+fn resolve_or_guess(folder: &Path) -> Result<Option<PathBuf>, Option<PathBuf>> {
+    let from = |part: &Path| Some(resolve(part).ok()??.join(folder.strip_prefix(part).ok()?));
+    resolve(folder).map_err(|_| folder.ancestors().skip(1).find_map(from))
+}
+
+/// A path without links or `..`, of which the last parts need not exist. A link that leads nowhere has none. An error is
+/// a fault of the storage.
+pub(crate) fn resolve(path: &Path) -> io::Result<Option<PathBuf>> {
+    let Ok(path) = std::path::absolute(path) else { return Ok(None) };
+    for start in path.ancestors() {
+        if look_at_name(start)?.is_some() {
+            let rest = path.components().skip(start.components().count());
+            let is_plain = rest.clone().all(|part| matches!(part, Component::Normal(_)));
+            let real = unless_absent(start.canonicalize())?.filter(|_| is_plain);
+            return Ok(real.map(|real| real.components().chain(rest).collect()));
+        }
     }
-    Some(real)
+    Ok(None)
 }

@@ -192,7 +192,9 @@ impl SceneFiles {
     pub fn describe(name: &str, codes: Codes) -> Result<SceneFiles, InputError> {
         let mut place = Place::parse(name).map_err(InputError::Invalid)?;
         if let Place::Path(_) = place {
-            place = Place::Path(seamline_io::full_path(name, LAYOUTS)?.into());
+            let path = seamline_io::full_path(name, LAYOUTS)?;
+            seamline_io::access::check_all_in_sight(path.as_ref())?;
+            place = Place::Path(path.into());
         }
         let folders = place.folders().map_err(|why| place.unreadable(why))?;
         let has = |name: &str| folders.iter().any(|folder| folder == name);

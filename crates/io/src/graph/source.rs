@@ -71,20 +71,25 @@ fn is_uai(path: &str) -> bool {
     Path::new(path).extension().is_some_and(|ending| ending.eq_ignore_ascii_case("uai"))
 }
 
-fn has_manifest(folder: &Path) -> bool {
-    access::may_exist(folder.join(MANIFEST))
+fn has_manifest(folder: &Path) -> Result<bool, InputError> {
+    access::exists(folder.join(MANIFEST))
 }
 
 /// The graphs in the folders of `folder`, by name.
 fn scenes_in(folder: &Path) -> Result<Vec<PathBuf>, InputError> {
     let list = |path| std::fs::read_dir(path)?.map(|entry| Ok(folder.join(entry?.file_name()))).collect();
-    let mut scenes: Vec<PathBuf> = match access::to_read(folder).and_then(list) {
+    let entries: Vec<PathBuf> = match access::to_read(folder).and_then(list) {
         Err(error) if access::is_fault(&error) => {
             return Err(InputError::Unreadable(format!("{} cannot be listed: {error}", folder.display())));
         }
         listed => listed.unwrap_or_default(),
     };
-    scenes.retain(|scene| has_manifest(scene));
+    let mut scenes = Vec::new();
+    for entry in entries {
+        if has_manifest(&entry)? {
+            scenes.push(entry);
+        }
+    }
     scenes.sort();
     Ok(scenes)
 }
@@ -97,21 +102,22 @@ fn most_of_memory() -> u64 {
 
 impl GraphSource {
     /// Whether `model` names a region graph.
-    pub fn is_named(model: &str) -> bool {
-        model.starts_with("regions:") || is_uai(model) || has_manifest(Path::new(model))
+    pub fn is_named(model: &str) -> Result<bool, InputError> {
+        Ok(model.starts_with("regions:") || is_uai(model) || has_manifest(Path::new(model))?)
     }
 
     /// Whether `scenes` names a region graph, or a folder of them.
-    pub fn are_named(scenes: &str) -> bool {
-        GraphSource::is_named(scenes) || !scenes_in(Path::new(scenes)).is_ok_and(|found| found.is_empty())
+    pub fn are_named(scenes: &str) -> Result<bool, InputError> {
+        Ok(GraphSource::is_named(scenes)? || !scenes_in(Path::new(scenes))?.is_empty())
     }
 
     /// Checks a graph, or a folder of graphs as one.
     pub fn describe_all(scenes: &str, mut options: Options) -> Result<GraphSource, InputError> {
-        if GraphSource::is_named(scenes) {
+        if GraphSource::is_named(scenes)? {
             return GraphSource::describe(scenes, options);
         }
         let (path, mut graphs) = (absolute(Path::new(scenes))?, Vec::new());
+        access::check_all_in_sight(&path)?;
         for scene in scenes_in(&path)? {
             let graph = GraphSource::describe(&scene.to_string_lossy(), options)?;
             let held = u64::from(graph.is_held()) * u64::from(graph.header.tiles) * graph.header.largest.bytes();

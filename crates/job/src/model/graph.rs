@@ -49,9 +49,9 @@ pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
 
 impl GraphModel {
     /// Whether a MODEL argument is one of these.
-    pub(crate) fn is_named(model: &str, reading: &Reading, goal: Goal) -> bool {
-        reading.evidence.is_some()
-            || if goal == Goal::Learn { GraphSource::are_named(model) } else { GraphSource::is_named(model) }
+    pub(crate) fn is_named(model: &str, reading: &Reading, goal: Goal) -> Result<bool, InputError> {
+        Ok(reading.evidence.is_some()
+            || if goal == Goal::Learn { GraphSource::are_named(model)? } else { GraphSource::is_named(model)? })
     }
 
     /// A graph's tiles are settled when it is read, so `tile` is used up here.

@@ -142,7 +142,7 @@ impl Model {
     }
 
     fn describe_plain(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
-        if GraphModel::is_named(model, reading, goal) {
+        if GraphModel::is_named(model, reading, goal)? {
             return Ok(Model::Graph(GraphModel::describe(model, reading, goal, settings)?.into()));
         }
         if goal == Goal::Learn {

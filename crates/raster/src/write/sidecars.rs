@@ -58,7 +58,7 @@ pub(super) fn remove(output: &Output, file: &Place) -> io::Result<()> {
             output.marker().check()?;
             file.remove_version(version)
         }
-        Place::Path(path) if path.symlink_metadata().is_err() || path.is_dir() => Ok(()),
+        Place::Path(path) if access::look_at_name(path)?.is_none() || path.is_dir() => Ok(()),
         Place::Path(_) => {
             let discarded = folder.join("unfinished-discarded");
             match file.move_to(&discarded) {

@@ -42,7 +42,7 @@ impl Reader {
             }
             if !self.plans.contains_key(&name) {
                 // Its files lie beside the real one.
-                let inner = without_links(piece.place.clone())
+                let inner = without_links(piece.place.clone())?
                     .open()?
                     .ok_or_else(|| piece.place.unreadable("it is not there"))?;
                 let inner = self.read(&inner, depth + 1)?;

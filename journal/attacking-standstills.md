@@ -51,3 +51,32 @@ Somebody else then attacked the fixes of H10, H11, H12, H14 and H20, and ran wha
 | H14 | [A home folder that hangs, and a root behind a link](H30-a-home-folder-that-hangs.md) |
 | H20 | [Nothing](H20-two-waits-for-one-token.md) |
 | Outputs and commands | [Painters that hung for good](H27-a-piece-that-hangs.md), and [commands that waited in silence](H31-commands-that-waited-in-silence.md) |
+
+## The third attack
+
+Somebody else again attacked the fixes of H13, H23 to H32, H35, H38 and H39. All that broke is fixed.
+
+| Attacked | What broke |
+|---|---|
+| H38 | [A scene behind a link](H50-a-scene-out-of-sight.md), [more errors taken for absence](H51-more-errors-taken-for-absence.md), and [a cluster's own files](H53-own-files-taken-for-absent.md) |
+| H30 | [A home folder that gives errors](H52-a-home-folder-that-gives-errors.md). One that hangs opens nothing, unless the node's own account changes the link meanwhile |
+| H13 | [Another job's disk](H54-another-jobs-disk.md), and [endless handovers](H55-endless-handovers.md) |
+| H24 | Nothing |
+
+**What held.**
+
+- Twenty jobs gave the same rounds and the same files in one process, on a cluster, and uploaded. They had all three goals, arrays, rasters with holes, pins, guides, windows and confidence, graphs with forbidden entries, evidence and `--tighten`, and both kinds of scenes.
+- An S3 server hung for the leader alone, or denied it. Another node published the right map after 16 s, or 5 s, and no piece was left over.
+- One call of an output hung for all nodes for 150 s. The lead moved twice, 43 other outputs each took under a second, and the map was right once the storage answered.
+- With EIO at any one call, no output replaced its own input through a link, nor a folder that was not ours.
+
+H23, H25 to H29, H31 and H32 got no new cases.
+
+**The tests.** Those of H35 and H39 fail at 726e734. That of H20's second fix was only read: it holds the lock that every question needs, so without the limit it cannot return.
+
+| Changed | Verdict |
+|---|---|
+| H13's test | As strict: the same 30 s, and it now shows that its fault struck, and that the old leader changes nothing |
+| H39's test | Stricter |
+| The hooks in `file_faults.py` and `test_poison.py` | They only add faults |
+| `no_job_stands_still_in_silence` | Stricter: it yields all that it did, and more |

@@ -383,6 +383,48 @@ def test_the_next_leader_does_not_wait_for_pieces_from_the_node_whose_output_han
     assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job, node) == "done")
 
 
+@pytest.mark.parametrize("who", ["operator", "another user"])
+def test_an_output_whose_disk_hangs_for_all_keeps_no_later_one_from_another_disk(faults, up, tmp_path, work, who):
+    """H54. The earlier job need not even have ended."""
+    (out := tmp_path / "out").mkdir()
+    (other := tmp_path / "other").mkdir()
+    cluster = up(1, "--allow-write", out, "--allow-write", other)
+    earlier = cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")[0]["job"]
+    with cluster.held():
+        faults.add("hang", out)
+    request = {"key": "later", "model": "mosaic:64x64,seed=1", "output": {"path": str(other / "map.tif")}}
+    job = users.submit(cluster, cluster.token() if who == "operator" else users.add(cluster, "ada"), request)
+    assert users.within(2 * PAUSE_SECONDS, lambda: users.state(cluster, job) == "done")
+    assert users.state(cluster, earlier) != "done", "the fault did not strike"
+    faults.mend()
+
+
+def test_the_lead_stays_once_an_output_has_hung_on_every_node(faults, up, tmp_path, work):
+    """H55. One call hangs for all. The folder also fails for whoever leads, which only makes each give way sooner."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(3, "--allow-write", out)
+    cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")
+    with cluster.held():
+        faults.add("hang", out / ".seamline-")
+    is_stuck = lambda name: "this node is publishing" in (cluster.folder / f"logs/{name}.log").read_text()
+
+    def harm_the_leader():
+        leader = cluster.leader()
+        if is_stuck(leader):
+            # Its publisher must have come to the call that hangs.
+            time.sleep(2)
+            del faults.rules[1:]
+            faults.add("fail", out, group=cluster.pids[leader])
+        return all(map(is_stuck, cluster.pids))
+
+    rig.until(harm_the_leader, "every node to try")
+    handovers = cluster.count_in_logs("another node is to publish it")
+    harm_the_leader()
+    time.sleep(12)
+    assert cluster.count_in_logs("another node is to publish it") == handovers
+    faults.mend()
+
+
 def test_pieces_whose_disk_hangs_keep_no_other_output_waiting(faults, up, tmp_path):
     """H27. The only node has one thread, and is asked to store a piece where it cannot."""
     (out := tmp_path / "out").mkdir()

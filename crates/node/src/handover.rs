@@ -14,13 +14,14 @@ use crate::api::destination;
 use crate::errands;
 use crate::occupants::maps;
 use crate::peers::Peers;
+use crate::publisher::is_free_for;
 use crate::service::Service;
 
 /// Storage that takes longer to make and remove an empty file is taken to hang.
 const PROBE_LIMIT: Duration = Duration::from_secs(4);
 
 pub(crate) fn routes(peers: &Peers, service: Service) -> Router {
-    let answer = async move |Path(job)| Json(service.can_write_output(JobId(job)).await == Some(true));
+    let answer = async move |Path(job)| Json(service.could_publish(JobId(job)).await);
     Router::new().route(&format!("{}/output/{{job}}", peers.path), post(answer))
 }
 
@@ -38,7 +39,13 @@ impl Service {
         Some(outcome.await.ok()? == Some(true))
     }
 
-    /// The first other node to say that it can write a job's output.
+    /// A node whose earlier attempt still hangs could not begin another, and would only hand the lead on again.
+    async fn could_publish(&self, job: JobId) -> bool {
+        let to = self.status_as_saved(job).await.ok().and_then(|status| destination(&status));
+        to.is_some_and(|to| is_free_for(&to)) && self.can_write_output(job).await == Some(true)
+    }
+
+    /// The first other node to say that it could publish a job's output.
     pub async fn other_publisher(&self, job: JobId) -> Option<Address> {
         let peers = self.peers.as_ref()?;
         let ask = async |node: Address| {

@@ -1,13 +1,18 @@
 //! The files that are in the place of a job's output.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use seamline_job::{Destination, Proof, Turn, is_blank, is_part_of_a_map, real_name, sidecars_of, stamp_of};
 use seamline_model::InputError;
 use seamline_protocol::{FileVersion, JobStatus};
 use serde::{Deserialize, Serialize};
 
-use crate::api::Error;
+use crate::api::{Error, destination};
+use crate::errands;
+
+/// How long one job waits for the storage of another's output.
+const OTHERS_WAIT: Duration = Duration::from_secs(1);
 
 /// A file that is in the place of an output.
 #[derive(Clone, PartialEq)]
@@ -24,12 +29,16 @@ pub(crate) struct Predecessors {
     pub predecessors: Vec<FileVersion>,
     #[serde(default)]
     pub turn: Turn,
+    /// The [names](name_of) that its paths had.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub real_names: Vec<u64>,
 }
 
 impl Predecessors {
     /// This waits for the storage.
     pub fn find(to: &Destination, turn: Turn) -> Result<Predecessors, Error> {
-        Ok(Predecessors { predecessors: maps(to)?.iter().map(|occupant| occupant.file).collect(), turn })
+        let predecessors = maps(to)?.iter().map(|occupant| occupant.file).collect();
+        Ok(Predecessors { predecessors, turn, real_names: to.paths().map(name_of).collect() })
     }
 
     pub fn of(job: &JobStatus) -> Predecessors {
@@ -75,6 +84,16 @@ pub(crate) fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
 pub(crate) fn name_of(path: &Path) -> u64 {
     let hash = blake3::hash(real_name(path).as_os_str().as_encoded_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+}
+
+/// The [names](name_of) of another job's outputs. While their storage hangs, those at its submission have to do.
+pub(crate) fn names_of_other(job: &JobStatus) -> Vec<u64> {
+    let began = Instant::now();
+    let to = destination(job).filter(|_| !errands::hangs(job.job) && !errands::are_too_many());
+    let look = |to: Destination| {
+        errands::run(job.job, move || to.paths().map(name_of).collect(), || began.elapsed() < OTHERS_WAIT)
+    };
+    to.and_then(look).unwrap_or_else(|| Predecessors::of(job).real_names)
 }
 
 impl Occupant {

@@ -3,11 +3,11 @@
 //! A file is a user's if the cluster has published it for them, and nobody has changed it since. An operator's job may
 //! replace any file that was there when it was submitted, or that the cluster has published since.
 
-use seamline_job::{Destination, Proof, real_name};
+use seamline_job::{Destination, Proof};
 use seamline_protocol::{Deed, JobId, JobState, Ownership, Publication};
 
-use crate::api::{Error, JobView, OutputView, State, destination};
-use crate::occupants::{Occupant, Predecessors, occupants, refusal, sidecars};
+use crate::api::{Error, JobView, OutputView, State};
+use crate::occupants::{Occupant, Predecessors, name_of, names_of_other, occupants, refusal, sidecars};
 use crate::service::Service;
 use crate::trust::Role;
 
@@ -43,8 +43,8 @@ impl Service {
         for earlier in jobs.iter().filter(|it| it.submitted < later.submitted && it.claim.user != later.claim.user) {
             let is_wanted = matches!(earlier.output, Some((_, Publication::Pending(_))))
                 && !matches!(earlier.state, JobState::Cancelled | JobState::Failed(_));
-            let Some(theirs) = destination(earlier).filter(|_| is_wanted) else { continue };
-            if let Some(path) = free.iter().find(|path| theirs.paths().any(|it| real_name(it) == real_name(path))) {
+            let theirs = if is_wanted { names_of_other(earlier) } else { continue };
+            if let Some(path) = free.iter().find(|path| theirs.contains(&name_of(path))) {
                 return Err(refusal(path, &format!("is kept for job {} of {}", earlier.job, earlier.claim.user)));
             }
         }

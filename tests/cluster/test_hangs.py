@@ -406,7 +406,10 @@ def test_the_lead_stays_once_an_output_has_hung_on_every_node(faults, up, tmp_pa
     cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")
     with cluster.held():
         faults.add("hang", out / ".seamline-")
-    is_stuck = lambda name: "this node is publishing" in (cluster.folder / f"logs/{name}.log").read_text()
+
+    def is_stuck(name):
+        log = (cluster.folder / f"logs/{name}.log").read_text()
+        return log.count("this node is publishing") > log.count("has stopped publishing")
 
     def harm_the_leader():
         leader = cluster.leader()

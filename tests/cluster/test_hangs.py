@@ -624,3 +624,16 @@ def test_one_error_does_not_make_an_input_pass_for_one_of_another_kind(faults, t
     faults.add("blip", tmp_path / "input" / looked_for)
     outcome = jobs.run(*command)
     assert faults.has_struck_once() and "Input/output error" in outcome.stderr, outcome.stderr
+
+
+@pytest.mark.known_bug("H43", certain=False)
+def test_many_jobs_finish_although_one_workers_input_hangs(faults, up, tmp_path):
+    """H43. Each job brings that worker another read that hangs."""
+    cluster = up(5, "--memory", "1GiB")
+    victim, *others = cluster.workers()
+    node, config = list(cluster.pids).index(others[0]), {"tile": 16, "max_rounds": 10}
+    (tmp_path / "model").mkdir()
+    models = [str(rig.write_frustrated(tmp_path / "model", 64, seed=1)), "mosaic:64x64,seed=1"] * 8
+    faults.add("hang", models[0], group=cluster.pids[victim])
+    submitted = [users.submit(cluster, cluster.token(), {"key": str(key), "model": model, "config": config}, node) for key, model in enumerate(models)]
+    assert users.within(PAUSE_SECONDS, lambda: all(users.state(cluster, job, node) == "done" for job in submitted))

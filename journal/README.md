@@ -244,6 +244,12 @@ These pages cover many bugs at once:
 - [H41. A stream's first line has almost no margin (open)](H41-no-margin-for-the-first-line.md)
 - [H42. While two sides of a recovery meet, a confirmed job is unknown for a moment (open)](H42-a-job-denied-during-a-merge.md)
 - [H43. Under many jobs, a worker whose input hangs keeps its work (open)](H43-a-worker-that-keeps-its-work.md)
+- [H50. A scene behind a link that could not be followed was left out](H50-a-scene-out-of-sight.md)
+- [H51. More I/O errors were taken for absence](H51-more-errors-taken-for-absence.md)
+- [H52. A home folder that gave errors opened the keys behind its link](H52-a-home-folder-that-gives-errors.md)
+- [H53. A cluster's own files were taken for absent when they gave errors](H53-own-files-taken-for-absent.md)
+- [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
+- [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
 
 ### What earlier pages had admitted
 

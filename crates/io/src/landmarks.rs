@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::access::{look_at_name, unless_absent};
+use crate::absence::{look_at_name, unless_absent};
 
 /// How long a lookup is waited for, if there is an earlier answer.
 const WAIT_MAX: Duration = Duration::from_secs(1);

@@ -278,6 +278,7 @@ These pages cover many bugs at once:
 - [K20, K21. Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md)
 - [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
 - [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
+- [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
 
 ### Access
 
@@ -342,6 +343,7 @@ These pages cover many bugs at once:
 - [F45. A marker that arrived again within its second](F45-a-marker-in-the-same-second.md)
 - [F46, F48, F49. The order of plain files, without the clock](F46-F48-F49-order-without-the-clock.md)
 - [F47. A late writer moved a later Zarr aside on NFS](F47-a-late-zarr-on-nfs.md)
+- [F50. A piece that landed after its attempt was cleared away](F50-a-piece-that-landed-late.md)
 
 ### Bounds, labels and marginals
 
@@ -367,6 +369,9 @@ These pages cover many bugs at once:
 - [M23. A pin on a class without a chance shifted the score and the bound](M23-a-pin-without-a-chance.md)
 - [M25. Confidence was too low for a folder of floats with weak edges](M25-confidence-under-weak-edges.md)
 - [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
+- [M27. Rounding took the whole tolerance of an ordinary raster](M27-rounding-took-the-whole-tolerance.md)
+- [M28. Rasters that had fitted were refused for memory](M28-rasters-refused-for-memory.md)
+- [M29. The cheap borders of a learned table can take the whole tolerance](M29-cheap-borders-of-a-learned-table.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
 - [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)

@@ -166,6 +166,10 @@ These pages cover many bugs at once:
 - [A26. Voters started on logs that had lost their ends](A26-logs-that-lost-their-ends.md)
 - [A27. A map that both sides of a recovery had replaced could lose its owner](A27-a-map-that-both-sides-replaced.md)
 - [A28. After a merge, nodes could run a job on its rival's model](A28-the-rivals-program.md)
+- [A29. A round that was never committed lengthened a cancelled job](A29-a-round-that-was-never-committed.md)
+- [A30. A fetch went on with the shards of a job that a rival had replaced](A30-a-rival-during-a-fetch.md)
+- [A31. After a recovery, a stopped job did not say that it may have been further](A31-a-stopped-job-that-had-been-further.md)
+- [A32. A stopped job can gain rounds whose outputs no machine has (open)](A32-a-longer-ledger-without-its-outputs.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -240,6 +244,12 @@ These pages cover many bugs at once:
 - [H41. A stream's first line has almost no margin (open)](H41-no-margin-for-the-first-line.md)
 - [H42. While two sides of a recovery meet, a confirmed job is unknown for a moment (open)](H42-a-job-denied-during-a-merge.md)
 - [H43. Under many jobs, a worker whose input hangs keeps its work (open)](H43-a-worker-that-keeps-its-work.md)
+- [H50. A scene behind a link that could not be followed was left out](H50-a-scene-out-of-sight.md)
+- [H51. More I/O errors were taken for absence](H51-more-errors-taken-for-absence.md)
+- [H52. A home folder that gave errors opened the keys behind its link](H52-a-home-folder-that-gives-errors.md)
+- [H53. A cluster's own files were taken for absent when they gave errors](H53-own-files-taken-for-absent.md)
+- [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
+- [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
 
 ### What earlier pages had admitted
 
@@ -267,6 +277,8 @@ These pages cover many bugs at once:
 - [K19. A node that was too small for the records went past its memory](K19-a-node-too-small-for-the-records.md)
 - [K20, K21. Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md)
 - [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
+- [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
+- [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
 
 ### Access
 
@@ -294,6 +306,9 @@ These pages cover many bugs at once:
 - [S27. A client with no token took half of a small node](S27-strangers-on-a-small-node.md)
 - [S28. A hard link under a root](S28-hard-links.md)
 - [S29, S30. A file that came while the leader waited](S29-S30-a-file-that-came-while-the-leader-waited.md)
+- [S31. A publisher that woke when its node led again](S31-a-publisher-that-woke-on-a-leader.md)
+- [S32, S33. A file that came after the last look](S32-S33-after-the-last-look.md)
+- [S34. A backup by hard link stopped a nightly job](S34-a-backup-by-hard-link.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 
 ### Files and maps
@@ -325,6 +340,10 @@ These pages cover many bugs at once:
 - [F40, F42, F43. More files that an output took with it](F40-F42-F43-more-files-that-an-output-took.md)
 - [F41. A job replaced a later command's map that had the old bytes](F41-a-later-map-with-the-old-bytes.md)
 - [F44. A late writer moved a later Zarr aside](F44-a-later-zarr-moved-aside.md)
+- [F45. A marker that arrived again within its second](F45-a-marker-in-the-same-second.md)
+- [F46, F48, F49. The order of plain files, without the clock](F46-F48-F49-order-without-the-clock.md)
+- [F47. A late writer moved a later Zarr aside on NFS](F47-a-late-zarr-on-nfs.md)
+- [F50. A piece that landed after its attempt was cleared away](F50-a-piece-that-landed-late.md)
 
 ### Bounds, labels and marginals
 
@@ -350,10 +369,17 @@ These pages cover many bugs at once:
 - [M23. A pin on a class without a chance shifted the score and the bound](M23-a-pin-without-a-chance.md)
 - [M25. Confidence was too low for a folder of floats with weak edges](M25-confidence-under-weak-edges.md)
 - [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
+- [M27. Rounding took the whole tolerance of an ordinary raster](M27-rounding-took-the-whole-tolerance.md)
+- [M28. Rasters that had fitted were refused for memory](M28-rasters-refused-for-memory.md)
+- [M29. The cheap borders of a learned table can take the whole tolerance](M29-cheap-borders-of-a-learned-table.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
 - [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)
 - [M37. The README's large graph needed 6.6 TiB of disk](M37-the-large-graphs-disk.md)
+- [M38. Marginals were refused if -1e9 stood for "forbidden"](M38-a-huge-number-for-forbidden.md)
+- [M39. A large hard lattice with evidence got no marginals](M39-dead-ends-in-two-dimensions.md)
+- [M40. Marginals of a hard graph needed half as much memory again](M40-the-memory-of-the-search.md)
+- [M41. Rounding added up over the branches of a tree](M41-rounding-in-a-tree.md)
 
 ### Learning and Python
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use seamline_model::InputError;
-use seamline_model::graph::{Graph, Header, Joined, MemoryGraph};
+use seamline_model::graph::{Graph, Header, Joined, Lift, MemoryGraph};
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{self, Chunks, MANIFEST};
@@ -28,6 +28,8 @@ pub struct Options<'a> {
     pub memory_bytes: Option<u64>,
     /// Whether the job is to use features. It turns them on for `regions:`.
     pub needs_features: bool,
+    /// What to do to the huge entries of a folder of chunks.
+    pub lift: Lift,
 }
 
 /// All that a machine needs in order to open a graph, cut into tiles.
@@ -54,6 +56,8 @@ struct Held {
     path: String,
     evidence: Option<PathBuf>,
     tile: u64,
+    #[serde(default)]
+    lift: Lift,
     /// Covers every piece, so a machine that reads and cuts the graph again is sure to have the same tiles.
     digest: String,
     /// In the process that described it, the graph itself.
@@ -71,20 +75,25 @@ fn is_uai(path: &str) -> bool {
     Path::new(path).extension().is_some_and(|ending| ending.eq_ignore_ascii_case("uai"))
 }
 
-fn has_manifest(folder: &Path) -> bool {
-    access::may_exist(folder.join(MANIFEST))
+fn has_manifest(folder: &Path) -> Result<bool, InputError> {
+    access::exists(folder.join(MANIFEST))
 }
 
 /// The graphs in the folders of `folder`, by name.
 fn scenes_in(folder: &Path) -> Result<Vec<PathBuf>, InputError> {
     let list = |path| std::fs::read_dir(path)?.map(|entry| Ok(folder.join(entry?.file_name()))).collect();
-    let mut scenes: Vec<PathBuf> = match access::to_read(folder).and_then(list) {
+    let entries: Vec<PathBuf> = match access::to_read(folder).and_then(list) {
         Err(error) if access::is_fault(&error) => {
             return Err(InputError::Unreadable(format!("{} cannot be listed: {error}", folder.display())));
         }
         listed => listed.unwrap_or_default(),
     };
-    scenes.retain(|scene| has_manifest(scene));
+    let mut scenes = Vec::new();
+    for entry in entries {
+        if has_manifest(&entry)? {
+            scenes.push(entry);
+        }
+    }
     scenes.sort();
     Ok(scenes)
 }
@@ -97,21 +106,22 @@ fn most_of_memory() -> u64 {
 
 impl GraphSource {
     /// Whether `model` names a region graph.
-    pub fn is_named(model: &str) -> bool {
-        model.starts_with("regions:") || is_uai(model) || has_manifest(Path::new(model))
+    pub fn is_named(model: &str) -> Result<bool, InputError> {
+        Ok(model.starts_with("regions:") || is_uai(model) || has_manifest(Path::new(model))?)
     }
 
     /// Whether `scenes` names a region graph, or a folder of them.
-    pub fn are_named(scenes: &str) -> bool {
-        GraphSource::is_named(scenes) || !scenes_in(Path::new(scenes)).is_ok_and(|found| found.is_empty())
+    pub fn are_named(scenes: &str) -> Result<bool, InputError> {
+        Ok(GraphSource::is_named(scenes)? || !scenes_in(Path::new(scenes))?.is_empty())
     }
 
     /// Checks a graph, or a folder of graphs as one.
     pub fn describe_all(scenes: &str, mut options: Options) -> Result<GraphSource, InputError> {
-        if GraphSource::is_named(scenes) {
+        if GraphSource::is_named(scenes)? {
             return GraphSource::describe(scenes, options);
         }
         let (path, mut graphs) = (absolute(Path::new(scenes))?, Vec::new());
+        access::check_all_in_sight(&path)?;
         for scene in scenes_in(&path)? {
             let graph = GraphSource::describe(&scene.to_string_lossy(), options)?;
             let held = u64::from(graph.is_held()) * u64::from(graph.header.tiles) * graph.header.largest.bytes();
@@ -135,9 +145,10 @@ impl GraphSource {
         } else {
             let path = absolute(Path::new(model))?.to_string_lossy().into_owned();
             if is_uai(&path) || options.tile.is_some() || chunks::count(&path)? == 1 {
-                Origin::Held(Held::read(path, options.evidence.map(absolute).transpose()?, tile, memory_bytes)?)
+                let evidence = options.evidence.map(absolute).transpose()?;
+                Origin::Held(Held::read(path, evidence, tile, options.lift, memory_bytes)?)
             } else {
-                Origin::Chunks(Chunks::describe(&path, memory_bytes)?)
+                Origin::Chunks(Chunks::describe(&path, options.lift, memory_bytes)?)
             }
         };
         GraphSource::of(origin)
@@ -153,6 +164,14 @@ impl GraphSource {
         match &self.origin {
             Origin::Scenes { graphs, .. } => graphs.iter().any(GraphSource::is_held),
             origin => matches!(origin, Origin::Held(_)),
+        }
+    }
+
+    /// Whether it is read from a folder of chunks.
+    pub fn is_in_chunks(&self) -> bool {
+        match &self.origin {
+            Origin::Held(held) => !is_uai(&held.path),
+            origin => matches!(origin, Origin::Chunks(_)),
         }
     }
 
@@ -222,16 +241,22 @@ impl Origin {
 }
 
 impl Held {
-    fn read(path: String, evidence: Option<PathBuf>, tile: u64, memory_bytes: u64) -> Result<Held, InputError> {
+    fn read(
+        path: String,
+        evidence: Option<PathBuf>,
+        tile: u64,
+        lift: Lift,
+        memory_bytes: u64,
+    ) -> Result<Held, InputError> {
         let whole = match is_uai(&path) {
             true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes)?,
-            false => chunks::read_whole(&path, memory_bytes)?,
+            false => chunks::read_whole(&path, lift, memory_bytes)?,
         };
         let (graph, mut hasher) = (whole.cut_within(tile, memory_bytes)?, blake3::Hasher::new());
         for piece in graph.pieces() {
             hasher.update(&postcard::to_stdvec(&**piece).expect("a piece can be encoded"));
         }
-        Ok(Held { path, evidence, tile, digest: hasher.finalize().to_string(), graph: Some(Arc::new(graph)) })
+        Ok(Held { path, evidence, tile, lift, digest: hasher.finalize().to_string(), graph: Some(Arc::new(graph)) })
     }
 
     fn open(&self) -> Result<Arc<MemoryGraph>, InputError> {
@@ -239,7 +264,7 @@ impl Held {
             return Ok(graph.clone());
         }
         // It was read once, so what stops it now is this machine's trouble.
-        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, most_of_memory());
+        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.lift, most_of_memory());
         let again = again.map_err(|error| InputError::Unreadable(error.to_string()))?;
         again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::changed(&self.path))
     }

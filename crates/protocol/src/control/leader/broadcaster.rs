@@ -145,8 +145,10 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     let mut kept: Vec<JobId> = lacking.iter().map(|&(id, _)| id).collect();
     if committer.leadership.is_merging() {
         // The node's may be the only copy of a rival, until all that the merge has made of it is committed.
-        let is_rival = |id: &JobId| jobs.get(*id).is_some_and(|job| peer.known(*id).is_rival_of(&job.draft.version()));
-        kept.extend(peer.unequal.iter().copied().filter(is_rival));
+        let is_rival = |id: &JobId| peer.known(*id).is_rival_of(&jobs.version(*id));
+        // A page of marks would make the node drop such a rival too.
+        let is_page = |id: &JobId| jobs.get(*id).is_some_and(|job| job.committed.is_page());
+        kept.extend(peer.unequal.iter().copied().filter(|id| is_rival(id) || is_page(id)));
     }
     let ledgers = ledger_news(cx, peer, to, jobs, &kept);
     if peer.users_version != jobs.users.version() && jobs.users.version().rows > 0 {

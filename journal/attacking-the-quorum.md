@@ -70,6 +70,7 @@ Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etc
 | (3, 1, 2, 1, 1) | 2 | 9.2 million |
 | (5, 0, 1, 1, 1) | 1 | 2.6 million |
 | (5, 0, 2, 0, 1) | 1 | 3.0 million |
+| (5, 0, 2, 0, 1) | 2 | 28.9 million |
 
 ## A third attack
 

@@ -65,27 +65,27 @@ fn beginning_of_open(file: &File) -> io::Result<SystemTime> {
 }
 
 /// That of whatever has this name. It takes two calls, between which the file may be replaced.
-pub(super) fn identity(file: &Path) -> Option<Identity> {
+pub(super) fn identity(file: &Path) -> io::Result<Option<Identity>> {
     let attribute = || read_attribute(|value| lgetxattr(file, ATTRIBUTE, value));
     loop {
         let before = attribute();
-        let found = file.symlink_metadata().ok()?;
+        let Some(found) = crate::access::look_at_name(file)? else { return Ok(None) };
         if attribute() == before {
-            return Some((found.ino(), beginning_by(&found, before)));
+            return Ok(Some((found.ino(), beginning_by(&found, before))));
         }
     }
 }
 
 /// When the writer of a file began.
-pub(super) fn beginning(file: &Path) -> Option<SystemTime> {
-    identity(file).map(|(_, began)| began)
+pub(super) fn beginning(file: &Path) -> io::Result<Option<SystemTime>> {
+    Ok(identity(file)?.map(|(_, began)| began))
 }
 
 impl Claim {
     /// The claim of the writer who has just made this file for that output.
     pub fn new(file: &File, output: &Path) -> io::Result<Claim> {
         let began = beginning_of_open(file)?;
-        Ok(Claim { began, born: (began, Instant::now()), found: identity(output) })
+        Ok(Claim { began, born: (began, Instant::now()), found: identity(output)? })
     }
 
     /// Puts it after all the claims that were queued in this folder before, whatever the clock said then.

@@ -240,10 +240,10 @@ These pages cover many bugs at once:
 - [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
 - [H38. A folder that gave errors was taken for a file, or left out](H38-an-error-taken-for-a-file.md)
 - [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)
-- [H40. After a handover, the next leader can wait another 20 s, with no reason (open)](H40-pieces-for-a-node-that-hangs.md)
-- [H41. A stream's first line has almost no margin (open)](H41-no-margin-for-the-first-line.md)
-- [H42. While two sides of a recovery meet, a confirmed job is unknown for a moment (open)](H42-a-job-denied-during-a-merge.md)
-- [H43. Under many jobs, a worker whose input hangs keeps its work (open)](H43-a-worker-that-keeps-its-work.md)
+- [H40. After a handover, the next leader waited another 20 s for the old one](H40-pieces-for-a-node-that-hangs.md)
+- [H41. A stream's first line waited for the node's state machine](H41-no-margin-for-the-first-line.md)
+- [H42. While two sides of a recovery met, a confirmed job was unknown for a moment](H42-a-job-denied-during-a-merge.md)
+- [H43. Jobs whose input hung took a worker's threads one after another](H43-a-worker-that-keeps-its-work.md)
 - [H50. A scene behind a link that could not be followed was left out](H50-a-scene-out-of-sight.md)
 - [H51. More I/O errors were taken for absence](H51-more-errors-taken-for-absence.md)
 - [H52. A home folder that gave errors opened the keys behind its link](H52-a-home-folder-that-gives-errors.md)

@@ -39,11 +39,12 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | a8be6d37 | 908057 | 7 | 11 kinds out of `authority`, `harder_disks`, `disks`, `quorum_gone_for_good` and power cuts | 762 | 12 | 1,552 | 54,307 | H42: two answers. H36: one pause. H41: two streams. One job without a reason at the end of a recovery, which looks like H23 |
 | a8be6d37 | 245339 | 5 | Nine kinds out of `storage`, `greed`, `minority`, `holders_die` and `power_cut_twice` | 818 | 11 | 1,561 | 53,314 | H40: two jobs. H38, not yet fixed: two submissions |
 | 1ed84653 | 384959 | 5 | `hung_input`, `failing_input`, `kill`, `freeze_just_over`, `power_cut_of_all` | 402 | 8 | 607 | 24,995 | H43: ten jobs |
+| af8eeeb8 | 384959 | 5 | `hung_input`, `hung_output_of_one`, `recovery_beside_a_quorum`: the faults behind H40, H42 and H43, after their fixes | 311 | 4 | 1,318 | 24,490 | None |
 
 ## The breaches from ae21630 to 1ed84653
 
 No data was lost, no answer or map was wrong, and no round went back. H37 and H38 did not show again once they were fixed. Since H35's fix three first lines of 30,117 have been late, by at most 0.14 s, and no later line has.
-That is [H41](H41-no-margin-for-the-first-line.md). [H40](H40-pieces-for-a-node-that-hangs.md), [H42](H42-a-job-denied-during-a-merge.md) and [H43](H43-a-worker-that-keeps-its-work.md) are new too. H23 is the false alarm that is described under 258e3d7.
+That is [H41](H41-no-margin-for-the-first-line.md). [H40](H40-pieces-for-a-node-that-hangs.md), [H42](H42-a-job-denied-during-a-merge.md) and [H43](H43-a-worker-that-keeps-its-work.md) were new too, and all four have since been fixed. H23 is the false alarm that is described under 258e3d7.
 
 ## The breaches at 726e734
 

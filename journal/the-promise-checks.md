@@ -39,11 +39,12 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | a8be6d37 | 908057 | 7 | 11 kinds out of `authority`, `harder_disks`, `disks`, `quorum_gone_for_good` and power cuts | 762 | 12 | 1,552 | 54,307 | H42: two answers. H36: one pause. H41: two streams. One job without a reason at the end of a recovery, which looks like H23 |
 | a8be6d37 | 245339 | 5 | Nine kinds out of `storage`, `greed`, `minority`, `holders_die` and `power_cut_twice` | 818 | 11 | 1,561 | 53,314 | H40: two jobs. H38, not yet fixed: two submissions |
 | 1ed84653 | 384959 | 5 | `hung_input`, `failing_input`, `kill`, `freeze_just_over`, `power_cut_of_all` | 402 | 8 | 607 | 24,995 | H43: ten jobs |
+| af8eeeb8 | 384959 | 5 | `hung_input`, `hung_output_of_one`, `recovery_beside_a_quorum`: the faults behind H40, H42 and H43, after their fixes | 311 | 4 | 1,318 | 24,490 | None |
 
 ## The breaches from ae21630 to 1ed84653
 
 No data was lost, no answer or map was wrong, and no round went back. H37 and H38 did not show again once they were fixed. Since H35's fix three first lines of 30,117 have been late, by at most 0.14 s, and no later line has.
-That is [H41](H41-no-margin-for-the-first-line.md). [H40](H40-pieces-for-a-node-that-hangs.md), [H42](H42-a-job-denied-during-a-merge.md) and [H43](H43-a-worker-that-keeps-its-work.md) are new too. H23 is the false alarm that is described under 258e3d7.
+That is [H41](H41-no-margin-for-the-first-line.md). [H40](H40-pieces-for-a-node-that-hangs.md), [H42](H42-a-job-denied-during-a-merge.md) and [H43](H43-a-worker-that-keeps-its-work.md) were new too, and all four have since been fixed. H23 is the false alarm that is described under 258e3d7.
 
 ## The breaches at 726e734
 
@@ -122,6 +123,15 @@ The first three rows of the table are from before the check joined the project. 
 | 41 and 80 | `a_hoarder_is_refused_and_loses_nothing`, and all of A under `flood`, `full_room` and `full_etcd` |
 | 42 | `one_key_is_one_job` would find a job that an estimate had started, and `an_end_is_final` one that Ctrl-C had cancelled |
 | 43 to 45, 101 and 102 | `the_later_job_keeps_its_out`. `a_map_is_whole_and_the_latest` now also reads from the store, and after a power cut of the outputs' disk |
+
+### A review of two changes
+
+Somebody who wrote neither has read both, as a change to a fault test demands.
+
+- **Timing streams by packets: accepted.** The limit fell from 1.5 s to the promised 1.0 s, and it found H35 and H41. Only the recorder's own delay is no longer counted. A stream that timed out, or that the tap missed, still goes by the recorder's clock,
+  and a lost stamp can only lengthen a silence. There are two weak points. After the first line any packet from the node counts as a line. And the canary's stall is taken off even if only the canary was stalled, but in the twelve runs whose verdicts were kept it excused none of 101 silences.
+- **Excusing a 422 while that node's input fails: accepted.** The API has had 422 for "this node cannot read the model" since before the list was frozen, so it is the request's answer under promise 40. The excuse covers only submissions, that node and that time, under a fault that is new.
+  Any other status still counts, which is how H38 showed. It is wider than it need be, since it would also pass a 422 for a model outside the failing folder. All 19 in the two records that were searched name an I/O error in that folder.
 
 ## What the check lacks
 

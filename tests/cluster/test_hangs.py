@@ -300,6 +300,23 @@ def test_a_home_folder_or_a_root_that_hangs_keeps_no_job_from_reading_through_a_
     assert (check("model"), check("keys")) == (200, 422)
 
 
+def test_keys_stay_out_of_reach_while_the_home_folder_gives_errors(faults, folders, tmp_path, monkeypatch):
+    """H52. They lie under the root, and only a link in the home folder says what they are."""
+    for name in ("home", "data/model", "data/keys"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "home/.aws").symlink_to(tmp_path / "data/keys")
+    for name in ("model", "keys"):
+        rig.write_frustrated(tmp_path / "data" / name, 64, seed=1)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    cluster = folders().up("--nodes", 1, roots=[tmp_path / "data"])
+    check = lambda name: users.ask(cluster.addresses()[0], cluster.token(), "POST", "check", {"key": name, "model": f"{tmp_path}/data/{name}"})[0]
+    assert (check("model"), check("keys")) == (200, 422)
+    faults.add("fail", tmp_path / "home", group=cluster.pids["n1"])
+    # The node trusts a lookup for a tenth of a second.
+    time.sleep(0.2)
+    assert (check("model"), check("keys")) == (200, 422)
+
+
 def publish_through_a_handover(cluster, faults, arguments, output, harm, seconds):
     """Has a job publish within `seconds` although `harm` is done to its output, given the leader's name and the workers'.
 
@@ -352,18 +369,73 @@ def test_another_node_publishes_an_output_of_which_one_call_hangs_for_the_leader
     publish_through_a_handover(cluster, faults, work.arguments, out / "map.zarr", harm, 4 * PAUSE_SECONDS)
 
 
-@pytest.mark.known_bug("H40", certain=False)
 def test_the_next_leader_does_not_wait_for_pieces_from_the_node_whose_output_hangs(faults, up, tmp_path):
-    """H40. The disk begins to hang while the map is being written."""
+    """H40. The first leader finds out for one job that the folder hangs, and is then given pieces of the others."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
-    node = list(cluster.pids).index(cluster.workers()[0])
-    leader = cluster.pids[cluster.leader()]
-    request = {"key": "k", "model": "mosaic:12x60000,seed=1", "config": {"max_rounds": 1}, "output": {"path": str(out / "map.vrt")}}
-    job = users.submit(cluster, cluster.token(), request, node)
-    rig.until(lambda: os.listdir(out), "the writing to begin")
-    faults.add("hang", out, group=leader)
-    assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job, node) == "done")
+    handovers = lambda: cluster.count_in_logs("another node is to publish it")
+
+    def has_handed_over():
+        faults.mend()
+        before = handovers()
+        leader, node = cluster.leader(), list(cluster.pids).index(cluster.workers()[0])
+        faults.add("hang", out, group=cluster.pids[leader])
+        keys = [os.urandom(4).hex() for _ in range(4)]
+        request = {"model": "mosaic:2x12000,seed=1", "config": {"max_rounds": 1}}
+        submitted = [users.submit(cluster, cluster.token(), {**request, "key": key, "output": {"path": str(out / f"{key}.vrt")}}, node) for key in keys]
+        states = lambda: {users.state(cluster, job, node) for job in submitted}
+        rig.until(lambda: handovers() > before or states() <= {"done", "failed"}, "a handover")
+        # The publisher gives up on a piece after 20 s.
+        assert users.within(18, lambda: states() == {"done"})
+        return handovers() > before and cluster.count_in_logs("the storage hangs")
+
+    # On a busy machine the lead may move by itself before the harm is felt.
+    rig.until(has_handed_over, "the harm to be felt")
+
+
+@pytest.mark.parametrize("who", ["operator", "another user"])
+def test_an_output_whose_disk_hangs_for_all_keeps_no_later_one_from_another_disk(faults, up, tmp_path, work, who):
+    """H54. The earlier job need not even have ended."""
+    (out := tmp_path / "out").mkdir()
+    (other := tmp_path / "other").mkdir()
+    cluster = up(1, "--allow-write", out, "--allow-write", other)
+    earlier = cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")[0]["job"]
+    with cluster.held():
+        faults.add("hang", out)
+    request = {"key": "later", "model": "mosaic:64x64,seed=1", "output": {"path": str(other / "map.tif")}}
+    job = users.submit(cluster, cluster.token() if who == "operator" else users.add(cluster, "ada"), request)
+    assert users.within(2 * PAUSE_SECONDS, lambda: users.state(cluster, job) == "done")
+    assert users.state(cluster, earlier) != "done", "the fault did not strike"
+    faults.mend()
+
+
+def test_the_lead_stays_once_an_output_has_hung_on_every_node(faults, up, tmp_path, work):
+    """H55. One call hangs for all. The folder also fails for whoever leads, which only makes each give way sooner."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(3, "--allow-write", out)
+    cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")
+    with cluster.held():
+        faults.add("hang", out / ".seamline-")
+
+    def is_stuck(name):
+        log = (cluster.folder / f"logs/{name}.log").read_text()
+        return log.count("this node is publishing") > log.count("has stopped publishing")
+
+    def harm_the_leader():
+        leader = cluster.leader()
+        if is_stuck(leader):
+            # Its publisher must have come to the call that hangs.
+            time.sleep(2)
+            del faults.rules[1:]
+            faults.add("fail", out, group=cluster.pids[leader])
+        return all(map(is_stuck, cluster.pids))
+
+    rig.until(harm_the_leader, "every node to try")
+    handovers = cluster.count_in_logs("another node is to publish it")
+    harm_the_leader()
+    time.sleep(12)
+    assert cluster.count_in_logs("another node is to publish it") == handovers
+    faults.mend()
 
 
 def test_pieces_whose_disk_hangs_keep_no_other_output_waiting(faults, up, tmp_path):
@@ -462,9 +534,8 @@ def test_jobs_whose_server_hangs_keep_no_other_from_starting(folders, tmp_path):
     assert has_ended, "a job that needs no file waits for another's server"
 
 
-@pytest.mark.parametrize("kind", ["pattern", "scenes", "graphs"])
-def test_a_folder_that_gives_errors_is_not_left_out_of_an_input(faults, tmp_path, kind):
-    """H38. The input has two folders, and nothing can be learned of the second."""
+def write_two_folders(tmp_path, kind):
+    """Writes `input/00` and `input/01`, and gives a command that reads both."""
     (folder := tmp_path / "input").mkdir()
     command = ("learn", folder, "--labels", 4, "--max-rounds", 1, "-o", tmp_path / "weights.json")
     if kind == "pattern":
@@ -479,8 +550,15 @@ def test_a_folder_that_gives_errors_is_not_left_out_of_an_input(faults, tmp_path
     else:
         for number in range(2):
             rig.succeed("export", f"regions:300,seed={number},labels=4,features", "-o", folder / f"{number:02}")
+    return command
+
+
+@pytest.mark.parametrize("kind", ["pattern", "scenes", "graphs"])
+def test_a_folder_that_gives_errors_is_not_left_out_of_an_input(faults, tmp_path, kind):
+    """H38. The input has two folders, and nothing can be learned of the second."""
+    command = write_two_folders(tmp_path, kind)
     jobs.succeed(*command)
-    faults.add("fail", folder / "01")
+    faults.add("fail", tmp_path / "input/01")
     outcome = subprocess.run(jobs.command(*command), capture_output=True, text=True)
     assert outcome.returncode != 0 and "Input/output error" in outcome.stderr, outcome.stderr
 
@@ -495,14 +573,87 @@ def test_a_node_that_gives_errors_for_a_folder_does_not_call_the_request_wrong(f
     assert status in (422, 503), text
 
 
-@pytest.mark.known_bug("H43", certain=False)
-def test_many_jobs_finish_although_one_workers_input_hangs(faults, up, tmp_path):
-    """H43. Each job brings that worker another read that hangs."""
-    cluster = up(5, "--memory", "1GiB")
-    victim, *others = cluster.workers()
-    node, config = list(cluster.pids).index(others[0]), {"tile": 16, "max_rounds": 10}
+@pytest.mark.parametrize("kind", ["pattern", "scenes", "graphs"])
+def test_a_folder_behind_a_link_that_leads_nowhere_is_not_left_out_of_an_input(tmp_path, kind):
+    """H50. The second folder lies on a share, which is then no longer mounted."""
+    command = write_two_folders(tmp_path, kind)
+    (tmp_path / "input/01").rename(tmp_path / "share")
+    (tmp_path / "input/01").symlink_to(tmp_path / "share")
+    (tmp_path / "input/.lock").symlink_to("nowhere")
+    jobs.succeed(*command)
+    (tmp_path / "share").rename(tmp_path / "gone")
+    outcome = jobs.run(*command)
+    assert outcome.returncode != 0 and "input/01 cannot be read" in outcome.stderr, outcome.stderr
+
+
+def test_a_node_leaves_out_no_graph_that_it_may_not_read(folders, tmp_path):
+    """H50."""
+    write_two_folders(tmp_path, "graphs")
+    (tmp_path / "input/01").rename(tmp_path / "outside")
+    (tmp_path / "input/01").symlink_to(tmp_path / "outside")
+    cluster = folders().up("--nodes", 1, roots=[tmp_path / "input"])
+    request = {"key": "k", "goal": "learn", "model": str(tmp_path / "input"), "config": {"labels": 4}}
+    status, text = users.ask(cluster.addresses()[0], cluster.token(), "POST", "check", request)
+    assert status == 422 and b"input/01" in text, text
+
+
+@pytest.mark.parametrize("part", ["class names", "link"])
+def test_no_map_is_made_without_a_part_of_its_input_that_gives_errors(faults, tmp_path, part):
+    """H51. Either the names of a Zarr store's classes, or the link beside which a raster's world file lies."""
+    logits = rasters.speckled(1, 32, 32)[1]
+    if part == "class names":
+        model, failing = tmp_path / "scores.zarr", tmp_path / "scores.zarr/class/0"
+        rasters.as_xarray(logits).assign_coords({"class": list("abcde")}).to_zarr(model, zarr_format=2)
+    else:
+        model = failing = tmp_path / "link.tif"
+        rasters.write(tmp_path / "scores.tif", logits, transform=None, crs=None)
+        model.symlink_to("scores.tif")
+        model.with_suffix(".tfw").write_text("2\n0\n0\n-2\n100\n200\n")
+    command = ("label", model, "--scores", "logits", "-o", tmp_path / "map.tif")
+    jobs.succeed(*command)
+    faults.add("fail", failing)
+    outcome = jobs.run(*command)
+    assert outcome.returncode != 0 and "Input/output error" in outcome.stderr, outcome.stderr
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.png"])
+def test_no_new_map_is_left_with_old_overviews_that_give_errors(faults, tmp_path, name):
+    """H51. A viewer would show the old map."""
+    jobs.succeed("label", "mosaic:32x32,seed=1", "-o", tmp_path / name)
+    earlier = (tmp_path / name).read_bytes()
+    (overviews := tmp_path / f"{name}.ovr").write_bytes(earlier)
+    faults.add("fail", overviews)
+    outcome = jobs.run("label", "mosaic:32x32,seed=2", "-o", tmp_path / name)
+    assert "Input/output error" in outcome.stderr and (tmp_path / name).read_bytes() == earlier, outcome.stderr
+
+
+@pytest.mark.parametrize(("kind", "looked_for"), [("pattern", "*"), ("scenes", "graph.json")])
+def test_one_error_does_not_make_an_input_pass_for_one_of_another_kind(faults, tmp_path, kind, looked_for):
+    """H51. It would be called wrong, which is final, though only one look for something that is not there has failed."""
+    command = write_two_folders(tmp_path, kind)
+    faults.add("blip", tmp_path / "input" / looked_for)
+    outcome = jobs.run(*command)
+    assert faults.has_struck_once() and "Input/output error" in outcome.stderr, outcome.stderr
+
+
+def test_many_jobs_go_on_although_one_workers_input_hangs(faults, up, tmp_path):
+    """H43. Each job is under way on that worker, and brings its only thread another read that hangs. The last reads other files."""
+    cluster = up(4, "--memory", "1GiB")
+    victim = cluster.workers()[0]
     (tmp_path / "model").mkdir()
-    models = [str(rig.write_frustrated(tmp_path / "model", 64, seed=1)), "mosaic:64x64,seed=1"] * 8
+    models = [str(rig.write_frustrated(tmp_path / "model", 64, seed=1))] * 7
+    options = ("--tile", 16, "--shards", 4, *ENDLESS)
+    clients = [cluster.follow(model, *options) for model in models]
+    (tmp_path / "other").mkdir()
+    clients.append(cluster.follow(rig.write_frustrated(tmp_path / "other", 64, seed=2), *options))
+    for client in clients:
+        client.advance(3)
     faults.add("hang", models[0], group=cluster.pids[victim])
-    submitted = [users.submit(cluster, cluster.token(), {"key": str(key), "model": model, "config": config}, node) for key, model in enumerate(models)]
-    assert users.within(PAUSE_SECONDS, lambda: all(users.state(cluster, job, node) == "done" for job in submitted))
+
+    def saved_rounds():
+        return [cluster.status(client.id())["saved_round"] for client in clients]
+
+    before = saved_rounds()
+    have_gone_on = lambda: all(now > then + rig.BEYOND_THE_WINDOW for now, then in zip(saved_rounds(), before))
+    assert users.within(PAUSE_SECONDS, have_gone_on), (before, saved_rounds())
+    assert cluster.count_in_logs("the input does not answer") >= 5, "the fault did not strike"

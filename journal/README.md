@@ -380,6 +380,7 @@ These pages cover many bugs at once:
 - [M39. A large hard lattice with evidence got no marginals](M39-dead-ends-in-two-dimensions.md)
 - [M40. Marginals of a hard graph needed half as much memory again](M40-the-memory-of-the-search.md)
 - [M41. Rounding added up over the branches of a tree](M41-rounding-in-a-tree.md)
+- [M50. The marginals of learned weights took more memory than they were allowed](M50-features-of-a-whole-tile.md)
 
 ### Learning and Python
 
@@ -401,3 +402,6 @@ These pages cover many bugs at once:
 - [N27. A warm start ignored a small correction to large scenes](N27-a-small-correction.md)
 - [N28. `predict` checked the network on a window without data](N28-a-blank-probe.md)
 - [N29. `converged` while a job only recovered from a bad step](N29-converged-after-a-bad-step.md)
+- [N30. A warm start ignored a correction to under 1% of the annotations](N30-a-smaller-correction.md)
+- [N31. `predict` crashed, or filled the memory, on what a network refers to](N31-what-a-network-refers-to.md)
+- [N34. An xarray whose scaled values look like stored ones was scaled twice](N34-values-that-look-stored.md)

@@ -168,7 +168,7 @@ def parts_of(held: Any) -> list[Any]:
     # A subclass's own way to iterate may load data, or never end.
     for base, items in ((list, list.__iter__), (tuple, tuple.__iter__), (dict, dict.values)):
         if issubclass(kind, base):
-            return list(itertools.islice(items(held), OBJECTS_MAX))  # type: ignore[operator]
+            return list(itertools.islice(items(held), OBJECTS_MAX))
     if kind is types.ModuleType or str(kind.__module__).partition(".")[0] in sys.stdlib_module_names - HOLDERS:
         return []
     return [kind, *attributes_of(held)]

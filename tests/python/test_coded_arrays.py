@@ -146,6 +146,7 @@ def test_nor_is_one_whose_values_look_like_stored_ones(kind, scale, offset):
     seamline.label(array[1:, 7:, 30:], **READ)
     seamline.label(seamline.Grid(array, 1, 1))
     scaled = (array * scale + offset).assign_attrs(array.attrs)
+    array = rioxarray.open_rasterio(name)
     array *= scale
     array += offset
     for twice in [scaled, array, array.chunk(100), array.to_dataset("band"), seamline.Grid(array, 1, 1)]:

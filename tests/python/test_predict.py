@@ -204,6 +204,16 @@ def test_another_network_is_refused_on_a_mosaic_with_empty_margins(tmp_path, dat
         seamline.predict(np.negative, image, tmp_path / "out.zarr", 8, 0)
 
 
+def test_or_on_one_whose_blank_windows_have_holes(tmp_path):
+    """N32. Every window but one is blank, and has a pixel without data."""
+    image = np.zeros((3, 128, 128), np.float32)
+    image[:, ::8, ::8] = np.nan
+    image[:, 64:72, 64:72] = np.random.default_rng(0).normal(size=(3, 8, 8))
+    seamline.predict(np.copy, image, tmp_path / "out.zarr", 8, 0)
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(np.negative, image, tmp_path / "out.zarr", 8, 0)
+
+
 def favouring_blanks(bias, kind):
     """Networks that differ only on pixels that are 0, and keep their bias in one of the usual places."""
     weights = np.array([[[bias]], [[0]], [[0]]], np.float32)

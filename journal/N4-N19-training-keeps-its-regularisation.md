@@ -26,6 +26,7 @@ Over 20 warm nights on each set of crops, no night was more than 0.7 points belo
 
 **The test scenes were scored twice.** At first the pull grew with all the annotated pixels, and the boundary F on the test scenes was 0.535. That made us stop the pull at the size of the sample.
 On the whole learning scenes the two do alike, with a boundary F of 0.417 and 0.388 against 0.412 and 0.401, and 0.413 and 0.386 before. So the present figure is the better of two.
+They were scored a third time after the last change to the rounding, with nothing tuned. Of the figures below only the road IoU moved, to 0.425.
 
 **The test.** `test_warm_starts.py`: night after night, and training for longer. Both need the real scenes.
 

@@ -34,3 +34,25 @@ A digest of its code would miss weights that it loads, and would refuse the same
 
 **The lower boundary F of [N4 and N19](N4-N19-training-keeps-its-regularisation.md).** Fitting the prior afresh did not cure N4: nights still swung between 0.50 and 0.72. So a change to the objective was needed.
 By that page's table, the norm alone brings most of the cure, and the decay adds up to 4 points on crops and nothing on whole scenes. Which of the two cost the boundary F was not measured, and only the test scenes show the loss. So both stay: to choose now would be to tune on those.
+
+## A second attack: N25 to N29, and M35
+
+**What broke.**
+
+- [N31](N31-what-a-network-refers-to.md): of 22 odd objects that a network might refer to, five crashed `predict`, two were copied whole, and one was iterated to its end.
+- [N32](N32-a-blank-probe-with-holes.md): a blank window with a hole passed for one that varies.
+- [N30](N30-a-smaller-correction.md): the small corrections that N27 could miss do get missed. The limit is now about 0.1% of the annotations, and the rest is open.
+- [N34](N34-values-that-look-stored.md): the two kinds of xarray that N26 left were scaled twice, and are now refused.
+- [M50](M50-features-of-a-whole-tile.md): since M35, the marginals of learned weights could take more than `--memory`.
+
+**What held.**
+
+- M35, on 487 random rows against exact answers: learned weights, byte and float probabilities, logits, one band and folders, with pins, holes, windows and penalty tables. No bound was false, and no belief was off by 0.02.
+  Another 13 were refused with a reason: 11 for pins against very strong edges, and two for weights with huge edges. Learned weights also give the same bits alone, on a cluster and as an upload.
+- Learned scores are computed in 32-bit floats, and the bound is of those. In 4 cases of 200 it was up to 1.4e-7 below a log Z from the same weights in doubles. With numbers whose products are exact, it never was.
+- M35's floats raise the least memory for a raster of 5 classes from 34 to 37 MiB, and for 180 classes from 49 to 56 MiB, on one thread. Only a job within that margin is newly refused.
+- N29, on 8 small sets, which is few. With a fifth of the tolerance and up to 100 rounds, six ended less than one tolerance lower, and two ended 1.2 and 2 tolerances lower.
+  On the same sets, the rule of N30 set aside no warm start that was kept before.
+
+**N25's argument is right, but claimed too much.** No check short of making every window again is complete. Yet the case that its test showed, two plain `lambda`s, could be told apart, and now is.
+That test passes unchanged, and the one that is expected to fail now loads its weights from a file.

@@ -68,7 +68,8 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,
-  so `benches/learning_maps.py network` now misses two of its bars. In return, longer training no longer spoils the weights.
+  so `benches/learning_maps.py network` now misses two of its bars (roads, and the gain over a model without edges) and two of its aims. In return, longer training no longer spoils the weights.
+  Measured again after the last change to the rounding, those three figures are the same. That was the third scoring of the test scenes since the method was chosen on them, and nothing was tuned on it.
 - A raster, or a map from learned weights, [cannot reach a tolerance below about 0.02%](M27-rounding-took-the-whole-tolerance.md), and ends as `stalled` if its scores differ by less than about a thousandth of its smoothing.
 - A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph whose fractions were rounded [seldom reaches a gap of 0](M34-rounding-at-any-unit.md).
 

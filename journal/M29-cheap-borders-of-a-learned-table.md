@@ -1,6 +1,4 @@
-# M29. The cheap borders of a learned table can take the whole tolerance
-
-This bug is open.
+# M29. The cheap borders of a learned table can take the whole tolerance (open)
 
 **How it shows.** A map whose only cost is a border between two classes with a penalty of 0.06, in a table whose largest is 1.2, ends as `stalled` with a gap of 0.4% and a hint. The bound and the gap are true.
 Before [M15](M15-the-gap-of-a-raster.md) it was said to have converged, but only because the table's rounding was not counted. Eight maps with tables that were learned from real scenes all converge.

@@ -371,7 +371,7 @@ These pages cover many bugs at once:
 - [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
 - [M27. Rounding took the whole tolerance of an ordinary raster](M27-rounding-took-the-whole-tolerance.md)
 - [M28. Rasters that had fitted were refused for memory](M28-rasters-refused-for-memory.md)
-- [M29. The cheap borders of a learned table can take the whole tolerance](M29-cheap-borders-of-a-learned-table.md)
+- [M29. The cheap borders of a learned table can take the whole tolerance (open)](M29-cheap-borders-of-a-learned-table.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
 - [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)

@@ -80,3 +80,12 @@ H23, H25 to H29, H31 and H32 got no new cases.
 | H39's test | Stricter |
 | The hooks in `file_faults.py` and `test_poison.py` | They only add faults |
 | `no_job_stands_still_in_silence` | Stricter: it yields all that it did, and more |
+
+## The attackers' own changes to tests
+
+Somebody who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| H38's set-up, moved into `write_two_folders` | As strict: the same inputs, fault and assertion |
+| The fault `blip` in `file_faults.py` | It only adds a fault. When it strikes it lifts all rules, so it suits only a test with one rule, as its one test is |

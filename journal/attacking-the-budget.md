@@ -84,3 +84,12 @@ The HTTP API's page said that a repeated `forget` gets 404. An operator has alwa
 |---|---|
 | `test_a_node_that_is_too_small_for_the_records_keeps_to_its_memory` | As strict on memory, with the same jobs and limit, and with two more ways in. It no longer demands an answer from that node, which is K19's recorded cost. It adds that nothing is lost |
 | The seeds' `loose_marks_max` of 1 or 2 | As strict. It draws no random number, so no seed's jobs or faults change. With 2, a single mark still stays loose |
+
+## The attackers' own changes to tests
+
+Somebody who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| K18's test, moved into helpers | As strict: the same 80 descriptions and the same 48 MiB |
+| The HTTP API's sentence on a repeated `DELETE` | **Weaker than the page at 80336a2,** which promised 404 to everybody. The program is unchanged, and gave an operator 200 then too. The frozen list promises only that a repeat is safe (21) and that the job stays forgotten (22), and both hold |

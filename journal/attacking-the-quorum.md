@@ -91,5 +91,16 @@ Somebody who wrote none of them attacked the fixes of A22 to A28.
 | The simulator's operator | Stricter, as the table above says |
 | The referee lets a stopped job gain rounds | **Too wide.** One latecomer excused any number of gains for ever. Now each excuses one change |
 
-One check was wrong, and its replacement has yet to be checked by somebody else. In seed 20270210991 the survivors of a third recovery held two confirmed ends of one job, a cancel and a failure. Only one can stay, and the referee expected whichever it had read last.
+One check was wrong. In seed 20270210991 the survivors of a third recovery held two confirmed ends of one job, a cancel and a failure. Only one can stay, and the referee expected whichever it had read last.
 It now expects the cancel, as [the table of the merge](A22-cancelled-on-one-side.md) has it, and lets a latecomer's cancel take the place of a failure.
+
+## The attackers' own changes to tests
+
+Somebody who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| After a recovery the referee expects the cancel, if one survivor has a cancel and another a failure | As strict. It still expects exactly one end, at the latest round, and now the one that the merge is documented to keep |
+| A latecomer's cancel may replace a failure | Looser, and rightly: two sides have confirmed different ends, which is A19, and only one can stay. It takes a latecomer, never replaces `done` or a cancel, and lets no round go back |
+| Each latecomer excuses one change | Stricter than any number. An excuse that is not used does not expire |
+| The route `log` in `test_security.py` | Stricter: one more route must refuse strangers |

@@ -12,7 +12,7 @@ Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 
 **What broke, and is fixed.** [A raster's bound](M15-the-gap-of-a-raster.md) was false for large logits. [Rasters were refused](M18-a-raster-at-a-low-temperature.md) at a temperature of 0.01. [One huge entry](M19-M20-large-scores-in-a-graph.md) hid a graph's gap.
 
-**What broke, and was left open then.** [M20](M19-M20-large-scores-in-a-graph.md), [M21](M21-learned-penalties.md) and [M22](M22-M24-high-temperatures.md). In all three the bound is true.
+**What broke, and was left open then.** [M20](M19-M20-large-scores-in-a-graph.md), [M21](M21-learned-penalties.md) and [M22](M22-M24-high-temperatures.md). In all three the bound was true, and all have since been fixed.
 
 **A second attack**, on the fixes of M18 and M19, found [M34](M34-rounding-at-any-unit.md) and [M35](M35-rounding-in-a-flat-area.md). Before it, 10,050 fresh cases of the fuzzer had found nothing, since they had neither tiny graphs nor a check of a graph's gap.
 
@@ -69,3 +69,17 @@ Somebody who did not write them attacked the fixes of M16, M17, M20, M33, M34, M
 | `test_graph_truth.py`, the warning of M10 and the rest of M16 | As strict. The old region is now held to its exact marginals, and the new one has the same allowance for each variable. The open test checks log Z, since its beliefs are uniform by symmetry |
 | `test_graph_truth.py`, M17 and M20 | Stricter: they must pass, and the labels are checked |
 | The golden answer `marginals-graph` | Rightly changed, since the robust regions of `regions:` now count in full |
+
+## The attackers' own changes to tests
+
+Somebody who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| The border test of `maps/test_jobs.py` | As strict as the equality that it once was: 1e-6, on the new rounding, and never above the true score |
+| The relative allowance of `tools/audit.py` | Rightly changed, since a cost now loses a part of itself. It is tighter than a step for each pixel up to an energy of about half a nat a pixel, and looser beyond. The check of the bound is unchanged, and folders are still exact |
+| The unit test in `steps.rs` | As strict. The same numbers now pin the even steps at a temperature, and a new test pins a labeling's curve |
+| The limit under learned tables in `test_random_maps.py` | As strict as before M27, whose `quantum` is 512 times as fine while tables are rounded as they were. The checks of the bound and the gap are unchanged. A table with a strength of 0 keeps its old `quantum`, so there the factor has no reason |
+| `cluster/test_uploaded_fractions.py` | Stricter: the same cases, and one more temperature |
+| The outlier tests of `test_graph_truth.py` | As strict. They demand the right beliefs where they demanded a refusal |
+| `test_rounding_does_not_add_up_to_a_wrong_belief`, with two outliers | As strict. It still demands the refusal, and its old graph must now get the right beliefs, in a test of its own |

@@ -50,3 +50,14 @@ The stale read is the exception: seed 7605 is the first that finds it, so that s
 | R20's forged frame | As strict: it follows the longer key of R35 |
 | R25's test | Stricter: it keeps both cases and adds one |
 | A disk that stays sick need not be cleaned | Fair, since cleaning takes writes, and at 80336a2 no disk stayed sick. But nothing showed that it is cleaned later. Half of them are now mended at the end, and must be |
+
+## The attackers' own changes to tests
+
+Somebody who wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `clean_up` mends half of the sick disks | Stricter on disks, and the earlier check still comes first. Every node's memory is still weighed, though only half of the sick ones while they are sick. It draws only after the jobs are forgotten, so no seed's faults change |
+| R27's unit test | As strict. Its set-up moved into a helper, and the confirmation carries the request's own nonce, so it is still one that counts |
+| R37's staged test | As strict: the same steps, some of them in a helper |
+| `link/tests.rs` | Stricter: R31's first test must pass, and the second allows 600 ms in place of 800. The rest follows a new field |

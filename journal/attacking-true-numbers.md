@@ -79,7 +79,7 @@ Somebody who wrote none of these changes read them.
 | The border test of `maps/test_jobs.py` | As strict as the equality that it once was: 1e-6, on the new rounding, and never above the true score |
 | The relative allowance of `tools/audit.py` | Rightly changed, since a cost now loses a part of itself. It is tighter than a step for each pixel up to an energy of about half a nat a pixel, and looser beyond. The check of the bound is unchanged, and folders are still exact |
 | The unit test in `steps.rs` | As strict. The same numbers now pin the even steps at a temperature, and a new test pins a labeling's curve |
-| The limit under learned tables in `test_random_maps.py` | As strict as before M27, whose `quantum` is 512 times as fine while tables are rounded as they were. The checks of the bound and the gap are unchanged. A table with a strength of 0 keeps its old `quantum`, so there the factor has no reason |
+| The limit under learned tables in `test_random_maps.py` | As strict as before M27, whose `quantum` is 512 times as fine while tables are rounded as they were. The checks of the bound and the gap are unchanged. A table with a strength of 0 keeps its old `quantum`, and so its old limit |
 | `cluster/test_uploaded_fractions.py` | Stricter: the same cases, and one more temperature |
 | The outlier tests of `test_graph_truth.py` | As strict. They demand the right beliefs where they demanded a refusal |
 | `test_rounding_does_not_add_up_to_a_wrong_belief`, with two outliers | As strict. It still demands the refusal, and its old graph must now get the right beliefs, in a test of its own |

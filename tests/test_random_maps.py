@@ -122,7 +122,7 @@ def check_labeling(model, tile, tolerance):
     score = grid_score(model.scores, model.right, model.down, job.labels * ~model.holes, model.penalty)
     slack, steps = model.holes.size * (model.error + 1e-7 * done.get("quantum", 0)) + 1e-13 * abs(best), done.get("quantum", 0)
     # A learned table is rounded to even steps, which are coarser than the scores' finest.
-    steps *= 512 if "--weights" in model.arguments and model.penalty is not None else 1
+    steps *= 512 if "--weights" in model.arguments and model.penalty is not None and (model.right.any() or model.down.any()) else 1
     assert best <= done["bound"] + slack
     assert -slack <= score - done["score"] <= slack + 8 * model.holes.size * steps + 0.003 * (ceiling - score)
     if done["gap"] is not None:

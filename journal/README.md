@@ -404,4 +404,5 @@ These pages cover many bugs at once:
 - [N29. `converged` while a job only recovered from a bad step](N29-converged-after-a-bad-step.md)
 - [N30. A warm start ignored a correction to under 1% of the annotations](N30-a-smaller-correction.md)
 - [N31. `predict` crashed, or filled the memory, on what a network refers to](N31-what-a-network-refers-to.md)
+- [N32. `predict` checked the network on a blank window that had holes](N32-a-blank-probe-with-holes.md)
 - [N34. An xarray whose scaled values look like stored ones was scaled twice](N34-values-that-look-stored.md)

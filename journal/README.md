@@ -371,7 +371,7 @@ These pages cover many bugs at once:
 - [M26. The bound on log Z of probabilities was false at a very low temperature](M26-the-error-of-a-logarithm.md)
 - [M27. Rounding took the whole tolerance of an ordinary raster](M27-rounding-took-the-whole-tolerance.md)
 - [M28. Rasters that had fitted were refused for memory](M28-rasters-refused-for-memory.md)
-- [M29. The cheap borders of a learned table can take the whole tolerance](M29-cheap-borders-of-a-learned-table.md)
+- [M29. The cheap borders of a learned table can take the whole tolerance (open)](M29-cheap-borders-of-a-learned-table.md)
 - [M34. A graph's gap and beliefs ignored rounding at a fine unit](M34-rounding-at-any-unit.md)
 - [M35. Rounding adds up in a flat area of a grid](M35-rounding-in-a-flat-area.md)
 - [M36. A graph with fractions was refused at a high temperature](M36-a-graph-at-a-high-temperature.md)
@@ -404,4 +404,5 @@ These pages cover many bugs at once:
 - [N29. `converged` while a job only recovered from a bad step](N29-converged-after-a-bad-step.md)
 - [N30. A warm start ignored a correction to under 1% of the annotations](N30-a-smaller-correction.md)
 - [N31. `predict` crashed, or filled the memory, on what a network refers to](N31-what-a-network-refers-to.md)
+- [N32. `predict` checked the network on a blank window that had holes](N32-a-blank-probe-with-holes.md)
 - [N34. An xarray whose scaled values look like stored ones was scaled twice](N34-values-that-look-stored.md)

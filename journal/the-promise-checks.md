@@ -40,6 +40,21 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | a8be6d37 | 245339 | 5 | Nine kinds out of `storage`, `greed`, `minority`, `holders_die` and `power_cut_twice` | 818 | 11 | 1,561 | 53,314 | H40: two jobs. H38, not yet fixed: two submissions |
 | 1ed84653 | 384959 | 5 | `hung_input`, `failing_input`, `kill`, `freeze_just_over`, `power_cut_of_all` | 402 | 8 | 607 | 24,995 | H43: ten jobs |
 | af8eeeb8 | 384959 | 5 | `hung_input`, `hung_output_of_one`, `recovery_beside_a_quorum`: the faults behind H40, H42 and H43, after their fixes | 311 | 4 | 1,318 | 24,490 | None |
+| 0acdb7e4 | 803677 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 775 | 26 | 1,237 | 38,988 | None |
+| 0acdb7e4 | 803678 | 5 | 14 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 805 | 14 | 1,473 | 35,943 | None |
+| 0acdb7e4 | 803679 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 852 | 18 | 1,756 | 47,497 | H36: two pauses. One job without a reason at the end of a recovery, a false alarm |
+| 0acdb7e4 | 803680 | 7 | All nine of `storage`, `authority` and `greed` | 811 | 13 | 1,902 | 45,211 | None |
+| 0acdb7e4 | 803681 | 5 | The three kinds of power cut | 784 | 41 | 1,176 | 29,488 | H60: one stream |
+
+## The breaches at 0acdb7e4
+
+These are 67 minutes of record, with 112 faults, 7,544 jobs and 197,127 requests, beside the full test suite and at a load of up to 250 on 32 cores.
+No data was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. H40, H42 and H43 did not show again, though the faults behind them struck.
+
+- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `slow_return` and after `old_and_empty`. The nodes named the machine and the command. `cluster recover` took 15 and 18 s, and lost nothing.
+- **[H60](H60-a-late-line-from-a-new-leader.md), which is new:** one first line of 28,995 took 1.014 s. No later line was late.
+- **A false alarm,** for the third time. Under `quorum_gone_for_good`, a job that was publishing gave its reason from the 11th second until a leader took it up again, 48 s after the fault.
+  It then had no reason for 1.5 s, and in that time its map was written. The check counts a standstill until the job's end is seen, less 2 s, and `cluster recover` had not yet returned. [H23](H23-resumed-in-vain.md) describes the same case.
 
 ## The breaches from ae21630 to 1ed84653
 
@@ -132,6 +147,19 @@ Somebody who wrote neither has read both, as a change to a fault test demands.
   and a lost stamp can only lengthen a silence. There are two weak points. After the first line any packet from the node counts as a line. And the canary's stall is taken off even if only the canary was stalled, but in the twelve runs whose verdicts were kept it excused none of 101 silences.
 - **Excusing a 422 while that node's input fails: accepted.** The API has had 422 for "this node cannot read the model" since before the list was frozen, so it is the request's answer under promise 40. The excuse covers only submissions, that node and that time, under a fault that is new.
   Any other status still counts, which is how H38 showed. It is wider than it need be, since it would also pass a 422 for a model outside the failing folder. All 19 in the two records that were searched name an I/O error in that folder.
+
+### A review of the tests of H40 to H43
+
+Somebody who wrote neither the fixes nor the tests has run both versions of each on the builds before and after the fixes, e489659a and 0acdb7e4.
+The three old tests passed three times of three on both builds, so they did not show their bugs, and none was removed because it failed.
+
+- **H40's new test: accepted.** It failed twice of twice before the fix, at its limit, and passed twice after. It allows 18 s from the handover, which takes 15 s, where the old one allowed 35 s in all. It has four jobs instead of one, and starts again only if its fault did not strike.
+  It leaves the time until the handover to H13's tests, and no longer has a hang that begins while a map is being written.
+- **H43's new test: accepted.** It too failed twice before the fix and passed twice after. The limit is still 35 s, and it now asserts that the fault struck. It no longer has jobs that are submitted during the hang, and asks for 20 more saved rounds instead of an end.
+- **H41's unit test: accepted for the cause, but it is not as strict as the test that was deleted.** By reading, the old code would wait in it for ever. But it covers only the look at the token, and allows 16 s.
+  The deleted test held a whole request to the promised 1.0 s while a cluster starts again, and the tests that remain allow 1.25 s. That is H60's case, so it should return as H60's expected failure.
+- **The change to that unit test's loop in f0361dfe: accepted.** The loop refuses requests, as it did before H41, and still never answers a look, which is what H41 needs. No assertion or limit changed.
+- **H42's test** only lost its mark.
 
 ## What the check lacks
 

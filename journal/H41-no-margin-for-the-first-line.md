@@ -7,6 +7,6 @@
 **The fix.** The state machine's loop keeps a copy of the users where any thread can read it, and renews that before it sends anything. So a revocation holds as early as before, and nothing ahead of a stream's first line waits for the loop.
 
 **The test.** `a_request_behind_other_questions_gives_up_in_time_and_lets_in_no_revoked_token` in `crates/node/src/trust/registry.rs` now has a loop that never answers.
-It takes the place of a test that timed 60 streams from outside. That one never showed the bug, and a busy machine could fail it by chance.
+A test that times 60 streams from outside never showed the bug, and now stands for [H60](H60-a-late-line-from-a-new-leader.md).
 
 **The cost** is none. The margin is 0.2 s, so a node whose threads are not run for that long can still be late.

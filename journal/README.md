@@ -250,7 +250,7 @@ These pages cover many bugs at once:
 - [H53. A cluster's own files were taken for absent when they gave errors](H53-own-files-taken-for-absent.md)
 - [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
 - [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
-- [H60. A new leader's first line came 14 ms late](H60-a-late-line-from-a-new-leader.md)
+- [H60. A new leader's first line came 14 ms late (open)](H60-a-late-line-from-a-new-leader.md)
 
 ### What earlier pages had admitted
 

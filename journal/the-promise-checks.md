@@ -159,6 +159,8 @@ The three old tests passed three times of three on both builds, so they did not 
 - **H41's unit test: accepted for the cause, but it is not as strict as the test that was deleted.** By reading, the old code would wait in it for ever. But it covers only the look at the token, and allows 16 s.
   The deleted test held a whole request to the promised 1.0 s while a cluster starts again, and the tests that remain allow 1.25 s. That is H60's case, so it should return as H60's expected failure.
 - **The change to that unit test's loop in f0361dfe: accepted.** The loop refuses requests, as it did before H41, and still never answers a look, which is what H41 needs. No assertion or limit changed.
+
+After this review all three earlier tests were put back beside their successors, with the same bodies.
 - **H42's test** only lost its mark.
 
 ## What the check lacks

@@ -23,3 +23,14 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 - A host that had been scrapped could be given an old disk, and its copies counted. That blamed the cluster for a blob that only it had (seeds 20270107063 and 20270116204), and could have hidden a missing replica.
 - A confirmed upload was not checked once any node had left, and a copy on a dead disk did count for it.
 - One process never had a long fault. It does now, which found [R38](R38-a-silent-wait-on-a-dead-disk.md).
+
+## Sweeps of fresh seeds
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 726e734 | 16,000 from 20270105000 | 14. Five were [rivals and merges](README.md#etcd-voters-and-recovery) (A22, A23), one R37, one R39, and seven came from two unfair checks |
+| 4a9c8fc | 8,000 from 20270200000 | 2, each after a recovery. Both pass since A23's fix |
+| 44634863, 60782439 | 17,000 from 20270208000 | 4, each after a recovery: A30, A31, A32, and one in which the referee was wrong |
+| fed71dbf | 9,000 from 20270300000 | None |
+
+No single build has yet been through 100,000.

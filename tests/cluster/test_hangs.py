@@ -438,6 +438,19 @@ def test_the_lead_stays_once_an_output_has_hung_on_every_node(faults, up, tmp_pa
     faults.mend()
 
 
+def test_a_map_is_published_although_the_leaders_disk_begins_to_hang_under_it(faults, up, tmp_path):
+    """H13, H40."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(4, "--allow-write", out)
+    node = list(cluster.pids).index(cluster.workers()[0])
+    leader = cluster.pids[cluster.leader()]
+    request = {"key": "k", "model": "mosaic:12x60000,seed=1", "config": {"max_rounds": 1}, "output": {"path": str(out / "map.vrt")}}
+    job = users.submit(cluster, cluster.token(), request, node)
+    rig.until(lambda: os.listdir(out), "the writing to begin")
+    faults.add("hang", out, group=leader)
+    assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job, node) == "done")
+
+
 def test_pieces_whose_disk_hangs_keep_no_other_output_waiting(faults, up, tmp_path):
     """H27. The only node has one thread, and is asked to store a piece where it cannot."""
     (out := tmp_path / "out").mkdir()
@@ -657,3 +670,15 @@ def test_many_jobs_go_on_although_one_workers_input_hangs(faults, up, tmp_path):
     have_gone_on = lambda: all(now > then + rig.BEYOND_THE_WINDOW for now, then in zip(saved_rounds(), before))
     assert users.within(PAUSE_SECONDS, have_gone_on), (before, saved_rounds())
     assert cluster.count_in_logs("the input does not answer") >= 5, "the fault did not strike"
+
+
+def test_jobs_that_come_while_one_workers_input_hangs_finish(faults, up, tmp_path):
+    """H43. Each job brings that worker another read that hangs."""
+    cluster = up(5, "--memory", "1GiB")
+    victim, *others = cluster.workers()
+    node, config = list(cluster.pids).index(others[0]), {"tile": 16, "max_rounds": 10}
+    (tmp_path / "model").mkdir()
+    models = [str(rig.write_frustrated(tmp_path / "model", 64, seed=1)), "mosaic:64x64,seed=1"] * 8
+    faults.add("hang", models[0], group=cluster.pids[victim])
+    submitted = [users.submit(cluster, cluster.token(), {"key": str(key), "model": model, "config": config}, node) for key, model in enumerate(models)]
+    assert users.within(PAUSE_SECONDS, lambda: all(users.state(cluster, job, node) == "done" for job in submitted))

@@ -245,3 +245,23 @@ def test_a_known_users_stream_begins_in_time_while_others_make_the_node_ask_for_
             knocker.join()
     assert 503 in answers, "the fault did not strike"
     assert sorted(waits)[2] <= 1.25, waits
+
+
+@pytest.mark.known_bug("H60", certain=False)
+def test_every_stream_begins_within_a_second_while_the_cluster_starts_again(up):
+    """H60. It shows only now and then, on a busy machine."""
+    cluster = up(3)
+    node, token = cluster.addresses()[0], users.add(cluster, "ada")
+    cluster.kill(*cluster.pids)
+    cluster.start("n1")
+    rig.until(lambda: users.ask(node, cluster.token(), "GET", "node")[0] == 200, "the node to answer")
+    cluster.start("n2", "n3")
+
+    def first_line(delay):
+        time.sleep(delay)
+        began = time.monotonic()
+        with users.begin(node, token, "GET", f"jobs/{'0' * 16}/events") as connection:
+            connection.recv(1)
+        return time.monotonic() - began
+
+    assert max(rig.side_by_side(first_line, [0.1 * turn for turn in range(60)])) <= 1

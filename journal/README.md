@@ -207,6 +207,7 @@ These pages cover many bugs at once:
 - [R40. A surplus log was the last that could be read](R40-a-surplus-log-was-the-last.md)
 - [R41. A late confirmation of an upload counted for a later request](R41-a-late-confirmation.md)
 - [R42, R43. The results of a rival submission were kept too long, or not long enough](R42-R43-the-results-of-rivals.md)
+- [R44. A node holds memory without a job (open)](R44-memory-without-a-job.md)
 
 ### Promises under faults
 
@@ -280,6 +281,7 @@ These pages cover many bugs at once:
 - [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
 - [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
 - [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
+- [K25. The room of a forgotten job comes back late (open)](K25-room-that-comes-back-late.md)
 
 ### Access
 

@@ -32,5 +32,6 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 | 4a9c8fc | 8,000 from 20270200000 | 2, each after a recovery. Both pass since A23's fix |
 | 44634863, 60782439 | 17,000 from 20270208000 | 4, each after a recovery: A30, A31, A32, and one in which the referee was wrong |
 | fed71dbf | 9,000 from 20270300000 | None |
+| 64e6ff96 | 53,000 from 20270400000 | 2, both [R44](R44-memory-without-a-job.md) |
 
 No single build has yet been through 100,000.

@@ -207,7 +207,24 @@ def test_a_cluster_whose_room_for_uploads_is_full_has_a_way_out(start):
 
 
 def test_jobs_that_are_forgotten_give_all_their_room_back(start):
-    """K15. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes."""
+    """K15. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes. The next test allows no delay."""
+    cluster = start(1, "--memory", "128MiB")
+    operator = cluster.token()
+    for token in add(cluster, "ada"), add(cluster, "bob"), add(cluster, "cyd"):
+        for description_bytes in 1_000_000, 60_000:
+            last, _ = fill(cluster, token, wordy_pixel(cluster, token, description_bytes), 100)
+    for job in last[:2]:
+        answer(cluster, operator, "POST", f"jobs/{job}/cancel")
+        answer(cluster, operator, "DELETE", f"jobs/{job}")
+    for _ in range(400):
+        taken = rig.until(lambda: fill(cluster, operator, "mosaic:4x4", 1)[0], "the room to come back")
+        answer(cluster, operator, "POST", f"jobs/{taken[0]}/cancel")
+        answer(cluster, operator, "DELETE", f"jobs/{taken[0]}")
+
+
+@pytest.mark.known_bug("K25", certain=False)
+def test_jobs_that_are_forgotten_give_their_room_back_at_once(start):
+    """K25, which shows only if many jobs come within a heartbeat. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes."""
     cluster = start(1, "--memory", "128MiB")
     operator = cluster.token()
     for token in add(cluster, "ada"), add(cluster, "bob"), add(cluster, "cyd"):

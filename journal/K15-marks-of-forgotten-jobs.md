@@ -11,6 +11,6 @@ The leader deletes the loose marks only when etcd has the page, and a node only 
 No fixed amount can do. A key is the user's own text, and must never start a second job. So the cluster must tell every key that was used from every other, and that takes some bits for each.
 Dropping old marks would let a key start a second job, and a filter of a fixed size would in the end refuse every new key.
 
-**The tests.** `test_budget.py::test_jobs_that_are_forgotten_give_all_their_room_back`. In the simulator, `staged/marks.rs` brings an old disk, a recovery, a latecomer and an old etcd to a page, and every seed packs its marks.
+**The tests.** `test_budget.py::test_jobs_that_are_forgotten_give_all_their_room_back_at_once`. In the simulator, `staged/marks.rs` brings an old disk, a recovery, a latecomer and an old etcd to a page, and every seed packs its marks.
 
 **The cost.** A job's fate has a new field, on the wire and on disk. Every 32nd `forget` writes up to 16 KB more. A submission looks its key up in each page.

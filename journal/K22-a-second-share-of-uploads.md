@@ -10,4 +10,4 @@
 
 **The cost.** For up to an hour after a restart, one user's unfinished upload leaves less room for another's.
 
-**Not covered.** Each restart opens that sixteenth to the first user again.
+**Since then,** nodes [remember the owners](K27-a-sixteenth-for-each-restart.md), and this rule and its cost apply only to those that a crash loses.

@@ -1,10 +1,13 @@
-# K25. The room of a forgotten job comes back late (open)
+# K25. The room of a forgotten job came back late
 
 **How it showed.** [K15's test](K15-marks-of-forgotten-jobs.md) failed once in `make test`, on a machine that was quick enough to submit, cancel and forget a job every 20 ms. A submission was refused for want of room, though all that came before it had been forgotten.
 
-**The cause,** by reading. The leader counts the records anew before it refuses a job. But marks are packed only once a heartbeat (`leader/review.rs`), so the loose marks of one heartbeat, of 2 KiB each, add up.
+**The cause.** A loose mark counted for 2 KiB until it was packed and deleted, and marks were packed only once a heartbeat. While a page was being replaced, both pages counted.
+A slow machine could show it too: up to 31 marks stay loose for any length of time, and took 62 KiB of the room.
 
-**What a fix needs.** Before it refuses a job for room, the leader should pack the marks that are due, and wait until the loose ones are deleted. That has not been tried.
+**The fix.** Up to 128 loose marks count as if they were packed, and a mark that is being packed counts once. The leader packs as soon as a commit brings enough marks. Further loose marks count in full, so the budget stays true if packing falls behind.
 
-**The tests.** K15's test is kept as it was, as `test_jobs_that_are_forgotten_give_their_room_back_at_once`, and may fail. A copy that waits for the room guards K15's fix, without which the room never came back. Somebody else has checked that copy: before K15's fix it stands still after 84 of its 400 jobs.
-They also found that the third user gets no jobs, so the room that both tests use is only what the first two happen to leave.
+**The tests.** `a_forgotten_job_leaves_room_for_the_next_before_its_mark_is_packed`, in the simulator, and `test_budget.py::test_jobs_that_are_forgotten_give_all_their_room_back_at_once`.
+The second takes the place of K15's two tests, which used whatever room two users happened to leave. It fills the cluster until the smallest job is refused, frees the room of 75 loose marks, and allows no refusal in the same 400 jobs.
+
+**The cost.** Loose marks may take 256 KiB beyond what is counted. That is within the eighth of the room that no new job gets.

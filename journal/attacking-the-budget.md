@@ -93,3 +93,9 @@ Somebody who wrote none of these changes read them.
 |---|---|
 | K18's test, moved into helpers | As strict: the same 80 descriptions and the same 48 MiB |
 | The HTTP API's sentence on a repeated `DELETE` | **Weaker than the page at 80336a2,** which promised 404 to everybody. The program is unchanged, and gave an operator 200 then too. The frozen list promises only that a repeat is safe (21) and that the job stays forgotten (22), and both hold |
+
+## A fourth attack
+
+**What broke.** Two earlier suspicions were right: [rounds could end a small node](K26-rounds-that-ended-a-small-node.md), and [restarts added up to a larger share of uploads](K27-a-sixteenth-for-each-restart.md). Both are fixed.
+
+**What held,** by reading. K24: every claim to lead carries the count on, whether it wins or not. A leader that dies takes only its last transaction's bytes with it.

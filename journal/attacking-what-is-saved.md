@@ -61,3 +61,10 @@ Somebody who wrote none of these changes read them.
 | R27's unit test | As strict. Its set-up moved into a helper, and the confirmation carries the request's own nonce, so it is still one that counts |
 | R37's staged test | As strict: the same steps, some of them in a helper |
 | `link/tests.rs` | Stricter: R31's first test must pass, and the second allows 600 ms in place of 800. The rest follows a new field |
+
+## R40 to R43, attacked in turn
+
+**What broke.** R43 had [four siblings](R45-R48-more-of-a-displaced-job.md), three of which lost data. All are fixed.
+
+**What held,** by reading. R40: a log that has lost an entry is not vouched for until the leader knows its new length, and a read that fails or hangs gives no proof and frees its place.
+R41: a confirmation needs the request's own number, and comes only after a write or a read. Every call that removes a file was held against [the list](what-may-be-deleted.md), which lacked only results with too few rounds.

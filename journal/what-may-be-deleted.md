@@ -23,15 +23,17 @@ The folder is ours because its data folder has our format marker. A folder witho
 | A displaced job's result under its former id | `Replica::rename_results` | It is durable on this disk under the new id |
 | The logs of an archived job | `Replica::reconcile` | Etcd has committed the summary, which needs every result on all its replicas |
 | The logs and results of an earlier run | the same | Etcd has committed that a later run has caught up, or that this one was given up |
-| All of a forgotten job | the same, and `Mirror::apply` | Etcd has committed that it is forgotten |
+| All of a forgotten job | the same, and `Mirror::apply` | Etcd has committed that it is forgotten. After a recovery, its id may also be on [another job's results](R45-R48-more-of-a-displaced-job.md), so for results the node must know every job, and none may need them (`Replica::release_forgotten`) |
+| A result with too few rounds | `Replica::discard_short_results` | Etcd has committed later rounds of its job, or this disk has a result with more |
 | A log without states | `Replica::discard_stateless_log` | Only in one process without `--state`, where such a log cannot restore its shard |
 | Rescued reports | `control/leader/reports.rs` | The leader has read them back from etcd, or committed them |
 | A ledger's rounds in the mirror | `Mirror::save` | The summary is durable on this disk |
 | Earlier users, and earlier checks of the mirror | `Mirror` | The later users are durable. An earlier check only ever makes the node wait for a leader |
-| Parts of a ledger without its header | `Mirror::assemble` | Every segment has been read, and none has the header. Or a rival submission has won |
+| Parts of a ledger without its header | `Mirror::assemble` | Every segment has been read, and none has the header. Or a rival submission has won, which asks for the same work or was submitted before a leader last checked this whole disk |
 | Parts of the mirror in a segment that returns | `Mirror::assemble` | They [have been merged](R25-files-that-a-recovery-could-not-read.md), and their job is forgotten or its summary is durable |
 | A decision's body | `runtime/decisions.rs` | The frontier has passed it. It can also be decided again |
-| A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the leader has said that this node knows every job |
+| A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the present leader has said that this node knows every job |
+| A blob's owner | `Blobs::save_owners` | The blob is gone |
 | A blob that was handed over | `Blobs::flush` | A majority of its replicas, on other machines, have written it or read it [for this very request](R41-a-late-confirmation.md) |
 | A damaged blob | `Blobs::was_read` | A read succeeded, and gave bytes with another hash |
 | A blob that is overwritten, or whose write failed | `Blobs::keep` | The node has the content in hand. The old file is missing, or has failed for 20 s on a disk that takes writes |

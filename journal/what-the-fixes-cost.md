@@ -53,7 +53,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
 - Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).
   For the worst data, a graph of 100,000 regions [reserves 884 MiB in place of 332](M3-forgotten-messages.md). One process [needs about 55 MiB](K12-what-one-process-needs.md).
-- A node that is [too small for the records](K19-a-node-too-small-for-the-records.md) ends. On small nodes, a stream of large descriptions [waits for etcd's log](K18-etcds-own-log.md). After a restart, [unfinished uploads count against every user](K22-a-second-share-of-uploads.md) for up to an hour.
+- A node that is [too small for the records](K19-a-node-too-small-for-the-records.md) ends. On small nodes, a stream of large descriptions [waits for etcd's log](K18-etcds-own-log.md). A node that can only just hold the records [pauses all jobs](K26-rounds-that-ended-a-small-node.md).
 - A detached job [replaces only a file that the cluster published for the same user](S15-any-job-replaced-any-file.md), unless it is an operator's. It [loses its output](F26-a-detached-job-and-a-later-command.md) to any command that writes there after its submission,
   or that [has begun a raster there](F30-a-detached-job-and-a-running-command.md), even if that command was killed. Its `.tif` in a store is [read back once](S26-a-commit-without-its-record.md).
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
@@ -77,6 +77,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - **The wire format went from 4 to 5, and the disk format from 3 to 4.** Nodes of 0.2.0 cannot join, and their data folders are refused and left untouched. Fetch what matters, and create a new cluster.
   Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md), and [the Raft term that it names](A29-a-round-that-was-never-committed.md).
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
+- Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md).
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).

@@ -206,38 +206,36 @@ def test_a_cluster_whose_room_for_uploads_is_full_has_a_way_out(start):
     outlives_everything(cluster, fill_up)
 
 
-def test_jobs_that_are_forgotten_give_all_their_room_back(start):
-    """K15. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes. The next test allows no delay."""
+def test_jobs_that_are_forgotten_give_all_their_room_back_at_once(start):
+    """K15 and K25. The cluster takes not even the smallest job. Then one is forgotten that had the room of 75 loose marks.
+    Each further job is forgotten before the next comes, and none may be refused."""
     cluster = start(1, "--memory", "128MiB")
     operator = cluster.token()
-    for token in add(cluster, "ada"), add(cluster, "bob"), add(cluster, "cyd"):
-        for description_bytes in 1_000_000, 60_000:
-            last, _ = fill(cluster, token, wordy_pixel(cluster, token, description_bytes), 100)
-    for job in last[:2]:
-        answer(cluster, operator, "POST", f"jobs/{job}/cancel")
-        answer(cluster, operator, "DELETE", f"jobs/{job}")
-    for _ in range(400):
-        taken = rig.until(lambda: fill(cluster, operator, "mosaic:4x4", 1)[0], "the room to come back")
-        answer(cluster, operator, "POST", f"jobs/{taken[0]}/cancel")
-        answer(cluster, operator, "DELETE", f"jobs/{taken[0]}")
 
+    def stop(job):
+        assert answer(cluster, operator, "POST", f"jobs/{job}/cancel")[0] == 200
 
-@pytest.mark.known_bug("K25", certain=False)
-def test_jobs_that_are_forgotten_give_their_room_back_at_once(start):
-    """K25, which shows only if many jobs come within a heartbeat. Ended jobs leave room for about a hundred marks. Each further job is forgotten before the next comes."""
-    cluster = start(1, "--memory", "128MiB")
-    operator = cluster.token()
-    for token in add(cluster, "ada"), add(cluster, "bob"), add(cluster, "cyd"):
-        for description_bytes in 1_000_000, 60_000:
-            last, _ = fill(cluster, token, wordy_pixel(cluster, token, description_bytes), 100)
-    for job in last[:2]:
-        answer(cluster, operator, "POST", f"jobs/{job}/cancel")
-        answer(cluster, operator, "DELETE", f"jobs/{job}")
+    def forget(job):
+        stop(job)
+        assert answer(cluster, operator, "DELETE", f"jobs/{job}")[0] == 200
+
+    def fill_with_ended_jobs(token, model):
+        """Gives the refusal. A job that ran on would take more room afterwards."""
+        while not (outcome := fill(cluster, token, model, 1))[1]:
+            stop(outcome[0][0])
+        return outcome[1]
+
+    (spare,), _ = fill(cluster, operator, wordy_pixel(cluster, operator, 50_000), 1)
+    stop(spare)
+    for token in add(cluster, "ada"), add(cluster, "bob"):
+        for description_bytes in 1_000_000, 60_000, 5_000:
+            fill_with_ended_jobs(token, wordy_pixel(cluster, token, description_bytes))
+    assert "all jobs need" in fill_with_ended_jobs(operator, "mosaic:4x4")
+    forget(spare)
     for _ in range(400):
         taken, refusal = fill(cluster, operator, "mosaic:4x4", 1)
         assert not refusal
-        answer(cluster, operator, "POST", f"jobs/{taken[0]}/cancel")
-        answer(cluster, operator, "DELETE", f"jobs/{taken[0]}")
+        forget(taken[0])
 
 
 def memory_of_etcd(cluster, name):

@@ -5,6 +5,7 @@
 
 mod admission;
 mod authority;
+mod budget;
 mod decisions;
 mod lost_input;
 mod marks;

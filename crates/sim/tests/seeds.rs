@@ -259,11 +259,10 @@ fn restarting_a_voter_without_the_cold_start_rule_is_caught() {
     tampering_is_caught(Tamper::SkipTheColdStart, Promise::Durability, VOTER_SEEDS);
 }
 
-// known_bug("R44")
+/// R44.
 #[test]
-#[should_panic = "bytes of memory without a job"]
 fn a_node_frees_its_memory_after_lossy_links() {
     for seed in [20270434539, 20270428873] {
-        run(seed, Detail::Story, None).unwrap();
+        run(seed, Detail::Silent, None).unwrap();
     }
 }

@@ -42,12 +42,16 @@ pub struct Footprint {
 }
 
 impl Footprint {
+    /// That of a forgotten job in a [page of marks](crate::job::marks).
+    pub const PACKED_MARK: Footprint =
+        Footprint { memory: COPIES_IN_MEMORY * size_of::<PackedMark>() as u64, stored: ENCODED_MARK_BYTES };
+
     /// That of one job, in a cluster of so many nodes. Each of its rounds is taken to be as large as the last.
     pub fn of(ledger: &Ledger, nodes: usize) -> Footprint {
         let Some(header) = &ledger.header else {
             let packed = ledger.fate.marks.len() as u64;
-            let memory = MARK_MEMORY_BYTES + COPIES_IN_MEMORY * packed * size_of::<PackedMark>() as u64;
-            return Footprint { memory, stored: KEY_BYTES + packed * ENCODED_MARK_BYTES };
+            let memory = MARK_MEMORY_BYTES + packed * Footprint::PACKED_MARK.memory;
+            return Footprint { memory, stored: KEY_BYTES + packed * Footprint::PACKED_MARK.stored };
         };
         let last = ledger.last_round();
         let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);

@@ -5,6 +5,7 @@
 //!
 //! One process alone has no etcd. There the mirror's disk is the authority, and a commit is a write to it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_model::Round;
@@ -43,13 +44,22 @@ impl Mirror {
 
     /// Puts together what was found, at the start or in a segment that has returned. Gives the jobs that it adds to.
     pub fn assemble(&mut self, storage: &mut Storage) -> Vec<JobId> {
-        let mut grown = Vec::new();
-        for ((job, nonce), mut parts) in std::mem::take(&mut self.found) {
+        let (mut grown, mut losers) = (Vec::new(), Vec::new());
+        // Whatever takes the place of a rival comes before it: a mark, or a later submission.
+        let mut found: Vec<_> = std::mem::take(&mut self.found).into_iter().collect();
+        let is_mark = |part: &Part| matches!(part, Part::Fate(_, fate) if fate.forgotten);
+        found.sort_by_cached_key(|((_, nonce), parts)| Reverse((parts.values().any(is_mark), *nonce)));
+        for ((job, nonce), mut parts) in found {
             let known = self.ledgers.get(&job).filter(|known| known.nonce == nonce);
             let mut ledger = known.cloned().unwrap_or_else(|| Ledger::new(job, nonce));
             ledger.apply(&Delta { job, nonce, parts: parts.values().cloned().collect() });
             grown.extend(ledger.version().adds_to(&self.version(job)).then_some(job));
             self.merge(storage, &ledger);
+            if self.is_unseen_rival(storage, &ledger) {
+                losers.push(ledger);
+                self.found.insert((job, nonce), parts);
+                continue;
+            }
             let kept = self.ledgers.get(&job);
             let is_needless = || !storage.is_incomplete() || self.version(job).is_forgotten();
             if kept.map_or_else(is_needless, |kept| kept.nonce != nonce) {
@@ -65,7 +75,23 @@ impl Mirror {
                 self.found.insert((job, nonce), parts);
             }
         }
+        for displaced in losers.iter().filter_map(Ledger::displaced) {
+            grown.extend(displaced.version().adds_to(&self.version(displaced.job)).then_some(displaced.job));
+            self.merge(storage, &displaced);
+        }
         grown
+    }
+
+    /// Whether a ledger from the disk has lost its key to other work, and no leader may have seen it. That is so if its
+    /// segment could not be read when the node joined. It is then displaced here, and its parts stay until a later start.
+    fn is_unseen_rival(&self, storage: &Storage, ledger: &Ledger) -> bool {
+        let Some(winner) = self.ledger(ledger.job) else { return false };
+        let winner = winner.mark_of(ledger.job).map_or_else(|| winner.clone(), Ledger::of_mark);
+        let (ours, theirs) = (ledger.version(), winner.version());
+        let was_checked = self.checked_under.is_some_and(|(recoveries, nonce)| {
+            recoveries >= winner.recoveries_before() && storage.is_known(&Key::Checked(recoveries, nonce))
+        });
+        ours.header && ours.is_rival_of(&theirs) && ours.fingerprint != theirs.fingerprint && !was_checked
     }
 
     /// Whether a part is of no more use, since its job is forgotten or its summary is on disk.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seamline_protocol::{Config, JobId, Request, audit};
+use seamline_protocol::{BlobId, Config, JobId, Request, audit};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, Micros, SECOND};
@@ -172,6 +172,10 @@ fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> 
 fn recover_without_the_job(world: &mut World) -> Result<(), Violation> {
     world.run_until(|world| world.has_reached("a job is archived"))?;
     world.kill(0, FOR_GOOD)?;
+    recover_without_n0(world)
+}
+
+fn recover_without_n0(world: &mut World) -> Result<(), Violation> {
     for host in 1..3 {
         world.damage(Fault::Wipe, host, SECOND)?;
     }
@@ -229,6 +233,11 @@ fn about_to_be_displaced(cost: Micros) -> Result<World, Violation> {
     first.submission.shards = Some(DISPLACED_SHARDS);
     let mut world = World::staged(config(3), 3, vec![first]);
     recover_without_the_job(&mut world)?;
+    give_the_key_to_other_work(&mut world, cost)?;
+    Ok(world)
+}
+
+fn give_the_key_to_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
     world.scenario.jobs[0].source.change();
 
     let mut other = job("toy", Toy::in_a_row(4, 2), cost);
@@ -236,8 +245,7 @@ fn about_to_be_displaced(cost: Micros) -> Result<World, Violation> {
     world.cluster.sources.insert(other.submission.spec.clone(), other.source.clone());
     world.employ(0, Client::owner(0, &other));
     (world.scenario.jobs[0], world.known[0]) = (other, Default::default());
-    world.run_for(40)?;
-    Ok(world)
+    world.run_for(40)
 }
 
 /// How many results of the displaced job are on some disk under its new id.
@@ -268,6 +276,105 @@ fn a_restart_loses_no_result_of_a_displaced_job() -> Result<(), Violation> {
     world.kill(0, SECOND)?;
     world.run_for(60)?;
     assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    Ok(())
+}
+
+/// R45. The mark of the forgotten job is loose, or in a page.
+#[test]
+fn a_displaced_job_keeps_its_results_although_its_rival_is_forgotten() -> Result<(), Violation> {
+    for is_packed in [false, true] {
+        let mut world = about_to_be_displaced(MILLI)?;
+        if is_packed {
+            for host in 1..4 {
+                world.cluster.hosts[host].config.loose_marks_max = 1;
+                world.kill(host, SECOND)?;
+            }
+        }
+        let id = world.scenario.jobs[0].id();
+        world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
+        world.run_until(|world| world.known[0].forgotten)?;
+        world.run_for(10)?;
+        let keys = crate::store::pairs(&world.cluster.store.content);
+        assert_eq!(keys.iter().all(|(key, _)| !key.ends_with(&id.to_string())), is_packed);
+
+        world.cluster.start(0);
+        world.run_until(|world| renamed_results(world) > 0)?;
+        assert!(renamed_results(&world) < DISPLACED_SHARDS);
+        world.kill(0, SECOND)?;
+        world.run_for(60)?;
+        assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+        let node = &world.cluster.hosts[0].process.as_ref().unwrap().node;
+        assert!((0..DISPLACED_SHARDS).all(|shard| !node.holds_result(id, shard)));
+    }
+    Ok(())
+}
+
+/// R46. The disk is full when its node returns, and then gives only errors for a minute.
+#[test]
+fn results_that_can_be_read_again_go_to_their_displaced_job() -> Result<(), Violation> {
+    let mut world = about_to_be_displaced(MILLI)?;
+    world.cluster.hosts[0].disk.ailment = Some(Ailment::Full);
+    world.cluster.start(0);
+    world.run_until(|world| world.cluster.hosts[0].process.as_ref().unwrap().node.confirmed().len() == 2)?;
+    world.cluster.hosts[0].disk.ailment = Some(Ailment::Dead);
+    world.run_for(60)?;
+    assert!(!world.cluster.hosts[0].process.as_ref().unwrap().node.holds_result(world.scenario.jobs[0].id(), 999));
+    assert_eq!(renamed_results(&world), 0);
+    world.cluster.hosts[0].disk.ailment = None;
+    world.run_for(60)?;
+    assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    Ok(())
+}
+
+/// R47. N0 has had a job's upload for over an hour, and sleeps through the recovery. It then hears of the rival at once,
+/// and of the job's new id only later, since that comes with a long description over a busy link.
+#[test]
+fn a_displaced_job_keeps_its_upload() -> Result<(), Violation> {
+    let mut first = job("toy", Toy::in_a_row(4, 2), MILLI);
+    first.blobs = vec!["its only input".into()];
+    let blob = BlobId::of(&first.blobs[0]);
+    first.submission.blobs = vec![blob];
+    first.submission.description = "x".repeat(100_000).into();
+    let mut world = World::staged(config(3), 3, vec![first]);
+    world.run_for(3700)?;
+    assert!(world.cluster.freeze(0, 60 * SECOND));
+    recover_without_n0(&mut world)?;
+    give_the_key_to_other_work(&mut world, MILLI)?;
+    let until = world.cluster.now() + 80 * SECOND;
+    (1..4).for_each(|host| world.cluster.network.jam(host, until));
+
+    let descriptions = |world: &World| {
+        let jobs = world.cluster.hosts[0].process.as_ref().unwrap().node.confirmed();
+        jobs.iter().map(|job| job.description.len()).collect::<BTreeSet<_>>()
+    };
+    world.run_until(|world| descriptions(world) == [0].into())?;
+    world.run_until(|world| descriptions(world) == [0, 100_000].into())?;
+    world.run_for(60)?;
+    assert!(world.cluster.hosts.iter().filter(|host| host.disk.has_blob(blob)).count() >= 3);
+    Ok(())
+}
+
+/// R48. N0 returns unable to read its files, and hears of the rival. They come back while it runs, or while it is down.
+#[test]
+fn a_job_whose_files_come_back_after_its_rival_is_known_is_displaced() -> Result<(), Violation> {
+    for is_restarted in [false, true] {
+        let mut world = about_to_be_displaced(MILLI)?;
+        let disk = &mut world.cluster.hosts[0].disk;
+        disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect();
+        world.cluster.start(0);
+        world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
+        world.run_for(10)?;
+        assert!(!world.has_reached("a node that a recovery has missed is merged in"));
+        if is_restarted {
+            world.kill(0, SECOND)?;
+        }
+        world.cluster.hosts[0].disk.unreadable.clear();
+        world.run_for(120)?;
+        assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+        for process in world.cluster.hosts.iter().flat_map(|host| &host.process) {
+            assert_eq!(process.node.confirmed().len(), 2);
+        }
+    }
     Ok(())
 }
 

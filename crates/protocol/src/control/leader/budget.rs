@@ -9,13 +9,14 @@
 //! for want of it. Whatever memory the records take is not given to shards.
 //!
 //! The room is that of the smallest node. But one that joins with too little for the records that are there already
-//! must not stop everybody's jobs. It does not count, and it is turned away if it cannot even hold them.
+//! must not stop everybody's jobs. It does not count, and it is turned away if it cannot even hold them. Once it
+//! is in, jobs pause before their rounds would end it.
 
 use std::collections::BTreeMap;
 
 use super::nodes::Nodes;
 use crate::api::Profile;
-use crate::job::footprint::{Footprint, UNCOUNTED_MEMORY_BYTES};
+use crate::job::footprint::{Footprint, UNCOUNTED_MEMORY_BYTES, most_memory};
 use crate::job::ledger::Ledger;
 use crate::job::plan::show_bytes;
 use crate::runtime::context::Context;
@@ -29,6 +30,10 @@ const ETCD_PART: u64 = 4;
 const STORED_BYTES_MIN: u64 = 4 << 20;
 const STORED_BYTES_MAX: u64 = 256 << 20;
 
+/// So many loose marks count as if they were packed already, so that `forget` gives a job's room back at once. The rest
+/// of what they take, 256 KiB, is within the eighth of the room that no new job gets.
+const LOOSE_MARKS_ALLOWED: usize = 128;
+
 const ADVICE: &str = "remove some jobs with `seamline forget`, and give new ones a lifetime with --forget-after";
 
 /// What the records take, as last counted.
@@ -39,6 +44,8 @@ pub struct Budget {
     by_user: BTreeMap<String, Footprint>,
     /// What they take of any node's memory at least.
     pub least_memory: u64,
+    /// If that is nearly all that some node has, the amounts.
+    node_shortage: Option<String>,
 }
 
 impl Budget {
@@ -46,9 +53,14 @@ impl Budget {
         let mut all = Footprint::default();
         let mut by_user: BTreeMap<&str, Footprint> = BTreeMap::new();
         let mut least_memory = 0;
+        let mut loose_marks = 0;
         for ledger in ledgers {
             least_memory += Footprint::least_memory(ledger);
-            let footprint = Footprint::of(ledger, nodes.up.len());
+            let mut footprint = Footprint::of(ledger, nodes.up.len());
+            if ledger.fate.forgotten && !ledger.is_page() && loose_marks < LOOSE_MARKS_ALLOWED {
+                loose_marks += 1;
+                footprint = Footprint::PACKED_MARK;
+            }
             all = all + footprint;
             if let Some(header) = &ledger.header {
                 let own = by_user.entry(&header.submission.claim.user).or_default();
@@ -57,7 +69,8 @@ impl Budget {
         }
         let memory_needed = by_user.values().map(|own| own.memory.saturating_mul(2)).fold(all.memory, u64::max);
         let by_user = by_user.into_iter().map(|(user, own)| (user.to_owned(), own)).collect();
-        Budget { room: room(cx, &nodes.profiles(), memory_needed), all, by_user, least_memory }
+        let node_shortage = node_shortage(&nodes.profiles(), least_memory).filter(|_| !cx.config.is_alone());
+        Budget { room: room(cx, &nodes.profiles(), memory_needed), all, by_user, least_memory, node_shortage }
     }
 
     /// Counts a job that has been admitted since.
@@ -79,7 +92,8 @@ impl Budget {
 
     /// Why this user's jobs may save no further round, if they may not.
     pub fn pause(&self, user: &str) -> Option<String> {
-        let shortage = self.shortage(user, Footprint::default(), self.room, self.room.part(1, 2))?;
+        let shortage = self.shortage(user, Footprint::default(), self.room, self.room.part(1, 2));
+        let shortage = shortage.or_else(|| self.node_shortage.clone())?;
         Some(format!("the cluster has no room to remember further rounds: {shortage}; cancel it, or {ADVICE}"))
     }
 
@@ -121,6 +135,16 @@ fn room(cx: &Context, nodes: &[&Profile], memory_needed: u64) -> Footprint {
         memory,
         stored: (disk / DISK_PART).clamp(STORED_BYTES_MIN, STORED_BYTES_MAX).min(cx.etcd_quota / ETCD_PART),
     }
+}
+
+/// Says so if the records take over seven eighths of what would [end a node](Context::require_memory_for_records).
+fn node_shortage(nodes: &[&Profile], needed: u64) -> Option<String> {
+    let smallest = nodes.iter().min_by_key(|node| node.memory)?;
+    let room = most_memory(smallest) / 8 * 7;
+    (needed > room).then(|| {
+        let (name, needed, room) = (&smallest.name, show_bytes(needed), show_bytes(room));
+        format!("all jobs need {needed} in the memory of {name}, and {room} are available until it has more --memory")
+    })
 }
 
 fn excess(needed: Footprint, room: Footprint) -> Option<String> {

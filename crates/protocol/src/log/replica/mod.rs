@@ -54,8 +54,10 @@ pub struct Replica {
     unchecked: BTreeMap<RunId, (Address, ShardSet)>,
     /// A result is a copy like any other too, until its job is archived.
     pub results: Results,
-    /// The runs whose results may have to be given another job's id, and that id.
-    renamings: BTreeMap<RunId, JobId>,
+    /// The [displaced](Ledger::displaced) jobs. Results under their former ids may turn up at any time.
+    displaced: BTreeSet<JobId>,
+    /// The forgotten jobs under whose ids there are results that a displaced job may need.
+    forgotten: BTreeSet<JobId>,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
     found: BTreeMap<ShardId, (Head, u64)>,
 }
@@ -90,8 +92,10 @@ impl Replica {
         for run in [run, ledger.run_with_results()] {
             self.discard_short_results(storage, run, ledger.len());
         }
-        if let Some(former_id) = ledger.header.as_ref().and_then(|header| header.former_id) {
-            self.renamings.insert(RunId { job: former_id, ..ledger.run_with_results() }, job);
+        if ledger.former_run().is_some() {
+            self.displaced.insert(job);
+        } else {
+            self.displaced.remove(&job);
         }
         let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
         for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -102,7 +106,11 @@ impl Replica {
                 self.grown.insert(id);
             }
         }
-        self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
+        if may_hide_a_rival(cx, ledger) {
+            self.forgotten.insert(job);
+        } else {
+            self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
+        }
         let has_logs = needs_log(ledger, run);
         if !has_logs {
             // A shard whose first entries are still on their way to the disk has no copy yet.
@@ -129,12 +137,12 @@ impl Replica {
 
     /// Gives a few results of a [displaced](Ledger::displaced) job its new id. Each goes only once its copy is on disk.
     fn rename_results(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
-        let Some((&run, &job)) = self.renamings.first_key_value() else { return };
-        let ledger = world.ledger(job).filter(|ledger| ledger.has_ended() && ledger.len() == self.results.rounds(run));
-        if ledger.is_none() || self.results.of_run(run).is_empty() {
-            self.renamings.remove(&run);
-            return;
-        }
+        let renaming = |&job: &JobId| {
+            let ledger = world.ledger(job).filter(|ledger| ledger.has_ended() && ledger.len() > 0)?;
+            let run = ledger.former_run().filter(|&run| self.results.rounds(run) == ledger.len())?;
+            Some((run, job))
+        };
+        let Some((run, job)) = self.displaced.iter().find_map(renaming) else { return };
         for shard in self.results.of_run(run).iter().take(RENAMED_AT_ONCE) {
             let (old, new) = (run.shard(shard), RunId { job, ..run }.shard(shard));
             if self.results.holds(new) {
@@ -150,16 +158,32 @@ impl Replica {
     pub fn release_rivals(&mut self, world: &World, storage: &mut Storage) {
         for run in self.results.runs() {
             let Some(ledger) = world.ledger(run.job).filter(|ledger| ledger.header.is_some()) else { continue };
-            let inherits = |heir: &Ledger| {
-                heir.header.as_ref().is_some_and(|header| header.former_id == Some(run.job))
-                    && heir.run_with_results().attempt == run.attempt
-                    && heir.len() <= self.results.rounds(run)
-            };
             let has_lost = ledger.has_outlived(run) && run != rescued_reports(ledger).run;
-            if has_lost && !world.mirror.ledgers.values().any(inherits) {
+            if has_lost && !self.is_inherited(world, run) {
                 self.results.remove_runs(storage, run.job, |other| other == run);
             }
         }
+    }
+
+    /// Drops the results under the ids of forgotten jobs, unless a displaced job is to have them. The node must know
+    /// every job.
+    pub fn release_forgotten(&mut self, world: &World, storage: &mut Storage) {
+        for job in std::mem::take(&mut self.forgotten) {
+            let mut inherited = self.results.runs_of(job);
+            inherited.retain(|&run| self.is_inherited(world, run));
+            self.results.remove_runs(storage, job, |run| !inherited.contains(&run));
+            if !inherited.is_empty() {
+                self.forgotten.insert(job);
+            }
+        }
+    }
+
+    /// Whether a displaced job may need the results of a run. Until the node has heard of its end, it may need any.
+    fn is_inherited(&self, world: &World, run: RunId) -> bool {
+        world.mirror.ledgers.values().any(|heir| {
+            let Some(former) = heir.former_run().filter(|former| former.job == run.job) else { return false };
+            !heir.has_ended() || (former == run && heir.len() == self.results.rounds(run))
+        })
     }
 
     pub fn discard(&mut self, storage: &mut Storage, of: ShardId) {
@@ -284,22 +308,27 @@ impl Replica {
     }
 
     /// The ledgers are known now.
-    pub fn start(&mut self, world: &World, storage: &mut Storage) {
+    pub fn start(&mut self, cx: &Context, world: &World, storage: &mut Storage) {
         for (of, (head, bytes)) in std::mem::take(&mut self.found) {
-            self.add(world, storage, of, head, bytes);
+            self.add(cx, world, storage, of, head, bytes);
         }
     }
 
     /// Adds an entry that has reached the disk to its copy. Only from now on is the leader told of it.
-    pub fn durable(&mut self, world: &World, storage: &mut Storage, of: ShardId, value: Bytes) {
+    pub fn durable(&mut self, cx: &Context, world: &World, storage: &mut Storage, of: ShardId, value: Bytes) {
         if let Ok(Entry { head, bytes }) = Entry::try_from(value) {
-            self.add(world, storage, of, head, bytes.len() as u64);
+            self.add(cx, world, storage, of, head, bytes.len() as u64);
         }
     }
 
-    fn add(&mut self, world: &World, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
+    fn add(&mut self, cx: &Context, world: &World, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
         let ledger = world.ledger(of.run.job);
-        let is_result = head.kind == Kind::Results && !ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
+        let is_in_doubt = ledger.is_some_and(|ledger| may_hide_a_rival(cx, ledger));
+        if is_in_doubt {
+            self.forgotten.insert(of.run.job);
+        }
+        let is_replaced = !is_in_doubt && ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
+        let is_result = head.kind == Kind::Results && !is_replaced;
         if is_result && of.shard == RESCUED_SHARD {
             return self.results.note_durable(of, Round::MAX);
         }
@@ -408,6 +437,12 @@ impl Replica {
 fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: Round) -> bool {
     let is_ahead = world.view.standing(of.run).is_some_and(|standing| round > standing.frontier);
     !is_ahead || cx.config.is_alone() || !storage.is_tight(cx)
+}
+
+/// Whether a job is forgotten, and results under its id may be those of another submission. That takes a recovery.
+fn may_hide_a_rival(cx: &Context, ledger: &Ledger) -> bool {
+    let was_never_recovered = cx.config.is_alone() || cx.identity.as_ref().is_some_and(|it| it.recoveries == 0);
+    ledger.fate.forgotten && !was_never_recovered
 }
 
 /// Whether a run's logs may still be needed, as far as archiving and forgetting go.

@@ -57,6 +57,10 @@ impl Results {
         self.held.keys().copied().collect()
     }
 
+    pub fn runs_of(&self, job: JobId) -> Vec<RunId> {
+        self.held.range(RunId::all_of(job)).map(|(&run, _)| run).collect()
+    }
+
     pub fn of_run(&self, run: RunId) -> ShardSet {
         self.held.get(&run).cloned().unwrap_or_default()
     }

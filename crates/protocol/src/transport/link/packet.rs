@@ -26,7 +26,7 @@ pub struct Packet {
     /// Whether the receiver's packets have lately come by the direct way.
     pub(super) hears_directly: bool,
     pub(super) messages: Vec<Message>,
-    pub(super) fragment: Option<Fragment>,
+    pub(super) tail: Tail,
 }
 
 /// An acknowledgement: the highest number that has arrived from one life of the peer.
@@ -52,6 +52,16 @@ pub(super) enum Path {
     Onward(Address),
     /// This node has passed it on.
     Through(Address),
+}
+
+/// What follows a packet's whole messages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Tail {
+    /// The sender has sent all fragments of the messages that it has begun.
+    None,
+    Fragment(Fragment),
+    /// The next fragment waits for room in a window.
+    Waiting,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::packet::{Ack, Fragment, Packet};
+use super::packet::{Ack, Fragment, Packet, Tail};
 use super::route::Route;
 use super::window::{RoundTrip, Window};
 use crate::api::JobId;
@@ -78,7 +78,7 @@ pub struct Partial {
     /// That of the whole message.
     pub length: usize,
     last_heard: Duration,
-    /// Its last fragment has come, or one of a later message. So those that are missing are late or lost.
+    /// Its last fragment has come, or a packet that was sent after that. So those that are missing are late or lost.
     is_overtaken: bool,
 }
 
@@ -89,6 +89,10 @@ impl Link {
 
     pub fn has_large(&self) -> bool {
         self.rest.is_some() || !self.large.is_empty()
+    }
+
+    pub fn has_more_fragments(&self) -> bool {
+        self.rest.is_some()
     }
 
     pub fn has_message_of(&self, job: JobId) -> bool {
@@ -147,7 +151,7 @@ impl Link {
             let offset = rest.sent;
             rest.sent += bytes.len();
             packed += bytes.len();
-            packet.fragment = Some(Fragment { message: rest.number, length: rest.length, offset, bytes });
+            packet.tail = Tail::Fragment(Fragment { message: rest.number, length: rest.length, offset, bytes });
         }
         if let Some(finished) = self.rest.take_if(|rest| rest.sent == rest.length) {
             self.large_bytes -= finished.length;
@@ -179,6 +183,13 @@ impl Link {
         });
     }
 
+    /// The peer has sent all that it will of the messages that it began before the packet with this number.
+    pub fn overtake(&mut self, number: u64) {
+        for (_, earlier) in self.partial.range_mut(..number) {
+            earlier.is_overtaken = true;
+        }
+    }
+
     /// The message that a fragment completes.
     pub fn assemble(&mut self, now: Duration, fragment: Fragment) -> Option<Message> {
         if fragment.length > MESSAGE_BYTES_MAX
@@ -187,9 +198,7 @@ impl Link {
         {
             return None;
         }
-        for (_, earlier) in self.partial.range_mut(..fragment.message) {
-            earlier.is_overtaken = true;
-        }
+        self.overtake(fragment.message);
         let partial = self.partial.entry(fragment.message).or_default();
         partial.is_overtaken |= fragment.offset + fragment.bytes.len() >= fragment.length;
         partial.last_heard = now;

@@ -257,3 +257,31 @@ fn a_nodes_own_queue_does_not_pass_for_distance() {
     let (_, longest) = send_through(2.5e5, Duration::ZERO, 0);
     assert!(longest < Duration::from_millis(600), "a packet queued for {longest:?}");
 }
+
+/// R44. No later message shows the loss. Until the sender has come to the end, the receiver waits for it.
+#[test]
+fn a_message_that_has_lost_its_last_fragment_is_soon_dropped() {
+    let (mut a, mut b) = (links("a", 1), links("b", 2));
+    let has_partial = |links: &Links| links.links.values().any(|link| !link.partial.is_empty());
+    a.send(NOW, &"b".into(), blob(0, 300_000).1);
+    let mut flight = packets(&mut a);
+    while a.queued_bytes > 0 {
+        deliver(&mut b, flight);
+        a.send(NOW, &"b".into(), Message::WantBlob(blob(0, 0).0));
+        for packet in packets(&mut a) {
+            b.receive(NOW, Packet::decode(packet).unwrap());
+        }
+        b.tick(Duration::from_secs(1), |_| None);
+        assert!(has_partial(&b));
+        deliver(&mut a, packets(&mut b));
+        flight = packets(&mut a);
+    }
+    let _lost = flight.pop().expect("the last fragment is on its way");
+    assert_eq!(deliver(&mut b, flight), []);
+
+    a.tick(Duration::from_secs(1), |_| None);
+    assert_eq!(deliver(&mut b, packets(&mut a)), []);
+    assert!(has_partial(&b));
+    b.tick(Duration::from_secs(1), |_| None);
+    assert!(!has_partial(&b));
+}

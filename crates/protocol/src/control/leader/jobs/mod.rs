@@ -83,9 +83,13 @@ impl Jobs {
         self.copies.get(&run)
     }
 
-    /// Brings the budget up to date with the drafts.
+    /// Brings the budget up to date with the drafts. A mark that is being packed counts once.
     pub fn recount(&mut self, cx: &Context, nodes: &Nodes) {
-        self.budget = Budget::count(cx, nodes, self.jobs.values().map(|job| &job.draft));
+        let is_counted = |job: &&Job| {
+            let is_drafted_page = job.draft.is_page() && !job.committed.is_page();
+            !is_drafted_page && !self.packed.contains(&job.draft.job)
+        };
+        self.budget = Budget::count(cx, nodes, self.jobs.values().filter(is_counted).map(|job| &job.draft));
     }
 
     /// Has a job advanced, and its draft committed.

@@ -80,6 +80,15 @@ def test_a_model_with_fractions_has_its_temperature_in_its_own_units(tmp_path):
     assert abs(job.labels - marginals).max() < 1e-6 and abs(job.done["log_z_bound"] - log_z) < 1e-6
 
 
+def test_a_model_with_fractions_takes_the_highest_temperature(tmp_path):
+    """H72."""
+    grid = write(tmp_path, 5, (3, 20, 4))
+    for name, array in dict(scores=grid.scores, right=grid.right, down=grid.down).items():
+        np.save(tmp_path / f"{name}.npy", (np.array(array) / 7).astype(np.float32))
+    job = jobs.marginals(tmp_path, "--temperature", 1e100)
+    assert abs(job.labels - 0.25).max() < 1e-6 and 0 <= job.done["log_z_bound"] - 60 * np.log(4) < 1e-3
+
+
 @pytest.mark.parametrize("labels, table, temperature", [(5, False, 50), (37, False, 50), (11, True, 50), (37, False, 1), (6, True, 2)])
 def test_the_same_bits_for_any_shards_threads_memory_and_instructions(tmp_path, labels, table, temperature):
     write(tmp_path, 6, (50, 61, labels), table=table)

@@ -1,7 +1,10 @@
 """The commands about jobs, on a cluster to which nothing happens."""
+import http.server
 import json
 import shutil
+import ssl
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -46,6 +49,46 @@ def test_a_detached_job_is_watched_listed_fetched_and_forgotten(calm, expected, 
 
     calm.ask("forget", job)
     assert on(calm, "status", job).returncode == 2
+
+
+def an_ended_job(cluster, output):
+    return cluster.ask("label", "mosaic:8x8", "-o", output)[0]["job"]
+
+
+def test_an_operators_repeated_forget_gets_404(calm, tmp_path):
+    """H70."""
+    job = an_ended_job(calm, tmp_path / "labels.npy")
+    assert calm.call(calm.addresses()[0], "DELETE", f"jobs/{job}")[0].status == 200
+    assert {calm.call(address, "DELETE", f"jobs/{job}")[0].status for address in calm.addresses()} == {404}
+    assert on(calm, "forget", job).returncode == 2
+
+
+def test_forget_succeeds_though_its_first_answer_is_lost(calm, tmp_path):
+    """H71. The program begins at a relay, which passes everything on to a node, but hangs up instead of confirming a forget."""
+    job, lost = an_ended_job(calm, tmp_path / "labels.npy"), []
+
+    class Relay(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            response, body = calm.call(calm.addresses()[0], self.command, self.path)
+            if (self.command, response.status) == ("DELETE", 200):
+                lost.append(self.path)
+                return
+            self.send_response(response.status)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_DELETE = do_GET
+
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(calm.identity()[1])
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as relay:
+        relay.socket = tls.wrap_socket(relay.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        done = jobs.run("forget", job, "--cluster", f"https://127.0.0.1:{relay.server_port}", "--token-file", calm.credentials / "operator.token")
+        relay.shutdown()
+    assert lost == [f"/v1/jobs/{job}"]
+    assert (done.returncode, done.stdout.strip()) == (0, f"forgot {job}"), done.stderr
 
 
 def test_a_window(calm, expected, tmp_path):

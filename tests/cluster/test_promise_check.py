@@ -11,7 +11,7 @@ import jobs
 from history import faults, promises
 from history.record import Record
 from history.work import Reference, Work, strips
-from promise_check import errands, greed, more_faults, strict, tap
+from promise_check import errands, greed, more_faults, stopped, strict, tap
 
 FOLDER = Path(strict.__file__).parent
 LIST = (FOLDER / "PROMISES.md").read_text().partition("## The result at")[0]
@@ -28,6 +28,14 @@ def test_every_check_that_the_list_names_is_run():
     named = {name for _, _, rest in ROWS for name in re.findall(r"`(\w+)`", rest)} - set(more_faults.KINDS)
     run = {check.__name__ for check in (*promises.ALWAYS, *strict.ALWAYS, promises.nothing_is_recomputed)}
     assert named and not named - run
+
+
+def test_every_promise_has_a_check_or_a_reason_for_having_none():
+    lacks = (FOLDER.parent.parent / "journal/the-promise-checks.md").read_text().partition("## What the check lacks")[2]
+    spans = re.findall(r"(\d+)(?: to (\d+))?", " ".join(re.findall(r"^\| .*? \| ([\d, to]+) \| .+ \|$", lacks, re.MULTILINE)))
+    excused = {number for first, last in spans for number in range(int(first), int(last or first) + 1)}
+    checked = {int(number) for number, _, rest in ROWS if re.search(r"`\w+`|All of A", rest.rpartition(" | ")[2])}
+    assert checked | excused == set(range(1, 110))
 
 
 def test_the_usual_runs_have_every_kind_of_fault():
@@ -93,6 +101,29 @@ def record_of(*entries):
     return Record([{"began": 0, "ended": 0} | entry for entry in (start, *entries, {"op": "end", "ended": 100})])
 
 
+def silences_around_a_recovery(state, silent_from, done_at, recovered=True):
+    """A job stands at round 1. `cluster recover` runs from 36 s to 53 s, and a leader answers from 48 s on."""
+
+    def status(op, time, **fields):
+        reply = {"job": "j", "saved_round": 1, "state": "done" if time == done_at else state, "reason": "no leader" * (time < silent_from), "confirmed": time >= 48}
+        return {"op": op, "began": time, "ended": time, "status": 200, "job": "j", "reply": reply, **fields}
+
+    outcome = {"stdout": '{"recovered":true}' if recovered else '{"recovered":false}'}
+    entries = [status("submit", 1, work=("label", "arrays", 1, 48, 48, 16, 150)), *(status("status", time) for time in range(2, done_at + 1))]
+    record = record_of(*entries, {"op": "deed", "deed": "recover", "began": 36, "ended": 53, "outcomes": [outcome]})
+    return list(strict.no_job_stands_still_in_silence(record, None))
+
+
+def test_a_map_that_is_being_written_again_owes_no_reason_while_recover_returns():
+    """H73."""
+    assert not silences_around_a_recovery("publishing", silent_from=48, done_at=52)
+    assert silences_around_a_recovery("publishing", silent_from=44, done_at=52)
+    assert silences_around_a_recovery("running", silent_from=48, done_at=52)
+    # These two had passed: the next 30 s count from the leader's return, and a recovery that changes nothing gives no more time.
+    assert silences_around_a_recovery("publishing", silent_from=48, done_at=83)
+    assert silences_around_a_recovery("running", silent_from=54, done_at=60, recovered=False)
+
+
 def silent_streams(folder, greeting=0.01, headers=0.01, first=0, second=0.5, stalls=(), deeds=()):
     """The breaches in one stream whose node takes so long for each of its packets. The recorder dawdles for 2 s at every step."""
     time, sequence, packets = 1010, 2**32 - 700, []
@@ -154,6 +185,35 @@ def test_a_map_of_the_wrong_one_of_two_rivals_is_a_breach():
     catches(errands.the_later_job_keeps_its_out, one_user, *forgeries)
     two_users = one_user | {"users": ["ida", "jon"], "ends": [early, failed], "readings": [{}, early_map]}
     catches(errands.the_later_job_keeps_its_out, two_users, {"readings": [{}, late_map]}, {"ends": [early, late]}, {"ends": [failed, late]})
+
+
+def test_a_forgotten_job_that_is_back_is_a_breach():
+    promise, entry = stopped.a_forgotten_job_stays_forgotten, {"op": "haunt", "deed": "status", "status": 404, "reply": {}}
+    catches(promise, entry, {"status": 200, "reply": {"confirmed": True}}, {"deed": "forget", "status": 200}, {"deed": "submit", "status": 200, "reply": {"confirmed": True}})
+
+
+def test_a_cancel_a_forget_or_a_result_that_a_merge_loses_is_a_breach():
+    reference, work = Reference(jobs.binary()), Work("label", "arrays", 1, 48, 48, 16, 30)
+    best = max(number for number in range(1, 21) if reference.answer(work, number))
+    status, answer = {"state": "cancelled", "saved_round": 20, "confirmed": True}, {"round": best, "answer": reference.answer(work, best)}
+
+    def is_breach(confirmed, deed, outcome, reply=None, before=status):
+        asked = [{"op": "stopping", "job": "j", "deed": each, "status": 200, "reply": before} for each in confirmed]
+        after = {"op": "stopped", "began": 1, "job": "j", "deed": deed, "outcome": outcome, "reply": reply}
+        return bool(list(stopped.a_stop_outlasts_a_merge(record_of({"op": "to be stopped", "job": "j", "work": work}, *asked, after), reference)))
+
+    for later in ({}, {"saved_round": 25}, {"saved_round": 30, "state": "done"}):
+        assert not is_breach(["cancel"], "status", 200, status | later)
+    for forgery in ({"saved_round": 19}, {"state": "running"}, {"state": "failed"}, {"confirmed": False}):
+        assert is_breach(["cancel"], "status", 200, status | forgery)
+    assert is_breach([], "status", 200, status) and is_breach(["cancel"], "status", 200, status, before=status | {"state": "done"})
+    assert not is_breach(["cancel"], "fetch", 200, answer)
+    assert is_breach(["cancel"], "fetch", 200, answer | {"answer": "another"})
+    assert best > 1 and is_breach(["cancel"], "fetch", 200, {"round": 1, "answer": reference.answer(work, 1)})
+    assert all(is_breach(["cancel"], "fetch", outcome) for outcome in (404, 409, 410, 503))
+    assert not is_breach(["cancel", "forget"], "status", 404)
+    assert is_breach(["cancel", "forget"], "status", 200, status) and is_breach(["forget"], "fetch", 200, answer)
+    assert len(list(stopped.every_stop_was_tried(record_of({"op": "recovery apart"}), None))) == 5
 
 
 def test_a_hoarder_who_is_not_refused_or_loses_a_job_is_a_breach():

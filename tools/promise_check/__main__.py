@@ -1,6 +1,6 @@
 """Records the clients of a cluster on this machine while its nodes fail, and holds the record against PROMISES.md. It needs root.
 
-    python tools/promise_check FOLDER                                   the five usual runs, side by side
+    python tools/promise_check FOLDER                                   the six usual runs, side by side
     python tools/promise_check FOLDER --faults power,voters --nodes 5   one run
 
 It exits with 1 if a promise is broken, and with 2 if the check itself went wrong. A run's folder keeps the record, the nodes' logs and

@@ -206,6 +206,20 @@ def recovery_beside_a_quorum(draw, everyone):
     return [*apart, Step(50, "heal", everyone), Step(65, "reveal", small), Step(65, "claim", [])]
 
 
+def troubled_merge(draw, everyone):
+    """The same, but while the sides merge, one machine or all crash or lose their power."""
+    *steps, reveal, claim = recovery_beside_a_quorum(draw, everyone)
+    trouble = draw.choice([down, dark])(draw.choice([draw.sample(everyone, 1), reveal.who, everyone]), 1, steps[-1].at + draw.uniform(0.5, 8))
+    return [*steps, *trouble, *(step._replace(at=step.at + LONG) for step in (reveal, claim))]
+
+
+def swapped_disks(draw, everyone):
+    """Two machines, or all, are stopped, and two of them start on each other's disks."""
+    pair = draw.sample(everyone, 2)
+    who = draw.choice([pair, everyone])
+    return [Step(0, "kill", who), Step(0, "swap_disks", pair), Step(draw.choice([0, 6]), "start", who)]
+
+
 def flood(draw, everyone):
     """One user opens more requests and connections at one node than it may hold."""
     return [Step(0, "flood", everyone[:1]), Step(20, "ebb", everyone[:1])]
@@ -241,12 +255,12 @@ MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_f
 # The same holds while storage fails for one or two machines only.
 STORAGE = (failing_input, hung_output_of_one, store_out_of_reach)
 # These strike only a cluster that is whole.
-AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum)
+AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output), "operators": (troubled_drain, needless_recovery)}
 GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
-GROUPS |= {"greed": (flood, full_room)}
+GROUPS |= {"greed": (flood, full_room), "merges": (recovery_beside_a_quorum, troubled_merge, swapped_disks)}
 GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN}
 GROUPS["all"] = (*dict.fromkeys(kind for group in GROUPS.values() for kind in group), poison, faults.quorum_gone_for_good)
 KINDS = {kind.__name__: kind for kind in GROUPS["all"]}
@@ -268,4 +282,5 @@ USUAL_RUNS = {
     "disks": (7, "disks,harder_disks,machines,operators,quorum_gone_for_good,poison,poison,poison"),
     "storage": (7, "storage,authority,greed"),
     "power": (5, "power_cut_of_one,power_cut_of_all,power_cut_twice"),
+    "merges": (7, "merges"),
 }

@@ -28,7 +28,7 @@ from history.record import ENDS
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, greed, more_faults, strict, tap
+from . import bucket, errands, greed, more_faults, stopped, strict, tap
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -61,10 +61,11 @@ class Clients(Recorder):
         self.models |= {work: work.model(cluster.models, cluster.program) for work in self.long_works}
         self.revoked, self.own_order = collections.deque(maxlen=3), threading.local()
         self.ended, self.shared, self.errands = set(), shared, errands.Errands(self, cluster, seed)
+        self.gone = []
         self.stored_work = next(work for work in self.models if work.source == "zarr")
         self.stored_model = shared.store.upload(Path(self.models[self.stored_work]))
         self.loops += [*self.errands.loops, self.publish_to_the_store, self.label_from_the_store, self.interrupt]
-        self.loops += [self.upload_a_long_job, self.publish_an_upload, self.give_a_lifetime, self.dismiss, self.tidy]
+        self.loops += [self.upload_a_long_job, self.publish_an_upload, self.give_a_lifetime, self.dismiss, self.tidy, self.haunt]
         self.loops += [lambda node=node: self.knock(node) for node in self.nodes]
         self.loops += [lambda node=node: self.ask_after_slow_jobs(node) for node in self.nodes]
         self.pool = ThreadPoolExecutor(len(self.loops))
@@ -80,6 +81,12 @@ class Clients(Recorder):
             was_failing, entry = self.shared.is_input_failing, super().retry(attempt)
             if entry["op"] != "submit" or entry["status"] == 200 or not (was_failing or self.shared.is_input_failing) or not self.has_time():
                 return entry
+
+    def insist(self, op, user, *request, **fields):
+        entry = super().insist(op, user, *request, **fields)
+        if op == "forget" and entry["status"] in (200, 404):
+            self.gone.append(fields["job"])
+        return entry
 
     def output(self, out):
         if out.startswith("store-"):
@@ -200,6 +207,13 @@ class Clients(Recorder):
             self.insist("forget", self.jobs[job].user, "DELETE", f"jobs/{job}", job=job)
         self.stopping.wait(0.3)
 
+    def haunt(self):
+        """Half of the time it is one of the last jobs that were forgotten, whose marks a fault is the likeliest to lose."""
+        if self.gone:
+            job = self.draw.choice(self.gone[-10:] if self.draw.random() < 0.5 else self.gone)
+            stopped.haunt(self, job, self.jobs[job].user, self.jobs[job].key)
+        self.stopping.wait(0.3)
+
 
 class SharedFolders:
     """The folders from which all nodes read models and to which they publish. Either can hang, as a network file system does. And the object store."""
@@ -267,13 +281,14 @@ class Saboteur:
         self.everyone, self.is_over = range(len(cluster.nodes)), threading.Event()
         self.is_poisoned, self.is_hopeless, self.restarts = False, False, True
         self.greed = greed.Greed(clients)
+        self.stopped = stopped.Stopped(clients, cluster)
 
     def do(self, deed, who, *what):
         began = self.wire.now()
         if deed in SharedFolders.DEEDS:
             getattr(self.shared, deed)(who)
             outcomes = [None] * len(who)
-        elif deed in ("fill_etcd", "recover_apart", "claim", *greed.Greed.DEEDS):
+        elif deed in ("fill_etcd", "swap_disks", "recover_apart", "claim", *greed.Greed.DEEDS):
             getattr(self.greed if deed in greed.Greed.DEEDS else self, deed)(who)
             outcomes = [None] * len(who)
         else:
@@ -303,18 +318,39 @@ class Saboteur:
             list(pool.map(fill, voters))
         self.wire.write("full etcd", began, is_full=is_full.is_set())
 
+    def swap_disks(self, who):
+        """Two machines that are down get each other's data."""
+        first, second = (self.cluster.machines[number].disk for number in who)
+        for source, target in ((first, self.cluster.scratch / "swapped"), (second, first), (self.cluster.scratch / "swapped", second)):
+            sandbox.run("mv", source, target)
+            sandbox.run("sync", "-f", source.parent, target)
+
     def recover_apart(self, who):
-        """On the hidden side the operator recovers, adds a user, revokes one who was added before, and submits a job, as far as that side takes them."""
-        began, machine, node = self.wire.now(), self.cluster.machines[who[0]], self.cluster.nodes[who[0]]
-        command = [*machine.enter, self.cluster.program, "cluster", "recover", f"https://{node}", "--json"]
-        done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"SEAMLINE_TOKEN": self.wire.tokens["operator"]})
-        self.wire.write("recovery apart", began, code=done.returncode, stdout=done.stdout[:300], stderr=done.stderr[-1000:])
-        name, order = f"stranded-{began:.0f}", self.clients.order(("named",))
+        """On the hidden side the operator recovers and goes on working. Meanwhile both sides cancel and forget jobs."""
+        machine, node = self.cluster.machines[who[0]], self.cluster.nodes[who[0]]
+
+        def recover():
+            began, command = self.wire.now(), [*machine.enter, self.cluster.program, "cluster", "recover", f"https://{node}", "--json"]
+            done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"SEAMLINE_TOKEN": self.wire.tokens["operator"]})
+            self.wire.write("recovery apart", began, code=done.returncode, stdout=done.stdout[:300], stderr=done.stderr[-1000:])
+
+        def hidden(op, user, *request, **fields):
+            return machine.inside(lambda: self.wire.call(op, user, node, *request, **fields))
+
+        with ThreadPoolExecutor(2) as pool:
+            recovery = pool.submit(recover)
+            stopping = pool.submit(self.stopped.stop_apart, hidden, recovery)
+            recovery.result()
+            self.work_apart(who, hidden)
+            stopping.result()
+
+    def work_apart(self, who, hidden):
+        """Adds a user, revokes one who was added before, and submits a job, as far as the hidden side takes them."""
+        name, order = f"stranded-{self.wire.now():.0f}", self.clients.order(("named",))
         body = {"key": order.key, "goal": order.work.goal, "model": self.clients.models[order.work], "config": order.work.config(), "priority": order.priority}
 
         def ask(op, user, *request, **fields):
-            attempt = lambda: machine.inside(lambda: self.wire.call(op, user, node, *request, **fields))
-            return self.cluster.wait(lambda: (entry := attempt())["status"] in (200, 204) and entry, 3)
+            return self.cluster.wait(lambda: (entry := hidden(op, user, *request, **fields))["status"] in (200, 204) and entry, 3)
 
         self.stranded = {
             "added": ask("enrol", "operator", "POST", "users", {"key": name, "name": name}, name=name) and name,
@@ -330,6 +366,7 @@ class Saboteur:
         if self.stranded["job"]:
             job, order = self.stranded["job"]
             self.clients.jobs[self.wire.write("submitted", **order.fields(), user=order.user, job=job)["job"]] = order
+        self.stopped.audit(self.cluster.nodes)
 
     def supervise(self):
         while not self.is_over.wait(0.2):
@@ -345,7 +382,8 @@ class Saboteur:
         self.wire.write("memory", peaks=[each.peak_bytes() for each in self.cluster.machines], limit=sandbox.MEMORY)
 
     def strike(self, fault):
-        if fault.kind == "recovery_beside_a_quorum":
+        if any(step.deed == "recover_apart" for step in fault.steps):
+            self.stopped.prepare()
             self.spare_user = self.clients.enrol(f"spare-{self.wire.now():.0f}")["name"]
             time.sleep(2)
         leader, voters = self.cluster.offices()
@@ -484,6 +522,7 @@ def record(options, folder):
             saboteur.follow(options.seed, options.faults, options.seconds, options.patient)
             time.sleep(5)
             saboteur.search_disks()
+            saboteur.stopped.audit([] if saboteur.is_hopeless else cluster.nodes)
             clients.finish(patience=5 if saboteur.is_hopeless else 120)
         finally:
             shared.output_disk.unhang()

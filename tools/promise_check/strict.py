@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, greed
+from . import errands, greed, stopped
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -121,10 +121,30 @@ def a_line_every_second(record, _):
                     yield f"a stream was silent for {silence:.1f} s {'before its first line' if start == watch['began'] else 'between two lines'}", entry
 
 
+def is_change(deed):
+    """Whether it harmed or mended a machine."""
+    if deed["deed"] == "recover":
+        return any('"recovered":true' in outcome["stdout"] for outcome in deed["outcomes"])
+    return deed["deed"] != "keep_copy" and (deed["deed"] != "start" or any(deed["outcomes"]))
+
+
+def changes_for(record):
+    """Gives for each job the times of the changes. A deed counts from its end, with one exception.
+
+    `cluster recover` returns some seconds after the cluster works again, and a job that is writing its map shows no progress until it
+    is done. So for a job that was `publishing` meanwhile, the recovery counts from the new leader's first answer instead."""
+    deeds, moved = list(filter(is_change, record.of("deed"))), {}
+    for number, deed in enumerate(deeds):
+        if deed["deed"] == "recover":
+            meanwhile = [sight for sight in record.sights if deed["began"] < sight.entry["ended"] < deed["ended"]]
+            first = min((sight.entry["ended"] for sight in meanwhile if sight.current), default=deed["ended"])
+            moved |= {(sight.job, number): first for sight in meanwhile if sight.state == "publishing"}
+    return lambda job: [moved.get((job, number), deed["ended"]) for number, deed in enumerate(deeds)]
+
+
 def standstills(record, sights):
     """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
-    is_change = lambda entry: entry["deed"] != "keep_copy" and (entry["deed"] != "start" or any(entry["outcomes"]))
-    changes, news = sorted(entry["ended"] for entry in record.of("deed") if is_change(entry)), collections.defaultdict(dict)
+    changes, news = changes_for(record), collections.defaultdict(dict)
     over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
@@ -134,7 +154,7 @@ def standstills(record, sights):
             news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
     for job in record.works:
         start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
-        times = sorted(time for time in (*news[job].values(), *changes) if start < time < end)
+        times = sorted(time for time in (*news[job].values(), *changes(job)) if start < time < end)
         # A job that nobody looked at may have gone on.
         is_seen_stuck = lambda a, b: any(a + PAUSE_SECONDS < time < b for time in seen[job])
         yield from ((job, a, b) for a, b in itertools.pairwise([start, *times, end]) if is_seen_stuck(a, b))
@@ -260,4 +280,5 @@ ALWAYS = (
     nodes_keep_to_their_memory,
     *errands.ALWAYS,
     *greed.ALWAYS,
+    *stopped.ALWAYS,
 )

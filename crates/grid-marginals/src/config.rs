@@ -4,6 +4,8 @@ use seamline_model::controller::check_limits;
 use seamline_model::{InputError, Shape};
 use serde::{Deserialize, Serialize};
 
+const TEMPERATURE_MAX: f64 = 1e100;
+
 /// Everything, besides the model, that decides a marginals job's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -39,16 +41,17 @@ impl MarginalsConfig {
         MarginalsConfig { tile, ..self }
     }
 
-    /// The same config for a model whose scores have been multiplied by `2^fraction_bits`.
+    /// The same config for a model whose scores have been multiplied by `2^fraction_bits`. Near the highest
+    /// temperature no score moves a belief by a bit, so the product need not go beyond it.
     pub fn in_units(self, fraction_bits: Option<u32>) -> Result<MarginalsConfig, InputError> {
         self.check()?;
         let factor = (1u64 << fraction_bits.unwrap_or(0).min(63)) as f64;
-        Ok(MarginalsConfig { temperature: self.temperature * factor, ..self })
+        Ok(MarginalsConfig { temperature: (self.temperature * factor).min(TEMPERATURE_MAX), ..self })
     }
 
     pub(crate) fn check(&self) -> Result<(), InputError> {
         let MarginalsConfig { temperature, tolerance, max_rounds, row_share, .. } = *self;
-        let why = if !(1e-100..=1e100).contains(&temperature) {
+        let why = if !(1e-100..=TEMPERATURE_MAX).contains(&temperature) {
             format!("the temperature is {temperature:?}; give a number above 0, from 1e-100 to 1e100")
         } else if let Some(share) = row_share.filter(|share| !(0.01..=0.99).contains(share)) {
             format!("the rows' share is {share}; give a number from 0.01 to 0.99, such as 0.5")

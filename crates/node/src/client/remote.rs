@@ -129,6 +129,19 @@ impl Remote {
         self.persist(async |node| json(self.nodes.request(node, Method::POST, path).json(request)).await).await
     }
 
+    /// A job that is gone after an attempt without an answer was forgotten by that attempt, for all that the client can know.
+    pub async fn forget(&self, job: JobId) -> Result<(), Error> {
+        let (path, has_tried) = (format!("jobs/{job}"), Cell::new(false));
+        self.persist(async |node| {
+            let is_repeat = has_tried.replace(true);
+            match json::<Value>(self.nodes.request(node, Method::DELETE, &path)).await {
+                Err(Error::NotFound(_)) if is_repeat => Ok(()),
+                answer => answer.map(drop),
+            }
+        })
+        .await
+    }
+
     /// Reads something about jobs. Failing an answer that etcd vouches for, it gives the one that is furthest on.
     pub async fn read<T: DeserializeOwned>(&self, path: &str, jobs_in: fn(&T) -> &[JobView]) -> Result<T, Error> {
         let (start, furthest) = (Instant::now(), Cell::new(None));

@@ -6,7 +6,7 @@
 
 **The fix.** Time in a pause counts. A job that has made no progress for 24 s stays `paused`, with what it now waits for, until a tile finishes or a round is saved. Only then do its clients hear `resumed`.
 
-A fourth job in that report went on publishing while `cluster recover` ran, and was done 5 s later. That is no bug: the cluster had been mended, and the check dates a deed by its end. The check stays as it is.
+A fourth job in that report went on publishing while `cluster recover` ran, and was done 5 s later. That is no bug: the cluster had been mended, and the check dates a deed by its end. [The check has since been corrected](H73-a-false-alarm-after-a-recovery.md).
 
 **The test.** `test_hangs.py::test_a_job_that_is_resumed_in_vain_goes_on_saying_why_it_stands_still`.
 

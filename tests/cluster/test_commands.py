@@ -13,6 +13,7 @@ import pytest
 import jobs
 import mosaic
 import rig
+import users
 
 MOSAIC, CONFIG = "mosaic:200x300,seed=4", ("--tile", 64, "--tolerance", 0, "--max-rounds", 5)
 
@@ -51,27 +52,25 @@ def test_a_detached_job_is_watched_listed_fetched_and_forgotten(calm, expected, 
     assert on(calm, "status", job).returncode == 2
 
 
-def an_ended_job(cluster, output):
-    return cluster.ask("label", "mosaic:8x8", "-o", output)[0]["job"]
-
-
 def test_an_operators_repeated_forget_gets_404(calm, tmp_path):
     """H70."""
-    job = an_ended_job(calm, tmp_path / "labels.npy")
+    job = calm.ask("label", "mosaic:8x8", "-o", tmp_path / "labels.npy")[0]["job"]
     assert calm.call(calm.addresses()[0], "DELETE", f"jobs/{job}")[0].status == 200
     assert {calm.call(address, "DELETE", f"jobs/{job}")[0].status for address in calm.addresses()} == {404}
     assert on(calm, "forget", job).returncode == 2
 
 
 def test_forget_succeeds_though_its_first_answer_is_lost(calm, tmp_path):
-    """H71. The program begins at a relay, which passes everything on to a node, but hangs up instead of confirming a forget."""
-    job, lost = an_ended_job(calm, tmp_path / "labels.npy"), []
+    """H71. The program knows only a relay to a node. That hangs up instead of naming the other nodes, or of confirming a forget."""
+    login, lost = {"SEAMLINE_TOKEN": users.add(calm, "forgetful")}, []
+    labeling = jobs.run("label", "mosaic:8x8", "-o", tmp_path / "labels.npy", "--cluster", calm.folder, "--json", env=login)
+    job = jobs.events_of(jobs.output_of(labeling))[0]["job"]
 
     class Relay(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
-            response, body = calm.call(calm.addresses()[0], self.command, self.path)
-            if (self.command, response.status) == ("DELETE", 200):
-                lost.append(self.path)
+            response, body = calm.call(calm.addresses()[0], self.command, self.path, headers={"Authorization": self.headers["Authorization"]})
+            if response.status == 200 and self.path != "/v1/node":
+                lost.append(self.command)
                 return
             self.send_response(response.status)
             self.send_header("Content-Length", len(body))
@@ -85,9 +84,9 @@ def test_forget_succeeds_though_its_first_answer_is_lost(calm, tmp_path):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as relay:
         relay.socket = tls.wrap_socket(relay.socket, server_side=True, do_handshake_on_connect=False)
         threading.Thread(target=relay.serve_forever, daemon=True).start()
-        done = jobs.run("forget", job, "--cluster", f"https://127.0.0.1:{relay.server_port}", "--token-file", calm.credentials / "operator.token")
+        done = jobs.run("forget", job, "--cluster", f"https://127.0.0.1:{relay.server_port}", env=login)
         relay.shutdown()
-    assert lost == [f"/v1/jobs/{job}"]
+    assert "DELETE" in lost
     assert (done.returncode, done.stdout.strip()) == (0, f"forgot {job}"), done.stderr
 
 

@@ -252,6 +252,9 @@ These pages cover many bugs at once:
 - [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
 - [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
 - [H60. A new leader's first line came 14 ms late (open)](H60-a-late-line-from-a-new-leader.md)
+- [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
+- [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
+- [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
 
 ### What earlier pages had admitted
 

@@ -13,4 +13,4 @@ The names of the inputs are compared one at a time.
 **The cost.** A graph whose regions have very many children keeps part of that allowance while its pieces are cached.
 
 **Siblings, by reading.** Uploaded grids and scenes have a fixed size. A mosaic's plan and the chunks of TIFF and Zarr are bounded before they are decompressed, and a compressed `.npz` is refused.
-The packed weights of a description are not counted. They have under a megabyte, and so decode to about 25 MB at worst.
+The packed weights of a description have under a megabyte, and so decode to about 25 MB at worst. They [count while their job is open](K28-the-weights-of-an-open-job.md).

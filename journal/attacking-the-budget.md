@@ -96,6 +96,6 @@ Somebody who wrote none of these changes read them.
 
 ## A fourth attack
 
-**What broke.** Two earlier suspicions were right: [rounds could end a small node](K26-rounds-that-ended-a-small-node.md), and [restarts added up to a larger share of uploads](K27-a-sixteenth-for-each-restart.md). Both are fixed.
+**What broke.** Three earlier suspicions were right: [weights were not counted](K28-the-weights-of-an-open-job.md), [rounds could end a small node](K26-rounds-that-ended-a-small-node.md), and [restarts added up to a larger share of uploads](K27-a-sixteenth-for-each-restart.md). All are fixed.
 
 **What held,** by reading. K24: every claim to lead carries the count on, whether it wins or not. A leader that dies takes only its last transaction's bytes with it.

@@ -53,7 +53,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
 - Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).
   For the worst data, a graph of 100,000 regions [reserves 884 MiB in place of 332](M3-forgotten-messages.md). One process [needs about 55 MiB](K12-what-one-process-needs.md).
-- A node that is [too small for the records](K19-a-node-too-small-for-the-records.md) ends. On small nodes, a stream of large descriptions [waits for etcd's log](K18-etcds-own-log.md). A node that can only just hold the records [pauses all jobs](K26-rounds-that-ended-a-small-node.md).
+- A node that is [too small for the records](K19-a-node-too-small-for-the-records.md) ends. On small nodes, a stream of large descriptions [waits for etcd's log](K18-etcds-own-log.md). A job's [weights count](K28-the-weights-of-an-open-job.md) against memory. A node that can only just hold the records [pauses all jobs](K26-rounds-that-ended-a-small-node.md).
 - A detached job [replaces only a file that the cluster published for the same user](S15-any-job-replaced-any-file.md), unless it is an operator's. It [loses its output](F26-a-detached-job-and-a-later-command.md) to any command that writes there after its submission,
   or that [has begun a raster there](F30-a-detached-job-and-a-running-command.md), even if that command was killed. Its `.tif` in a store is [read back once](S26-a-commit-without-its-record.md).
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).

@@ -19,7 +19,7 @@ pub(crate) struct Sourced {
     pub reading_bytes: u64,
     /// What a node could use besides, for decoded blocks.
     pub cache_bytes: u64,
-    /// The memory of a model that is held whole.
+    /// The memory of its weights, and of a model that is held whole.
     pub held_bytes: u64,
     /// That of the headers and the lists of files which the model keeps.
     pub admitted: Admitted,

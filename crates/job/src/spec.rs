@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::contained::{Contained, attempt};
 use crate::masked::Masked;
 use crate::sourced::{Sourced, Units};
-use crate::{About, Blobs, Goal, Likeness, Model, Opened, Settings, Task, Upload, engine};
+use crate::{About, Blobs, Form, Goal, Likeness, Model, Opened, Settings, Task, Upload, engine};
 
 /// What [`Spec::open`] gives, and the memory that the model keeps.
 type Opening = ((Opened, u64), Admitted);
@@ -136,13 +136,18 @@ impl Spec {
         let graph_bytes =
             opened.graph().map_or(0, |it| it.header().piece_bytes().saturating_mul(it.header().tiles.into()));
         let is_held = matches!(&self.source, Source::Shared(model) if model.is_held());
-        let held_bytes = if is_held { graph_bytes } else { 0 };
         // No admission has seen it yet: its pieces, the joined one, and as much again for what is made of them.
         let is_fetched_now = matches!(self.source, Source::Uploaded(_)) && opened.is_read_at_once();
         let _room =
             memory::reserve(if is_fetched_now { graph_bytes.saturating_mul(3) } else { 0 }, "the uploaded graph")?;
         let cache_bytes = if let Source::Shared(model) = &self.source { model.cache_bytes() } else { 0 };
         let about = self.source.about();
+        let weights_bytes = match &about.form {
+            Form::Scenes(survey) => survey.plan.held_bytes(),
+            Form::AnnotatedGraph(survey) => survey.plan.held_bytes(),
+            _ => self.source.shared().map_or(0, Model::weights_bytes),
+        };
+        let held_bytes = weights_bytes.saturating_add(if is_held { graph_bytes } else { 0 });
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
         let units = opened.grid().and_then(|grid| Units::of(&about, &**grid, &self.task));
         let mut program = self.task.program(opened, &about)?;

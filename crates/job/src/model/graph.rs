@@ -38,7 +38,7 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphSurvey {
     pub(crate) header: Header,
-    plan: Packed<GraphPlan>,
+    pub(crate) plan: Packed<GraphPlan>,
     /// What the weights file says of its data.
     pub(crate) record: Value,
 }
@@ -126,6 +126,10 @@ impl GraphModel {
         About { inputs: Inputs::named(self.source.main_files()), ..About::new(self.source.name.clone(), form) }
     }
 
+    pub(crate) fn weights_bytes(&self) -> u64 {
+        if let Role::Weighted { weights, .. } = &self.role { weights.held_bytes() } else { 0 }
+    }
+
     /// A weighted piece is made from another.
     pub(crate) fn reading_bytes(&self) -> u64 {
         let given = if matches!(self.role, Role::Weighted { .. }) { 2 * self.source.header.piece_bytes() } else { 0 };
@@ -145,5 +149,43 @@ impl GraphSurvey {
     /// The terms that will be learned, and how much is annotated.
     pub fn plan(&self) -> &GraphPlan {
         &self.plan
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use seamline_learn::Linear;
+
+    use super::*;
+    use crate::{Blobs, Model, Source, Spec};
+
+    struct NoBlobs;
+
+    impl Blobs for NoBlobs {
+        fn get(&self, name: &str) -> Result<Bytes, String> {
+            Err(name.into())
+        }
+    }
+
+    /// K28. Weights may have more classes than the graph has labels, and an open job keeps them all.
+    #[test]
+    fn a_job_needs_memory_for_its_weights() {
+        let open_bytes = |classes: usize| {
+            let settings = Settings::new();
+            let given = GraphModel::describe("regions:1000,labels=2", &Reading::default(), Goal::Label, &settings);
+            let source = given.unwrap().source;
+            let features = source.header.variable_features as usize;
+            let weights = GraphWeights {
+                standardise: vec![[0.0, 1.0]; features],
+                classes: vec![Linear { bias: 0.0, weights: vec![0.0; features] }; classes],
+                region_features: source.header.region_features,
+                terms: Vec::new(),
+            };
+            let model = Model::Graph(GraphModel::weighted(source, weights).unwrap().into());
+            let spec = Spec::new(Source::Shared(model.into()), Goal::Label, &settings).unwrap();
+            spec.program(Arc::new(NoBlobs)).unwrap().needs().open_bytes
+        };
+        assert!(open_bytes(100_002) >= open_bytes(2) + 100_000 * size_of::<Linear>() as u64);
     }
 }

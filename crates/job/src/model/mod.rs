@@ -219,6 +219,16 @@ impl Model {
         matches!(self, Model::Graph(graph) if graph.source.is_held())
     }
 
+    /// The memory of the weights that score it, of which it has a copy while it is open.
+    pub(crate) fn weights_bytes(&self) -> u64 {
+        match self {
+            Model::Graph(graph) => graph.weights_bytes(),
+            Model::Weighted(weighted) => weighted.weights_bytes(),
+            Model::Map(map) => map.weights_bytes(),
+            Model::Mosaic(_) | Model::Folder(_) | Model::Scenes(_) => 0,
+        }
+    }
+
     /// Opens the model where it was described. Its files must be as they were then.
     pub fn open(&self) -> Result<Opened, InputError> {
         match self {

@@ -64,7 +64,7 @@ Somebody who wrote none of these changes read them.
 
 ## R40 to R43, attacked in turn
 
-**What broke.** R43 had [four siblings](R45-R48-more-of-a-displaced-job.md), three of which lost data. All are fixed.
+**What broke.** R43 had [four siblings](R45-R48-more-of-a-displaced-job.md), three of which lost data, and R25 had left out [uploads](R49-the-upload-of-an-unreadable-job.md). All are fixed.
 
 **What held,** by reading. R40: a log that has lost an entry is not vouched for until the leader knows its new length, and a read that fails or hangs gives no proof and frees its place.
 R41: a confirmation needs the request's own number, and comes only after a write or a read. Every call that removes a file was held against [the list](what-may-be-deleted.md), which lacked only results with too few rounds.

@@ -32,7 +32,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | Parts of a ledger without its header | `Mirror::assemble` | Every segment has been read, and none has the header. Or a rival submission has won, which asks for the same work or was submitted before a leader last checked this whole disk |
 | Parts of the mirror in a segment that returns | `Mirror::assemble` | They [have been merged](R25-files-that-a-recovery-could-not-read.md), and their job is forgotten or its summary is durable |
 | A decision's body | `runtime/decisions.rs` | The frontier has passed it. It can also be decided again |
-| A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the present leader has said that this node knows every job |
+| A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the present leader has said that this node knows every job. After a recovery, [no file that cannot be read](R49-the-upload-of-an-unreadable-job.md) may hold another |
 | A blob's owner | `Blobs::save_owners` | The blob is gone |
 | A blob that was handed over | `Blobs::flush` | A majority of its replicas, on other machines, have written it or read it [for this very request](R41-a-late-confirmation.md) |
 | A damaged blob | `Blobs::was_read` | A read succeeded, and gave bytes with another hash |

@@ -161,6 +161,12 @@ impl Mirror {
         identity.is_some_and(|identity| identity.recoveries > 0) && !self.is_checked_under(identity)
     }
 
+    /// Whether a segment that cannot be read may hold a job that the last recovery has missed.
+    pub fn may_lack_a_job(&self, storage: &Storage, identity: Option<&ClusterIdentity>) -> bool {
+        let Some((recoveries, nonce)) = identity.map(ClusterIdentity::rank) else { return false };
+        recoveries > 0 && !storage.is_known(&Key::Checked(recoveries, nonce)) && storage.is_incomplete()
+    }
+
     /// Whether all of it is on disk.
     pub fn is_saved(&self, storage: &Storage) -> bool {
         let rows = self.users.version().rows;

@@ -13,6 +13,7 @@ use crate::disk::Ailment;
 use crate::fault::Fault;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::Violation;
+use crate::scenario::Job;
 use crate::toy::Toy;
 use crate::world::{Alarm, IDLE_MEMORY_BYTES, World};
 
@@ -326,14 +327,40 @@ fn results_that_can_be_read_again_go_to_their_displaced_job() -> Result<(), Viol
     Ok(())
 }
 
+fn with_an_upload() -> (Job, BlobId) {
+    let mut job = job("toy", Toy::in_a_row(4, 2), MILLI);
+    job.blobs = vec!["its only input".into()];
+    let blob = BlobId::of(&job.blobs[0]);
+    job.submission.blobs = vec![blob];
+    (job, blob)
+}
+
+/// R49. A recovery misses n0, which then cannot read its segments for over an hour. Only they tell of the job.
+#[test]
+fn an_upload_stays_while_its_job_may_be_in_a_file_that_cannot_be_read() -> Result<(), Violation> {
+    let (job, blob) = with_an_upload();
+    let mut world = World::staged(config(3), 3, vec![job]);
+    recover_without_the_job(&mut world)?;
+    let disk = &mut world.cluster.hosts[0].disk;
+    disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log")).collect();
+    world.cluster.start(0);
+    world.run_for(3800)?;
+    assert!(
+        world.cluster.hosts[0].is_admitted() && !world.has_reached("a node that a recovery has missed is merged in")
+    );
+    assert!(world.cluster.hosts[0].disk.has_blob(blob));
+
+    world.cluster.hosts[0].disk.unreadable.clear();
+    world.run_for(60)?;
+    assert!(world.cluster.hosts.iter().filter(|host| host.disk.has_blob(blob)).count() >= 3);
+    world.conclude()
+}
+
 /// R47. N0 has had a job's upload for over an hour, and sleeps through the recovery. It then hears of the rival at once,
 /// and of the job's new id only later, since that comes with a long description over a busy link.
 #[test]
 fn a_displaced_job_keeps_its_upload() -> Result<(), Violation> {
-    let mut first = job("toy", Toy::in_a_row(4, 2), MILLI);
-    first.blobs = vec!["its only input".into()];
-    let blob = BlobId::of(&first.blobs[0]);
-    first.submission.blobs = vec![blob];
+    let (mut first, blob) = with_an_upload();
     first.submission.description = "x".repeat(100_000).into();
     let mut world = World::staged(config(3), 3, vec![first]);
     world.run_for(3700)?;

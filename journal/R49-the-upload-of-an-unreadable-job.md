@@ -1,0 +1,11 @@
+# R49. A node deleted the upload of a job that was in a file it could not read
+
+**How it showed.** A recovery missed the only node that knew a job. That node returned, and its segments gave errors for over an hour. When they could be read the job [came back](R25-files-that-a-recovery-could-not-read.md), but its upload was gone.
+
+**The cause.** The leader said that the node knew every job, which was true only of the jobs that the leader knew.
+
+**The fix.** That word counts for nothing while a segment is set aside, unless a leader has checked the whole disk since the last recovery (`Mirror::may_lack_a_job`). This guards the results of [displaced jobs](R45-R48-more-of-a-displaced-job.md) too.
+
+**The test.** `an_upload_stays_while_its_job_may_be_in_a_file_that_cannot_be_read`, in the simulator.
+
+**The cost.** A node with a segment that has been unreadable ever since a recovery frees neither uploads nor the results of forgotten jobs, and cannot leave while it has a rival's results. Remove the file that its log names, and restart it.

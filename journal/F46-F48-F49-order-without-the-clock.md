@@ -9,13 +9,18 @@ A writer's beginning now goes into the extended attribute `user.seamline.began`.
 **F48. A step of the clock that no writer noticed** swapped two writers, and the earlier replaced the later's result. That was a step of under a second, or one back and then forward.
 The same held where each machine dates files by its own clock. The folder now notes the last beginning in that attribute, and each writer begins after it, whatever the clock says.
 
-**F49 is open.** Without attributes, as on NFS before 4.2, or in a sticky folder of somebody else's, the clock still decides.
+**F49. Without attributes,** as on NFS before 4.2, or in a sticky folder of somebody else's, the clock still decided.
+A writer now also locks the byte of the folder whose number is its beginning, and begins after all who hold such a lock. That leaves nothing behind, and orders all commands on one Linux machine.
+
+**F49 is open** between machines, since NFS keeps the locks of a folder to one client, and for a job, which holds nothing while it runs.
+A writer that finds a new file with an earlier time cannot tell an earlier writer from a later one whose clock was behind, unless one of them has left a mark in the storage.
 
 | Option | Why not |
 |---|---|
 | A named marker, as rasters have | A killed writer of a plain file is promised to leave nothing behind |
+| A file in the folder that notes the last beginning | It would stay for ever in each folder that anybody has written to |
 | Give way to any file that has come meanwhile | That is F34 again: on NFS the later of two commands would fail, and the older result stay, with no fault at all |
 
 **Tests.** Those that name these IDs in `crates/io/src/output/staged.rs`.
 
-**Cost.** The folder of a plain output gets an extended attribute, and so does a job's file.
+**Cost.** The folder of a plain output gets an extended attribute, and so does a job's file. Without attributes, a file's time of modification is always when its writer began. The lock takes the only `unsafe` call in `crates/io`.

@@ -6,11 +6,23 @@
 
 **Fix.** The publisher looks at OUT again after the confidence.
 
-**S33 is open.** A file that is put there between that look and the last step of the commit is still replaced. That is a few calls on a disk and a few requests in a store, unless the leader freezes there.
-No fix covers all storage. A disk has no rename that names the file which it replaces, and whoever has the old file open can write into it at any time. Many stores ignore conditions.
-The gap could be closed for a free name on a disk, and in S3 and Azure, by handing the version that was looked at down to each format's last step. That has not been tried.
-Our own writers do not depend on the look, since they revoke each other.
+**S33** is a file that is put there between that look and the last step of the commit. That is a few calls on a disk and a few requests in a store, unless the leader freezes there.
+A job now notes what is at OUT before the publisher checks it, and its last step replaces only that.
 
-**Tests.** Those that name these IDs in `tests/cluster/test_owners.py`.
+| Storage | The last step |
+|---|---|
+| A free name on a disk | A rename that replaces nothing, or on NFS a hard link |
+| A file on a disk | The two names are exchanged. If what came out has another length or time, they are exchanged again |
+| A `.zarr` on a disk | The same. On NFS the old folder is looked at once it has been moved aside |
+| S3 and Azure | The copy, or the request that completes the upload, names the version |
 
-**Cost.** One more look at OUT, for a job with a confidence.
+**S33 is open** where there is no such step.
+- Google's store takes no condition on the completion of an upload, and some S3 servers ignore it. A plain conditional `PUT` would not do, since [it can arrive late](F27-stores-without-conditional-copies.md).
+- NFS cannot exchange two names. To move the old file aside first would leave readers without a map in every ordinary replacement, and until the next writer if the leader died there. So the job only looks again, just before its rename.
+- A file that came in the instant before an exchange has a hidden name until it is put back. If the leader stops just then, its successor clears that away.
+
+Our own writers do not depend on any of this, since they revoke each other.
+
+**Tests.** Those that name these IDs in `tests/cluster/test_owners.py`, `crates/raster/tests/changes.rs` and `crates/io/src/output`. The tests' S3 server now checks the condition of an upload's last request, as Amazon's does.
+
+**Cost.** One more look at OUT for a job with a confidence, and a few more calls on a disk. A job's plain file has a second, hidden name for a moment.

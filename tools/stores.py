@@ -72,11 +72,11 @@ class S3:
 
 @contextlib.contextmanager
 def s3(bucket, heeds_conditions=True):
-    """moto's server. It ignores the conditions of a copy, so they are checked here as S3 checks them."""
+    """moto's server. It ignores the conditions of a copy, and some of an upload's last request, so they are checked here as S3 checks them."""
     moto = create_backend_app("s3")
 
-    def may_copy(request):
-        old = moto.test_client().head(request["RAW_URI"], headers={"Authorization": "any"}).headers.get("ETag")
+    def may_replace(request):
+        old = moto.test_client().head(request["RAW_URI"].split("?")[0], headers={"Authorization": "any"}).headers.get("ETag")
         wanted = request.get("HTTP_IF_MATCH", old)
         return (wanted or "").strip('"') == (old or "").strip('"') and not ("HTTP_IF_NONE_MATCH" in request and old)
 
@@ -97,7 +97,7 @@ def s3(bucket, heeds_conditions=True):
             request["HTTP_X_AMZ_COPY_SOURCE"] = source
         if not heeds_conditions:
             request.pop("HTTP_IF_MATCH", None)
-        elif "HTTP_X_AMZ_COPY_SOURCE" in request and not may_copy(request):
+        elif ("HTTP_X_AMZ_COPY_SOURCE" in request or request["REQUEST_METHOD"] == "POST" and "HTTP_IF_MATCH" in request) and not may_replace(request):
             return refuse(respond, "412 Precondition Failed", "PreconditionFailed")
         if is_for_an_ended_upload(request):
             return refuse(respond, "404 Not Found", "NoSuchUpload")

@@ -31,6 +31,15 @@ def refusal(job, *options):
     return process.returncode, process.stderr
 
 
+def test_an_audit_never_replaces_the_model_that_it_reads(calm, tmp_path):
+    """F52."""
+    jobs.succeed("export", "mosaic:20x20", "-o", tmp_path / "model")
+    job, victim = finished(calm, tmp_path, tmp_path / "model"), tmp_path / "model/scores.npy"
+    before = victim.read_bytes()
+    process = jobs.run("audit", job.name, "--cluster", job.cluster, "--model", victim.parent, "--at", "0,0", "-o", victim)
+    assert victim.read_bytes() == before and "part of the model" in process.stderr
+
+
 def test_the_tiles_of_a_mosaic_hold_and_add_up_to_the_report(job, capsys):
     audit.audit(job.name, job.cluster, tiles=16, windows=20, seed=1)
     assert "16 of 16 tiles hold" in capsys.readouterr().out

@@ -249,9 +249,9 @@ def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_
 
 
 @contextlib.contextmanager
-def watched_store(monkeypatch, mischief):
+def watched_store(monkeypatch, mischief, heeds_conditions=True):
     """A bucket whose every request is first shown to `mischief(store, method, path)`."""
-    with stores.s3(f"owners-{next(KEYS)}") as store, stores.serving(stores.Proxy(store.port, lambda *it: mischief(store, *it))) as port:
+    with stores.s3(f"owners-{next(KEYS)}", heeds_conditions) as store, stores.serving(stores.Proxy(store.port, lambda *it: mischief(store, *it))) as port:
         for variable, value in store.env(port).items():
             monkeypatch.setenv(variable, value)
         yield store
@@ -360,18 +360,66 @@ def test_a_file_that_is_put_there_while_the_confidence_is_published_is_kept(up, 
         assert struck.is_set() and contents(out) == {out / "map.tif": b"the only copy"}
 
 
-@pytest.mark.known_bug("S33")
-def test_a_file_that_is_put_there_just_before_the_last_request_is_kept(up, monkeypatch, out):
-    (out / "map.tif").write_bytes(b"the only copy")
+def assert_kept_at_the_last_request(up, monkeypatch, out, name, is_first_map, heeds_conditions):
+    """The file comes with the request that is to publish the map."""
+    (out / name).write_bytes(b"the only copy")
+    is_armed, struck = threading.Event(), threading.Event()
 
     def mischief(store, method, path):
-        if method == "POST" and "uploadId" in path:
+        is_last = method == "POST" and "uploadId" in path or method == "PUT" and path.endswith("/map.vrt")
+        if is_armed.is_set() and is_last and not struck.is_set():
             store.upload(out)
+            struck.set()
+
+    with watched_store(monkeypatch, mischief, heeds_conditions) as store:
+        cluster = up(1, "--allow-write", store.url)
+        alice, url = add(cluster, "alice"), f"{store.url}/{name}"
+        assert is_first_map or publish(cluster, alice, url) == "done"
+        is_armed.set()
+        ended = publish(cluster, alice, url, seed=2)
+        assert store.client.get_object(Bucket=store.bucket, Key=name)["Body"].read() == b"the only copy"
+        assert struck.is_set() and ended == "failed"
+
+
+@pytest.mark.parametrize("name, is_first_map", [("map.tif", True), ("map.tif", False), ("map.vrt", False)])
+def test_a_file_that_is_put_there_just_before_the_last_request_is_kept(up, monkeypatch, out, name, is_first_map):
+    """S33."""
+    assert_kept_at_the_last_request(up, monkeypatch, out, name, is_first_map, heeds_conditions=True)
+
+
+@pytest.mark.known_bug("S33")
+def test_such_a_file_is_kept_in_a_store_that_ignores_conditions(up, monkeypatch, out):
+    assert_kept_at_the_last_request(up, monkeypatch, out, "map.tif", is_first_map=False, heeds_conditions=False)
+
+
+def test_two_jobs_that_spell_one_output_differently_take_turns(up, monkeypatch):
+    """F51. The earlier is held as it begins to write. If the later gets its map in place meanwhile, it is held just after."""
+    has_begun, is_overtaken, earlier_may_go_on, later_may_go_on = (threading.Event() for _ in range(4))
+
+    def mischief(store, method, path):
+        if earlier_may_go_on.is_set():
+            return None
+        if method == "PUT" and "sure.vrt.pieces" in path:
+            has_begun.set()
+            return earlier_may_go_on
+        if path.endswith("map.vrt.aux.xml") and "map.vrt" in store.keys():
+            is_overtaken.set()
+            return later_may_go_on
 
     with watched_store(monkeypatch, mischief) as store:
         cluster = up(1, "--allow-write", store.url)
-        publish(cluster, add(cluster, "alice"), f"{store.url}/map.tif")
-        assert store.client.get_object(Bucket=store.bucket, Key="map.tif")["Body"].read() == b"the only copy"
+        alice = add(cluster, "alice")
+        earlier = submit(cluster, alice, request_for(f"{store.url}/map.vrt", seed=1, confidence=f"{store.url}/sure.vrt"))
+        assert has_begun.wait(rig.HANG_SECONDS)
+        later = submit(cluster, alice, request_for(f"/vsis3/{store.bucket}/map.vrt", seed=2))
+        rig.until(lambda: state(cluster, later) == "publishing", "the later job's answer")
+        # Only a fault could end this wait.
+        is_overtaken.wait(3)
+        earlier_may_go_on.set()
+        ending(cluster, earlier)
+        later_may_go_on.set()
+        assert ending(cluster, later) == "done"
+        assert b"seed=2" in store.client.get_object(Bucket=store.bucket, Key="map.vrt")["Body"].read()
 
 
 def test_a_publisher_that_wakes_when_its_node_leads_again_takes_no_later_map_from_its_user(faults, up, out):

@@ -187,6 +187,52 @@ def test_a_geotiff_has_the_place_and_the_holes_that_gdal_gives_it(make, tmp_path
     assert_as_gdal_or_refused(make(tmp_path), tmp_path)
 
 
+@pytest.mark.parametrize("value, text", [(-9999.5, "-9999,5"), (-np.inf, "-1.#INF"), (-9999, "-9999f")])
+def test_a_nodata_value_in_an_old_spelling_is_not_ignored(value, text, tmp_path):
+    """F56."""
+    path = rasters.write(tmp_path / "a.tif", np.where(HOLES, np.float32(value), SCORES), nodata=-12345678)
+    path.write_bytes(path.read_bytes().replace(b"-12345678", text.encode().ljust(9, b"\0")))
+    (assert_as_gdal_or_refused if text.endswith("f") else rasters.assert_as_gdal_reads)(path, tmp_path)
+
+
+def test_a_sidecar_counts_in_any_case_of_letters(tmp_path):
+    """F56."""
+    (tmp_path / "a.tif.aux.xml").write_text("<PAMDataset><geotransform>1,2,0,3,0,-2</geotransform></PAMDataset>")
+    path = rasters.write(tmp_path / "b.tif", SCORES).rename(tmp_path / "a.tif")
+    assert rasters.assert_as_gdal_reads(path, tmp_path)[1].a == 2
+
+
+@pytest.mark.parametrize("colours, bands", [("CMYK", 4), ("CIELAB", 3)])
+def test_colours_that_gdal_converts_are_refused(colours, bands, tmp_path):
+    """F56."""
+    path = rasters.write(tmp_path / "a.tif", BYTES[:bands], photometric=colours)
+    assert "gdal_translate" in rasters.refusal("label", path, *LOGITS, "--dry-run")
+
+
+def test_a_zarr_of_signed_values_that_are_stored_as_unsigned(tmp_path):
+    """F57."""
+    data = rasters.as_xarray(np.int8(SCORES * 8).view("u1"))
+    data.logits.attrs["_Unsigned"] = "false"
+    data.to_zarr(tmp_path / "a.zarr")
+    twin = rasters.write(tmp_path / "b.tif", xarray.open_zarr(tmp_path / "a.zarr", chunks=None).logits.values)
+    rasters.assert_as_gdal_reads(twin, tmp_path, tmp_path / "a.zarr")
+
+
+def test_a_sliced_zarr_with_only_one_coordinate_lies_in_its_place(tmp_path):
+    """F57."""
+    rasters.as_xarray(SCORES).isel(x=slice(5, None)).drop_vars("y").to_zarr(tmp_path / "a.zarr")
+    twin = rasters.write(tmp_path / "b.tif", SCORES[:, :, 5:], transform=TRANSFORM @ Affine.translation(5, 0))
+    rasters.assert_as_gdal_reads(twin, tmp_path, tmp_path / "a.zarr")
+
+
+def test_a_zarr_whose_x_axis_would_be_taken_for_y_is_refused(tmp_path):
+    """F57."""
+    data = rasters.as_xarray(SCORES).rename(x="i", y="j").transpose("class", "i", "j")
+    data.i.attrs["axis"], data.j.attrs["axis"] = "X", "Y"
+    data.to_zarr(tmp_path / "a.zarr")
+    assert "y and x" in rasters.refusal("label", tmp_path / "a.zarr", *LOGITS, "--dry-run")
+
+
 def test_a_zarrs_missing_value_counts_beside_its_fill_value(tmp_path):
     """F24."""
     rasters.as_xarray(np.where(HOLES, np.float32(-1), SCORES)).to_zarr(tmp_path / "a.zarr", consolidated=False)

@@ -1,4 +1,6 @@
 """No output replaces an input, or anything else that the user could not make again."""
+import platform
+import shutil
 import subprocess
 import uuid
 
@@ -12,7 +14,7 @@ import jobs
 import rasters
 import stores
 from rasters import LOGITS
-from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, TRUTH, first_category, holds, legend, needs_strace, run, succeed, traced
+from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, TRUTH, first_category, holds, legend, needs_strace, overtake, run, succeed, traced
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -46,6 +48,27 @@ def test_a_command_never_overwrites_a_file_that_it_reads(model, tmp_path):
     before = victim.read_bytes()
     process = run(*arguments, "-o", victim)
     assert victim.read_bytes() == before, f"exit {process.returncode}, and the input is gone"
+
+
+def test_an_input_is_known_in_a_folder_that_is_mounted_twice(tmp_path):
+    """F53."""
+    (data := tmp_path / "data").mkdir(), (alias := tmp_path / "alias").mkdir()
+    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"', data, alias]
+    if not shutil.which("unshare") or subprocess.run([*mounted, "true"], capture_output=True).returncode:
+        pytest.skip("needs the right to mount")
+    before = rasters.write(data / "a.tif", SCORES).read_bytes()
+    label = lambda out: subprocess.run([*mounted, *jobs.command("label", data / "a.tif", *LOGITS, "-o", alias / out)], capture_output=True).returncode
+    assert [label("a.tif"), label("b.tif")] == [2, 0] and (data / "a.tif").read_bytes() == before
+
+
+@needs_strace
+def test_an_array_that_is_added_to_a_zarr_at_the_last_moment_is_kept(tmp_path):
+    """F54. The writer is frozen when it has removed its marker, which comes between its last look and the exchange."""
+    out, unlink = tmp_path / "map.zarr", "unlink" if platform.machine() == "x86_64" else "unlinkat"
+    succeed("label", FIRST, "-o", out)
+    add = lambda: zarr.create_array(out / "mine", data=TRUTH, zarr_format=2)
+    assert overtake(unlink, 1, ("label", LATER, "-o", out), add, codes=(1,))
+    assert np.array_equal(zarr.open_array(out / "mine")[:], TRUTH) and list(tmp_path.iterdir()) == [out]
 
 
 def test_an_input_in_a_bucket_is_never_overwritten_however_it_is_spelt(s3, tmp_path):

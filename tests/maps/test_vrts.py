@@ -115,6 +115,12 @@ def test_an_element_that_we_do_not_know_is_refused(before, tmp_path):
     assert "Novelty" in why and "gdal_translate" in why
 
 
+@pytest.mark.parametrize("old, new", [("<VRTRasterBand", '<VRTRasterBand Scale="-1"'), ("<SimpleSource", '<SimpleSource Novelty="1"'), ("</SourceBand>", "</SourceBand><SourceBand>2</SourceBand>")])
+def test_so_is_an_attribute_and_a_second_band_of_one_source(old, new, tmp_path):
+    """F58. GDAL takes an attribute for an element of its name, and of two elements the first."""
+    rasters.refusal("label", edited(translate(rasters.write(tmp_path / "a.tif", SCORES), ""), old, new), *LOGITS, "--dry-run")
+
+
 def test_signed_bytes_have_the_same_holes_in_a_vrt(tmp_path):
     """F24. A nodata value of a byte type counts only if it is in every band."""
     values = np.int8(SCORES * 8)

@@ -75,6 +75,22 @@ def test_a_save_that_fails_leaves_the_earlier_file(name, tmp_path):
     assert sorted(os.listdir(tmp_path)) == ["before", name]
 
 
+def test_a_graph_that_cannot_be_saved_leaves_the_earlier_one(tmp_path, monkeypatch):
+    """F55."""
+
+    def fill_the_disk(path, **arrays):
+        path.write_bytes(b"PK")
+        raise OSError("no room")
+
+    graph = seamline.Graph([[0, 1], [1, 0]]).add_potts([[0, 1]], [1])
+    graph.save(tmp_path)
+    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    monkeypatch.setattr(np, "savez", fill_the_disk)
+    with pytest.raises(OSError):
+        graph.save(tmp_path)
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+
+
 def test_new_annotations_are_not_shown_with_the_mask_of_the_old(tmp_path):
     """F7."""
     out = tmp_path / "annotations.tif"

@@ -4,7 +4,7 @@
 //! A [`Folder`] or a [`Mosaic`] is a small description that is made once, checks its input, and can be sent to other
 //! machines. Each of them opens it as a [`Grid`] and reads only the rectangles that it needs.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod absence;
 pub mod access;
@@ -32,7 +32,7 @@ pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
     BeliefFile, CertificateFile, CodeTable, Finished, GraphLabelFile, GraphMarginalFile, Hidden, LabelFile,
-    OutputError, Staged, colour, export, leftovers,
+    OutputError, Seen, Staged, colour, export, leftovers,
 };
 pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use size::Size;

@@ -1,5 +1,6 @@
 //! The files that a job reads, which no output may replace.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -88,12 +89,24 @@ impl Guarded<'_> {
     }
 
     fn check_apart_from(&self, other: &PathBuf) -> Result<(), OutputError> {
-        if self.manifests.contains(other) || other.starts_with(&self.real) || self.real.starts_with(other) {
+        if self.manifests.contains(other) || is_within(other, &self.real) || is_within(&self.real, other) {
             let why = "is part of the model, or another output";
             return Err(OutputError::Unusable(format!("{} {why}; name another output", self.name.display())));
         }
         Ok(())
     }
+}
+
+/// Whether one [real name](real_name) is another, or lies under it. A folder that is mounted twice has two of those.
+fn is_within(inner: &Path, outer: &Path) -> bool {
+    let folder_of = |path: &Path| {
+        let folder = access::to_read(path.parent().filter(|it| it.is_absolute())?).ok()?.metadata().ok()?;
+        Some((folder.dev(), folder.ino()))
+    };
+    let is_outer = |path: &Path| {
+        path.file_name() == outer.file_name() && folder_of(path).is_some_and(|it| Some(it) == folder_of(outer))
+    };
+    inner.starts_with(outer) || inner.ancestors().any(is_outer)
 }
 
 impl FromIterator<Inputs> for Inputs {

@@ -5,14 +5,18 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use seamline_model::{InputError, Pixels, Rect};
-use seamline_raster::{Attempt, Content, Output, Product, Provenance, Raster};
+use seamline_raster::{Attempt, Content, Output, Prepared, Product, Provenance, Raster};
 
 const ALL: Rect = Rect { top: 0, left: 0, height: 3, width: 1500 };
 
 fn write(path: &Path, label: u8) {
+    prepare(path, label, None).commit().unwrap();
+}
+
+fn prepare(path: &Path, label: u8, job: Option<u32>) -> Prepared {
     let (georef, legend) = Default::default();
     let product = Product { height: 3, width: 1500, content: Content::Labels(9), has_holes: false, georef, legend };
-    let mut output = Output::join(path.to_str().unwrap(), product, Attempt::new(None)).unwrap();
+    let mut output = Output::join(path.to_str().unwrap(), product, Attempt::new(job)).unwrap();
     output.announce().unwrap();
     for piece in output.product.pieces() {
         let mut writer = output.piece_writer(piece).unwrap();
@@ -21,7 +25,7 @@ fn write(path: &Path, label: u8) {
         }
         writer.finish().unwrap();
     }
-    output.prepare(&Provenance::new()).unwrap().commit().unwrap();
+    output.prepare(&Provenance::new()).unwrap()
 }
 
 /// The last file under `path` that holds pixels.
@@ -45,6 +49,28 @@ fn a_file_that_is_written_to_is_noticed_before_its_values_are_used() {
         assert!(matches!(late.read(ALL, &mut pixels), Err(InputError::Changed(_))), "{name}");
         let again = raster.open().and_then(|image| image.read(ALL, &mut pixels));
         assert!(matches!(again, Err(InputError::Changed(_))), "{name}");
+    }
+}
+
+/// S33. The leader's last look at OUT comes between these two steps.
+#[test]
+fn a_job_replaces_nothing_that_has_come_since_it_was_prepared() {
+    for (name, file) in [("a.tif", "a.tif"), ("a.vrt", "a.vrt"), ("a.zarr", "a.zarr/.zattrs")] {
+        for is_first_map in [true, false] {
+            let [folder, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let [path, mine] = [&folder, &elsewhere].map(|folder| folder.path().join(name));
+            write(&mine, 1);
+            let file_of_mine = File::options().write(true).open(elsewhere.path().join(file)).unwrap();
+            file_of_mine.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            for _ in 0..if is_first_map { 0 } else { 2 } {
+                prepare(&path, 2, Some(1)).commit().unwrap();
+            }
+            let prepared = prepare(&path, 3, Some(1));
+            let _ = std::fs::remove_dir_all(&path);
+            std::fs::rename(&mine, &path).unwrap();
+            assert!(prepared.commit().is_err(), "{name}");
+            assert_eq!(folder.path().join(file).metadata().unwrap().modified().unwrap(), SystemTime::UNIX_EPOCH);
+        }
     }
 }
 

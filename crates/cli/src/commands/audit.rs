@@ -52,6 +52,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     };
     let name = arguments.model.unwrap_or(best.status.model);
     let model = describe(&name, &arguments.reading, Goal::Label, &Settings::new())?;
+    best.model.inputs.clone().and(model.about().inputs).check_apart([&*output].into_iter())?;
     if model.about().shape() != Some(shape) {
         return Err(Failure::BadInput(format!("{name} has another shape than job {job}; give its own --model")));
     }

@@ -4,6 +4,9 @@
 //! file's birth says when it began, by the file system's own clock. The folder notes the last beginning in an extended
 //! attribute, and each comes after the one before, so the order does not depend on that clock (a Lamport clock).
 //!
+//! Not every folder can have an attribute. So a writer also shows its beginning to the others on its machine for as long
+//! as it lives, by locking the byte of the folder that has this number.
+//!
 //! Where a file's birth says something else or is not known, the file carries its writer's beginning in the same
 //! attribute. On a file system without attributes it carries it as the time of its last change.
 
@@ -28,13 +31,13 @@ const NO_SUCH_ATTRIBUTE: Errno = Errno::NODATA;
 const NO_SUCH_ATTRIBUTE: Errno = Errno::NOATTR;
 
 /// When a writer began, and what was at its output then.
-#[derive(Clone, Copy)]
 pub(super) struct Claim {
     /// A job that a cluster publishes began when it was submitted.
     pub began: SystemTime,
     /// The birth of the nameless file, by the file system's clock and by one that nobody can set.
     pub born: (SystemTime, Instant),
     found: Option<Identity>,
+    locked_folder: Option<File>,
 }
 
 /// A file's number, which may be used again, and when its writer began.
@@ -46,17 +49,50 @@ fn read_attribute(read: impl FnOnce(&mut [u8]) -> Result<usize, Errno>) -> Resul
     Ok(UNIX_EPOCH + Duration::from_nanos(u64::from_le_bytes(value)))
 }
 
+fn nanoseconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64
+}
+
 fn attribute_for(began: SystemTime) -> [u8; 8] {
-    (began.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64).to_le_bytes()
+    nanoseconds(began).to_le_bytes()
+}
+
+/// Locks the first byte from `began` on that lies beyond those of all other writers. Gives it, and what holds the lock.
+#[cfg(target_os = "linux")]
+fn lock_after_others(folder: &Path, began: SystemTime) -> Option<(SystemTime, File)> {
+    use libc::{F_OFD_GETLK, F_OFD_SETLK, F_RDLCK, F_UNLCK, F_WRLCK, SEEK_SET, flock};
+    const TO_THE_END: i64 = 0;
+    let folder = File::open(folder).ok()?;
+    #[allow(unsafe_code, reason = "rustix locks only whole files, and only for a whole process")]
+    let ask = |command, kind, l_start, l_len| {
+        let mut lock = flock { l_type: kind as _, l_whence: SEEK_SET as _, l_start, l_len, l_pid: 0 };
+        // SAFETY: the folder is open, and both commands take a pointer to one `flock`, which they do not keep.
+        let outcome = unsafe { libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&folder), command, &raw mut lock) };
+        (outcome == 0).then_some(lock)
+    };
+    let mut byte = i64::try_from(nanoseconds(began)).ok()?;
+    loop {
+        let other = ask(F_OFD_GETLK, F_WRLCK, byte, TO_THE_END)?;
+        if i32::from(other.l_type) == F_UNLCK || other.l_len != 1 || other.l_start < byte {
+            break;
+        }
+        byte = other.l_start.checked_add(1)?;
+    }
+    ask(F_OFD_SETLK, F_RDLCK, byte, 1)?;
+    Some((UNIX_EPOCH + Duration::from_nanos(byte as u64), folder))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn lock_after_others(_: &Path, _: SystemTime) -> Option<(SystemTime, File)> {
+    None
 }
 
 fn beginning_by(file: &Metadata, attribute: Result<SystemTime, Errno>) -> SystemTime {
     let changed = file.modified().expect("Unix tells that");
-    let born = file.created().unwrap_or(changed);
     match attribute {
         Ok(began) => began,
-        Err(NO_SUCH_ATTRIBUTE) => born,
-        Err(_) => born.min(changed),
+        Err(NO_SUCH_ATTRIBUTE) => file.created().unwrap_or(changed),
+        Err(_) => changed,
     }
 }
 
@@ -85,7 +121,7 @@ impl Claim {
     /// The claim of the writer who has just made this file for that output.
     pub fn new(file: &File, output: &Path) -> io::Result<Claim> {
         let began = beginning_of_open(file)?;
-        Ok(Claim { began, born: (began, Instant::now()), found: identity(output)? })
+        Ok(Claim { began, born: (began, Instant::now()), found: identity(output)?, locked_folder: None })
     }
 
     /// Puts it after all the claims that were queued in this folder before, whatever the clock said then.
@@ -93,7 +129,11 @@ impl Claim {
         if let Ok(last) = read_attribute(|value| getxattr(folder, ATTRIBUTE, value)) {
             self.began = self.began.max(last + Duration::from_nanos(1));
         }
-        // If the folder refuses, the clock alone decides.
+        if let Some((began, locked)) = lock_after_others(folder, self.began) {
+            self.began = began;
+            self.locked_folder = Some(locked);
+        }
+        // If the folder refuses, the clock decides between machines.
         let _ = setxattr(folder, ATTRIBUTE, &attribute_for(self.began), XattrFlags::empty());
     }
 

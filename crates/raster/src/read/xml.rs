@@ -30,8 +30,9 @@ pub(super) fn document(text: &str) -> Result<Document<'_>, String> {
     }
 }
 
+/// GDAL does not mind the case of a name.
 pub(super) fn children<'a, 'x>(node: Node<'a, 'x>, tag: &str) -> impl Iterator<Item = Node<'a, 'x>> {
-    node.children().filter(move |child| child.has_tag_name(tag))
+    node.children().filter(move |child| child.tag_name().name().eq_ignore_ascii_case(tag))
 }
 
 pub(super) fn text_of<'a>(node: Node<'a, '_>, tag: &str) -> Option<&'a str> {

@@ -5,12 +5,13 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use seamline_io::leftovers;
+use seamline_io::{Seen, leftovers};
 
 use super::attempt::{self, MARKER};
 use super::zarr::{self, Separator, check_replaceable, variable};
 use super::{Attempt, Commit, Output, Provenance};
 use crate::Proof;
+use crate::place::Place;
 
 pub(super) fn folder(store: &Path, attempt: Attempt) -> PathBuf {
     leftovers::hidden_beside(store, &attempt.to_string())
@@ -28,6 +29,12 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
     leftovers::clear_folder(&hidden.join(variable(output.product.content)))?;
     zarr::Metadata::new(output, provenance, Separator::Dot).write(&output.folder())?;
     let proof = Proof::of_staged(&hidden.join(".zmetadata")).map_err(attempt::explain)?;
+    let look = |group: &Path| Seen::at(&group.join(".zattrs"));
+    let seen_by_job = (!output.attempt.is_a_commands()).then(|| look(store)).transpose()?;
+    let may_go = move |old: &Path| {
+        seen_by_job.is_none_or(|seen| look(old).is_ok_and(|now| now == seen))
+            && check_replaceable(&Place::Path(old.into())).is_ok()
+    };
     let output = output.clone();
     let store = store.to_owned();
     let commit = move || {
@@ -35,7 +42,7 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
         output.marker().check()?;
         check_replaceable(&output.place).map_err(io::Error::other)?;
         output.folder().join(MARKER).remove()?;
-        leftovers::replace_folder(&hidden, &store).map_err(attempt::explain)
+        leftovers::replace_folder(&hidden, &store, may_go).map_err(attempt::explain)
     };
     Ok((proof, Box::new(commit)))
 }

@@ -31,7 +31,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let tiff = parse(&object)?;
     let metadata = {
         let _reservation = memory::reserve(tags::metadata_bytes(&tiff.ifds()[0]), place)?;
-        tags::metadata(&tiff.ifds()[0])
+        tags::metadata(&tiff.ifds()[0]).map_err(|why| place.invalid(format!("{why}; {}", place.how_to_convert())))?
     };
     let metadata = metadata.with_sidecars(place)?;
     let (image, mask) =

@@ -29,6 +29,10 @@ const IN_A_BAND: [&str; 14] = [
 const IN_ANY_SOURCE: [&str; 5] = ["SourceFilename", "SourceBand", "SourceProperties", "SrcRect", "DstRect"];
 const IN_A_COMPLEX_SOURCE: [&str; 2] = ["NODATA", "UseMaskBand"];
 
+/// Those of a dataset, a band or a source. GDAL takes any other for an element of that name.
+const ATTRIBUTES: [&str; 9] =
+    ["rasterXSize", "rasterYSize", "subClass", "dataType", "band", "blockXSize", "blockYSize", "resampling", "name"];
+
 /// The items of metadata that are more than remarks.
 const ITEMS_WITH_EFFECT: [&str; 3] = ["NBITS", "PIXELTYPE", "NODATA_VALUES"];
 
@@ -72,6 +76,10 @@ pub(super) fn check_source(source: Node) -> Result<(), String> {
 }
 
 fn check_children(node: Node, subject: &str, is_known: impl Fn(&str) -> bool) -> Result<(), String> {
+    let mut attributes = node.attributes().filter(|it| it.namespace().is_none()).map(|it| it.name());
+    if let Some(name) = attributes.find(|name| !ATTRIBUTES.iter().any(|known| known.eq_ignore_ascii_case(name))) {
+        return Err(format!("{subject} has the attribute {name}"));
+    }
     match node.children().filter(Node::is_element).map(|child| child.tag_name().name()).find(|name| !is_known(name)) {
         Some(name) => Err(format!("{subject} has a {name}")),
         None => Ok(()),

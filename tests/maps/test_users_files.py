@@ -1,4 +1,5 @@
 """No output replaces an input, or anything else that the user could not make again."""
+import os
 import platform
 import shutil
 import subprocess
@@ -69,6 +70,18 @@ def test_an_array_that_is_added_to_a_zarr_at_the_last_moment_is_kept(tmp_path):
     add = lambda: zarr.create_array(out / "mine", data=TRUTH, zarr_format=2)
     assert overtake(unlink, 1, ("label", LATER, "-o", out), add, codes=(1,))
     assert np.array_equal(zarr.open_array(out / "mine")[:], TRUTH) and list(tmp_path.iterdir()) == [out]
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.zarr"])
+def test_a_map_that_is_protected_against_writing_stays(name, labels, tmp_path):
+    """F59. Root has to give up its right to write anything."""
+    humbled = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"] if os.geteuid() == 0 else []
+    succeed("label", FIRST, "-o", out := tmp_path / name)
+    out.chmod(0o555)
+    if not shutil.which("setpriv") or subprocess.run([*humbled, "test", "!", "-w", out], capture_output=True).returncode:
+        pytest.skip("needs a process that may not write everything")
+    process = subprocess.run([*humbled, *jobs.command("label", LATER, "-o", out)], capture_output=True)
+    assert process.returncode == 2 and holds(out, labels[FIRST])
 
 
 def test_an_input_in_a_bucket_is_never_overwritten_however_it_is_spelt(s3, tmp_path):

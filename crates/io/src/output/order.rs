@@ -37,7 +37,8 @@ pub(super) struct Claim {
     /// The birth of the nameless file, by the file system's clock and by one that nobody can set.
     pub born: (SystemTime, Instant),
     found: Option<Identity>,
-    locked_folder: Option<File>,
+    /// It shows the beginning to the other writers on this machine.
+    pub locked_folder: Option<File>,
 }
 
 /// A file's number, which may be used again, and when its writer began.

@@ -350,6 +350,10 @@ These pages cover many bugs at once:
 - [F46, F48, F49. The order of plain files, without the clock](F46-F48-F49-order-without-the-clock.md)
 - [F47. A late writer moved a later Zarr aside on NFS](F47-a-late-zarr-on-nfs.md)
 - [F50. A piece that landed after its attempt was cleared away](F50-a-piece-that-landed-late.md)
+- [F51. Two jobs that spelt one output differently](F51-one-output-spelt-in-two-ways.md)
+- [F52, F53, F54, F55. More of a user's files that a writer destroyed](F52-F53-F54-F55-more-files-that-were-lost.md)
+- [F56, F57, F58. More dialects that were misread](F56-F57-F58-more-dialects.md)
+- [F59. A `.zarr` that was protected against writing was replaced](F59-a-protected-zarr.md)
 
 ### Bounds, labels and marginals
 

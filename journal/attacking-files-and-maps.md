@@ -45,3 +45,20 @@ A map with an `.ovr` or a `.msk` is refused in Google's store and in Azure. That
 | `tools/writers.py` | The defaults are as they were. The recorder drops two headers that describe a connection, and no answer |
 
 `test_no_late_request_to_a_store_harms_a_later_map` is slow because it runs two commands for each request. It has no time limit but each command's 900 s.
+
+## The third attack
+
+This one was on S31, S32, S34, F45 to F48 and F50, and on variants of the first bugs.
+
+**What held.**
+- Those fixes, by reading. The tests of F32 to F34, F46 and F48 each fail once their fix is taken out. That of F31 needs Azure's emulator, and was not run.
+- A user without privileges replaced a map of each format, and a copy of it: without extended attributes, in a sticky folder, and in one that could not be listed.
+- Of 137 further dialects, 101 were right and 11 were refused. Of the other 25, [20 are read or refused now](F56-F57-F58-more-dialects.md), and five are named below. The sweep of dialects gives the same counts as before, and one of every 61st EPSG code misplaces nothing.
+- Thousands of levels in a VRT of VRTs, a CRS, a legend, weights, a pattern or the header of a `.npy` overflowed no stack.
+
+**What broke.** [F51](F51-one-output-spelt-in-two-ways.md), [F52 to F55](F52-F53-F54-F55-more-files-that-were-lost.md), [F59](F59-a-protected-zarr.md) and [F60](F60-a-vrt-of-an-odd-name.md) are mended.
+
+**Seen and left.**
+- Our JPEG decoder rounds YCbCr a little differently from GDAL's. A file keeps its own holes under a VRT that drops their nodata value, as is intended.
+- An `.aux.xml` was misread that had been edited to have an empty `SRS`, or a nodata value whose digits contradict its hexadecimal form.
+- Links that lead many times into each other make a pattern, or the listing of a Zarr, take exponential time.

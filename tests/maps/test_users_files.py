@@ -84,6 +84,12 @@ def test_a_map_that_is_protected_against_writing_stays(name, labels, tmp_path):
     assert process.returncode == 2 and holds(out, labels[FIRST])
 
 
+@pytest.mark.parametrize("name", [" map.vrt", "a\\b.vrt", "a b&<c>%20#?.vrt"])
+def test_a_vrt_of_an_odd_name_opens_or_is_refused(name, labels, tmp_path):
+    """F60."""
+    assert run("label", FIRST, "-o", tmp_path / name).returncode == 2 or holds(tmp_path / name, labels[FIRST])
+
+
 def test_an_input_in_a_bucket_is_never_overwritten_however_it_is_spelt(s3, tmp_path):
     """F3."""
     before = rasters.write(tmp_path / "a.tif", SCORES).read_bytes()

@@ -354,6 +354,7 @@ These pages cover many bugs at once:
 - [F52, F53, F54, F55. More of a user's files that a writer destroyed](F52-F53-F54-F55-more-files-that-were-lost.md)
 - [F56, F57, F58. More dialects that were misread](F56-F57-F58-more-dialects.md)
 - [F59. A `.zarr` that was protected against writing was replaced](F59-a-protected-zarr.md)
+- [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
 
 ### Bounds, labels and marginals
 

@@ -137,7 +137,8 @@ def silent_streams(folder, greeting=0.01, headers=0.01, first=0, second=0.5, sta
     (folder / "stalls").write_bytes(b"".join(tap.STALL.pack(1000 + began, 1000 + ended) for began, ended in stalls))
     stream = {"began": 10, "node": "second", "job": "j", "stream": 7}
     lines = [{"op": "event", **stream, "ended": ended, "received": 800, "event": {"event": "waiting"}} for ended in (18, 20)]
-    record = record_of({"op": "watch", **stream, "ended": 16, "status": 200, "port": 40000}, *lines, *deeds)
+    entries = {"op": "watch", **stream, "ended": 16, "status": 200, "port": 40000}, *lines, *deeds
+    record = record_of(*sorted(entries, key=lambda entry: entry.get("ended", 0)))
     record = record.with_entries(tap.timed_streams(record, folder))
     assert record.of("timed stream")
     return [complaint for complaint, _ in strict.a_line_every_second(record, None)]
@@ -155,6 +156,16 @@ def test_a_silence_is_excused_only_for_as_long_as_the_machine_or_the_node_stood_
     freeze = lambda who: [{"op": "deed", "began": 14.5, "deed": "freeze", "who": [who], "outcomes": [None]}]
     assert not silent_streams(tmp_path, second=1.5, deeds=freeze(1))
     assert silent_streams(tmp_path, second=1.5, deeds=freeze(0))
+
+
+def test_a_stream_that_times_out_is_timed_by_the_tap_until_its_last_line(tmp_path):
+    """H74. The recorder writes something all the while, so it has no excuse of its own."""
+    busy = [{"op": "tick", "ended": time / 4} for time in range(400)]
+    timeout = {"op": "broken", "began": 10, "ended": 26, "node": "second", "job": "j", "stream": 7, "reply": "timed out"}
+    power_cut = {"op": "deed", "began": 20.5, "ended": 100, "deed": "power_cut", "who": [1], "outcomes": [None]}
+    assert not silent_streams(tmp_path, deeds=[*busy, timeout, power_cut])
+    assert silent_streams(tmp_path, deeds=[*busy, timeout]) == ["a stream was silent for 6.0 s between two lines"]
+    assert silent_streams(tmp_path, second=1.05, deeds=[*busy, timeout, power_cut]) == ["a node sent nothing for 1.05 s between two lines"]
 
 
 def catches(promise, entry, *forgeries):

@@ -280,7 +280,8 @@ USUAL_RUNS = {
     "crashes": (7, "voters,uploads,crashes,cuts"),
     "minorities": (5, "minority,slow,outages,hung_disk_and_power_cut"),
     "disks": (7, "disks,harder_disks,machines,operators,quorum_gone_for_good,poison,poison,poison"),
-    "storage": (7, "storage,authority,greed"),
+    "storage": (7, "storage,authority"),
     "power": (5, "power_cut_of_one,power_cut_of_all,power_cut_twice"),
-    "merges": (7, "merges"),
+    # `full_room` stays apart from `full_etcd`, whose small quota leaves the other users too little beside the hoard.
+    "merges": (7, "merges,greed"),
 }

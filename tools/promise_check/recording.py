@@ -32,7 +32,7 @@ from . import bucket, errands, greed, more_faults, stopped, strict, tap
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
-# etcd's quota in runs that fill it. The records of a run take far less than the quarter of it that they may.
+# etcd's quota in runs that fill it. The records of 700 s take about half of the quarter of it that they may.
 SMALL_QUOTA = 128 << 20
 # A library for the control, under which a node does not sync its shards' logs.
 NO_SYNC = r"""

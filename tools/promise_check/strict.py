@@ -101,22 +101,24 @@ def long_silences(record):
 def a_line_every_second(record, _):
     """From the request on, a stream on a node that is neither down, frozen nor cut off has a line every second.
 
-    A stream that the tap has timed gets no slack, but for the time in which the canary was not run either. Any other goes by the recorder's clock."""
+    A stream that the tap has timed gets no slack, but for the time in which the canary was not run either. Any other goes by the recorder's clock,
+    and so does a silence that lasted until the client gave up, since no packet ends it."""
     away, stood_still, busy = spells(record, "down", "cut", "thin"), hiccups(record), collections.defaultdict(list)
     for entry in record.of("cancel"):
         busy[entry["job"]].append((entry["began"], entry["ended"]))
     broken = {entry["stream"]: entry for entry in record.of("broken") if "timed out" in entry["reply"]}
     answered = {watch["stream"] for watch in record.of("watch")}
-    timed = {entry["stream"] for entry in record.of("timed stream")} - set(broken)
+    timed = {entry["stream"] for entry in record.of("timed stream")}
     for entry, silence in long_silences(record):
         if silence["seconds"] - silence["stalled"] > LINE_SECONDS:
             yield f"a node sent nothing for {silence['seconds']:.2f} s {'before its first line' if silence['is_first'] else 'between two lines'}", entry
     for watch, entries in record.streams() + [(entry, []) for stream, entry in broken.items() if stream not in answered]:
-        if "node" not in watch or watch["stream"] in timed:
+        if "node" not in watch:
             continue
         entries = entries + [broken[watch["stream"]]] if watch["stream"] in broken else entries
         for start, entry in zip([watch["began"], *(entry["ended"] for entry in entries)], entries):
-            if (silence := entry["ended"] - start) > LINE_SECONDS + SLACK_SECONDS:
+            is_timed = watch["stream"] in timed and entry["op"] == "event"
+            if not is_timed and (silence := entry["ended"] - start) > LINE_SECONDS + SLACK_SECONDS:
                 if not overlaps(away[watch["node"]] + busy[watch["job"]] + stood_still, start, entry["ended"]):
                     yield f"a stream was silent for {silence:.1f} s {'before its first line' if start == watch['began'] else 'between two lines'}", entry
 

@@ -151,6 +151,13 @@ def disk_outage(draw, everyone):
     return [Step(0, harm, who), Step(2 * LONG, repair, who)]
 
 
+def unreadable_files(draw, everyone):
+    """On some machines or all, the node's own files cannot be opened or read for a while, and perhaps it is restarted meanwhile. Nothing is gone."""
+    who = draw.choice([one_or_two(draw, everyone), everyone[: len(everyone) // 2 + 1], everyone])
+    restart = down(draw.choice([who[:1], who]), 1, at=draw.uniform(2, 30)) * draw.randint(0, 1)
+    return [Step(0, "fail_own_files", who), *restart, Step(LONG, "mend_input", who)]
+
+
 def hung_input(draw, everyone):
     """The shared folder of models hangs on one or two machines. The others can read it."""
     who = one_or_two(draw, everyone)
@@ -255,10 +262,10 @@ MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_f
 # The same holds while storage fails for one or two machines only.
 STORAGE = (failing_input, hung_output_of_one, store_out_of_reach)
 # These strike only a cluster that is whole.
-AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks)
+AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
-GROUPS |= {"outages": (disk_outage, hung_output), "operators": (troubled_drain, needless_recovery)}
+GROUPS |= {"outages": (disk_outage, hung_output, unreadable_files), "operators": (troubled_drain, needless_recovery)}
 GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
 GROUPS |= {"greed": (flood, full_room), "merges": (recovery_beside_a_quorum, troubled_merge, swapped_disks)}
 GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN}

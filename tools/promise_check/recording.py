@@ -218,7 +218,7 @@ class Clients(Recorder):
 class SharedFolders:
     """The folders from which all nodes read models and to which they publish. Either can hang, as a network file system does. And the object store."""
 
-    DEEDS = ("hang_input", "fail_input", "hang_own_output", "mend_input", "hang_output", "mend_output", "cut_output_power", "trouble_store", "mend_store")
+    DEEDS = ("hang_input", "fail_input", "hang_own_output", "fail_own_files", "mend_input", "hang_output", "mend_output", "cut_output_power", "trouble_store", "mend_store")
 
     def __init__(self, cluster, read_faults, store):
         self.cluster, self.read_faults, self.store = cluster, read_faults, store
@@ -239,6 +239,10 @@ class SharedFolders:
 
     def hang_own_output(self, who):
         self.harm("hang", self.cluster.outputs, who)
+
+    def fail_own_files(self, who):
+        for number in who:
+            self.read_faults.add("fail", f"{self.cluster.machines[number].disk}/files/")
 
     @contextlib.contextmanager
     def using_outputs(self, how=fcntl.LOCK_SH):
@@ -480,7 +484,7 @@ def preloads(options, folder, read_faults):
     if faults.clock_jump in options.faults:
         environment = sandbox.false_clocks()
         libraries.append(environment["LD_PRELOAD"])
-    if {more_faults.hung_input, more_faults.failing_input, more_faults.hung_output_of_one} & set(options.faults):
+    if {more_faults.hung_input, more_faults.failing_input, more_faults.hung_output_of_one, more_faults.unreadable_files} & set(options.faults):
         libraries.append(read_faults.path.with_name("faults.so"))
         environment["FAULT_RULES"] = read_faults.path
     if options.without_fsync:

@@ -114,14 +114,14 @@ def silences_around_a_recovery(state, silent_from, done_at, recovered=True):
     return list(strict.no_job_stands_still_in_silence(record, None))
 
 
-def test_a_map_that_is_being_written_again_owes_no_reason_while_recover_returns():
+@pytest.mark.parametrize("state", ["running", "publishing"])
+def test_a_recovery_counts_from_its_leaders_first_answer(state):
     """H73."""
-    assert not silences_around_a_recovery("publishing", silent_from=48, done_at=52)
-    assert silences_around_a_recovery("publishing", silent_from=44, done_at=52)
-    assert silences_around_a_recovery("running", silent_from=48, done_at=52)
+    assert not silences_around_a_recovery(state, silent_from=48, done_at=52)
+    assert silences_around_a_recovery(state, silent_from=44, done_at=52)
     # These two had passed: the next 30 s count from the leader's return, and a recovery that changes nothing gives no more time.
-    assert silences_around_a_recovery("publishing", silent_from=48, done_at=83)
-    assert silences_around_a_recovery("running", silent_from=54, done_at=60, recovered=False)
+    assert silences_around_a_recovery(state, silent_from=48, done_at=83)
+    assert silences_around_a_recovery(state, silent_from=54, done_at=60, recovered=False)
 
 
 def silent_streams(folder, greeting=0.01, headers=0.01, first=0, second=0.5, stalls=(), deeds=()):

@@ -130,23 +130,16 @@ def is_change(deed):
     return deed["deed"] != "keep_copy" and (deed["deed"] != "start" or any(deed["outcomes"]))
 
 
-def changes_for(record):
-    """Gives for each job the times of the changes. A deed counts from its end, with one exception.
-
-    `cluster recover` returns some seconds after the cluster works again, and a job that is writing its map shows no progress until it
-    is done. So for a job that was `publishing` meanwhile, the recovery counts from the new leader's first answer instead."""
-    deeds, moved = list(filter(is_change, record.of("deed"))), {}
-    for number, deed in enumerate(deeds):
-        if deed["deed"] == "recover":
-            meanwhile = [sight for sight in record.sights if deed["began"] < sight.entry["ended"] < deed["ended"]]
-            first = min((sight.entry["ended"] for sight in meanwhile if sight.current), default=deed["ended"])
-            moved |= {(sight.job, number): first for sight in meanwhile if sight.state == "publishing"}
-    return lambda job: [moved.get((job, number), deed["ended"]) for number, deed in enumerate(deeds)]
+def time_of(change, record):
+    """A deed takes effect at its end. But `cluster recover` returns only some seconds after its new leader's first answer."""
+    if change["deed"] != "recover":
+        return change["ended"]
+    return min([change["ended"], *(sight.entry["ended"] for sight in record.sights if sight.current and sight.entry["ended"] > change["began"])])
 
 
 def standstills(record, sights):
     """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
-    changes, news = changes_for(record), collections.defaultdict(dict)
+    changes, news = [time_of(deed, record) for deed in record.of("deed") if is_change(deed)], collections.defaultdict(dict)
     over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
@@ -156,7 +149,7 @@ def standstills(record, sights):
             news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
     for job in record.works:
         start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
-        times = sorted(time for time in (*news[job].values(), *changes(job)) if start < time < end)
+        times = sorted(time for time in (*news[job].values(), *changes) if start < time < end)
         # A job that nobody looked at may have gone on.
         is_seen_stuck = lambda a, b: any(a + PAUSE_SECONDS < time < b for time in seen[job])
         yield from ((job, a, b) for a, b in itertools.pairwise([start, *times, end]) if is_seen_stuck(a, b))

@@ -45,6 +45,27 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 0acdb7e4 | 803679 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 852 | 18 | 1,756 | 47,497 | H36: two pauses. One job without a reason at the end of a recovery, a false alarm |
 | 0acdb7e4 | 803680 | 7 | All nine of `storage`, `authority` and `greed` | 811 | 13 | 1,902 | 45,211 | None |
 | 0acdb7e4 | 803681 | 5 | The three kinds of power cut | 784 | 41 | 1,176 | 29,488 | H60: one stream |
+| b6061fe2 | 900011 | 7 | 24 kinds out of `voters`, `uploads`, `crashes` and `cuts` | 901 | 24 | 1,473 | 43,938 | None |
+| b6061fe2 | 900012 | 5 | 14 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 937 | 14 | 1,788 | 40,875 | None |
+| b6061fe2 | 900013 | 7 | 14 kinds out of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 898 | 16 | 1,644 | 43,454 | H36: one pause |
+| b6061fe2 | 900014 | 7 | All nine of `storage`, `authority` and `greed` | 932 | 13 | 2,069 | 45,894 | H75, in the check: 99 refusals |
+| b6061fe2 | 900015 | 5 | The three kinds of power cut | 863 | 38 | 1,204 | 29,731 | H74, in the check: two streams |
+| b6061fe2 | 356993 | 7 | `merges` | 402 | 3 | 819 | 34,016 | H70: 509 answers. A19: one job |
+| f9432928 | 6907 | 7 | `merges` | 872 | 6 | 1,711 | 79,531 | None |
+| f9432928 | 91323 | 5 | `troubled_merge`, `swapped_disks`, `rolling_power_cut`, `empty_disk` | 794 | 9 | 1,527 | 58,545 | None |
+| f9432928 | 937002 | 5 | `quorum_gone_for_good`, `needless_recovery`, `power_cut_twice` | 638 | 10 | 805 | 35,201 | H73, in the check: three jobs |
+| f9432928 | 822045 | 5 | `unreadable_files` | 457 | 7 | 509 | 29,883 | H62: twice, jobs that were publishing gave their reason a few seconds late |
+
+## The breaches at b6061fe2 and f9432928
+
+These are 128 minutes of record, with 140 faults, 13,549 jobs and 441,068 requests, at a load of 100 to 230 on 32 cores. The first five runs had the check as it was, and the others have [what is new in it](#what-changed-in-the-check).
+No data was lost, no answer or map was wrong, and no round went back. In nine merges no cancel, forget or result of either side was lost.
+
+- **[H70](H70-H71-forgetting-twice.md):** an operator's repeated `DELETE` got 200. It is fixed in f9432928.
+- **[A19](A19-two-sides-of-a-recovery.md):** the quorum cancelled a job at round 25 while the hidden side finished it, so after the merge it was done. That breaks promise 26, and cannot be helped: [either side's end may have been seen](A22-cancelled-on-one-side.md).
+- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`. `cluster recover` took 19 s, and lost nothing.
+- **H62:** while no node could read its files, the leader was restarted. The next one counted its 20 s afresh, so a job that was publishing gave its reason after 34 s.
+- **[H73](H73-a-false-alarm-after-a-recovery.md), and [H74 and H75](H74-H75-two-more-false-alarms.md),** were the check's own. With its corrections, the records of H73 and H74 show no breach of those promises.
 
 ## The breaches at 0acdb7e4
 
@@ -129,10 +150,15 @@ The first three rows of the table are from before the check joined the project. 
 - Since e40afa5, [each user has an OUT of their own](H21-one-out-for-several-users.md), and [every node is asked about slow jobs](H22-the-word-of-a-cut-off-node.md). `quorum_gone_for_good` takes three voters, whoever leads, and a node's memory includes its children's.
 - Since 726e734, nine kinds of fault are new. `failing_input`, `hung_output_of_one` and `store_out_of_reach` harm one or two machines only. The others are `troubled_store`, `power_cut_with_the_outputs`, `full_etcd`, `recovery_beside_a_quorum`, `flood` and `full_room`.
 - Every run now has an S3 server, from which jobs read and to which they publish, and the clients of `errands.py`. `tests/cluster/test_promise_check.py` shows with forged records that each new check can fail.
+- Since b6061fe2, three kinds of fault are new: `troubled_merge`, `swapped_disks` and `unreadable_files`. The usual runs have a sixth, for merges.
+  Around each recovery beside a quorum, `stopped.py` cancels and forgets thirteen jobs on one side, on the other or on both. Every node is asked for each of them after the merge, and again at the end of the run.
+  In every run a client keeps asking for forgotten jobs, forgets them again, and uses their keys again.
 
 | Promises that had no check, or only a part | What checks them now |
 |---|---|
 | 4 and 61, beside a living quorum | All of A under `recovery_beside_a_quorum`. The hidden side adds a user, revokes one and takes a job, and all three are owed after the merge |
+| 12, 22, 24 and 26, across a merge | `a_stop_outlasts_a_merge`: what either side forgot is gone, what either cancelled has ended, no round goes back, and the best answer that either showed can be fetched |
+| 21 and 22, for a job that was forgotten | `a_forgotten_job_stays_forgotten` |
 | 37 | `a_changed_input_stops_its_job` |
 | 40, 77 to 79, 82 and 83 | `wrong_requests_get_their_error`: malformed requests, paths outside the roots, URLs with secrets, plain HTTP, etcd's and the peers' doors, a browser's session, and metrics |
 | 41 and 80 | `a_hoarder_is_refused_and_loses_nothing`, and all of A under `flood`, `full_room` and `full_etcd` |
@@ -163,13 +189,37 @@ The three old tests passed three times of three on both builds, so they did not 
 After this review all three earlier tests were put back beside their successors, with the same bodies.
 - **H42's test** only lost its mark.
 
+## The documents against the frozen list
+
+The README, CONTRACT.md and `docs/` at b6061fe2 were compared with those of 80336a2, line by line. CONTRACT.md is unchanged. Two promises had become weaker without need, and are restored: the 404 of [a repeated `DELETE`](H70-H71-forgetting-twice.md),
+and that 10,000 ended jobs keep out only users with eight or more. Promise 90 had never held [at its upper end](H72-the-highest-temperature.md), and now does.
+
+These promises are narrower than they were. Each is the price of a fix, without which the wider one gave a wrong answer or lost something.
+
+| Promise | What is narrower | Why |
+|---|---|---|
+| 10, 50 | After a power cut every voter must be back with its disk, or the operator must recover | [H36](H36-a-pause-with-every-machine-back.md) |
+| 23 | A node that has restarted gives no unconfirmed status until it has caught up | [A17](A17-an-old-disk-answers.md) |
+| 41, 46 | Jobs are also refused when the room for records is full, and a node that is too small for the records ends | [K2](K2-A16-R21-S3-one-budget-for-records.md), [K19](K19-a-node-too-small-for-the-records.md) |
+| 43 | A user's detached job replaces only that user's own files, and fails if something else has written its OUT | [S15](S15-any-job-replaced-any-file.md), [F26](F26-a-detached-job-and-a-later-command.md) |
+| 57 | A node leaves only while three other machines stay | [R22](R22-two-drains-at-once.md) |
+| 61 | Only the first operator's token can recover. A node that was left out is merged in, and no longer stops | [S5](S5-a-revoked-operator.md), [A5](A5-A6-A7-nobody-is-left-out.md) |
+| 85 | `export` gives a coarser model than its raster, so the checker proves the bound of that model and not the raster's. `tools/audit.py` still checks the raster's own tiles | [M15](M15-the-gap-of-a-raster.md) |
+| 86 | A tolerance below the rounding of a model with fractions ends as `stalled` | [M1](M1-M2-rounding-a-float-grid.md), [M34](M34-rounding-at-any-unit.md) |
+| 90 | A model with fractions refuses a temperature that is too low for its rounding | [M5](M5-a-rasters-temperature.md) |
+| 99 | Rare dialects that were misread are refused | [F5](F5-F22-what-a-vrt-says.md), [F23](F23-F24-places-nodata-and-scales.md) |
+| 101 | In a store, a `.zarr` is not replaced by one on another grid. Some stores also refuse another kind of result, or a map with a `.ovr` or a `.msk` | [F17](F17-F18-replacing-a-zarr-in-a-store.md), [F36](F36-F37-late-deletions-of-sidecars.md) |
+| 106 | A network whose output is random cannot be resumed | [N7](N7-N25-another-networks-output.md) |
+
+The documents also admit two limits that they had not stated. A file's own holes stay holes in a VRT that overrules its nodata value, unlike in GDAL (99). And GDAL does not find the transform of a rotated `.zarr` (100).
+
 ## What the check lacks
 
-Only tests check these.
+Only tests check these. `tests/cluster/test_promise_check.py` demands that every promise names a check, or is in this table.
 
 | Not in a record | Promises | Why |
 |---|---|---|
-| Clients on both sides of a recovery | 4, 21 | That is A19, which cannot be fixed. It would break most checks in every run, and hide whatever else did |
+| The same clients and keys on both sides of a recovery | 4, 21 | That is A19, which cannot be fixed. It would break most checks in every run, and hide whatever else did. So the hidden side has jobs and a check of its own |
 | Outputs that are lost for good | 38 | It takes the loss of every copy together with a changed input. The faults here leave time for repair, so that any loss is a breach |
 | Large jobs, a queue, shares, and the limits of a disk | 39, 62, 63, 81 | They need jobs near a node's memory and disk. Those here are small, so that thousands meet a fault |
 | The limits of 1,000 and 10,000 jobs, and on uploads | 41, 80 | At those limits the other clients are rightly refused too |

@@ -255,6 +255,7 @@ These pages cover many bugs at once:
 - [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
+- [H74, H75. Two more false alarms](H74-H75-two-more-false-alarms.md)
 
 ### What earlier pages had admitted
 

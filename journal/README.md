@@ -207,7 +207,9 @@ These pages cover many bugs at once:
 - [R40. A surplus log was the last that could be read](R40-a-surplus-log-was-the-last.md)
 - [R41. A late confirmation of an upload counted for a later request](R41-a-late-confirmation.md)
 - [R42, R43. The results of a rival submission were kept too long, or not long enough](R42-R43-the-results-of-rivals.md)
-- [R44. A node holds memory without a job (open)](R44-memory-without-a-job.md)
+- [R44. A node held the most of a message whose last fragment was lost](R44-memory-without-a-job.md)
+- [R45 to R48. Four more ways to lose a displaced job's results or input](R45-R48-more-of-a-displaced-job.md)
+- [R49. A node deleted the upload of a job that was in a file it could not read](R49-the-upload-of-an-unreadable-job.md)
 
 ### Promises under faults
 
@@ -285,7 +287,10 @@ These pages cover many bugs at once:
 - [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
 - [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
 - [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
-- [K25. The room of a forgotten job comes back late (open)](K25-room-that-comes-back-late.md)
+- [K25. The room of a forgotten job came back late](K25-room-that-comes-back-late.md)
+- [K26. The rounds of a running job ended a small node](K26-rounds-that-ended-a-small-node.md)
+- [K27. Each restart gave a user another sixteenth of the disk for uploads](K27-a-sixteenth-for-each-restart.md)
+- [K28. The weights of an open job were counted nowhere](K28-the-weights-of-an-open-job.md)
 
 ### Access
 

@@ -10,4 +10,4 @@ That also covers other nodes for which the folder hangs, if the leader has asked
 
 **The test.** `test_the_next_leader_does_not_wait_for_pieces_from_the_node_whose_output_hangs` in `tests/cluster/test_hangs.py`. It takes several jobs, which is why its first version could not fail.
 
-**The cost.** While one output hangs on a node, the pieces of another whose storage takes over 3 s for a block pass through the publisher. The 20 s after which an output's standstill is told still begin again with each leader.
+**The cost.** While one output hangs on a node, the pieces of another whose storage takes over 3 s for a block pass through the publisher.

@@ -7,6 +7,6 @@
 **The fix.** The state machine's loop keeps a copy of the users where any thread can read it, and renews that before it sends anything. So a revocation holds as early as before, and nothing ahead of a stream's first line waits for the loop.
 
 **The test.** `a_request_behind_other_questions_gives_up_in_time_and_lets_in_no_revoked_token` in `crates/node/src/trust/registry.rs` now has a loop that never answers.
-A test that times 60 streams from outside never showed the bug, and now stands for [H60](H60-a-late-line-from-a-new-leader.md).
+A test that times 60 streams from outside never showed the bug.
 
-**The cost** is none. The margin is 0.2 s, so a node whose threads are not run for that long can still be late.
+**The cost** is none. The margin of 0.2 s was too small, which is [H60](H60-a-late-line-from-a-new-leader.md).

@@ -17,13 +17,14 @@ def test_a_job_with_nothing_but_http(calm):
     first, second, third = calm.addresses()[:3]
     request = {"key": "by hand", "model": "mosaic:100x150,seed=2", "config": {"tile": 32, "tolerance": 0, "max_rounds": 4}}
     [job] = {json.loads(calm.call(node, "POST", "jobs", request)[1])["job"] for node in (first, second)}
-    events = jobs.events_of(calm.call(second, "GET", f"jobs/{job}/events")[1].decode())
+    stream = lambda node, query: [event for event in jobs.events_of(calm.call(node, "GET", f"jobs/{job}/events{query}")[1].decode()) if event["event"] != "waiting"]
+    events = stream(second, "")
     response, labels = calm.call(third, "GET", f"jobs/{job}/labels")
     assert response.headers["seamline-shape"] == "100x150"
     found = jobs.Job(events, np.frombuffer(labels, np.uint8).reshape(100, 150))
     assert found.answer == jobs.label(request["model"], "--tile", 32, "--tolerance", 0, "--max-rounds", 4).answer
     assert calm.call(first, "GET", f"jobs/{job}/labels?window=30,31,5x40")[1] == found.labels[30:35, 31:71].tobytes()
-    assert jobs.events_of(calm.call(third, "GET", f"jobs/{job}/events?from=3")[1].decode()) == found.rounds[2:] + [found.done]
+    assert stream(third, "?from=3") == found.rounds[2:] + [found.done]
 
 
 def bad_requests(job):
@@ -88,6 +89,10 @@ def test_nonsense_gets_an_error_and_harms_no_job(calm, endless):
         for address in calm.addresses():
             for method, path, body, status in bad_requests(client.id()):
                 response, text = calm.call(address, method, path, body)
+                if text.startswith(b'{"event":"waiting"}'):
+                    # The leader was slow, so the error comes in the stream.
+                    assert status == 404 and json.loads(text.splitlines()[-1])["cause"]["error"] == "not_found", text
+                    continue
                 assert response.status == status and json.loads(text)["message"], (method, path, str(body)[:200], text)
             send_bad_packets(address, cluster, calm.identity(), draw)
         for address in calm.addresses():

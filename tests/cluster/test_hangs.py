@@ -682,3 +682,119 @@ def test_jobs_that_come_while_one_workers_input_hangs_finish(faults, up, tmp_pat
     faults.add("hang", models[0], group=cluster.pids[victim])
     submitted = [users.submit(cluster, cluster.token(), {"key": str(key), "model": model, "config": config}, node) for key, model in enumerate(models)]
     assert users.within(PAUSE_SECONDS, lambda: all(users.state(cluster, job, node) == "done" for job in submitted))
+
+
+@pytest.mark.parametrize("link", ["model/scores.npy", "map.npy"])
+def test_no_output_replaces_its_input_through_a_link_that_gives_errors(faults, tmp_path, link):
+    """H61. The link is either the input's or the output's, and every other call on it succeeds."""
+    (tmp_path / "model").mkdir()
+    model, out = rig.write_frustrated(tmp_path / "model", 16, seed=1), tmp_path / "map.npy"
+    scores = (model / "scores.npy").read_bytes()
+    if link == "map.npy":
+        out.symlink_to(model / "scores.npy")
+    else:
+        (model / "scores.npy").rename(out)
+        (model / "scores.npy").symlink_to(out)
+    faults.add("unresolved", tmp_path / link)
+    outcome = jobs.run("label", model, "-o", out)
+    assert out.read_bytes() == scores and "Input/output error" in outcome.stderr, outcome.stderr
+    jobs.succeed("label", model, "-o", tmp_path / "new.npy")
+
+
+def test_a_job_replaces_its_old_map_although_its_inputs_names_give_errors_by_then(faults, up, tmp_path):
+    """H61. Its submission has shown that the two are apart."""
+    (out := tmp_path / "out").mkdir()
+    (model := tmp_path / "model").mkdir()
+    (out / "map.npy").write_text("old")
+    cluster = up(1, "--allow-write", out)
+    faults.add("hang", out, group=-cluster.pids["n1"])
+    job = cluster.ask("label", rig.write_frustrated(model, 16, seed=1), "--detach", "-o", out / "map.npy")[0]["job"]
+    rig.until(lambda: users.state(cluster, job) == "publishing", "the job to publish")
+    faults.rules.clear()
+    faults.add("unresolved", model)
+    rig.until(lambda: users.state(cluster, job) != "publishing", "the output")
+    assert jobs.load(out / "map.npy").shape == (16, 16)
+
+
+def test_a_new_leader_goes_on_saying_why_an_output_stands_still(faults, up, tmp_path):
+    """H62. It used to count another 20 s."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(4, "--allow-write", out)
+    for pid in cluster.pids.values():
+        faults.add("hang", out, group=-pid)
+    job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.tif")[0]["job"]
+    has_reason = lambda: "map.tif" in (cluster.status(job)["reason"] or "")
+    rig.until(has_reason, "the first leader's reason")
+    leader, attempts = cluster.leader(), cluster.count_in_logs("this node is publishing")
+    cluster.kill(leader)
+    rig.until(lambda: cluster.count_in_logs("this node is publishing") > attempts, "another leader to try")
+    assert users.within(17, has_reason)
+    faults.mend()
+
+
+def test_a_confidence_is_made_of_input_that_is_always_slower_than_a_node_first_waits_for(up, tmp_path, monkeypatch):
+    """H63. Whenever a node opens the model, its first read takes 17 s."""
+    model = poison.plant(tmp_path, monkeypatch, "static int reads; if (!reads++) sleep(17)", everywhere=True)
+    cluster = up(2)
+    monkeypatch.delenv("LD_PRELOAD")
+    client = cluster.follow(model, "--tile", poison.TILE, "--max-rounds", 1)
+    client.job()
+    rig.until(lambda: not poison.children(cluster), "the nodes to close the model")
+    (tmp_path / "armed").touch()
+    fetch = lambda name: jobs.run("fetch", client.id(), "--cluster", cluster.folder, "-o", tmp_path / "map.npy", "--confidence", tmp_path / name)
+    slow = fetch("slow.tif")
+    assert slow.returncode == 0 and "the input does not answer" in slow.stderr, slow.stderr
+    (tmp_path / "armed").unlink()
+    jobs.output_of(fetch("quick.tif"))
+    assert (tmp_path / "slow.tif").read_bytes() == (tmp_path / "quick.tif").read_bytes()
+
+
+def test_nothing_is_left_of_a_publisher_that_wakes_while_its_successor_writes(faults, up, tmp_path):
+    """H65. It makes its hidden folder after the successor has cleared up, and stops before that has finished."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(4, "--allow-write", out)
+    for pid in cluster.pids.values():
+        faults.add("hang", out / ".seamline-", group=-pid)
+    job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.zarr")[0]["job"]
+    count = lambda name, words: (cluster.folder / f"logs/{name}.log").read_text().count(words)
+    is_publishing = lambda name: count(name, "this node is publishing") > count(name, "has stopped publishing")
+    # By the time that there is a reason, the publisher has long come to the call that hangs.
+    rig.until(lambda: "map.zarr" in (cluster.status(job)["reason"] or ""), "the publisher to hang")
+    cluster.freeze(first := next(filter(is_publishing, cluster.pids)))
+    faults.rules = [rule for rule in faults.rules if rule.startswith(f"-{cluster.pids[first]} ")]
+    faults.add("hang", "/0.0")
+    rig.until(lambda: list(out.glob(".seamline-*")), "the successor to come to its only chunk")
+    cluster.thaw(first)
+    faults.rules.clear()
+    faults.add("hang", "/0.0")
+    rig.until(lambda: not is_publishing(first), "the first publisher to stop")
+    faults.mend()
+    rig.until(lambda: users.state(cluster, job) == "done" and not any(map(is_publishing, cluster.pids)), "the output")
+    assert os.listdir(out) == ["map.zarr"]
+
+
+def test_an_output_is_published_although_one_slow_step_blocks_its_folder_for_whoever_takes_it(faults, up, tmp_path):
+    """H64. The step takes 18 s on every node, and meanwhile nothing in the folder answers there, as behind a large sync."""
+    (out := tmp_path / "out").mkdir()
+    cluster = up(3, "--allow-write", out)
+    count = lambda name, words: (cluster.folder / f"logs/{name}.log").read_text().count(words)
+    began = {}
+
+    def slow_down():
+        rules = []
+        for name, pid in cluster.pids.items():
+            attempt = count(name, "this node is publishing")
+            if attempt == count(name, "has stopped publishing"):
+                rules.append(f"-{pid} hang {out}/.seamline-\n")
+            elif time.monotonic() < began.setdefault((name, attempt), time.monotonic()) + 18:
+                rules.append(f"-{pid} hang {out}\n")
+        faults.rules = rules
+        faults.add("hang", tmp_path / "nothing")
+
+    slow_down()
+    job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.zarr")[0]["job"]
+    rig.until(lambda: slow_down() or time.sleep(0.2) or (out / "map.zarr").exists() or len(began) > 8, "the map")
+    assert (out / "map.zarr").exists(), "the lead goes round for ever"
+    assert began, "the fault did not strike"
+    faults.mend()
+    rig.until(lambda: users.state(cluster, job) == "done", "the output")

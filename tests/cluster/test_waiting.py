@@ -247,21 +247,28 @@ def test_a_known_users_stream_begins_in_time_while_others_make_the_node_ask_for_
     assert sorted(waits)[2] <= 1.25, waits
 
 
-@pytest.mark.known_bug("H60", certain=False)
-def test_every_stream_begins_within_a_second_while_the_cluster_starts_again(up):
-    """H60. It shows only now and then, on a busy machine."""
+@pytest.mark.parametrize("token", ["unknown", "known", "operator"])
+def test_a_streams_first_line_leaves_time_for_a_node_that_is_held_up(up, token):
+    """H60. No leader answers, and the node may still lose a third of a second before the promised one is over.
+
+    A busy machine can only add to the time that the node chooses to wait, so the shortest of many tries shows that."""
     cluster = up(3)
-    node, token = cluster.addresses()[0], users.add(cluster, "ada")
-    cluster.kill(*cluster.pids)
-    cluster.start("n1")
-    rig.until(lambda: users.ask(node, cluster.token(), "GET", "node")[0] == 200, "the node to answer")
-    cluster.start("n2", "n3")
+    node = cluster.addresses()[0]
+    secret = cluster.token() if token == "operator" else users.add(cluster, "ada")
+    rig.until(lambda: users.ask(node, secret, "GET", "session")[0] == 200, "the node to know the user")
+    cluster.kill("n2", "n3")
+    if token == "unknown":
+        cluster.kill("n1")
+        cluster.start("n1")
 
-    def first_line(delay):
-        time.sleep(delay)
+    def first_line():
         began = time.monotonic()
-        with users.begin(node, token, "GET", f"jobs/{'0' * 16}/events") as connection:
-            connection.recv(1)
-        return time.monotonic() - began
+        with contextlib.closing(http.client.HTTPConnection(node, timeout=rig.HANG_SECONDS)) as connection:
+            connection.request("GET", f"/v1/jobs/{'0' * 16}/events", headers={"Authorization": f"Bearer {secret}"})
+            line = connection.getresponse().readline()
+        return time.monotonic() - began, line
 
-    assert max(rig.side_by_side(first_line, [0.1 * turn for turn in range(60)])) <= 1
+    # An answer that the node can give at once, such as that it has long had no leader, shows nothing.
+    waits = (first_line() for _ in range(40))
+    has_waited = b"has not answered" if token == "unknown" else b"waiting"
+    assert any(seconds < 0.66 for seconds, line in waits if has_waited in line)

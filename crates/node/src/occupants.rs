@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use seamline_job::{Destination, Proof, Turn, is_blank, is_part_of_a_map, real_name, sidecars_of, stamp_of};
+use seamline_job::{Destination, Proof, Turn, is_blank, is_part_of_a_map, sidecars_of, stamp_of};
 use seamline_model::InputError;
 use seamline_protocol::{FileVersion, JobStatus};
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,7 @@ impl Predecessors {
     /// This waits for the storage.
     pub fn find(to: &Destination, turn: Turn) -> Result<Predecessors, Error> {
         let predecessors = maps(to)?.iter().map(|occupant| occupant.file).collect();
-        Ok(Predecessors { predecessors, turn, real_names: to.paths().map(name_of).collect() })
+        Ok(Predecessors { predecessors, turn, real_names: names_of(to)? })
     }
 
     pub fn of(job: &JobStatus) -> Predecessors {
@@ -56,7 +56,7 @@ pub(crate) fn maps(to: &Destination) -> Result<Vec<Occupant>, Error> {
 pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
     let mut found = Vec::new();
     for path in to.paths() {
-        if is_part_of_a_map(&real_name(path)).map_err(unreadable)? {
+        if is_part_of_a_map(&real_name(path)?).map_err(unreadable)? {
             return Err(refusal(path, "would be part of a map"));
         }
         match Occupant::at(path)? {
@@ -70,7 +70,7 @@ pub(crate) fn occupants(to: &Destination) -> Result<Vec<Occupant>, Error> {
 /// This waits for the storage.
 pub(crate) fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
     let mut found = Vec::new();
-    for path in sidecars_of(&real_name(output)) {
+    for path in sidecars_of(&real_name(output)?) {
         if let Some(sidecar) = Occupant::at(&path)?
             && !is_blank(&path).map_err(unreadable)?
         {
@@ -80,31 +80,38 @@ pub(crate) fn sidecars(output: &Path) -> Result<Vec<Occupant>, Error> {
     Ok(found)
 }
 
-/// What the records of owners call a path.
-pub(crate) fn name_of(path: &Path) -> u64 {
-    let hash = blake3::hash(real_name(path).as_os_str().as_encoded_bytes());
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+fn real_name(path: &Path) -> Result<PathBuf, Error> {
+    seamline_job::real_name(path).map_err(|why| Error::Unreadable(format!("{} cannot be read: {why}", path.display())))
 }
 
-/// The [names](name_of) of another job's outputs. While their storage hangs, those at its submission have to do.
+/// What the records of owners call a path.
+pub(crate) fn name_of(path: &Path) -> Result<u64, Error> {
+    let hash = blake3::hash(real_name(path)?.as_os_str().as_encoded_bytes());
+    Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+}
+
+/// The [names](name_of) of a job's outputs.
+pub(crate) fn names_of(to: &Destination) -> Result<Vec<u64>, Error> {
+    to.paths().map(name_of).collect()
+}
+
+/// The [names](name_of) of another job's outputs. While their storage hangs or fails, those at its submission have to do.
 pub(crate) fn names_of_other(job: &JobStatus) -> Vec<u64> {
     let began = Instant::now();
     let to = destination(job).filter(|_| !errands::hangs(job.job) && !errands::are_too_many());
-    let look = |to: Destination| {
-        errands::run(job.job, move || to.paths().map(name_of).collect(), || began.elapsed() < OTHERS_WAIT)
-    };
+    let look = |to: Destination| errands::run(job.job, move || names_of(&to), || began.elapsed() < OTHERS_WAIT)?.ok();
     to.and_then(look).unwrap_or_else(|| Predecessors::of(job).real_names)
 }
 
 impl Occupant {
     /// It has none once it has been replaced. This waits for the storage, and reads an object to its end.
     pub fn proof(&self) -> Result<Option<Proof>, Error> {
-        Proof::of_published(&real_name(&self.path), self.file.stamp).map_err(unreadable)
+        Proof::of_published(&real_name(&self.path)?, self.file.stamp).map_err(unreadable)
     }
 
     fn at(path: &Path) -> Result<Option<Occupant>, Error> {
-        let name = name_of(path);
-        let stamp = stamp_of(&real_name(path)).map_err(unreadable)?;
+        let name = name_of(path)?;
+        let stamp = stamp_of(&real_name(path)?).map_err(unreadable)?;
         Ok(stamp.map(|stamp| Occupant { path: path.into(), file: FileVersion { name, stamp } }))
     }
 }

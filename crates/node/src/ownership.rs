@@ -44,8 +44,10 @@ impl Service {
             let is_wanted = matches!(earlier.output, Some((_, Publication::Pending(_))))
                 && !matches!(earlier.state, JobState::Cancelled | JobState::Failed(_));
             let theirs = if is_wanted { names_of_other(earlier) } else { continue };
-            if let Some(path) = free.iter().find(|path| theirs.contains(&name_of(path))) {
-                return Err(refusal(path, &format!("is kept for job {} of {}", earlier.job, earlier.claim.user)));
+            for path in &free {
+                if theirs.contains(&name_of(path)?) {
+                    return Err(refusal(path, &format!("is kept for job {} of {}", earlier.job, earlier.claim.user)));
+                }
             }
         }
         Ok(())

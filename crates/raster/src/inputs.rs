@@ -1,5 +1,6 @@
 //! The files that a job reads, which no output may replace.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -47,26 +48,44 @@ impl Inputs {
 
     /// Refuses an output that is an input or another output, or that holds one or lies in one, however it is spelt.
     pub fn check_apart<'a>(&self, outputs: impl Iterator<Item = &'a Path>) -> Result<(), OutputError> {
+        self.compare(outputs, |output, input, fault| output.check_apart_from_unknown(input, fault))
+    }
+
+    /// The same for outputs that have passed that check before. An input whose storage fails by now goes by its name.
+    pub fn check_still_apart<'a>(&self, outputs: impl Iterator<Item = &'a Path>) -> Result<(), OutputError> {
+        self.compare(outputs, |output, input, _| output.check_apart_from(input))
+    }
+
+    fn compare<'a>(
+        &self,
+        outputs: impl Iterator<Item = &'a Path>,
+        after_a_fault: fn(&Guarded, &Path, &io::Error) -> Result<(), OutputError>,
+    ) -> Result<(), OutputError> {
         let mut guarded: Vec<Guarded> = Vec::new();
-        for output in outputs.map(Guarded::new) {
+        for name in outputs {
+            let output = Guarded::new(name)
+                .map_err(|why| OutputError::Unusable(format!("{} cannot be written: {why}", name.display())))?;
             for earlier in &guarded {
                 output.check_apart_from(&earlier.real)?;
             }
             guarded.push(output);
         }
         // A few packed bytes can name millions of files, so the names are never held as a list.
-        let check = |name: &str| {
-            let input = real_name(name.as_ref());
-            guarded.iter().try_for_each(|output| output.check_apart_from(&input))
+        let check = |name: &Path| match real_name(name) {
+            Ok(input) => guarded.iter().try_for_each(|output| output.check_apart_from(&input)),
+            Err(fault) => guarded.iter().try_for_each(|output| after_a_fault(output, name, &fault)),
         };
-        self.names.iter().try_for_each(|name| check(name))?;
-        for link in self.names.iter().flat_map(|name| linked_chunks(name.as_ref())) {
-            guarded.iter().try_for_each(|output| output.check_apart_from(&real_name(&link)))?;
+        for name in self.names.iter().map(Path::new) {
+            check(name)?;
+            match linked_chunks(name) {
+                Ok(links) => links.iter().try_for_each(|link| check(link))?,
+                Err(fault) => guarded.iter().try_for_each(|output| after_a_fault(output, name, &fault))?,
+            }
         }
         for packed in &self.packed {
             let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
             let (text, _reservation) = unpack(packed).ok_or_else(unknown)?;
-            text.split_terminator('\0').try_for_each(check)?;
+            text.split_terminator('\0').try_for_each(|name| check(name.as_ref()))?;
         }
         Ok(())
     }
@@ -81,14 +100,29 @@ struct Guarded<'a> {
 }
 
 impl Guarded<'_> {
-    fn new(name: &Path) -> Guarded<'_> {
-        let real = real_name(name);
+    fn new(name: &Path) -> io::Result<Guarded<'_>> {
+        let real = real_name(name)?;
         let manifests = [manifest_beside(name), manifest_beside(&real)];
-        Guarded { name, real, manifests: manifests.iter().flatten().map(|manifest| real_name(manifest)).collect() }
+        let manifests = manifests.iter().flatten().map(|manifest| real_name(manifest)).collect::<Result<_, _>>()?;
+        Ok(Guarded { name, real, manifests })
     }
 
-    fn check_apart_from(&self, other: &PathBuf) -> Result<(), OutputError> {
-        if self.manifests.contains(other) || other.starts_with(&self.real) || self.real.starts_with(other) {
+    /// An input whose storage fails may be a link to any file. But a result can still be saved under a new name.
+    fn check_apart_from_unknown(&self, input: &Path, fault: &io::Error) -> Result<(), OutputError> {
+        let is_url = self.real.is_relative();
+        if is_url || matches!(access::look_at_name(&self.real), Ok(None)) {
+            return self.check_apart_from(input);
+        }
+        Err(OutputError::Unusable(format!(
+            "{} may be part of the model, since {} cannot be looked at: {fault}; name a new output",
+            self.name.display(),
+            input.display()
+        )))
+    }
+
+    fn check_apart_from(&self, other: &Path) -> Result<(), OutputError> {
+        if self.manifests.iter().any(|it| it == other) || other.starts_with(&self.real) || self.real.starts_with(other)
+        {
             let why = "is part of the model, or another output";
             return Err(OutputError::Unusable(format!("{} {why}; name another output", self.name.display())));
         }
@@ -111,14 +145,16 @@ fn unpack(packed: &str) -> Option<(String, memory::Reservation)> {
 }
 
 /// One spelling for all the names of a file: a URL as we write it, or an absolute path without links. It need not exist.
-pub fn real_name(name: &Path) -> PathBuf {
+/// An error is a fault of the storage.
+pub fn real_name(name: &Path) -> io::Result<PathBuf> {
     if let Some(Ok(Place::Url(url))) = name.to_str().map(Place::parse) {
-        return url.into();
+        return Ok(url.into());
     }
     let path = std::path::absolute(name).unwrap_or(name.into());
-    let resolved = |part: &Path| {
-        let real = access::to_read(part).and_then(std::fs::canonicalize).ok()?;
-        Some(real.components().chain(path.strip_prefix(part).ok()?.components()).collect())
-    };
-    path.ancestors().find_map(resolved).unwrap_or(path)
+    for start in path.ancestors() {
+        if let Some(real) = access::real(start)? {
+            return Ok(real.components().chain(path.components().skip(start.components().count())).collect());
+        }
+    }
+    Ok(path)
 }

@@ -23,8 +23,11 @@ pub fn export<E>(grid: &dyn Grid, folder: &Path, threads: usize, progress: &(dyn
 where
     E: From<InputError> + From<OutputError> + Send,
 {
-    if let Some(old) = NAMES.iter().map(|name| folder.join(name)).find(|path| path.exists()) {
-        return Err(OutputError::Unusable(format!("{} exists already; name a new folder", old.display())).into());
+    for path in NAMES.iter().map(|name| folder.join(name)) {
+        let failed = |cause| OutputError::Failed { path: path.display().to_string(), cause };
+        if crate::access::look(&path).map_err(failed)?.is_some() {
+            return Err(OutputError::Unusable(format!("{} exists already; name a new folder", path.display())).into());
+        }
     }
     let [right, down, scores] = if i16::try_from(grid.strength_max()).is_ok() {
         FolderFiles::<i16>::create(folder, grid.shape())?.fill::<E>(grid, threads, progress)?

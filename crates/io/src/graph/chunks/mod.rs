@@ -20,6 +20,7 @@ use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
 use super::{Budget, Whole};
+use crate::access::{to_read, unless_absent};
 use crate::{Blob, Directory, Files, Fingerprint};
 use chunk::Chunk;
 pub use write::export;
@@ -66,11 +67,17 @@ pub fn manifest_beside(file: &Path) -> Option<PathBuf> {
 }
 
 /// Those chunks that are symbolic links, if this is a graph's manifest.
-pub fn linked_chunks(manifest: &Path) -> Vec<PathBuf> {
-    let Some(folder) = manifest.parent().filter(|_| manifest.ends_with(MANIFEST)) else { return Vec::new() };
-    let entries = crate::access::to_read(folder).and_then(std::fs::read_dir).into_iter().flatten().flatten();
-    let links = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_symlink()));
-    links.map(|entry| folder.join(entry.file_name())).filter(|link| manifest_beside(link).is_some()).collect()
+pub fn linked_chunks(manifest: &Path) -> std::io::Result<Vec<PathBuf>> {
+    let Some(folder) = manifest.parent().filter(|_| manifest.ends_with(MANIFEST)) else { return Ok(Vec::new()) };
+    let mut links = Vec::new();
+    for entry in unless_absent(to_read(folder).and_then(std::fs::read_dir))?.into_iter().flatten() {
+        let entry = entry?;
+        let path = folder.join(entry.file_name());
+        if manifest_beside(&path).is_some() && entry.file_type()?.is_symlink() {
+            links.push(path);
+        }
+    }
+    Ok(links)
 }
 
 /// The files of the graph in `folder`.

@@ -17,7 +17,8 @@ where
     E: From<InputError> + From<OutputError>,
 {
     let (header, manifest) = (graph.header(), folder.join(MANIFEST));
-    if manifest.exists() {
+    let failed = |cause| OutputError::Failed { path: manifest.display().to_string(), cause };
+    if crate::access::look(&manifest).map_err(failed)?.is_some() {
         return Err(OutputError::Unusable(format!("{} exists already; name a new folder", manifest.display())).into());
     }
     for tile in 0..header.tiles {

@@ -8,7 +8,7 @@
 
 - [The node's child](J2-poison-in-every-tile.md) says twice a second which calls have computed, or have had an answer from a disk or a server. A call that has done neither for 15 s has *stalled*, or for 4 s if another on that node has.
   Its thread in the node is freed, and the job's input counts as unreadable there until the call returns. So its shards go to other nodes, or the job pauses with that reason. Each time that a stalled call does return, the limit doubles, so input that is merely slow is read in the end.
-  A check that stalls is answered with 503, and its client tries the other nodes. If it comes back, it is waited for.
+  A check that stalls is answered with 503, and its client tries the other nodes. If it comes back, it is [waited for longer](H66-a-check-that-came-back.md).
 - A running job of which no tile has finished for 24 s is shown as `paused`, with the nodes or the lost copies that it waits for. Nothing is taken from them, so a slow tile finishes. One process alone says so too, and goes on.
 - A piece of which nothing is heard for 20 s goes to another node. That limit doubles too.
 - An output that has got no further for 20 s has a reason, and no longer keeps other jobs' outputs waiting.

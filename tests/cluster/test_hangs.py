@@ -735,7 +735,7 @@ def test_a_new_leader_goes_on_saying_why_an_output_stands_still(faults, up, tmp_
 def test_a_confidence_is_made_of_input_that_is_always_slower_than_a_node_first_waits_for(up, tmp_path, monkeypatch):
     """H63. Whenever a node opens the model, its first read takes 17 s."""
     model = poison.plant(tmp_path, monkeypatch, "static int reads; if (!reads++) sleep(17)", everywhere=True)
-    cluster = up(2)
+    cluster = up(5)
     monkeypatch.delenv("LD_PRELOAD")
     client = cluster.follow(model, "--tile", poison.TILE, "--max-rounds", 1)
     client.job()
@@ -798,3 +798,22 @@ def test_an_output_is_published_although_one_slow_step_blocks_its_folder_for_who
     assert began, "the fault did not strike"
     faults.mend()
     rig.until(lambda: users.state(cluster, job) == "done", "the output")
+
+
+def test_submissions_that_come_back_with_input_that_hangs_keep_nobody_out_and_are_sent_on_again(faults, up, tmp_path):
+    """H66. They are as many as the node checks at once."""
+    (tmp_path / "model").mkdir()
+    cluster = up(1)
+    model, node = str(rig.write_frustrated(tmp_path / "model", 16, seed=1)), cluster.addresses()[0]
+    faults.add("hang", model)
+    requests = [(token, {"key": key, "model": model}) for token in (users.add(cluster, "ada"), users.add(cluster, "ben")) for key in "ab"]
+    submit = lambda request: users.ask(node, request[0], "POST", "jobs", request[1], seconds=rig.HANG_SECONDS)
+    rig.until(lambda: all(b"the input does not answer" in text for _, text in rig.side_by_side(submit, requests)), "all four to stall")
+    with concurrent.futures.ThreadPoolExecutor(len(requests)) as threads:
+        again = [threads.submit(submit, request) for request in requests]
+        rig.until(lambda: poison.children(cluster), "their checks to begin")
+        has_ended = all(users.small_job_ends(cluster, cluster.token(), 20) for _ in range(3))
+        if not has_ended:
+            faults.mend()
+    assert has_ended, "a job that needs no file waits for the others' input"
+    assert [answer.result()[0] for answer in again] == [503] * 4

@@ -44,6 +44,9 @@ impl Error {
     /// How a node begins to say that it cannot check a token until it has heard a leader.
     pub(crate) const UNCHECKED_TOKEN: &str = "this node has not yet heard whether that token is good";
 
+    /// What a node says while a read has stalled.
+    pub(crate) const STALLED_INPUT: &str = "the input does not answer: a read of it hangs";
+
     /// The HTTP status that goes with it.
     pub fn status(&self) -> u16 {
         match self {

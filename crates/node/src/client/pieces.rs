@@ -35,6 +35,8 @@ struct Worker {
     node: String,
     /// Until it has failed to.
     stores: bool,
+    /// How often its input has stalled.
+    stalls: u32,
 }
 
 /// Why a piece, or a whole result, was not written.
@@ -145,6 +147,11 @@ impl<'a> Dealer<'a> {
                     was_any_silent = true;
                     continue;
                 }
+                // Its read has gone on meanwhile, and may be merely slow. If it still hangs, the node says so at once.
+                News::Rested(worker) if worker.stalls == 1 => {
+                    idle.push_front(Worker { stalls: 2, ..worker });
+                    continue;
+                }
                 News::Rested(worker) => {
                     idle.push_back(worker);
                     continue;
@@ -166,6 +173,8 @@ impl<'a> Dealer<'a> {
                     self.last_complaint = Some(complaint);
                 }
                 Err(Failure::Cluster(error)) => {
+                    let stalls = worker.stalls + u32::from(error.to_string().contains(Error::STALLED_INPUT));
+                    let worker = Worker { stalls, ..worker };
                     self.put_up_with(error)?;
                     self.waiting.push_front(piece);
                     expected.push(self.place.rest(worker).map(News::Rested).boxed_local());
@@ -285,7 +294,7 @@ impl Place {
         let mut workers = Vec::new();
         for thread in 0..WORKERS_MAX {
             let having_it = nodes.iter().filter(|(_, threads)| thread < *threads);
-            workers.extend(having_it.map(|(node, _)| Worker { node: node.clone(), stores: true }));
+            workers.extend(having_it.map(|(node, _)| Worker { node: node.clone(), stores: true, stalls: 0 }));
         }
         Ok(workers)
     }

@@ -12,6 +12,7 @@ use seamline_model::InputError;
 
 use super::child::Child;
 use super::messages::{Answer, News, Request};
+use crate::error::Error;
 
 /// A call is poison once it has killed so many children that ran it alone.
 const DEATHS_ALONE: usize = 3;
@@ -122,7 +123,7 @@ impl Setback {
                  otherwise please report this as a bug in Seamline"
             )),
             Setback::NoChild(why) => InputError::Unreadable(format!("cannot start a process to read the input: {why}")),
-            Setback::Stall => InputError::Unreadable("the input does not answer: a read of it hangs".into()),
+            Setback::Stall => InputError::Unreadable(Error::STALLED_INPUT.into()),
             Setback::Closed => InputError::Unreadable(format!("{work} is no longer wanted")),
         }
     }
@@ -153,9 +154,9 @@ impl Subject {
         })
     }
 
-    /// Lets its calls wait for their input for as long as they are wanted.
-    pub fn never_stall(&self) {
-        self.patience.store(u32::MAX, Ordering::Relaxed);
+    /// Lets its calls wait for their input so many times longer than usual.
+    pub fn set_patience(&self, factor: u32) {
+        self.patience.store(factor, Ordering::Relaxed);
     }
 
     /// Says that nobody wants its calls any more. Those that are under way end within seconds.

@@ -81,6 +81,28 @@ H23, H25 to H29, H31 and H32 got no new cases.
 | The hooks in `file_faults.py` and `test_poison.py` | They only add faults |
 | `no_job_stands_still_in_silence` | Stricter: it yields all that it did, and more |
 
+## The fourth attack
+
+Somebody else again attacked the fixes of H40 to H43 and H50 to H55, and what the third attack had left. All that broke is fixed.
+
+| Attacked | What broke |
+|---|---|
+| H41 | [Its margin](H60-a-late-line-from-a-new-leader.md) |
+| H51 | [A link that gives errors](H61-a-link-that-gave-errors.md) |
+| H40, H55 | [The reason's clock](H62-a-reason-that-began-again.md), [one slow step](H64-a-slow-step-and-endless-handovers.md), and [a hidden folder](H65-a-hidden-folder-left-behind.md) |
+| H43, H5 | [A confidence of slow input](H63-a-confidence-of-slow-input.md), and [a check that came back](H66-a-check-that-came-back.md) |
+| H42, H50, H52 to H54 | Nothing, by reading |
+
+**What held.**
+
+- Marginals on arrays, a raster and a graph, and learning on scenes and a graph, gave one process's answer although one node's input or disk hung. None was silent for over 22 s.
+- One process alone spoke up within 25 s of waiting when its input, state, temporary folder or output hung, for marginals and for learning on a graph. It then finished rightly.
+  `SIGINT` and `SIGTERM` ended it at once, or it said that it was still clearing up.
+- A node of one thread that held 63% of its memory found seven hung jobs one by one, as H43 says. The last went on after 39 s, and each that waited for 24 s said so. That costs only time, and we left it.
+
+**The tests.** The unit tests of H20's second fix, H41 and H42 each fail when their fix is taken out.
+`test_a_job_that_was_cancelled_holds_no_thread[paused]` failed in four runs of eight on a busy machine, also before these fixes: the small job that probes the threads was paused too, and kept an idle child. It now cancels that job first, and still demands that no child is left.
+
 ## The attackers' own changes to tests
 
 Somebody who wrote none of these changes read them.

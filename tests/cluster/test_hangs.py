@@ -502,6 +502,10 @@ def test_a_job_that_was_cancelled_holds_no_thread(up, is_paused):
     if is_paused:
         cluster.kill(victim := next(name for name in cluster.workers() if name != "n1"))
         rig.until(lambda: "machines" in (cluster.status(job)["reason"] or ""), "the job to pause")
+        # The small job is paused too, and would keep an idle child.
+        for other in cluster.jobs():
+            if other["job"] != job:
+                cluster.ask("cancel", other["job"])
         time.sleep(1)
     assert cluster.ask("cancel", job)[0]["state"] == "cancelled"
     assert users.within(20, lambda: not poison.children(cluster)), "its tiles go on"

@@ -4,8 +4,8 @@
 
 **The cause.** [H5's fix](H5-input-or-output-that-hangs.md) waited without a limit for a check that had stalled before, in one of the node's four turns.
 
-**The fix.** Such checks have four turns of their own. Each time that one comes back, it is waited for eight times as long, and is then answered with 503 again.
+**The fix.** Such checks have four turns of their own. One that comes back is waited for a minute, and four times as long each further time. It is then answered with 503 again.
 
 **The test.** `test_hangs.py::test_submissions_that_come_back_with_input_that_hangs_keep_nobody_out_and_are_sent_on_again`.
 
-**The cost.** Input with one silent read of over 32 s can need a third try. A node can check eight models at once, within the same allowance of memory.
+**The cost.** Input with one silent read of over a minute can need a third try. A node can check eight models at once, within the same allowance of memory.

@@ -71,6 +71,8 @@ pub(crate) struct Subject {
     /// How many times [`PATIENCE`] a call is waited for. It doubles whenever stalled calls return after all, so that
     /// input which is merely slow is read in the end.
     patience: AtomicU32,
+    /// See [`Subject::wait_longer`].
+    least_patience: AtomicU32,
     blocked_tasks: AtomicUsize,
     is_closed: AtomicBool,
     /// Whether a call has been given up for killing its children, and whether the last had none to run in.
@@ -145,6 +147,7 @@ impl Subject {
             turns: RwLock::default(),
             stalled: Mutex::default(),
             patience: AtomicU32::new(1),
+            least_patience: AtomicU32::new(0),
             blocked_tasks: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             has_killed: AtomicBool::new(false),
@@ -154,9 +157,9 @@ impl Subject {
         })
     }
 
-    /// Lets its calls wait for their input so many times longer than usual.
-    pub fn set_patience(&self, factor: u32) {
-        self.patience.store(factor, Ordering::Relaxed);
+    /// Lets its calls wait for their input so many times [`PATIENCE`], whatever else has hung.
+    pub fn wait_longer(&self, factor: u32) {
+        self.least_patience.store(factor, Ordering::Relaxed);
     }
 
     /// Says that nobody wants its calls any more. Those that are under way end within seconds.
@@ -289,7 +292,8 @@ impl Subject {
                 call.child.end();
                 return Err(Setback::Closed);
             }
-            if silent_for >= usual_patience() * self.patience.load(Ordering::Relaxed) {
+            let least = PATIENCE * self.least_patience.load(Ordering::Relaxed);
+            if silent_for >= least.max(usual_patience() * self.patience.load(Ordering::Relaxed)) {
                 self.stalled.lock().unwrap().push(Stalled::new(call, self.workspace_bytes.load(Ordering::Relaxed)));
                 return Err(Setback::Stall);
             }

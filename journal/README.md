@@ -251,7 +251,13 @@ These pages cover many bugs at once:
 - [H53. A cluster's own files were taken for absent when they gave errors](H53-own-files-taken-for-absent.md)
 - [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
 - [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
-- [H60. A new leader's first line came 14 ms late (open)](H60-a-late-line-from-a-new-leader.md)
+- [H60. A new leader's first line came 14 ms late](H60-a-late-line-from-a-new-leader.md)
+- [H61. An output replaced its input through a link that gave errors](H61-a-link-that-gave-errors.md)
+- [H62. Each new leader waited 20 s again before it said why an output stood still](H62-a-reason-that-began-again.md)
+- [H63. No confidence could be made of input that was merely slow](H63-a-confidence-of-slow-input.md)
+- [H64. One slow step sent the lead round for ever](H64-a-slow-step-and-endless-handovers.md)
+- [H65. A publisher that woke too early left its hidden folder](H65-a-hidden-folder-left-behind.md)
+- [H66. A submission that came back to a node whose input hung stayed there for ever](H66-a-check-that-came-back.md)
 - [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)

@@ -9,4 +9,4 @@ On small scenes the check of the prior caught these cases, but it allows more wi
 
 **The test.** `test_warm_starts.py::test_a_warm_start_learns_from_a_small_correction_to_large_scenes`.
 
-**The cost.** A warm start is set aside more often, and its sample is up to twice as large. [N30](N30-a-smaller-correction.md) deals with corrections to less than 1% of the annotations. Fresh weights have not changed.
+**The cost.** A warm start is set aside more often, and its sample is up to twice as large. [N30](N30-a-smaller-correction.md) has since made any correction start afresh. Fresh weights have not changed.

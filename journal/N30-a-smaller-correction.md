@@ -2,14 +2,15 @@
 
 **How it showed.** A kind of ground that was 0.26% of a scene had been drawn as another class. After the correction a warm start said `converged`, and still got all of that ground wrong. A fresh start got it right.
 
-**The cause.** The rules of [N27](N27-a-small-correction.md) count all misses, and must allow for those that chance makes.
+**The cause.** The rules of [N27](N27-a-small-correction.md) count misses in a sample, and must allow for those that chance makes.
 
-**The fix.** A further rule counts only the runs that one classifier is *sure* and wrong about, by half of its mean lead, while the other is right. Those are where the loss is flat, and chance makes next to none.
-The earlier weights are set aside if they have two more of these than the fresh classifier. That finds a correction to 0.13% of the same scene.
+**The first attempt** also counted the runs that one classifier was *sure* and wrong about. It still missed a correction to 0.09% of that scene, and any about which the earlier weights were only mildly wrong. No score can tell the smallest correction from chance, so that rule is gone.
 
-**What stays open.** The check sees a sample of about 2,000 runs, and misses a correction to 0.09% of that scene. Nor does the new rule see one about which the earlier weights were only mildly wrong.
-Two fixes are left to try: to check every annotated pixel, or to record a digest of each scene's annotations and start afresh when one has changed. The second would miss a new scene that contradicts the old weights.
+**The fix.** A weights file records a `problem_digest` of all that decides the objective: every annotation, every pixel near one, the objective, the regularisation, the windows, the penalty and the class weights (`problem.rs`). For a graph it covers every piece.
+Earlier weights are used only if tonight's digest is theirs. Otherwise the job is a fresh one, bit for bit. So a new scene that contradicts the old weights is learned too.
+The digest of scenes depends neither on the files' format, nor on the tiles, nor on the order of the legend.
 
-**The test.** `test_warm_starts.py::test_a_warm_start_learns_from_a_small_correction_to_large_scenes`. Its last case is expected to fail.
+**The test.** `test_warm_starts.py`: a small correction to large scenes, whose last case was expected to fail, and a warm start only for the problem that its weights were learned for, on scenes and on a graph.
 
-**The cost.** A warm start may be set aside more often. Fresh weights have not changed.
+**The cost.** After any change to the scenes, a warm start saves no time. It had saved little: on 12 small sets that gained an eighth scene it was kept on 5, and the jobs took 191 rounds in all, against 200 afresh.
+Weights of 0.2.0 have no digest, so the first night after an upgrade is a fresh one. Planning reads the annotations, and the pixels near them, once more. Fresh weights have not changed.

@@ -11,11 +11,14 @@ That window is the one, of [16 that are not blank](N28-a-blank-probe.md), that c
 The plan now also holds digests of the arrays, tensors, fractions, ONNX models and named code that the network refers to, through closures, defaults, globals and attributes. If any has been replaced, every stored window is made again and compared. So a false alarm costs only time.
 If such a network agrees everywhere and goes on, the store is marked, and is checked wholly from then on.
 
-**What stays open, and why no fix is possible.** Whether two functions are equal cannot be decided from their text, and a function may read its weights from anywhere. So the only complete check is to make every stored window again on every call.
-That is to give up resuming, which is promised too, and is tested with a function that is worded differently from the first. Whole numbers, weights that were only added or swapped, and those that a function fetches while it runs are therefore not seen. Nor is the text of a `lambda`, unless it [wraps no other code](N31-what-a-network-refers-to.md).
+It also digests the files of weights that the network names, in a path or in its text, and bytes that it holds. That covers the class that loads `model.pt` on each worker, after the file was trained again.
+
+**What stays open, and why no fix is possible.** Whether two functions are equal cannot be decided from their text, and a function may read its weights from anywhere. For any stored window that a call does not make again, there is a function that differs only there.
+So the only complete check is to make every stored window again, unless the network is an ONNX file. That is to give up resuming, which is promised too ("only the missing chunks are computed"), and is tested with a function that is worded differently from the first.
+Whole numbers cannot count as weights for the same reason: a counter of calls is one. They, weights that were only added or swapped, and those in a folder or in a file whose name is put together are therefore not seen. Nor is the text of a `lambda`, unless it [wraps no other code](N31-what-a-network-refers-to.md).
 The digest of a PyTorch module has not been run, for want of PyTorch.
 
-**The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file, and other weights or code in six places.
+**The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file, other weights or code in nine places, and a file of weights that is named in four ways. A fifth way is expected to fail.
 Seven cases there resumed or raced with a network that was random on purpose, which is this bug. They now use one network whose output differs by rounding alone, so they still show that a stored chunk is never rewritten and that the first writer wins. They count exactly one more call, and the race is also run with another network, which must be refused.
 
 **The cost.** A resumed or finished run calls the network once more. The first window has no others beside it. An array is read once more, and the network's weights are hashed. A network that is random, as under dropout, cannot be resumed.

@@ -18,7 +18,7 @@ More faults need the operator, the README's learned map is a little worse, and a
 The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md) (job 1). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
 which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.
 [An honest gap for rasters](M15-the-gap-of-a-raster.md) came later, and makes labeling a raster take about three times the processor time. Its messages take twice the memory, which [a tighter count](M28-rasters-refused-for-memory.md) makes up for up to about 40 classes. With 180, a thread needs about 45 MiB more.
-Not measured here: [a warm start](N3-N5-a-warm-start-only-starts.md) often saves no time once the scenes have changed, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
+Not measured here: [a warm start](N30-a-smaller-correction.md) saves no time once the scenes have changed, planning to learn reads the annotated pixels once more, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
 and [under 512 MiB](K12-what-one-process-needs.md) the solver may be up to a quarter slower.
 Marginals with [large robust regions](M16-M33-exact-robust-regions.md) take up to a seventh longer on `regions:`, and far longer if the regions have high caps.
 Marginals of a grid with fractions and strong edges [read their input twice, and need more memory](M35-rounding-in-a-flat-area.md).
@@ -65,6 +65,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one, [about eight times](M39-dead-ends-in-two-dimensions.md) after a dead end.
 - A folder of scenes with [a link that cannot be followed](H50-a-scene-out-of-sight.md) is refused, even if that was no scene.
 - An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
+- An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,

@@ -48,7 +48,7 @@ def test_a_warm_start_learns_from_corrected_scenes(fault, tmp_path):
     pytest.param([1, 1, 1151, 1151], [1, 0, 2, 3], [0, 1, 2, 3], id="two rare classes were swapped"),
     pytest.param([80, 1024, 1200], [1, 0, 1], [0, 0, 1], id="a small part of a class was drawn as another"),
     pytest.param([6, 1098, 1200], [1, 0, 1], [0, 0, 1], id="so was a four-hundredth of the annotations"),
-    pytest.param([2, 1102, 1200], [1, 0, 1], [0, 0, 1], id="so was under a thousandth", marks=pytest.mark.known_bug("N30")),
+    pytest.param([2, 1102, 1200], [1, 0, 1], [0, 0, 1], id="so was under a thousandth"),
 ])
 def test_a_warm_start_learns_from_a_small_correction_to_large_scenes(kinds, earlier, corrected, tmp_path):
     """N27, N30. There are so many fields of each kind of ground, and last night some kinds were drawn as other classes."""
@@ -66,6 +66,57 @@ def test_a_warm_start_learns_from_a_small_correction_to_large_scenes(kinds, earl
     test = write([(test_features, np.uint8(corrected)[test_ground])], tmp_path / "test")
     _, warm = learn(train, tmp_path / "w.json", *options, "--validate", test, "--weights", tmp_path / "w.json")
     assert accuracy(warm) > 0.95
+
+
+def started_warm(weights):
+    return json.loads(weights.read_text())["made_from"]["data"]["warm_start"] is not None
+
+
+def test_a_warm_start_is_made_only_for_the_problem_that_its_weights_were_learned_for(tmp_path):
+    """N30. After the least change, the weights are those of a fresh start. The order of the classes is no change."""
+    _, train, _ = annotated.synthetic(seed=0, labels=3, bands=3, size=160, noise=0.5, wrong=0)
+    features, annotations = train[0]
+    annotations[:, 48:] = annotated.UNLABELED
+    row, column = np.argwhere(annotations == 1)[0]
+
+    def changed(array, place, value):
+        array = array.copy()
+        array[place] = value
+        return array
+
+    def night(scenes, *options, order=(0, 1, 2)):
+        (tmp_path / "legend.json").write_text(json.dumps({"classes": [{"name": "abc"[code], "value": code} for code in order]}))
+        folder = write(scenes, tmp_path / f"{len(scenes)}-scenes")
+        return learn(folder, tmp_path / "w.json", "--legend", tmp_path / "legend.json", "--max-rounds", 3, *options)[1]["digest"]
+
+    night([(features, annotations)])
+    warm = "--weights", (tmp_path / "w.json").rename(tmp_path / "earlier.json")
+    for scenes, options in [
+        ([(features, changed(annotations, (row, column), 2))], ()),
+        ([(features, changed(annotations, (row, column), annotated.UNLABELED))], ()),
+        ([(changed(features, (row, 50), features[row, 51]), annotations)], ()),
+        ([(features, annotations), (features[:20, :20], annotations[:20, :20])], ()),
+        ([(features, annotations)], ("--class-weights", "1,1,1.01")),
+        ([(features, annotations)], ("--regularisation", 1.01)),
+    ]:
+        assert night(scenes, *options) == night(scenes, *options, *warm) and not started_warm(tmp_path / "w.json")
+    night([(features, annotations)], *warm, "--tile", 40, "--tolerance", 0.005, order=(2, 0, 1))
+    assert started_warm(tmp_path / "w.json")
+
+
+def test_so_it_is_on_a_graph(tmp_path):
+    """N30."""
+    (chunk,) = annotated_map(tmp_path / "train", 1, 1600)
+    job = tmp_path / "w.json", "--labels", 5, "--max-rounds", 3
+    learn(tmp_path / "train", *job)
+    warm = "--weights", (tmp_path / "w.json").rename(tmp_path / "earlier.json")
+    learn(tmp_path / "train", *job, *warm)
+    assert started_warm(tmp_path / "w.json")
+    learn(tmp_path / "train", *job, *warm, "--regularisation", 1.01)
+    assert not started_warm(tmp_path / "w.json")
+    chunk["annotations"][7] = (chunk["annotations"][7] + 1) % 5
+    corrected = write_graph(tmp_path / "corrected", chunk)
+    assert learn(corrected, *job, *warm)[1]["digest"] == learn(corrected, *job)[1]["digest"]
 
 
 @pytest.mark.parametrize("objective", ["likelihood", "errors"])

@@ -6,11 +6,14 @@ import functools
 import hashlib
 import importlib
 import itertools
+import mmap
 import os
+import re
 import sys
 import types
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
+from pathlib import PurePath
 from typing import Any
 
 import numpy as np
@@ -26,6 +29,9 @@ OBJECTS_MAX = 100_000
 NUMBERS_MAX = 1 << 30
 ARRAY_NUMBERS_MAX = 1 << 24
 PIECE_NUMBERS = 1 << 16
+# A text with one of these endings may name a file of weights. After so many bytes of those, files are known by their times.
+WEIGHTS_ENDINGS = (".npy", ".npz", ".onnx", ".ort", ".pt", ".pth", ".ckpt", ".safetensors", ".bin", ".h5", ".keras", ".pb", ".tflite", ".engine", ".pkl", ".joblib")
+FILE_BYTES_MAX = 1 << 32
 # Every window reads the plan, so further digests share one.
 DIGESTS_MAX = 1000
 # What the standard library's other objects hold, such as a logger or a thread, is no part of a network.
@@ -75,7 +81,7 @@ class Contents:
     """Digests of what a function or an object refers to. They cannot prove two networks equal, but can show that one has changed."""
 
     weights: list[str] = field(default_factory=list)
-    """Its arrays, tensors, fractions and ONNX models, and the functions that wrap no other and keep no state."""
+    """Its arrays, tensors, fractions and files of weights, and the functions that wrap no other and keep no state."""
     code: dict[str, str] = field(default_factory=dict)
     """Its functions that have names."""
 
@@ -83,6 +89,7 @@ class Contents:
     def of(cls, network: Any) -> Contents:
         contents, waiting, seen = cls(), [network], {id(network): network}
         numbers_read = 0
+        bytes_read = 0
         for held in waiting:
             if numbers_read >= NUMBERS_MAX:
                 break
@@ -92,6 +99,8 @@ class Contents:
                     numbers_read += min(array.size, ARRAY_NUMBERS_MAX)
                     contents.weights.append(digest_of(pieces_of(array)))
                     continue
+                if type(held) is bytes:
+                    contents.weights.append(digest_of([held]))
                 parts = parts_of(held)
                 for part in parts:
                     if id(part) not in seen and len(seen) < OBJECTS_MAX:
@@ -99,6 +108,9 @@ class Contents:
                         waiting.append(part)
                 if type(held) is types.FunctionType:
                     contents.add_code(held, parts)
+                for name in files_named_by(held):
+                    contents.weights.append(file_digest(name, FILE_BYTES_MAX - bytes_read))
+                    bytes_read += os.path.getsize(name)
         distinct = list(dict.fromkeys(contents.weights))
         others = [digest_of(map(str.encode, distinct[DIGESTS_MAX:]))] if len(distinct) > DIGESTS_MAX else []
         contents.weights = sorted(distinct[:DIGESTS_MAX] + others)
@@ -139,11 +151,41 @@ def as_weights(held: Any) -> Array | None:
         return None if array.dtype.hasobject else array
     if "torch" in sys.modules and issubclass(kind, sys.modules["torch"].Tensor):
         return as_weights(held.detach().cpu().float().numpy()) if held.numel() <= NUMBERS_MAX else None
-    if "onnxruntime" in sys.modules and issubclass(kind, sys.modules["onnxruntime"].InferenceSession):
-        path = getattr(held, "_model_path", None)
-        model = for_sending(path) if path and os.path.isfile(path) else held._model_bytes
-        return np.frombuffer(hashlib.sha256(model).digest(), np.uint8)
     return None
+
+
+def files_named_by(held: Any) -> list[str]:
+    """The files of weights that a path, a function's text or an ONNX session names."""
+    kind = type(held)
+    if "onnxruntime" in sys.modules and issubclass(kind, sys.modules["onnxruntime"].InferenceSession):
+        names = [os.fspath(held._model_path)] if held._model_path else []
+    elif kind is types.FunctionType and is_users_own(held.__module__):
+        texts = [constant for code in nested_code(held.__code__) for constant in code.co_consts if type(constant) is str]
+        names = [text for text in texts if text.lower().endswith(WEIGHTS_ENDINGS)]
+    elif issubclass(kind, (str, PurePath)) and str(held).lower().endswith(WEIGHTS_ENDINGS):
+        names = [str(held)]
+    else:
+        return []
+    names = [name for name in map(os.path.expanduser, names) if os.path.isfile(name)]
+    return names + [data for name in names if name.lower().endswith(".onnx") for data in external_data(name)]
+
+
+def external_data(model: str) -> list[str]:
+    """The files beside an ONNX model that hold its weights. Its tensors name those under the key `location`."""
+    with open(model, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+        # In Protocol Buffers, a text of under 128 bytes follows one byte with its length.
+        starts = [found.end() for found in re.finditer(b"\n\x08location\x12", content)]
+        names = {os.fsdecode(content[start + 1 : start + 1 + content[start]]) for start in starts}
+    return sorted(filter(os.path.isfile, (os.path.join(os.path.dirname(model), name) for name in names)))
+
+
+def file_digest(name: str, bytes_max: int) -> str:
+    """That of its content, or of a larger file's size and time."""
+    found = os.stat(name)
+    if found.st_size > bytes_max:
+        return digest_of([f"{found.st_size} {found.st_mtime_ns}".encode()])
+    with open(name, "rb") as file:
+        return digest_of(iter(lambda: file.read(1 << 20), b""))
 
 
 def parts_of(held: Any) -> list[Any]:

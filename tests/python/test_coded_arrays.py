@@ -165,6 +165,65 @@ def test_an_xarrays_variable_is_an_array():
     assert seamline.label(rioxarray.open_rasterio(name).variable, **READ).digest == seamline.label(name, **READ).digest
 
 
+class FileVariable:
+    """As netCDF4's variables do, it gives NumPy a masked array."""
+
+    def __init__(self, values):
+        self.values = values
+
+    def __array__(self, dtype=None, copy=None):
+        return self.values
+
+
+def test_a_mask_is_not_lost_on_the_way_to_numpy():
+    """N35."""
+    logits, truth = fields()
+    masked = np.ma.masked_greater(logits, 4)
+    assert seamline.label(FileVariable(masked), **READ).digest == seamline.label(masked, **READ).digest
+    drawn = np.ma.masked_equal(truth, 0)
+    assert seamline.label(logits, pins=FileVariable(drawn), **READ).digest == seamline.label(logits, pins=drawn, **READ).digest
+    assert len({seamline.learn([seamline.Scene(logits, it)], **LEARN).digest for it in (drawn, FileVariable(drawn))}) == 1
+    for bands in [[list(band) for band in masked], list(dask.array.from_array(masked)), list(map(FileVariable, masked))]:
+        with pytest.raises(seamline.BadInput, match="is a list"):
+            seamline.label(bands, **READ)
+    for bands in [logits.tolist(), list(logits), list(dask.array.from_array(logits))]:
+        assert np.array_equal(seamline.label(bands, **READ), seamline.label(logits, **READ))
+
+
+def test_every_value_for_no_data_counts():
+    """N36."""
+    logits = fields()[0]
+    logits[:, :3] = -9999
+
+    def stating(values, **attributes):
+        return xarray.DataArray(values, dims=("band", "y", "x"), attrs=attributes)
+
+    named = stating(logits, _FillValue=-9999).to_dataset("band")
+    named[0].attrs["long_name"] = named[1].attrs["long_name"] = named[2].attrs["long_name"] = "logits"
+    for array in [
+        stating(logits, _FillValue=np.nan, missing_value=-9999),
+        stating(np.where(logits == -9999, np.float32(1e20), logits), _FillValue=np.float32(1e20), missing_value=1e20),
+        stating(np.float16(logits), _FillValue=-9999),
+        named,
+    ]:
+        assert (np.asarray(seamline.label(array, **READ)) == 255).sum() == 3 * 64
+    with pytest.raises(seamline.BadInput, match="several values for no data"):
+        seamline.label(stating(logits, _FillValue=-1, missing_value=-9999), **READ)
+    with pytest.raises(seamline.BadInput, match="states a scale"):
+        seamline.label(named.assign_attrs(scale_factor=0.5), **READ)
+
+
+def test_a_result_keeps_its_coordinates_as_an_argument():
+    """N38."""
+    logits = rioxarray.open_rasterio(tif("logits.tif", fields()[0]))
+    result = seamline.label(logits, **READ)
+    assert np.array_equal(seamline.label(logits, pins=result, **READ), result)
+    with pytest.raises(seamline.BadInput, match="different grid"):
+        seamline.label(logits.sortby("y"), pins=result, **READ)
+    with pytest.raises(seamline.BadInput, match="different grid"):
+        seamline.learn([seamline.Scene(logits.sortby("y"), result)], **LEARN)
+
+
 def declared_missing(values):
     return xarray.DataArray(values, attrs={"_FillValue": values.flat[0]})
 
@@ -174,6 +233,10 @@ def declared_missing(values):
     lambda values: list(np.ma.masked_equal(values, values.flat[0])),
     lambda values: dask.array.ma.masked_equal(dask.array.from_array(values), values.flat[0]),
     declared_missing,
+    lambda values: FileVariable(np.ma.masked_equal(values, values.flat[0])),
+    lambda values: [[*row] for row in np.ma.masked_equal(values, values.flat[0])] if values.ndim > 1 else declared_missing(values),
+    lambda values: list(dask.array.ma.masked_equal(dask.array.from_array(values), values.flat[0])),
+    lambda values: [declared_missing(np.asarray(part)) for part in values],
 ])
 def test_a_grid_or_a_graph_refuses_missing_values(spoil):
     logits, truth = fields()
@@ -255,11 +318,26 @@ def test_a_saved_model_is_never_mixed_with_an_earlier_one():
         ("grid", seamline.Grid(logits, 1, 1, 9 - 9 * np.eye(3)), seamline.Grid(logits, 1, 1), "penalty.npy"),
         ("guided", seamline.Scene(logits, truth, logits), seamline.Scene(logits, truth), "guide.npy"),
         ("plain", seamline.Scene(logits, truth), seamline.Scene(dask.array.from_array(logits), truth), "features.npy"),
+        ("graph", seamline.Graph(logits[0]), seamline.Grid(logits, 1, 1), "graph.json"),
+        ("graph", seamline.Graph(logits[0]), seamline.Scene(logits, truth), "graph.json"),
     ]:
         earlier.save(folder)
         earlier.save(folder)
         with pytest.raises(seamline.BadInput, match=words):
             later.save(folder)
+
+
+def test_a_graph_that_cannot_be_saved_leaves_the_earlier_one(monkeypatch):
+    """N37."""
+    def fills_the_disk(file, **arrays):
+        open(file, "wb").close()
+        raise OSError("no space left")
+
+    seamline.Graph(np.eye(3)).save("graph")
+    monkeypatch.setattr(np, "savez", fills_the_disk)
+    with pytest.raises(OSError, match="no space"):
+        seamline.Graph(-np.eye(3)).save("graph")
+    assert seamline.label("graph").score == 3
 
 
 def test_a_scene_may_be_saved_over_the_files_that_it_reads():

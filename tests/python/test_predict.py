@@ -1,6 +1,7 @@
 """A network's output is stored once, window by window, as bytes that `label` reads."""
 import dataclasses
 import functools
+import io
 import itertools
 import os
 import signal
@@ -8,6 +9,7 @@ import subprocess
 import sys
 import tracemalloc
 import uuid
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -294,7 +296,6 @@ def test_a_function_that_differs_in_one_window_is_refused(image, tmp_path):
         seamline.predict(lambda window: window / 64 + (window == 0) * [[[9]], [[0]], [[0]]], image, tmp_path / "out.zarr", **GRID)
 
 
-@pytest.mark.known_bug("N25")
 def test_so_is_one_whose_weights_in_a_file_differ_in_one_window(image, tmp_path):
     """N25. The function and all that it refers to stay the same."""
     image, path = image.copy(), str(tmp_path / "weights.npy")
@@ -308,6 +309,41 @@ def test_so_is_one_whose_weights_in_a_file_differ_in_one_window(image, tmp_path)
     np.save(path, [[[9]], [[0]], [[0]]])
     with pytest.raises(seamline.BadInput):
         seamline.predict(network, image, tmp_path / "out.zarr", **GRID)
+
+
+@pytest.mark.parametrize("source", [
+    "network = lambda window, path=Path('weights.npy'): window / 64 + (window == 0) * np.load(path)",
+    "class network:\n def __init__(self): self.bias = np.load('weights.npy')\n def __call__(self, it): return it / 64 + (it == 0) * self.bias",
+    "network = lambda window, model=Path('weights.npy').read_bytes(): window / 64 + (window == 0) * np.load(io.BytesIO(model))",
+    pytest.param("network = lambda window, stem='weights': window / 64 + (window == 0) * np.load(f'{stem}.npy')", marks=pytest.mark.known_bug("N25")),
+], ids=["a path", "a class that loads it", "its bytes", "a name that is put together"])
+def test_however_it_names_that_file(image, tmp_path, monkeypatch, source):
+    """N25. To write the same weights again is no change."""
+    monkeypatch.chdir(tmp_path)
+    image = image.copy()
+    image[:, :40, :40] = 0
+
+    def network(bias):
+        np.save("weights.npy", [[[bias]], [[0]], [[0]]])
+        notebook = {"np": np, "io": io, "Path": Path, "__name__": "notebook"}
+        exec(source, notebook)
+        return notebook["network"]
+
+    seamline.predict(network(0), image, "out.zarr", **GRID)
+    assert not Contents.of(network(0)).contradicts(Contents.of(network(0)))
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(network(9), image, "out.zarr", **GRID)
+
+
+def test_an_onnx_file_is_also_known_by_the_weights_beside_it(tmp_path):
+    """N39. The model's own bytes stay the same when it is trained again."""
+    model = tmp_path / "net.onnx"
+    model.write_bytes(b"j\x19\n\x08location\x12\x0dnet.onnx.data")
+    found = []
+    for weights in (b"first", b"first", b"other"):
+        (tmp_path / "net.onnx.data").write_bytes(weights)
+        found.append(Contents.of(model))
+    assert found[0].contradicts(found[2]) and not found[0].contradicts(found[1])
 
 
 def test_a_network_may_refer_to_anything(image, tmp_path):

@@ -1,7 +1,9 @@
 //! What a user may say about learning.
 
 use seamline_model::{InputError, LABELS_MAX, Round};
+use seamline_model::report::Digest;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use crate::training::Schedule;
 
@@ -87,6 +89,12 @@ impl LearnConfig {
     /// The objective, with that for scenes unless one was chosen.
     pub(crate) fn objective(&self) -> Objective {
         self.objective.unwrap_or_default()
+    }
+
+    /// The digest of the settings that decide what is minimised, apart from the classes and their weights.
+    pub fn objective_digest(&self) -> Digest {
+        let settings = json!([self.objective, self.windows, self.regularisation, self.learn_penalty]);
+        Digest::of(b"settings", settings.to_string().as_bytes())
     }
 
     /// The lag for scenes with so many annotated pixels.

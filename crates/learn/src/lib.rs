@@ -10,6 +10,7 @@
 //! | `config`, `layout` | [`LearnConfig`]; where each weight is in the vector that training sees |
 //! | `classes` | The classes' weights: the classifier that they start from, their prior, gradient and curvature |
 //! | `annotations`, `sample` | What a scene's annotations say of each pixel; the windows that the start is fitted on |
+//! | `problem` | The digest of what is minimised, which says whether earlier weights may be started from |
 //! | `features` | From an image's bands to features and kinds of edge |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
@@ -31,6 +32,7 @@ mod features;
 mod graphs;
 mod layout;
 mod matrix;
+mod problem;
 mod sample;
 mod scenes;
 mod training;
@@ -43,6 +45,7 @@ pub use confusion::Confusion;
 pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
 pub use features::{Band, Contrast, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
+pub use problem::Problem;
 pub use scenes::{Learning, Plan};
 pub use training::Nested;
 pub use weighted::{WeightScale, forget_blocks};

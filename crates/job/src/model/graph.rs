@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use seamline_io::graph::{GraphSource, Options, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
-use seamline_model::InputError;
+use seamline_model::report::Digest;
+use seamline_model::{InputError, TileId};
 use seamline_model::graph::{Graph, Header, Lift};
 use seamline_raster::Inputs;
 use seamline_region_graphs::Marginals;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::packed::Packed;
-use super::weighted::read_json;
+use super::weighted::{problem_in, read_json};
 use crate::goal::complete;
 use crate::{About, Form, Goal, Reading, Settings};
 
@@ -48,6 +49,17 @@ pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
     read_json(path, GraphWeights::from_json)
 }
 
+/// What learning from a graph minimises. [`seamline_learn::Problem`] is the same for scenes, and says why it is kept.
+fn problem_digest(graph: &dyn Graph, config: &LearnConfig) -> Result<Digest, InputError> {
+    let shared = json!([config.class_weights, graph.header().fraction_bits]);
+    let mut digest = config.objective_digest().merge(Digest::of(b"graph", shared.to_string().as_bytes()));
+    for tile in (0..graph.header().tiles).map(TileId) {
+        let piece = postcard::to_stdvec(&*graph.read(tile)?).expect("a piece is plain data");
+        digest = digest.merge(Digest::of(b"piece", &piece));
+    }
+    Ok(digest)
+}
+
 impl GraphModel {
     /// Whether a MODEL argument is one of these.
     pub(crate) fn is_named(model: &str, reading: &Reading, goal: Goal) -> Result<bool, InputError> {
@@ -62,7 +74,8 @@ impl GraphModel {
         goal: Goal,
         settings: &Settings,
     ) -> Result<Self, InputError> {
-        let weights = reading.weights.as_deref().map(read_graph_weights).transpose()?;
+        let read = |path| read_json(path, |name, text| Ok((GraphWeights::from_json(name, text)?, problem_in(text))));
+        let weights = reading.weights.as_deref().map(read).transpose()?;
         let options = Options {
             evidence: reading.evidence.as_deref(),
             tile: settings.get("tile").and_then(Value::as_u64),
@@ -86,7 +99,7 @@ impl GraphModel {
             }
         }
         match weights {
-            Some(weights) => GraphModel::weighted(source, weights),
+            Some((weights, _)) => GraphModel::weighted(source, weights),
             None => Ok(GraphModel { source, role: Role::Given }),
         }
     }
@@ -97,20 +110,31 @@ impl GraphModel {
         Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header } })
     }
 
+    /// `earlier` weights come with the digest of the problem that they were learned for.
     fn annotated(
         scenes: &str,
         options: Options,
         config: &LearnConfig,
-        warm: Option<GraphWeights>,
+        earlier: Option<(GraphWeights, Option<String>)>,
     ) -> Result<Self, InputError> {
         let usual_tile = Some(TILE.min(LEARNING_LABELS / config.labels.max(1) as u64));
         let source = GraphSource::describe_all(scenes, Options { usual_tile, ..options })?;
-        let plan = GraphPlan::survey(&*source.open()?, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
+        let graph = source.open()?;
+        let problem = problem_digest(&*graph, config)?;
+        let mut warm = None;
+        if let Some((weights, its_problem)) = earlier {
+            GraphPlan::check_start(&weights, &*graph, config)?;
+            if its_problem == Some(problem.to_string()) {
+                warm = Some(weights);
+            }
+        }
+        let plan = GraphPlan::survey(&*graph, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
         let record = json!({
             "source": source.name,
             "variables": source.header.variables,
             "tiles": source.header.tiles,
             "class_variables": plan.class_variables,
+            "problem_digest": problem,
             "warm_start": warm.filter(|_| plan.is_warm()).as_ref().map(GraphWeights::digest),
         });
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };

@@ -84,7 +84,7 @@ impl GraphPlan {
         let shape = LossShape::of(&examples, labels, isa);
         let mut plan = GraphPlan { form, is_warm: false, centres, shape, class_variables, cut_regions };
         let Some(warm) = warm else { return Ok(plan) };
-        warm.check(name, &Header { labels_max: labels as u32, ..header.clone() })?;
+        GraphPlan::check_start(warm, graph, config)?;
         let theirs = sample.examples(&warm.standardise);
         let Some(carried) = classes::carried_over(&warm.classes, &theirs, &plan.centres, &examples, isa) else {
             return Ok(plan);
@@ -99,6 +99,12 @@ impl GraphPlan {
             }
         }
         Ok(plan)
+    }
+
+    /// Refuses weights to start from that are for other classes or features.
+    pub fn check_start(weights: &GraphWeights, graph: &dyn Graph, config: &LearnConfig) -> Result<(), InputError> {
+        check(graph.name(), graph.header(), config)?;
+        weights.check(graph.name(), &Header { labels_max: config.labels as u32, ..graph.header().clone() })
     }
 
     /// Whether training starts from the weights that were given.

@@ -1,0 +1,104 @@
+//! What a job minimises, as a digest that its weights file keeps.
+//!
+//! The loss is flat where a model is sure and wrong, so training does not unlearn what other annotations have taught, and
+//! no score on the annotations tells the smallest such mistake from chance. A warm start is therefore made only from
+//! weights that were learned for the very same problem.
+
+use std::sync::Arc;
+
+use seamline_model::report::Digest;
+use seamline_model::{InputError, Label, Pixels, Rect, Scene, UNLABELED};
+
+use crate::LearnConfig;
+use crate::annotations::checked;
+use crate::evidence::AllowedClasses;
+use crate::sample::{EDGE, count};
+
+/// Digests of all that learning reads of some scenes. They depend neither on the files' format nor on the tiles.
+pub struct Problem {
+    /// Of the settings and the pixels' values.
+    shared: Digest,
+    /// Of each class's annotations and its weight, if it has any annotations.
+    classes: Vec<Option<Digest>>,
+}
+
+impl Problem {
+    /// Reads all annotations, and the pixels around them.
+    pub fn of(scenes: &[Arc<dyn Scene>], config: &LearnConfig, groups: &[Vec<Label>]) -> Result<Problem, InputError> {
+        config.check()?;
+        let allowed_classes = AllowedClasses::new(config.labels, groups);
+        let mut shared = config.objective_digest();
+        let mut annotations = vec![Digest::default(); allowed_classes.len()];
+        let mut pixels = Pixels::default();
+        for (index, scene) in scenes.iter().enumerate() {
+            for rect in windows_near_annotations(&**scene, &allowed_classes)? {
+                let place = [index as u64, scene.guide_bands() as u64, rect.top, rect.left, rect.width as u64];
+                let place: Vec<u8> = place.into_iter().flat_map(u64::to_le_bytes).collect();
+                scene.read(rect, &mut pixels)?;
+                shared = shared.merge(Digest::of(&place, &bytes_of(&pixels)));
+
+                let mut positions = vec![Vec::new(); annotations.len()];
+                for (at, label) in (0u16..).zip(checked(&**scene, rect, &allowed_classes)?) {
+                    if label != UNLABELED {
+                        positions[usize::from(label)].extend(at.to_le_bytes());
+                    }
+                }
+                for (digest, positions) in annotations.iter_mut().zip(positions).filter(|(_, it)| !it.is_empty()) {
+                    *digest = digest.merge(Digest::of(&place, &positions));
+                }
+            }
+        }
+
+        // A group's annotations count for each of its members, so the order of the groups does not matter.
+        let (of_classes, of_groups) = annotations.split_at(config.labels);
+        let class = |(label, &own): (usize, &Digest)| {
+            let with_it = groups.iter().zip(of_groups).filter(|(members, _)| members.contains(&(label as Label)));
+            let all = with_it.fold(own, |all, (_, &group)| all.merge(group));
+            let weight = config.class_weights.get(label).unwrap_or(&1.0);
+            (all != Digest::default()).then(|| Digest::of(&weight.to_le_bytes(), format!("{own}{all}").as_bytes()))
+        };
+        Ok(Problem { shared, classes: of_classes.iter().enumerate().map(class).collect() })
+    }
+
+    /// The digest of the whole, if the classes had these numbers. One without a number is new.
+    pub fn digest(&self, numbers: &[Option<usize>]) -> Digest {
+        let numbered = |(class, number): (&Option<Digest>, &Option<usize>)| {
+            let number = number.map_or(u64::MAX, |number| number as u64);
+            class.map(|class| Digest::of(&number.to_le_bytes(), class.to_string().as_bytes()))
+        };
+        self.classes.iter().zip(numbers).filter_map(numbered).fold(self.shared, Digest::merge)
+    }
+}
+
+/// The windows that have annotations, and those that touch them. No feature reaches further than a window is wide.
+fn windows_near_annotations(
+    scene: &dyn Scene,
+    allowed_classes: &AllowedClasses,
+) -> Result<impl Iterator<Item = Rect>, InputError> {
+    let extent = scene.extent();
+    let rows = extent.height.div_ceil(EDGE);
+    let columns = extent.width.div_ceil(EDGE);
+    let mut is_near = vec![false; rows * columns];
+    count(scene, allowed_classes, |rect, _| {
+        let around = |first: u64, end: usize| (first as usize / EDGE).saturating_sub(1)..end.min(first as usize / EDGE + 2);
+        for row in around(rect.top, rows) {
+            is_near[row * columns..][around(rect.left, columns)].fill(true);
+        }
+    })?;
+    Ok((0..rows * columns).filter(move |&at| is_near[at]).map(move |at| {
+        let (top, left) = (at / columns * EDGE, at % columns * EDGE);
+        let (height, width) = (EDGE.min(extent.height - top), EDGE.min(extent.width - left));
+        Rect { top: top as u64, left: left as u64, height, width }
+    }))
+}
+
+/// Which pixels have data, and the values of those.
+fn bytes_of(pixels: &Pixels) -> Vec<u8> {
+    let mut bytes: Vec<u8> = pixels.valid.iter().map(|&is_valid| u8::from(is_valid)).collect();
+    let each = pixels.values.chunks_exact(pixels.values.len() / pixels.valid.len());
+    for (values, _) in each.zip(&pixels.valid).filter(|(_, is_valid)| **is_valid) {
+        // Adding 0 makes -0 into 0, as a file's offset would.
+        bytes.extend(values.iter().flat_map(|value| (value + 0.0).to_le_bytes()));
+    }
+    bytes
+}

@@ -165,6 +165,40 @@ def test_night_after_night_on_the_same_scenes_the_weights_stay_as_good(crops):
         assert json.loads(crops[1].read_text())["made_from"]["data"]["warm_start"]
 
 
+@pytest.mark.parametrize("objective", ["likelihood", "errors"])
+@pytest.mark.parametrize("scenes", ["scenes:2x40x40,labels=5,noise=200", "regions:600,labels=5,noise=200"])
+def test_weights_that_have_converged_are_not_trained_further(scenes, objective, tmp_path):
+    """N40. Unless the tolerance is smaller, or the earlier job was cut short."""
+    job = scenes, tmp_path / "w.json", "--labels", 5, "--objective", objective
+    warm = "--weights", tmp_path / "w.json"
+
+    def outcome(*options):
+        """How it ended, and whether the weights moved."""
+        rounds, done = learn(*job, *options)
+        return done["status"], len({event["weights_digest"] for event in rounds}) > 1
+
+    def differences():
+        classes = json.loads((tmp_path / "w.json").read_text())["classes"]
+        weights = np.array([[*each["weights"], each["bias"]] for each in classes if each["bias"] > -1e6])
+        return weights - weights[0]
+
+    assert outcome() == ("converged", True)
+    first = differences()
+    for _ in range(3):
+        assert outcome(*warm) == ("converged", False)
+    assert differences() == pytest.approx(first, abs=1e-4)
+    assert outcome(*warm, "--tolerance", 0, "--max-rounds", 8) == ("round_limit", True)
+    assert outcome(*warm, "--max-rounds", 8)[1]
+
+
+def test_weights_whose_edges_are_at_their_limit_keep_their_objective(tmp_path):
+    """N40. Their file has them divided by their size, and there the prior would charge far more."""
+    labels, train, _ = annotated.synthetic(seed=3, labels=3, bands=3, size=24, noise=0.5, wrong=0)
+    job = write(train[:2], tmp_path / "train"), tmp_path / "w.json", "--labels", labels, "--objective", "likelihood", "--learn-penalty"
+    (_, fresh), (_, warm) = learn(*job), learn(*job, "--weights", tmp_path / "w.json")
+    assert fresh["weights_at_limit"] and started_warm(tmp_path / "w.json") and warm["objective"] < fresh["objective"] + 0.01
+
+
 def test_training_for_longer_does_not_spoil_the_maps(crops):
     """N19."""
     (_, usual), (_, longer) = learn(*crops), learn(*crops, "--tolerance", 0.002)

@@ -1,7 +1,7 @@
 //! What a user may say about learning.
 
-use seamline_model::{InputError, LABELS_MAX, Round};
 use seamline_model::report::Digest;
+use seamline_model::{InputError, LABELS_MAX, Round};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 

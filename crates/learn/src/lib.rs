@@ -45,7 +45,7 @@ pub use confusion::Confusion;
 pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
 pub use features::{Band, Contrast, Recipe};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
-pub use problem::Problem;
+pub use problem::{Problem, Warm};
 pub use scenes::{Learning, Plan};
 pub use training::Nested;
 pub use weighted::{WeightScale, forget_blocks};

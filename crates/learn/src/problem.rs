@@ -4,6 +4,7 @@
 //! no score on the annotations tells the smallest such mistake from chance. A warm start is therefore made only from
 //! weights that were learned for the very same problem.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use seamline_model::report::Digest;
@@ -12,7 +13,16 @@ use seamline_model::{InputError, Label, Pixels, Rect, Scene, UNLABELED};
 use crate::LearnConfig;
 use crate::annotations::checked;
 use crate::evidence::AllowedClasses;
-use crate::sample::{EDGE, count};
+use crate::sample::{EDGE, count_row};
+
+/// Earlier weights that were learned for the same problem.
+pub struct Warm<W> {
+    /// With their classes in the present order.
+    pub weights: W,
+    /// Whether they have converged within the present tolerance. They then stay as they are: a few more steps every night
+    /// would add up to a far smaller tolerance than was asked for, and to weights that know their scenes by heart.
+    pub has_converged: bool,
+}
 
 /// Digests of all that learning reads of some scenes. They depend neither on the files' format nor on the tiles.
 pub struct Problem {
@@ -31,7 +41,7 @@ impl Problem {
         let mut annotations = vec![Digest::default(); allowed_classes.len()];
         let mut pixels = Pixels::default();
         for (index, scene) in scenes.iter().enumerate() {
-            for rect in windows_near_annotations(&**scene, &allowed_classes)? {
+            near_annotations(&**scene, &allowed_classes, |rect| {
                 let place = [index as u64, scene.guide_bands() as u64, rect.top, rect.left, rect.width as u64];
                 let place: Vec<u8> = place.into_iter().flat_map(u64::to_le_bytes).collect();
                 scene.read(rect, &mut pixels)?;
@@ -46,7 +56,8 @@ impl Problem {
                 for (digest, positions) in annotations.iter_mut().zip(positions).filter(|(_, it)| !it.is_empty()) {
                     *digest = digest.merge(Digest::of(&place, &positions));
                 }
-            }
+                Ok(())
+            })?;
         }
 
         // A group's annotations count for each of its members, so the order of the groups does not matter.
@@ -70,26 +81,36 @@ impl Problem {
     }
 }
 
-/// The windows that have annotations, and those that touch them. No feature reaches further than a window is wide.
-fn windows_near_annotations(
+/// Gives `take` the windows that have annotations, and those that touch them. No feature reaches further than that.
+fn near_annotations(
     scene: &dyn Scene,
     allowed_classes: &AllowedClasses,
-) -> Result<impl Iterator<Item = Rect>, InputError> {
+    mut take: impl FnMut(Rect) -> Result<(), InputError>,
+) -> Result<(), InputError> {
     let extent = scene.extent();
-    let rows = extent.height.div_ceil(EDGE);
-    let columns = extent.width.div_ceil(EDGE);
-    let mut is_near = vec![false; rows * columns];
-    count(scene, allowed_classes, |rect, _| {
-        let around = |first: u64, end: usize| (first as usize / EDGE).saturating_sub(1)..end.min(first as usize / EDGE + 2);
-        for row in around(rect.top, rows) {
-            is_near[row * columns..][around(rect.left, columns)].fill(true);
+    // The first columns of the annotated windows in a row of windows, and of those beside them.
+    let lefts_at = |top: usize| {
+        let mut lefts = BTreeSet::new();
+        if top < extent.height {
+            count_row(scene, top, allowed_classes, |rect, _| {
+                let left = rect.left as usize;
+                lefts.extend([left.saturating_sub(EDGE), left, left + EDGE]);
+            })?;
         }
-    })?;
-    Ok((0..rows * columns).filter(move |&at| is_near[at]).map(move |at| {
-        let (top, left) = (at / columns * EDGE, at % columns * EDGE);
-        let (height, width) = (EDGE.min(extent.height - top), EDGE.min(extent.width - left));
-        Rect { top: top as u64, left: left as u64, height, width }
-    }))
+        Ok::<_, InputError>(lefts)
+    };
+    let mut above = BTreeSet::new();
+    let mut here = lefts_at(0)?;
+    for top in (0..extent.height).step_by(EDGE) {
+        let below = lefts_at(top + EDGE)?;
+        above.extend(here.iter().chain(&below));
+        for &left in above.range(..extent.width) {
+            let (height, width) = (EDGE.min(extent.height - top), EDGE.min(extent.width - left));
+            take(Rect { top: top as u64, left: left as u64, height, width })?;
+        }
+        above = std::mem::replace(&mut here, below);
+    }
+    Ok(())
 }
 
 /// Which pixels have data, and the values of those.

@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use seamline_io::graph::{GraphSource, Options, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
+use seamline_model::graph::{Graph, Header, Lift};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, TileId};
-use seamline_model::graph::{Graph, Header, Lift};
 use seamline_raster::Inputs;
 use seamline_region_graphs::Marginals;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::origin::Origin;
 use super::packed::Packed;
-use super::weighted::{problem_in, read_json};
+use super::weighted::read_json;
 use crate::goal::complete;
 use crate::{About, Form, Goal, Reading, Settings};
 
@@ -74,7 +75,7 @@ impl GraphModel {
         goal: Goal,
         settings: &Settings,
     ) -> Result<Self, InputError> {
-        let read = |path| read_json(path, |name, text| Ok((GraphWeights::from_json(name, text)?, problem_in(text))));
+        let read = |path| read_json(path, |name, text| Ok((GraphWeights::from_json(name, text)?, Origin::of(text))));
         let weights = reading.weights.as_deref().map(read).transpose()?;
         let options = Options {
             evidence: reading.evidence.as_deref(),
@@ -110,23 +111,21 @@ impl GraphModel {
         Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header } })
     }
 
-    /// `earlier` weights come with the digest of the problem that they were learned for.
     fn annotated(
         scenes: &str,
         options: Options,
         config: &LearnConfig,
-        earlier: Option<(GraphWeights, Option<String>)>,
+        earlier: Option<(GraphWeights, Origin)>,
     ) -> Result<Self, InputError> {
         let usual_tile = Some(TILE.min(LEARNING_LABELS / config.labels.max(1) as u64));
         let source = GraphSource::describe_all(scenes, Options { usual_tile, ..options })?;
         let graph = source.open()?;
         let problem = problem_digest(&*graph, config)?;
         let mut warm = None;
-        if let Some((weights, its_problem)) = earlier {
+        if let Some((weights, origin)) = earlier {
             GraphPlan::check_start(&weights, &*graph, config)?;
-            if its_problem == Some(problem.to_string()) {
-                warm = Some(weights);
-            }
+            let digest = weights.digest();
+            warm = origin.warm(weights, &digest, problem, config);
         }
         let plan = GraphPlan::survey(&*graph, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
         let record = json!({
@@ -135,7 +134,7 @@ impl GraphModel {
             "tiles": source.header.tiles,
             "class_variables": plan.class_variables,
             "problem_digest": problem,
-            "warm_start": warm.filter(|_| plan.is_warm()).as_ref().map(GraphWeights::digest),
+            "warm_start": warm.filter(|_| plan.is_warm()).map(|warm| warm.weights.digest()),
         });
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
         Ok(GraphModel { source, role: Role::Annotated(survey) })

@@ -2,6 +2,7 @@
 
 mod graph;
 mod map;
+mod origin;
 mod packed;
 mod scenes;
 mod weighted;

@@ -77,12 +77,13 @@ impl Sink for WeightsSink {
     }
 
     fn finish(self: Box<Self>, report: &Value) -> Result<(Finished, String), OutputError> {
-        // Nothing here differs between two runs of one job, or between its ending and a fetch of the same round.
+        // Nothing here differs between two runs of one job, or between its ending and a later fetch.
         let made_from = json!({
             "data": self.data,
             "config": self.config,
             "engine": report["engine"],
             "round": report.get("best_round").unwrap_or(&report["round"]),
+            "converged": report["status"] == "converged",
             "objective": report["objective"],
             "weights_digest": report["weights_digest"],
         });

@@ -62,6 +62,7 @@ impl GraphLearning {
             curvatures: plan.form.layout().curvatures(),
             examples: evidence.examples(&plan.class_variables),
             cut_edges: plan.cut_regions,
+            keeps_start: plan.keeps_start,
         };
         // Besides what inference holds there are two more copies of the piece, and the features twice.
         let largest = weighted.largest;

@@ -9,7 +9,7 @@ use super::weights::{GraphWeights, Kind, Ramp, Term};
 use crate::classes::{self, Linear, LossShape, Start};
 use crate::evidence::AllowedClasses;
 use crate::training::{Parameter, decode_weights};
-use crate::{LearnConfig, Objective};
+use crate::{LearnConfig, Objective, Warm};
 
 /// The most nats that one term can make a typical table worth.
 const TERM_MAX: f32 = 100.0;
@@ -22,6 +22,8 @@ pub struct GraphPlan {
     /// The model's form, with the weights that its terms start from. In a warm start so do its classes.
     pub(super) form: GraphWeights,
     is_warm: bool,
+    /// Whether the weights of a warm start have converged already.
+    pub(super) keeps_start: bool,
     /// The classifier of single variables that the prior is centred on.
     centres: Vec<Linear>,
     pub(super) shape: LossShape,
@@ -47,7 +49,7 @@ impl GraphPlan {
     pub fn survey(
         graph: &dyn Graph,
         config: &LearnConfig,
-        warm: Option<&GraphWeights>,
+        warm: Option<&Warm<GraphWeights>>,
         isa: Isa,
     ) -> Result<GraphPlan, InputError> {
         let name = graph.name();
@@ -82,9 +84,14 @@ impl GraphPlan {
         let Start { classes: centres, choice, .. } =
             Start::choose(&examples, &AllowedClasses::new(labels, &[]), false, isa);
         let shape = LossShape::of(&examples, labels, isa);
-        let mut plan = GraphPlan { form, is_warm: false, centres, shape, class_variables, cut_regions };
-        let Some(warm) = warm else { return Ok(plan) };
+        let mut plan =
+            GraphPlan { form, is_warm: false, keeps_start: false, centres, shape, class_variables, cut_regions };
+        let Some(Warm { weights: warm, has_converged }) = warm else { return Ok(plan) };
         GraphPlan::check_start(warm, graph, config)?;
+        if *has_converged && warm.standardise == plan.form.standardise {
+            let form = GraphWeights { classes: classes::kept(&warm.classes), ..warm.clone() };
+            return Ok(GraphPlan { form, is_warm: true, keeps_start: true, ..plan });
+        }
         let theirs = sample.examples(&warm.standardise);
         let Some(carried) = classes::carried_over(&warm.classes, &theirs, &plan.centres, &examples, isa) else {
             return Ok(plan);

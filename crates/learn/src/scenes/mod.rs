@@ -78,6 +78,7 @@ impl Learning {
             curvatures: layout.curvatures(),
             examples: evidence.examples(&plan.class_pixels),
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
+            keeps_start: plan.keeps_start,
         };
         // A tolerance of 0 asks for every round, and not for the slow kernel that the very smallest ones need.
         let (labels, tolerance) = (config.labels, if config.tolerance > 0.0 { config.tolerance / 2.0 } else { 1e-5 });

@@ -118,6 +118,8 @@ pub struct Trainer {
     pub examples: f64,
     /// The number of edges between tiles, for the last report.
     pub cut_edges: u64,
+    /// Whether the weights [have converged](crate::Warm::has_converged) already, so that only the beliefs move.
+    pub keeps_start: bool,
 }
 
 impl Schedule {

@@ -44,6 +44,11 @@ impl Scale {
         self.scores.is_none() && self.of_edges(weights) > 1.0
     }
 
+    /// Whether the edges of a `theta` are as strong as they can be, but for rounding.
+    pub fn has_reached_limit(&self, theta: &[f32]) -> bool {
+        self.of_edges(theta) > 1.0 - 1e-5
+    }
+
     /// From `w` to `theta`.
     pub fn apply(&self, weights: &[f32], parameters: &[Parameter]) -> Vec<f32> {
         let size = self.size(weights);

@@ -1,0 +1,25 @@
+//! What a weights file says of the job that made it, which decides whether another may start from it.
+
+use seamline_learn::{LearnConfig, Warm};
+use seamline_model::report::Digest;
+use serde_json::Value;
+
+/// The `made_from` of a weights file. One that was written by hand, or by an earlier version, may lack any part of it.
+pub struct Origin(Value);
+
+impl Origin {
+    /// From the text of the file.
+    pub fn of(text: &[u8]) -> Origin {
+        let file: Value = serde_json::from_slice(text).unwrap_or_default();
+        Origin(file["made_from"].clone())
+    }
+
+    /// The file's weights, which have this `digest`, as a warm start. `None` if they were learned for another `problem`.
+    pub fn warm<W>(&self, weights: W, digest: &str, problem: Digest, config: &LearnConfig) -> Option<Warm<W>> {
+        let Origin(made_from) = self;
+        let has_converged = made_from["converged"] == true
+            && made_from["weights_digest"] == digest
+            && made_from["config"]["tolerance"].as_f64().is_some_and(|tolerance| tolerance <= config.tolerance);
+        (made_from["data"]["problem_digest"] == problem.to_string()).then_some(Warm { weights, has_converged })
+    }
+}

@@ -1,7 +1,10 @@
 """The commands about jobs, on a cluster to which nothing happens."""
+import http.server
 import json
 import shutil
+import ssl
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -10,6 +13,7 @@ import pytest
 import jobs
 import mosaic
 import rig
+import users
 
 MOSAIC, CONFIG = "mosaic:200x300,seed=4", ("--tile", 64, "--tolerance", 0, "--max-rounds", 5)
 
@@ -46,6 +50,44 @@ def test_a_detached_job_is_watched_listed_fetched_and_forgotten(calm, expected, 
 
     calm.ask("forget", job)
     assert on(calm, "status", job).returncode == 2
+
+
+def test_an_operators_repeated_forget_gets_404(calm, tmp_path):
+    """H70."""
+    job = calm.ask("label", "mosaic:8x8", "-o", tmp_path / "labels.npy")[0]["job"]
+    assert calm.call(calm.addresses()[0], "DELETE", f"jobs/{job}")[0].status == 200
+    assert {calm.call(address, "DELETE", f"jobs/{job}")[0].status for address in calm.addresses()} == {404}
+    assert on(calm, "forget", job).returncode == 2
+
+
+def test_forget_succeeds_though_its_first_answer_is_lost(calm, tmp_path):
+    """H71. The program knows only a relay to a node. That hangs up instead of naming the other nodes, or of confirming a forget."""
+    login, lost = {"SEAMLINE_TOKEN": users.add(calm, "forgetful")}, []
+    labeling = jobs.run("label", "mosaic:8x8", "-o", tmp_path / "labels.npy", "--cluster", calm.folder, "--json", env=login)
+    job = jobs.events_of(jobs.output_of(labeling))[0]["job"]
+
+    class Relay(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            response, body = calm.call(calm.addresses()[0], self.command, self.path, headers={"Authorization": self.headers["Authorization"]})
+            if response.status == 200 and self.path != "/v1/node":
+                lost.append(self.command)
+                return
+            self.send_response(response.status)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_DELETE = do_GET
+
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(calm.identity()[1])
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as relay:
+        relay.socket = tls.wrap_socket(relay.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        done = jobs.run("forget", job, "--cluster", f"https://127.0.0.1:{relay.server_port}", env=login)
+        relay.shutdown()
+    assert "DELETE" in lost
+    assert (done.returncode, done.stdout.strip()) == (0, f"forgot {job}"), done.stderr
 
 
 def test_a_window(calm, expected, tmp_path):

@@ -412,3 +412,9 @@ These pages cover many bugs at once:
 - [N31. `predict` crashed, or filled the memory, on what a network refers to](N31-what-a-network-refers-to.md)
 - [N32. `predict` checked the network on a blank window that had holes](N32-a-blank-probe-with-holes.md)
 - [N34. An xarray whose scaled values look like stored ones was scaled twice](N34-values-that-look-stored.md)
+- [N35. A mask was lost on the way to NumPy](N35-masks-on-the-way-to-numpy.md)
+- [N36. Only an array's first value for no data counted](N36-every-value-for-no-data.md)
+- [N37. A failed `Graph.save` destroyed the earlier graph, and a graph hid a later model](N37-saving-a-graph.md)
+- [N38. A result lost its coordinates as an argument](N38-a-result-as-an-argument.md)
+- [N39. `predict` did not know an ONNX model by the weights beside it](N39-weights-beside-a-model.md)
+- [N40. A little more training every night still spoilt the weights](N40-a-little-more-training-every-night.md)

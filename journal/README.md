@@ -253,7 +253,13 @@ These pages cover many bugs at once:
 - [H53. A cluster's own files were taken for absent when they gave errors](H53-own-files-taken-for-absent.md)
 - [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
 - [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
-- [H60. A new leader's first line came 14 ms late (open)](H60-a-late-line-from-a-new-leader.md)
+- [H60. A new leader's first line came 14 ms late](H60-a-late-line-from-a-new-leader.md)
+- [H61. An output replaced its input through a link that gave errors](H61-a-link-that-gave-errors.md)
+- [H62. Each new leader waited 20 s again before it said why an output stood still](H62-a-reason-that-began-again.md)
+- [H63. No confidence could be made of input that was merely slow](H63-a-confidence-of-slow-input.md)
+- [H64. One slow step sent the lead round for ever](H64-a-slow-step-and-endless-handovers.md)
+- [H65. A publisher that woke too early left its hidden folder](H65-a-hidden-folder-left-behind.md)
+- [H66. A submission that came back to a node whose input hung stayed there for ever](H66-a-check-that-came-back.md)
 - [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
@@ -423,3 +429,9 @@ These pages cover many bugs at once:
 - [N31. `predict` crashed, or filled the memory, on what a network refers to](N31-what-a-network-refers-to.md)
 - [N32. `predict` checked the network on a blank window that had holes](N32-a-blank-probe-with-holes.md)
 - [N34. An xarray whose scaled values look like stored ones was scaled twice](N34-values-that-look-stored.md)
+- [N35. A mask was lost on the way to NumPy](N35-masks-on-the-way-to-numpy.md)
+- [N36. Only an array's first value for no data counted](N36-every-value-for-no-data.md)
+- [N37. A failed `Graph.save` destroyed the earlier graph, and a graph hid a later model](N37-saving-a-graph.md)
+- [N38. A result lost its coordinates as an argument](N38-a-result-as-an-argument.md)
+- [N39. `predict` did not know an ONNX model by the weights beside it](N39-weights-beside-a-model.md)
+- [N40. A little more training every night still spoilt the weights](N40-a-little-more-training-every-night.md)

@@ -56,3 +56,24 @@ By that page's table, the norm alone brings most of the cure, and the decay adds
 
 **N25's argument is right, but claimed too much.** No check short of making every window again is complete. Yet the case that its test showed, two plain `lambda`s, could be told apart, and now is.
 That test passes unchanged, and the one that is expected to fail now loads its weights from a file.
+
+## A third attack: N25, N30 to N34, and twenty nights
+
+**What broke.** [N30](N30-a-smaller-correction.md) could not be cured by any score, so a warm start now needs the same problem. Twenty nights on another set of crops lost 4.8 points ([N40](N40-a-little-more-training-every-night.md)).
+Other kinds of array lost their masks, fill values or coordinates ([N35](N35-masks-on-the-way-to-numpy.md), [N36](N36-every-value-for-no-data.md), [N38](N38-a-result-as-an-argument.md)), and see [N37](N37-saving-a-graph.md) and [N39](N39-weights-beside-a-model.md).
+
+**Twenty warm nights, after those fixes.** Each set is a crop of 64 pixels from each of Dubai's 8 learning scenes, and is scored on rows and columns 100 to 260 of them. Every night started warm, and converged.
+
+| The crops' first row and column | Fresh | Every night | Rounds, fresh and warm |
+|---|---|---|---|
+| 20 | 0.8009 | 0.8009 | 23, 9 |
+| 300 | 0.7653 | 0.7653 | 22, 9 |
+| 420 | 0.8299 | 0.8299 | 24, 13 |
+
+**What held.**
+
+- N34, on 8 kinds of file, each opened in two ways and put through 31 operations of xarray and rioxarray. Slices, clips, chunks and copies were never refused. Under a whole scale or in a scaled file of floats, `astype`, `where`, `reproject` and moved coordinates can be, as its cost says.
+  Arithmetic on values that have not been decoded is taken as the array states it, so it spoils a fill value.
+- N31: 11 of 12 kinds of network have the same digests in two processes. One with long doubles does not, and so resumes only after a full check.
+- 110 small sets of scenes and graphs, with both objectives: a warm start from converged weights had the same accuracy and objective. Five took more rounds than the fresh job.
+- The changes to `test_predict.py` for N25, N31 and N32 only add cases and remove one mark of a known bug, so the tests are as strict as before.

@@ -91,6 +91,12 @@ impl Mirror {
         }
     }
 
+    /// Whether a ledger, or a mark that it holds, would take the place of a rival in this mirror.
+    pub fn has_rival_of(&self, ledger: &Ledger) -> bool {
+        let is_rival = |it: &Ledger| it.version().is_rival_of(&self.version(it.job));
+        is_rival(ledger) || ledger.fate.marks.iter().any(|&mark| is_rival(&Ledger::of_mark(mark)))
+    }
+
     pub fn merge_users(&mut self, storage: &mut Storage, users: &Users) {
         if self.users.merge(users) {
             self.save_users(storage);
@@ -164,11 +170,13 @@ impl Mirror {
         if !self.ledgers.contains_key(&job) && self.pages_with(job).next().is_some() {
             self.packed.insert(job);
         }
+        let mark = self.packed.get(&job).and_then(|_| self.pages_with(job).find_map(|page| page.mark_of(job)));
         let ledger = self.ledgers.entry(job).or_insert_with(|| Ledger::new(job, delta.nonce));
         let before = ledger.version();
-        ledger.apply(delta);
-        if self.packed.contains(&job) {
-            ledger.forget();
+        match mark {
+            // The page says which submission was forgotten. The ledger or the delta may be that of a rival, which was not.
+            Some(mark) if !ledger.fate.forgotten => *ledger = Ledger::of_mark(mark),
+            _ => ledger.apply(delta),
         }
         let after = ledger.version();
         let new_page = (ledger.is_page() && self.pages.insert(job)).then(|| ledger.fate.marks.clone());

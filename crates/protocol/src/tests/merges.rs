@@ -10,6 +10,8 @@ use super::sampler::Sampler;
 use crate::api::{JobId, JobState, Publication, Submission};
 use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, submission_nonce};
 use crate::job::plan::Plan;
+use crate::runtime::mirror::Mirror;
+use crate::runtime::storage::Storage;
 
 /// The round with which the job is done.
 const LAST: Round = 5;
@@ -118,4 +120,31 @@ fn a_submission_from_after_a_recovery_keeps_its_key_unless_the_lost_one_is_the_s
         assert!(later.adds_to(&loser) && !loser.adds_to(&later));
     }
     assert!(lost("one", 4).adds_to(&later) && !later.adds_to(&lost("one", 4)));
+}
+
+/// K35. The leader takes a mark for the word that this very submission was forgotten, and then drops it for good.
+#[test]
+fn no_mirror_makes_a_mark_for_the_rival_of_a_forgotten_job() {
+    let (mut mark, rival) = (ledger(1, "one", 2), ledger(2, "another", LAST + 1));
+    mark.forget();
+    let page = Ledger::page_of([&mark]);
+    for order in [[&page, &rival], [&rival, &page], [&mark, &rival], [&rival, &mark]] {
+        let (mut mirror, mut storage) = (Mirror::default(), Storage::default());
+        for ledger in order {
+            mirror.apply(&mut storage, &ledger.since(&Version::default()));
+        }
+        assert_eq!(mirror.version(mark.job), mark.version());
+    }
+}
+
+/// K36. A leader that steps down adds to its own mirror only what has no rival there.
+#[test]
+fn a_page_is_known_to_hold_the_mark_of_a_rival() {
+    let (mut mirror, mut storage) = (Mirror::default(), Storage::default());
+    mirror.merge(&mut storage, &ledger(2, "another", LAST + 1));
+    for (mut mark, is_rival) in [(ledger(1, "one", 2), true), (ledger(2, "another", 2), false)] {
+        mark.forget();
+        assert_eq!(mirror.has_rival_of(&mark), is_rival);
+        assert_eq!(mirror.has_rival_of(&Ledger::page_of([&mark])), is_rival);
+    }
 }

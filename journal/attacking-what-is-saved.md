@@ -35,7 +35,7 @@ R31 does no harm on real thin links. With `benches/thin_links.py --seed 41 --run
 Eight nodes took 38 s to learn and 5.5 s to label. Four on one link took 135 s to learn, as on 726e734, and showed 8 pauses where that showed 5.
 
 Seeds 36, 103, 56 and 631 find R1, R2, R8 and R14 when those are planted. Each test searches up to 40,000 seeds, so a change of the protocol only changes which one it is.
-The stale read is the exception: seed 7605 is the first that finds it, so that search is long and could come up empty. `a_leader_that_believes_a_stale_read_is_caught` finds it without luck.
+The stale read is the exception: seed 7605 is the first that finds it, so that search was long and could have come up empty. `a_leader_that_believes_a_stale_read_is_caught` finds it without luck, and has taken its place.
 
 **Seven seeds whose checks were called unfair** were replayed on 726e734, and the checks were unfair.
 

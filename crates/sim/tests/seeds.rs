@@ -221,11 +221,6 @@ fn trusting_an_etcd_that_has_gone_backwards_is_caught() {
 }
 
 #[test]
-fn taking_over_by_a_stale_read_is_caught() {
-    is_caught(Bug::TrustAStaleRead, Promise::Durability, 0);
-}
-
-#[test]
 fn recovering_without_all_survivors_is_caught() {
     is_caught(Bug::RecoverWithoutWaiting, Promise::Durability, 0);
 }

@@ -3,6 +3,9 @@
 //! As inside a block, an edge charges two lanes the least that it charges any two of their labels. Under Potts that
 //! makes the message a [`Translation`]. Under a table the translation gives the diagonal term, and the rows of the
 //! [contenders](crate::penalty::Contenders) are merged for the receiver, once for all the edges of a side.
+//!
+//! Under Potts the two rest lanes are charged nothing, even in the rare case that they share no label. To charge less
+//! keeps the bound true.
 
 use seamline_model::LABELS_MAX;
 
@@ -234,6 +237,7 @@ mod tests {
     }
 
     /// The definition: each lane gets the least over every pair of labels that it and a sender's lane stand for.
+    /// Under Potts two rest lanes count as sharing a label.
     fn by_pairs(units: &Units<u16>, way: Way, [sender, receiver]: [&Palette; 2], outgoing: &[u16]) -> Vec<i64> {
         let (penalty, labels) = (&units.penalty, units.labels as Label);
         let mut message = vec![i64::MAX; receiver.singles().len() + usize::from(!receiver.is_whole())];
@@ -242,45 +246,72 @@ mod tests {
             let through = outgoing[sender.lane(x)].wide() + penalty.charge(STRENGTH, first, second);
             message[receiver.lane(y)] = through.min(message[receiver.lane(y)]);
         }
+        if penalty.is_potts() && !sender.is_whole() && !receiver.is_whole() {
+            let rest = &mut message[receiver.singles().len()];
+            *rest = outgoing[sender.singles().len()].wide().min(*rest);
+        }
         message
+    }
+
+    fn check_messages(
+        (labels, sender, receiver, penalty): (usize, Palette, Palette, Option<Vec<u32>>),
+        costs: Vec<u16>,
+        way: Way,
+    ) -> Result<(), TestCaseError> {
+        let shape = Shape { height: 1, width: 1, labels };
+        let grid = DenseGrid { shape, scores: vec![0; labels], right: vec![], down: vec![], penalty };
+        let units = Units::<u16>::new(&grid, Isa::best());
+        let mut outgoing = vec![[u16::MAX; LANES]; sender.vectors()];
+        outgoing.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
+        level::<Plain, u16>(&mut outgoing, units.penalty.cap(STRENGTH));
+        let is_right = |receiver, message: &[Lanes<u16>], constant: i64| {
+            let expected = by_pairs(&units, way, [&sender, receiver], outgoing.as_flattened());
+            expected.iter().zip(message.as_flattened()).all(|(&expected, &word)| expected == word.wide() + constant)
+        };
+
+        let mut first = None;
+        for isa in Isa::available() {
+            // The one message is sent often enough to take both the fast way and the way of what is left over.
+            let same = Run { first: 0, step: 0, count: TOGETHER + 1 };
+            let mut across = vec![[0; LANES]; same.count * receiver.vectors()];
+            let mut inside = outgoing.clone();
+            let constants = vectorised!(isa, S => {
+                let table = sender.merge::<S, u16>(&units.penalty, labels);
+                let block = Block { table, ..Block::empty(shape.rect(), sender.clone()) };
+                let crossing = Crossing::new(&block, &receiver, way, &units);
+                let edges = Outgoing { messages: (&outgoing, same), strengths: (&[STRENGTH], same) };
+                let all = crossing.send::<S>(edges, &mut across, Run::packed(same.count));
+                [all / same.count as i64, crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
+            });
+            prop_assert!(across.chunks(receiver.vectors()).all(|message| is_right(&receiver, message, constants[0])));
+            prop_assert!(is_right(&sender, &inside, constants[1]));
+            prop_assert_eq!(&*first.get_or_insert(across.clone()), &across, "the padding differs under {}", isa);
+        }
+        Ok(())
     }
 
     proptest! {
         #[test]
         fn messages_between_lanes_are_the_least_over_their_labels(
-            (labels, sender, receiver, penalty) in any_crossing(),
+            crossing in any_crossing(),
             costs in vec(0..300u16, LABELS[0]),
             way in prop_oneof![Just(Way::Forward), Just(Way::Backward)],
         ) {
-            let shape = Shape { height: 1, width: 1, labels };
-            let grid = DenseGrid { shape, scores: vec![0; labels], right: vec![], down: vec![], penalty };
-            let units = Units::<u16>::new(&grid, Isa::best());
-            let mut outgoing = vec![[u16::MAX; LANES]; sender.vectors()];
-            outgoing.as_flattened_mut().iter_mut().zip(costs).for_each(|(word, cost)| *word = cost);
-            level::<Plain, u16>(&mut outgoing, units.penalty.cap(STRENGTH));
-            let is_right = |receiver, message: &[Lanes<u16>], constant: i64| {
-                let expected = by_pairs(&units, way, [&sender, receiver], outgoing.as_flattened());
-                expected.iter().zip(message.as_flattened()).all(|(&expected, &word)| expected == word.wide() + constant)
-            };
+            check_messages(crossing, costs, way)?;
+        }
+    }
 
-            let mut first = None;
-            for isa in Isa::available() {
-                // The one message is sent often enough to take both the fast way and the way of what is left over.
-                let same = Run { first: 0, step: 0, count: TOGETHER + 1 };
-                let mut across = vec![[0; LANES]; same.count * receiver.vectors()];
-                let mut inside = outgoing.clone();
-                let constants = vectorised!(isa, S => {
-                    let table = sender.merge::<S, u16>(&units.penalty, labels);
-                    let block = Block { table, ..Block::empty(shape.rect(), sender.clone()) };
-                    let crossing = Crossing::new(&block, &receiver, way, &units);
-                    let edges = Outgoing { messages: (&outgoing, same), strengths: (&[STRENGTH], same) };
-                    let all = crossing.send::<S>(edges, &mut across, Run::packed(same.count));
-                    [all / same.count as i64, crossing.penalty.send::<S>(way, STRENGTH, &mut inside).wide()]
-                });
-                prop_assert!(across.chunks(receiver.vectors()).all(|message| is_right(&receiver, message, constants[0])));
-                prop_assert!(is_right(&sender, &inside, constants[1]));
-                prop_assert_eq!(&*first.get_or_insert(across.clone()), &across, "the padding differs under {}", isa);
+    /// Random palettes and costs come to this once in about 80,000 cases.
+    #[test]
+    fn so_they_are_if_the_rest_lanes_share_no_label_and_the_senders_is_the_cheapest() -> Result<(), TestCaseError> {
+        let [sender, receiver] = [0..79, 21..100].map(|singles| Palette::new(singles.collect(), 100));
+        let costs: Vec<u16> = (0..100).map(|lane| if lane == 79 { 0 } else { 5 }).collect();
+        let table = (0..100 * 100).map(|i| i % 29).collect();
+        for penalty in [None, Some(table)] {
+            for way in [Way::Forward, Way::Backward] {
+                check_messages((100, sender.clone(), receiver.clone(), penalty.clone()), costs.clone(), way)?;
             }
         }
+        Ok(())
     }
 }

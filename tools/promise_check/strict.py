@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, greed
+from . import errands, greed, stopped
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -101,30 +101,45 @@ def long_silences(record):
 def a_line_every_second(record, _):
     """From the request on, a stream on a node that is neither down, frozen nor cut off has a line every second.
 
-    A stream that the tap has timed gets no slack, but for the time in which the canary was not run either. Any other goes by the recorder's clock."""
+    A stream that the tap has timed gets no slack, but for the time in which the canary was not run either. Any other goes by the recorder's clock,
+    and so does a silence that lasted until the client gave up, since no packet ends it."""
     away, stood_still, busy = spells(record, "down", "cut", "thin"), hiccups(record), collections.defaultdict(list)
     for entry in record.of("cancel"):
         busy[entry["job"]].append((entry["began"], entry["ended"]))
     broken = {entry["stream"]: entry for entry in record.of("broken") if "timed out" in entry["reply"]}
     answered = {watch["stream"] for watch in record.of("watch")}
-    timed = {entry["stream"] for entry in record.of("timed stream")} - set(broken)
+    timed = {entry["stream"] for entry in record.of("timed stream")}
     for entry, silence in long_silences(record):
         if silence["seconds"] - silence["stalled"] > LINE_SECONDS:
             yield f"a node sent nothing for {silence['seconds']:.2f} s {'before its first line' if silence['is_first'] else 'between two lines'}", entry
     for watch, entries in record.streams() + [(entry, []) for stream, entry in broken.items() if stream not in answered]:
-        if "node" not in watch or watch["stream"] in timed:
+        if "node" not in watch:
             continue
         entries = entries + [broken[watch["stream"]]] if watch["stream"] in broken else entries
         for start, entry in zip([watch["began"], *(entry["ended"] for entry in entries)], entries):
-            if (silence := entry["ended"] - start) > LINE_SECONDS + SLACK_SECONDS:
+            is_timed = watch["stream"] in timed and entry["op"] == "event"
+            if not is_timed and (silence := entry["ended"] - start) > LINE_SECONDS + SLACK_SECONDS:
                 if not overlaps(away[watch["node"]] + busy[watch["job"]] + stood_still, start, entry["ended"]):
                     yield f"a stream was silent for {silence:.1f} s {'before its first line' if start == watch['began'] else 'between two lines'}", entry
 
 
+def is_change(deed):
+    """Whether it harmed or mended a machine."""
+    if deed["deed"] == "recover":
+        return any('"recovered":true' in outcome["stdout"] for outcome in deed["outcomes"])
+    return deed["deed"] != "keep_copy" and (deed["deed"] != "start" or any(deed["outcomes"]))
+
+
+def time_of(change, record):
+    """A deed takes effect at its end. But `cluster recover` returns only some seconds after its new leader's first answer."""
+    if change["deed"] != "recover":
+        return change["ended"]
+    return min([change["ended"], *(sight.entry["ended"] for sight in record.sights if sight.current and sight.entry["ended"] > change["began"])])
+
+
 def standstills(record, sights):
     """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
-    is_change = lambda entry: entry["deed"] != "keep_copy" and (entry["deed"] != "start" or any(entry["outcomes"]))
-    changes, news = sorted(entry["ended"] for entry in record.of("deed") if is_change(entry)), collections.defaultdict(dict)
+    changes, news = [time_of(deed, record) for deed in record.of("deed") if is_change(deed)], collections.defaultdict(dict)
     over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
@@ -260,4 +275,5 @@ ALWAYS = (
     nodes_keep_to_their_memory,
     *errands.ALWAYS,
     *greed.ALWAYS,
+    *stopped.ALWAYS,
 )

@@ -286,6 +286,8 @@ These pages cover many bugs at once:
 - [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
 - [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
 - [K25. The room of a forgotten job comes back late (open)](K25-room-that-comes-back-late.md)
+- [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
+- [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 
 ### Access
 

@@ -333,6 +333,41 @@ def test_scores_that_are_weak_beside_the_edges_still_converge(tmp_path, source):
     assert jobs.label(model, *options[source]).done["status"] == "converged"
 
 
+def test_a_folder_whose_borders_lie_on_weak_edges_still_converges(tmp_path):
+    """M51. The scores are sure of every pixel, and the strengths follow an image's contrast."""
+    rng, classes = np.random.default_rng(0), np.arange(40) // 10
+    scores = 8 * np.eye(4)[classes] + rng.normal(size=(40, 40, 4))
+    right = np.where(np.diff(classes), 0.03, 2.5) * rng.random((40, 39))
+    model = write_grid(tmp_path, scores, right, 2.5 * rng.random((39, 40)))
+    assert jobs.label(model, "--tile", 16, certify=True).done["status"] == "converged"
+
+
+def test_a_folder_whose_scores_are_weak_beside_its_strongest_edge_still_converges(tmp_path):
+    """M51."""
+    scores, strengths = log_probabilities(1), np.r_[300, np.full(1998, 0.4)]
+    scores[0, 0] = -10_000
+    assert jobs.label(write_row(tmp_path, scores, strengths), certify=True).done["status"] == "converged"
+
+
+def steep_row(tmp_path, strongest, steepest):
+    """A row in which a small strength times a large penalty decides each belief."""
+    rng, penalty = np.random.default_rng(0), steepest * (1 - np.eye(3, dtype=int))
+    scores, strengths = rng.normal(size=(200, 3)), np.r_[strongest, 3 * rng.random(198) / steepest]
+    scores[0, 0] = -1000
+    return write_grid(tmp_path / "model", scores[None], strengths[None], np.zeros((0, 200)), penalty), chain_truth(scores, strengths, penalty)
+
+
+@pytest.mark.parametrize(("strongest", "steepest"), [(0.001, 3000), (0.1, 1000), (0.001, 100_000)])
+def test_a_large_penalty_does_not_multiply_the_rounding_of_a_strength(tmp_path, strongest, steepest):
+    """M53."""
+    model, (_, log_z, beliefs) = steep_row(tmp_path, strongest, steepest)
+    job = attempt("marginals", model, tmp_path)
+    if job is None:
+        assert steepest == 100_000
+        return
+    assert log_z <= job[0][-1]["log_z_bound"] and np.abs(job[1][0] - beliefs).max() <= 0.01
+
+
 @pytest.mark.known_bug("M29")
 def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path):
     """M29. The only cost is that of a border between two classes whose penalty is a twentieth of the others'."""

@@ -261,6 +261,17 @@ def test_there_are_no_marginals_while_the_search_cannot_tell_whether_anything_is
     assert process.returncode == 1 and not output.exists() and '"status":"no_labeling"' in process.stdout
 
 
+@pytest.mark.parametrize("tile", [8192, 1000])
+def test_a_code_that_its_scores_decode_has_marginals(tmp_path, tile):
+    """M54. Backtracking cannot satisfy 1,500 checks of parity, but only 3% of the bits were received wrongly."""
+    rng = np.random.default_rng(0)
+    sent, checks = rng.integers(2, size=3000), np.concatenate([rng.permutation(3000).reshape(-1, 6) for _ in range(3)])
+    tables = [np.where(np.indices([2] * 6).sum(0) % 2 == parity, 0, -np.inf) for parity in (0, 1)]
+    scores = 3.4 * np.eye(2)[sent ^ (rng.random(3000) < 0.03)]
+    model = write_chunk(tmp_path, scores=scores, checks_scopes=checks, checks_tables=tables, checks_table=sent[checks].sum(1) % 2, checks_counts=0.1)
+    assert jobs.marginals(model, "--tile", tile, "--max-rounds", 1).done["log_z_bound"] >= scores[np.arange(3000), sent].sum()
+
+
 def chain_with_an_outlier(folder, unit):
     scores = unit * np.random.default_rng(0).normal(size=(300, 3))
     scores[0, 0] = -1e9
@@ -329,9 +340,14 @@ def test_a_graph_whose_factors_all_have_their_way_has_no_gap(tmp_path):
     assert (done["status"], done["gap"], done["bound"]) == ("converged", 0, done["score"])
 
 
+# Taken off all scores of one variable, it changes no belief, but no smaller number can then stand for the huge ones.
+NO_ROUND_NUMBER = 123_456_789
+
+
 def test_rounding_does_not_add_up_to_a_wrong_belief(tmp_path):
     """M34. The variables move as one. Each prefers label 1 by a sixtieth of the unit that the outliers leave."""
     scores = np.tile([0, 1e-6, -1e9, -1e8], (3000, 1))
+    scores[0] -= NO_ROUND_NUMBER
     model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(3000), sides_cost=9.5)
     process = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.1)
     assert process.returncode == 2 and "cannot be rounded" in process.stderr
@@ -364,9 +380,10 @@ def test_a_huge_number_may_stand_for_forbidden_in_a_large_graph(tmp_path, kind, 
     assert_exact(job, log_z - 1e9 * violations, beliefs)
 
 
-def test_small_preferences_add_up_rightly_beside_a_huge_number(tmp_path):
-    """M38, and M34's graph with one kind of outlier."""
-    scores = np.tile([0, 1e-6, -1e9], (3000, 1))
+@pytest.mark.parametrize("outliers", [[-1e9], [-1e9, -1e8], [-1e9, -7_654_321.5]], ids=str)
+def test_small_preferences_add_up_rightly_beside_a_huge_number(tmp_path, outliers):
+    """M38 and M52, on M34's graph."""
+    scores = np.tile([0, 1e-6, *outliers], (3000, 1))
     job = jobs.marginals(write_chunk(tmp_path, scores=scores, sides_scopes=chain_scopes(3000), sides_cost=9.5), "--temperature", 0.1)
     assert np.abs(job.labels - chain_truth(scores, np.full(2999, 9.5), None, 0.1)[2]).max() < 1e-4
 
@@ -409,8 +426,11 @@ def test_rounding_does_not_add_up_over_the_branches_of_a_tree(tmp_path):
     belief = row / 0.1
     for _ in range(12):
         belief = row / 0.1 + 2 * np.logaddexp(belief, belief[::-1] - 3)
-    model = write_chunk(tmp_path / "one", scores=np.tile([*row, -1e9], (8191, 1)), sides_scopes=scopes, sides_cost=0.3)
-    assert jobs.marginals(model, "--temperature", 0.1).labels[0, :2] == pytest.approx(np.exp(belief - np.logaddexp(*belief)), abs=1e-4)
-    model = write_chunk(tmp_path / "two", scores=np.tile([*row, -1e9, -1e8], (8191, 1)), sides_scopes=scopes, sides_cost=0.3)
+    for outliers in ([-1e9], [-1e9, -1e8]):
+        scores = np.tile([*row, *outliers], (8191, 1))
+        model = write_chunk(tmp_path / "one", scores=scores, sides_scopes=scopes, sides_cost=0.3)
+        assert jobs.marginals(model, "--temperature", 0.1).labels[0, :2] == pytest.approx(np.exp(belief - np.logaddexp(*belief)), abs=1e-4)
+    scores[0] -= NO_ROUND_NUMBER
+    model = write_chunk(tmp_path / "two", scores=scores, sides_scopes=scopes, sides_cost=0.3)
     refused = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.1)
     assert refused.returncode == 2 and "cannot be rounded" in refused.stderr

@@ -3,6 +3,7 @@
 It looks for a false bound, gap, belief or status. For a longer hunt set SEAMLINE_TEST_BATCHES, and for other cases
 SEAMLINE_TEST_SEED.
 """
+import itertools
 import os
 
 import numpy as np
@@ -10,7 +11,8 @@ import pytest
 
 import check
 import jobs
-from small_models import Graph, chain_truth, grid_as_graph, grid_score, write_grid, write_tif
+import rasters
+from small_models import Graph, chain_scopes, chain_truth, grid_as_graph, grid_score, write_chunk, write_grid, write_tif
 
 BATCHES, CASES_IN_BATCH = int(os.environ.get("SEAMLINE_TEST_BATCHES", 2)), 25
 SEED = int(os.environ.get("SEAMLINE_TEST_SEED", 0))
@@ -24,7 +26,7 @@ def solve(goal, model, folder, *options):
     """The job, or None if its model cannot be rounded finely enough and is refused for that."""
     output, proof = folder / "answer.npy", folder / "proof.npz" if goal == "label" and (model / "scores.npy").exists() else None
     process = jobs.run(goal, model, "-o", output, "--json", "--threads", 1, *options, *(("--certificate", proof) if proof else ()))
-    if process.returncode == 2 and ("no scale" in process.stderr or "cannot be rounded" in process.stderr):
+    if process.returncode == 2 and any(why in process.stderr for why in ("no scale", "cannot be rounded", "cannot hold pixels")):
         return None
     return jobs.Job.read(process, output, proof)
 
@@ -70,6 +72,51 @@ def test_float_folders(tmp_path, batch):
         if job := solve("marginals", model, tmp_path, "--tile", tile, "--temperature", temperature):
             assert_bounds(job.done["log_z_bound"], log_z)
             assert not is_row or np.abs(job.labels[0] - beliefs).max() <= 0.02
+
+
+def odd_row(rng):
+    """A row of any types and of up to 256 labels, in which each array may be whole, and a table may be steep."""
+    labels, unit = rng.choice([2, 3, 5, 16, 17, 33, 65, 256]), rng.choice([1e-6, 0.01, 1, 1, 1, 30, 2000])
+    width = rng.integers(2, 30 if labels > 100 else 150)
+    scores = unit * rng.normal(size=(width, labels)) * rng.choice([0.01, 1, 4])
+    scores += unit * rng.choice([0, 3]) * np.eye(labels)[rng.integers(labels, size=width // 8 + 1).repeat(8)[:width]]
+    scores[rng.random(scores.shape) < rng.choice([0, 0, 0.3, 0.9])] = rng.choice([0, -300, -32768, 32767])
+    strengths = unit * rng.choice([0, 0.01, 1, 1, 20]) * rng.random(width - 1) ** rng.choice([0, 1, 20])
+    penalty = rng.integers(0, rng.choice([2, 5, 300]), (labels, labels)) + rng.choice([0, 0, 7]) if rng.random() < 0.4 else None
+    strengths = strengths.clip(0, min(60_000, 2**19 // (1 if penalty is None else max(penalty.max(), 1))))
+    kinds = rng.choice(["f2", "f4", "f8", ">f4", "i2", "i8"]), rng.choice(["f2", "f4", "f8", "u2"], p=[0.2, 0.4, 0.3, 0.1])
+    return scores.clip(-32768, 32752).astype(kinds[0]), strengths.astype(kinds[1]), penalty, unit
+
+
+@pytest.mark.parametrize("batch", range(BATCHES))
+def test_odd_rows_and_columns_with_pins_and_windows(tmp_path, batch):
+    for rng in cases(batch):
+        (scores, strengths, penalty, unit), is_column = odd_row(rng), rng.random() < 0.5
+        turned = (lambda array: array[:, None]) if is_column else (lambda array: array[None])
+        edges = turned(strengths), np.zeros((len(scores), 0) if is_column else (0, len(scores)), strengths.dtype)
+        model = write_grid(tmp_path / "model", turned(scores), *(edges[::-1] if is_column else edges), penalty)
+        scores, strengths, options = scores.astype(float), strengths.astype(float), ["--tile", rng.choice([16, 64, 256])]
+        if rng.random() < 0.3 and scores.shape[1] < 256:
+            pins = np.uint8(np.where(rng.random(len(scores)) < 0.1, rng.integers(0, scores.shape[1], len(scores)), 255))
+            scores[(pins[:, None] != 255) & (pins[:, None] != np.arange(scores.shape[1]))] = -np.inf
+            options += "--pins", rasters.write(tmp_path / "pins.tif", turned(pins))
+        if rng.random() < 0.3:
+            first = rng.integers(len(scores) - 1)
+            scores, strengths = scores[first:], strengths[first:]
+            options += "--window", f"{first},0,{len(scores)}x1" if is_column else f"0,{first},1x{len(scores)}"
+        temperature, tolerance = unit * rng.choice([0.1, 1, 50]), rng.choice([0, 0.001, 0.02])
+        best, log_z, beliefs = chain_truth(scores, strengths, penalty, temperature)
+        ceiling = scores.max(1).sum() - (0 if penalty is None else penalty.min() * strengths.sum())
+        error = 1e-14 * (np.abs(scores.max(1)).sum() + abs(ceiling) + abs(best))
+        if job := solve("label", model, tmp_path, *options, "--tolerance", tolerance):
+            done, score = job.done, grid_score(scores[None], strengths[None], np.zeros((0, len(scores))), job.labels.reshape(1, -1), penalty)
+            error += 1e-7 * len(scores) * done.get("quantum", 0)
+            assert done["score"] - error <= score and best <= done["bound"] + error
+            assert done["gap"] is None or best - score <= done["gap"] * (ceiling - best) + error
+            assert (done["status"] == "converged") == (done["gap"] is not None and done["gap"] <= tolerance)
+        if job := solve("marginals", model, tmp_path, *options, "--temperature", temperature):
+            assert_bounds(job.done["log_z_bound"], log_z)
+            assert job.done["status"] != "converged" or np.abs(job.labels.reshape(beliefs.shape) - beliefs).max() <= 0.02
 
 
 @pytest.mark.parametrize("batch", range(BATCHES))
@@ -152,6 +199,26 @@ def test_extreme_graphs(tmp_path, batch):
         if job := solve("marginals", model, tmp_path, "--tile", tile, "--temperature", temperature, "--max-rounds", 12):
             assert_bounds(job.done["log_z_bound"], log_z)
             assert not is_tree or (job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.02)
+
+
+@pytest.mark.parametrize("batch", range(BATCHES))
+def test_long_chains_with_huge_entries(tmp_path, batch):
+    """M38, M52. They may rule labels out or in, be unavoidable, and have several sizes. None may be refused."""
+    for rng in itertools.islice(cases(batch), 5):
+        variables, temperature, sizes = rng.integers(1100, 1500), rng.choice([0.3, 1]), [[1e9], [1e9, 2e9], [1e8, 1e9], [2**30, 2**31]][rng.integers(4)]
+        scores, penalty = rng.normal(size=(variables, 3)), 2 * rng.random((3, 3))
+        if is_local := rng.random() < 0.3:
+            sizes = 10 ** rng.uniform(2, 9.5, 9)
+        else:
+            penalty += rng.choice(sizes, (3, 3)) * (rng.random((3, 3)) < rng.choice([0, 0.2]))
+        is_huge = rng.random(scores.shape) < rng.choice([0.002, 0.2])
+        is_huge[np.arange(variables), rng.integers(3, size=variables)] &= not is_local
+        scores -= rng.choice(sizes, scores.shape) * is_huge * (1 if is_local else rng.choice([1, 1, -1]))
+        model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(variables), sides_tables=[-penalty])
+        job = jobs.marginals(model, "--threads", 1, "--temperature", temperature, "--tile", rng.choice([500, 8192]))
+        _, log_z, beliefs = chain_truth(scores, np.ones(variables - 1), penalty, temperature)
+        assert -1e-15 * abs(log_z) <= job.done["log_z_bound"] - log_z <= 0.001 * variables + 1e-14 * abs(log_z)
+        assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.005
 
 
 @pytest.mark.parametrize("kind", ["folder", "logits", "probabilities"])

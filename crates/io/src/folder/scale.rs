@@ -4,8 +4,12 @@
 //! only they are rounded, and always down: a bound then holds for the model as it was given. The best scores are added
 //! up apart, so that a constant costs no precision. A cost so high that its label has no chance has coarser steps, and in
 //! the end is clipped, so that an outlier costs none either.
+//!
+//! A gap is relative to the costs that a labeling pays, which may be far below the greatest. So unless even steps lose
+//! nothing, a labeling's costs follow the [curve], as a raster's do, and its strengths are counted in fine steps.
 
-use seamline_model::{EDGE_COST_MAX, InputError, KNEE, Rect, Remainders, STRETCHED_BITS, out_of_reach};
+use seamline_model::{EDGE_COST_MAX, EDGE_UNITS_MAX, InputError, KNEE, Rect, Remainders, STRETCHED_BITS};
+use seamline_model::{Steps, curve, out_of_reach};
 use serde::{Deserialize, Serialize};
 
 use super::Arrays;
@@ -24,6 +28,13 @@ const STEPS_MIN: f64 = 16.0;
 /// A strength so many times the median is an outlier. It may not leave the median with fewer than so many steps.
 const OUTLIER: f64 = 64.0;
 const MEDIAN_STEPS_MIN: f64 = 1024.0;
+
+/// Marginals need a strength to be exact in an `f32`.
+const STRENGTH_UNITS_MAX: f64 = (1 << 24) as f64;
+pub(super) const SCORE_SHIFT_MAX: u32 = 15;
+/// A pair of labels that costs up to so many temperatures may lose so many to rounding. That moves a belief by 0.015.
+const LIKELY_NATS: f64 = 16.0;
+const EDGE_ERROR_NATS_MAX: f64 = 0.06;
 
 /// The values of one row that are read at a time.
 const ROW_VALUES: usize = 1 << 14;
@@ -46,8 +57,14 @@ pub struct Purpose {
 /// How a model with fractions is rounded.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Scale {
-    /// A step is 2^-this.
+    /// A unit of the strengths is 2^-this.
     pub fraction_bits: u32,
+    /// See [`Grid::score_shift`](seamline_model::Grid::score_shift).
+    #[serde(default)]
+    pub score_shift: u32,
+    /// The steps of the costs, if they follow the [curve].
+    #[serde(default)]
+    pub curve: Option<Steps>,
     /// What has been taken off the score of every labeling, in the model's own units.
     pub offset: f64,
     /// What rounding has taken off the costs and the strengths.
@@ -61,7 +78,11 @@ pub fn steps(fraction_bits: u32) -> f64 {
 
 /// Rounds the scores of one pixel.
 pub fn round_scores(given: &[f64], scale: Scale, rounded: &mut [i16]) {
-    let (steps, shrink) = (steps(scale.fraction_bits), 1.0 / scale.remainders.stretch.max(1) as f64);
+    if let Some(steps) = scale.curve {
+        rounded.iter_mut().zip(costs(given)).for_each(|(rounded, cost)| *rounded = steps.score(cost));
+        return Steps::mark(rounded);
+    }
+    let (steps, shrink) = (scale.score_steps(), 1.0 / scale.remainders.stretch.max(1) as f64);
     for (rounded, cost) in rounded.iter_mut().zip(costs(given)) {
         let stretched = PLAIN_STEPS + (cost * steps - PLAIN_STEPS) * shrink;
         *rounded = (BEST - (cost * steps).min(stretched).min(COST_STEPS_MAX) as i32) as i16;
@@ -78,15 +99,14 @@ pub fn costs(scores: &[f64]) -> impl Iterator<Item = f64> {
 }
 
 impl Scale {
-    /// The finest that fits. This takes two passes over the model.
+    /// The finest that fits. This takes two passes over the scores, and up to two over the strengths.
     pub(super) fn fit(arrays: &Arrays, survey: &Survey, purpose: Purpose) -> Result<Scale, InputError> {
         let whole = arrays.shape.rect();
         let rect = purpose.window.and_then(|window| within(window, whole)).unwrap_or(whole);
         let mut cost_max = 0.0;
         each_pixel(arrays, rect, |scores| cost_max = costs(scores).fold(cost_max, f64::max))?;
 
-        let [least_penalty, greatest_penalty] = survey.penalties;
-        let edge_cost_max = survey.strength_max * greatest_penalty.max(1.0);
+        let edge_cost_max = survey.strength_max * survey.penalties[1].max(1.0);
         let scores_fit = |bits| {
             let reach = out_of_reach(edge_cost_max * steps(bits), purpose.temperature * steps(bits));
             reach <= PLAIN_STEPS || (cost_max * steps(bits) <= COST_STEPS_MAX && !purpose.has_pins)
@@ -95,24 +115,42 @@ impl Scale {
         let fraction_bits = (0..=FRACTION_BITS_MAX).rev().find(fits).unwrap_or(0);
         let steps = steps(fraction_bits);
 
-        let mut tally = Tally { steps, ..Tally::default() };
-        each_pixel(arrays, rect, |scores| tally.add_pixel(scores))?;
+        let mut pixels = Tally::default();
+        each_pixel(arrays, rect, |scores| pixels.add_pixel(scores, steps))?;
+        let is_stretched = cost_max * steps > COST_STEPS_MAX && !purpose.is_for_export;
+        pixels.remainders.stretch = u64::from(is_stretched) << fraction_bits.saturating_add_signed(-STRETCHED_BITS);
+        let tops = (f64::from(BEST) / steps * SUM_UNITS) as i128 * rect.area() as i128;
+        let even = Tally { offset: pixels.offset - tops, ..pixels };
+
         let mut exponents = vec![0u64; 1 << 11];
+        let (mut edges, mut is_any_rounded) = (even, false);
         each_edge(arrays, rect, |strength| {
-            tally.add_edge(strength, least_penalty, greatest_penalty);
+            edges.add_edge(strength, steps, survey.penalties);
+            is_any_rounded |= (strength * steps).fract() > 0.0;
             exponents[(strength.abs().to_bits() >> 52) as usize] += u64::from(strength > 0.0);
         })?;
-        let is_stretched = cost_max * steps > COST_STEPS_MAX && !purpose.is_for_export;
-        let stretch = u64::from(is_stretched) << fraction_bits.saturating_add_signed(-STRETCHED_BITS);
-        let remainders = Remainders { unseen: tally.unseen.ceil() as u64, stretch, ..tally.remainders };
-
-        let median = median(&exponents);
-        let has_outlier = scores_fit(fraction_bits + 1) && survey.strength_max > OUTLIER * median;
-        let is_coarse = has_outlier && median * steps < MEDIAN_STEPS_MIN;
-        let is_lost = |greatest: f64| greatest > 0.0 && greatest * steps < STEPS_MIN;
+        let mut scale = edges.scale(fraction_bits, 0, None);
+        if purpose.temperature != 0.0 && is_any_rounded {
+            return Scale::with_finer_edges(arrays, rect, survey, (even, fraction_bits), purpose.temperature);
+        }
         // For marginals, what counts is the steps in the temperature.
-        let is_labeling = purpose.temperature == 0.0;
-        if is_labeling && !remainders.is_exact() && (is_coarse || is_lost(cost_max) || is_lost(survey.strength_max)) {
+        if purpose.temperature != 0.0 || scale.remainders.is_exact() {
+            return Ok(scale);
+        }
+        let curved = Steps::fit(edge_cost_max, 0.0, f64::INFINITY);
+        if curved.is_curved() && !purpose.is_for_export {
+            // The grid's own offset takes back the score that it gives each pixel's best label.
+            let mut tally = Tally { offset: pixels.offset, remainders: curved.remainders(false), unseen: 0.0 };
+            let bits = curve::FINE_BITS.saturating_add_signed(curved.bits());
+            each_edge(arrays, rect, |strength| tally.add_edge(strength, self::steps(bits), survey.penalties))?;
+            scale = tally.scale(bits, curve::FINE_BITS, Some(curved));
+        }
+
+        let (units, median) = (self::steps(scale.fraction_bits), median(&exponents));
+        let has_outlier = scores_fit(fraction_bits + 1) && survey.strength_max > OUTLIER * median;
+        let is_coarse = has_outlier && median * units < MEDIAN_STEPS_MIN;
+        let is_lost = |greatest: f64| greatest > 0.0 && greatest * units < STEPS_MIN;
+        if is_coarse || is_lost(cost_max) || is_lost(survey.strength_max) {
             return Err(arrays.scores.invalid(format_args!(
                 "differs by up to {cost_max:.3e} within a pixel, and the strengths reach {:.3e}, \
                  with a median of about {median:.3e}: no scale keeps the fractions of all; \
@@ -120,14 +158,46 @@ impl Scale {
                 survey.strength_max
             )));
         }
-        Ok(Scale { fraction_bits, offset: tally.offset as f64 / SUM_UNITS, remainders })
+        Ok(scale)
+    }
+
+    /// For marginals. A table multiplies what a strength has lost, so strengths get a finer unit than the scores.
+    fn with_finer_edges(
+        arrays: &Arrays,
+        rect: Rect,
+        survey: &Survey,
+        (mut tally, step_bits): (Tally, u32),
+        temperature: f64,
+    ) -> Result<Scale, InputError> {
+        let [least_penalty, greatest_penalty] = survey.penalties;
+        let units_max = STRENGTH_UNITS_MAX.min(f64::from(EDGE_UNITS_MAX) / greatest_penalty.max(1.0));
+        let fits = |&shift: &u32| survey.strength_max * steps(step_bits + shift) <= units_max;
+        let shift = (0..=SCORE_SHIFT_MAX).rev().find(fits).unwrap_or(0);
+        let (units, mut error_max) = (steps(step_bits + shift), 0.0);
+        tally.unseen *= steps(shift);
+        each_edge(arrays, rect, |strength| {
+            tally.add_edge(strength, units, survey.penalties);
+            let likely_penalty = (greatest_penalty - least_penalty).min(LIKELY_NATS * temperature / strength);
+            error_max = f64::max(error_max, (strength * units).fract() / units * likely_penalty);
+        })?;
+        if temperature > 0.0 && error_max > EDGE_ERROR_NATS_MAX * temperature {
+            return Err(arrays.right.invalid(format_args!(
+                "and down.npy cannot be rounded more finely than to 1/{units}, which is too coarse for penalties of up \
+                 to {greatest_penalty} at a temperature of {temperature}; lower the greatest strengths or penalties"
+            )));
+        }
+        Ok(tally.scale(step_bits + shift, shift, None))
+    }
+
+    /// So many steps of the scores make 1.
+    pub(super) fn score_steps(self) -> f64 {
+        steps(self.fraction_bits) / steps(self.score_shift)
     }
 }
 
 /// What rounding takes off the pixels and the edges so far.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Tally {
-    steps: f64,
     /// In [`SUM_UNITS`], rounded up.
     offset: i128,
     remainders: Remainders,
@@ -136,10 +206,10 @@ struct Tally {
 }
 
 impl Tally {
-    fn add_pixel(&mut self, scores: &[f64]) {
-        self.offset += (best(scores) * SUM_UNITS).ceil() as i128 - (f64::from(BEST) / self.steps * SUM_UNITS) as i128;
+    fn add_pixel(&mut self, scores: &[f64], steps: f64) {
+        self.offset += (best(scores) * SUM_UNITS).ceil() as i128;
         let mut unseen = 0.0;
-        for cost in costs(scores).map(|cost| cost * self.steps) {
+        for cost in costs(scores).map(|cost| cost * steps) {
             if cost < 1.0 {
                 unseen = cost.max(unseen);
             } else if cost > COST_STEPS_MAX {
@@ -152,14 +222,19 @@ impl Tally {
     }
 
     /// An edge charges its least penalty whatever the labels are, so that part of its remainder is a constant.
-    fn add_edge(&mut self, strength: f64, least_penalty: f64, greatest_penalty: f64) {
-        let remainder = (strength * self.steps).fract();
-        self.offset -= (remainder * least_penalty / self.steps * SUM_UNITS) as i128;
-        if strength * self.steps < 1.0 {
+    fn add_edge(&mut self, strength: f64, units: f64, [least_penalty, greatest_penalty]: [f64; 2]) {
+        let remainder = (strength * units).fract();
+        self.offset -= (remainder * least_penalty / units * SUM_UNITS) as i128;
+        if strength * units < 1.0 {
             self.unseen += remainder * (greatest_penalty - least_penalty);
         } else {
             self.remainders.in_strengths |= remainder > 0.0;
         }
+    }
+
+    fn scale(self, fraction_bits: u32, score_shift: u32, curve: Option<Steps>) -> Scale {
+        let remainders = Remainders { unseen: self.unseen.ceil() as u64, ..self.remainders };
+        Scale { fraction_bits, score_shift, curve, offset: self.offset as f64 / SUM_UNITS, remainders }
     }
 }
 

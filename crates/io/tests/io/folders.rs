@@ -48,7 +48,16 @@ fn fractions_are_rounded_once_at_a_stated_scale() {
         ("right.npy", npy("<f8", false, &[1, 1], &[1.5])),
         ("down.npy", npy::<i32>("<i2", false, &[0, 2], &[])),
     ]);
-    let model = Folder::find(folder.path().to_str().unwrap(), Default::default()).unwrap();
+    let path = folder.path().to_str().unwrap();
+    let curved = Folder::find(path, Default::default()).unwrap();
+    let scale = curved.scale.unwrap();
+    assert_eq!((scale.fraction_bits, scale.remainders.is_curved, scale.remainders.in_strengths), (22, true, false));
+    assert!((scale.offset - 11.001).abs() < 1e-6);
+    let grid = curved.open(&Directory::new(path)).unwrap();
+    let all = patch(&*grid, grid.shape().rect());
+    assert_eq!((all.scores, all.across), (vec![-23862, 32766, -24706, 32766], vec![0, 12288 << 9, 0]));
+
+    let model = Folder::find(path, seamline_io::Purpose { temperature: 0.01, ..Default::default() }).unwrap();
     let scale = model.scale.unwrap();
     assert_eq!((scale.fraction_bits, scale.remainders.in_costs, scale.remainders.in_strengths), (13, true, false));
     assert!((scale.offset - (11.001 - 2.0 * 32767.0 / 8192.0)).abs() < 1e-6);

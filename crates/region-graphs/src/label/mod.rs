@@ -15,7 +15,7 @@ use std::sync::Arc;
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
 use seamline_model::graph::{Graph, Header};
-use seamline_model::{InputError, Needs, Record, Round, TileId};
+use seamline_model::{InputError, Lockstep, Needs, Record, Round, TileId};
 use serde::{Deserialize, Serialize};
 
 use self::limits::Limits;
@@ -30,6 +30,10 @@ use crate::witness::{Excuse, Witness};
 
 /// The rounds that a change of temperature takes to reach the tiles.
 const LAG: Round = 4;
+
+/// The most memory and rounds of a labeling that only [looks for a witness](Labeling::finds_allowed).
+const TRIAL_BYTES_MAX: u64 = 128 << 20;
+const TRIAL_ROUNDS: Round = 4;
 
 /// Everything, besides the graph and its tiles, that decides a labeling job's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +104,30 @@ impl Labeling {
             districts,
             cycle_districts,
         })
+    }
+
+    /// The memory that [`Labeling::finds_allowed`] takes, or `None` if the graph is too large for it.
+    pub(crate) fn trial_bytes(header: &Header) -> Option<u64> {
+        let needs = Limits::new(header, None, Districts::for_search(header)?, None).needs;
+        let of_tile = needs.state_bytes + 2 * (needs.border_bytes + needs.output_bytes);
+        let bytes = needs.workspace_bytes + needs.open_bytes + of_tile.saturating_mul(header.tiles.into());
+        (bytes <= TRIAL_BYTES_MAX).then_some(bytes)
+    }
+
+    /// Whether a few rounds on this thread find an allowed labeling. The search for a witness sees only what is
+    /// forbidden, so it can give up where the scores point the way, as those of an error-correcting code do.
+    pub(crate) fn finds_allowed(graph: &Arc<dyn Graph>) -> Result<bool, InputError> {
+        if Labeling::trial_bytes(graph.header()).is_none() {
+            return Ok(false);
+        }
+        let labeling = Labeling::new(graph.clone(), LabelConfig { max_rounds: TRIAL_ROUNDS, ..Default::default() })?;
+        let mut job = Lockstep::new(&labeling);
+        loop {
+            let decision = job.step()?;
+            if decision.best_round > 0 || decision.ending.is_some() {
+                return Ok(decision.best_round > 0);
+            }
+        }
     }
 
     /// The same job, whose threads say so while they wait for one that reads the whole graph.

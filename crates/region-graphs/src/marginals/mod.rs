@@ -36,6 +36,7 @@ use self::policy::{MarginalsPolicy, PartialSums};
 use self::tile::{Border, Kept, Note, Tile};
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::factor_graph::MESSAGE_BYTES_MAX;
+use crate::label::Labeling;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
 use crate::scores::{TEMPERATURE_MAX, extra_bits, spare_bits, with_room};
 use crate::search::Outcome;
@@ -289,8 +290,8 @@ impl Algorithm for Marginals {
     fn needs(&self) -> Needs {
         let (header, needs) = (self.graph.header(), self.needs_for_messages());
         // The search is over before its thread needs the workspace for a tile.
-        let search_bytes =
-            self.witness().map_or(0, |witness| witness.bytes(header).saturating_sub(needs.workspace_bytes));
+        let searching = |witness: Witness| witness.bytes(header).max(Labeling::trial_bytes(header).unwrap_or(0));
+        let search_bytes = self.witness().map_or(0, searching).saturating_sub(needs.workspace_bytes);
         Needs { open_bytes: needs.open_bytes.saturating_add(search_bytes), ..needs }
     }
 
@@ -300,7 +301,10 @@ impl Algorithm for Marginals {
             return Ok(None);
         }
         let witness = self.witness().filter(|_| turn.round == 0 && turn.tile == TileId(0));
-        let verdict = witness.map(|witness| witness.decide(&*self.graph)).transpose()?;
+        let mut verdict = witness.map(|witness| witness.decide(&*self.graph)).transpose()?;
+        if verdict == Some(Outcome::OutOfBudget) && Labeling::finds_allowed(&self.graph)? {
+            verdict = Some(Outcome::Found);
+        }
         let (piece, neighbours) = (self.graph.read(turn.tile)?, self.neighbours(turn.tile));
         let mut step = if self.graph.header().has_counts {
             self.relax(turn, &piece, &neighbours)

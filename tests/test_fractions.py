@@ -368,12 +368,12 @@ def test_a_large_penalty_does_not_multiply_the_rounding_of_a_strength(tmp_path, 
     assert log_z <= job[0][-1]["log_z_bound"] and np.abs(job[1][0] - beliefs).max() <= 0.01
 
 
-@pytest.mark.known_bug("M29")
-def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path):
-    """M29. The only cost is that of a border between two classes whose penalty is a twentieth of the others'."""
+@pytest.mark.parametrize("cheap", [0.06, pytest.param(0.006, marks=pytest.mark.known_bug("M29"))])
+def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path, cheap):
+    """M29. The only cost is that of a border between two classes whose penalty is a small part of the others'."""
     features = np.zeros((3, 40, 40), "float32")
     features[0, :, :20] = features[1, :, 20:] = 5
-    penalty = np.float32([[0, 0.06, 1.2], [0.06, 0, 1.2], [1.2, 1.2, 0]])
+    penalty = np.float32([[0, cheap, 1.2], [cheap, 0, 1.2], [1.2, 1.2, 0]])
     (tmp_path / "weights.json").write_text(json.dumps(weights_by_hand(np.eye(3), 1.3, penalty)))
     model = rasters.write(tmp_path / "features.tif", features)
     assert jobs.label(model, "--weights", tmp_path / "weights.json").done["status"] == "converged"

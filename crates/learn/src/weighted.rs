@@ -16,8 +16,10 @@ use crate::features::Features;
 use crate::matrix::{Strided, multiply, padded};
 use crate::weights::Weights;
 
-/// The most that the largest penalty of a table can become, and a strength without one. Both are exact in an `f32`.
+/// The most that the largest penalty of a table usually becomes, and a strength without one. Both are exact in an `f32`.
 const PENALTY_UNITS_MAX: f64 = 8192.0;
+/// A table with cheap borders takes bits from the strengths, as long as each of those keeps so many units.
+const STRENGTH_UNITS_MIN: f64 = 2048.0;
 const POTTS_UNITS_MAX: u32 = 1 << 24;
 const SCORE_SHIFT_MAX: u32 = 15;
 
@@ -114,7 +116,17 @@ impl Weights {
         let units_max = if has_table { EDGE_UNITS_MAX } else { POTTS_UNITS_MAX };
         let wanted = if edge_cost_max > 0.0 { SCORE_SHIFT_MAX } else { 0 };
         let edges = steps.bits() + steps.score_shift(edge_cost_max, units_max, wanted) as i32;
-        let penalties = finest(self.penalty_max(), PENALTY_UNITS_MAX, 200).filter(|_| has_table).unwrap_or(0);
+        let mut penalties = finest(self.penalty_max(), PENALTY_UNITS_MAX, 200).filter(|_| has_table).unwrap_or(0);
+        // A gap is relative to the edges that are cut, and one of them loses a unit of its strength and of its penalty.
+        if let Some(table) = self.penalty.as_ref().filter(|_| steps.is_curved()) {
+            let weakest = least_above_zero(&self.recipe.contrast.strengths(&self.strengths));
+            let cheapest = least_above_zero(&table.concat());
+            while weakest * power_of_two(edges - penalties - 1)
+                >= STRENGTH_UNITS_MIN.max(cheapest * power_of_two(penalties))
+            {
+                penalties += 1;
+            }
+        }
         Bits { scores: steps.bits(), edges, penalties }
     }
 
@@ -181,6 +193,11 @@ impl Weights {
 
 fn largest<T: Copy + Into<f64>>(values: &[T]) -> f64 {
     values.iter().fold(0.0, |largest, &value| value.into().max(largest))
+}
+
+/// 0 if there is none.
+fn least_above_zero(values: &[f32]) -> f64 {
+    values.iter().copied().filter(|&value| value > 0.0).reduce(f32::min).unwrap_or(0.0).into()
 }
 
 /// See [`Remainders::in_penalties`]. A table without a 0 counts as inexact, since no offset allows for its least entry.

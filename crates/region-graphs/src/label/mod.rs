@@ -33,7 +33,7 @@ const LAG: Round = 4;
 
 /// The most memory and rounds of a labeling that only [looks for a witness](Labeling::finds_allowed).
 const TRIAL_BYTES_MAX: u64 = 128 << 20;
-const TRIAL_ROUNDS: Round = 4;
+const TRIAL_ROUNDS: Round = 24;
 
 /// Everything, besides the graph and its tiles, that decides a labeling job's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

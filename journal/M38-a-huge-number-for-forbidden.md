@@ -6,7 +6,7 @@
 
 **The fix.** Once the huge number exceeds all that the other scores and the entropy can make up for, its size no longer matters: only the labelings with the fewest huge entries have any probability. So a graph that would be refused is read again, with that number lowered to twice the sum of all the rest (`model::graph::Lift`). If huge entries only rule out some labels of single variables, it need exceed only what acts on one variable. The marginals are the same to within exp(-40). If every labeling has some huge entries, the bound on log Z shows how many, and is corrected for them.
 
-A graph is still refused if no such number leaves a unit that is fine enough. That is so if it has huge entries of several sizes, such as -1e8 and -1e9, or has them in regions and has several million factors at a temperature of 1.
+A graph is still refused if no such number leaves a unit that is fine enough. That is so if it has them in regions and has several million factors at a temperature of 1. Huge entries of several sizes became [M52](M52-huge-entries-of-several-sizes.md).
 
 **The tests.** `test_graph_truth.py`: a huge number may stand for forbidden; small preferences add up rightly; a hub of whole numbers. Two tests that demanded a refusal now demand the right beliefs.
 

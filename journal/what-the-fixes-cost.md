@@ -63,6 +63,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
 - A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one, [about eight times](M39-dead-ends-in-two-dimensions.md) after a dead end.
+- If that search gives up, a small graph [is also labeled](M54-a-code-without-marginals.md), in up to 128 MiB. A folder of floats [is screened twice](M51-float-folders-that-stalled.md), and its marginals are refused if [large penalties would magnify its rounding](M53-a-penalty-times-a-rounding.md).
 - A folder of scenes with [a link that cannot be followed](H50-a-scene-out-of-sight.md) is refused, even if that was no scene.
 - An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
 
@@ -71,6 +72,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
   so `benches/learning_maps.py network` now misses two of its bars (roads, and the gain over a model without edges) and two of its aims. In return, longer training no longer spoils the weights.
   Measured again after the last change to the rounding, those three figures are the same. That was the third scoring of the test scenes since the method was chosen on them, and nothing was tuned on it.
 - A raster, or a map from learned weights, [cannot reach a tolerance below about 0.02%](M27-rounding-took-the-whole-tolerance.md), and ends as `stalled` if its scores differ by less than about a thousandth of its smoothing.
+- Under a learned table with cheap borders, [rounding takes more of the gap at the other borders](M29-cheap-borders-of-a-learned-table.md).
 - A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph whose fractions were rounded [seldom reaches a gap of 0](M34-rounding-at-any-unit.md).
 
 ## Formats and protocols

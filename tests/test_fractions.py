@@ -286,6 +286,14 @@ def test_a_pin_on_a_class_without_a_chance_has_its_own_score(tmp_path, kind):
     assert log_z <= jobs.marginals(*arguments).done["log_z_bound"] <= log_z + 0.1
 
 
+def test_a_pin_beside_a_near_tie_has_its_own_score(tmp_path):
+    """M55. The second class is less than a quantum behind the first, and the pinned one between one and two."""
+    logits = np.tile(np.float32([0, -1e-8, -1.5 * 2.0**-22]), (100, 1))
+    pins = write_tif(tmp_path / "pins.tif", np.full((100, 1), 2, "uint8"))
+    done = jobs.label(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--pins", pins).done
+    assert done["quantum"] == 2.0**-22 and done["score"] <= logits[:, 2].sum(dtype=float) <= done["bound"]
+
+
 @pytest.mark.parametrize(("kind", "value", "temperature"), [("logits", -np.inf, 100_000), ("logits", -1e6, 100_000), ("probabilities", 0, 100)])
 def test_a_class_far_below_the_others_stays_there_at_a_high_temperature(tmp_path, kind, value, temperature):
     """M24."""

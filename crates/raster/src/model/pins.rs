@@ -136,10 +136,12 @@ impl Pinned {
                     continue;
                 }
                 let (class, best) = (class?, self.unmarked(scores.iter().copied().fold(i16::MIN, i16::max)));
-                if costs.is_empty() && scores[class] != best {
+                // In a marked pixel, the best score less its mark is that of a class with a cost.
+                let is_best = scores[class] == best && scores.iter().all(|&score| score <= best);
+                if costs.is_empty() && !is_best {
                     costs = self.grid.costs(part)?;
                 }
-                let cost = if scores[class] == best { 0.0 } else { costs[i * shape.labels + class] };
+                let cost = if is_best { 0.0 } else { costs[i * shape.labels + class] };
                 let given = f64::from(best) - if is_ruled_out(cost) { 0.0 } else { cost };
                 sum += in_offset_units(given - f64::from(self.held(scores[class])), shape.pixels()).unwrap_or(0);
             }

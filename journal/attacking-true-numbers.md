@@ -83,3 +83,20 @@ Somebody who wrote none of these changes read them.
 | `cluster/test_uploaded_fractions.py` | Stricter: the same cases, and one more temperature |
 | The outlier tests of `test_graph_truth.py` | As strict. They demand the right beliefs where they demanded a refusal |
 | `test_rounding_does_not_add_up_to_a_wrong_belief`, with two outliers | As strict. It still demands the refusal, and its old graph must now get the right beliefs, in a test of its own |
+
+## The fourth attack
+
+Somebody who did not write them attacked the fixes of M27, M38, M39 and M41, and widened the fuzzers.
+
+**What broke, and is fixed.** [Folders of floats stalled](M51-float-folders-that-stalled.md) as rasters had. Marginals were refused for [huge entries of several sizes](M52-huge-entries-of-several-sizes.md), and failed on [an error-correcting code](M54-a-code-without-marginals.md).
+[A large penalty](M53-a-penalty-times-a-rounding.md) spoiled a folder's beliefs, and [a pin beside a near tie](M55-a-pin-beside-a-near-tie.md) scored a quantum too much.
+
+**What held.**
+- By reading, the search by patches cannot claim a false witness, since a search that fails changes no label. It finds colourings of planar graphs and of sparse random ones.
+- About 360 folders on the curve, of up to 70 labels and with flat areas, tables and outliers, have true certificates, and the same bits for other threads, shards and instruction sets.
+- 800 small graphs with huge entries in every kind of region, of several sizes and both signs, have true bounds, and exact beliefs if they are trees.
+
+**What was seen and left.**
+- A raster of 64-bit floats, or of integers beyond 2^24, is read as float32, as [its page](../docs/rasters.md#rounding) says. With logits of 1e9 that shows in the labels.
+- `label` still counts a unit of 2^-14 for each factor of a graph with fractions and an entry of -1e9. If the factors hardly conflict, that can take the whole tolerance.
+- Scores of about 1e-10 in a folder are added up in units of 2^-64, which is coarser than `tools/check.py` allows for.

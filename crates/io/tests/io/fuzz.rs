@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use seamline_io::{Blob, Files, Folder, Mosaic};
-use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Rect, Shape};
+use seamline_model::{EDGE_COST_MAX, EDGE_UNITS_MAX, Grid, InputError, LABELS_MAX, Rect, Shape};
 
 use crate::support::{files_of, patch, random_model, random_rect, with_header};
 
@@ -91,7 +91,8 @@ fn assert_keeps_the_contract(grid: &dyn Grid, rect: Rect) {
     assert_eq!(patch.scores.len(), rect.area() * shape.labels);
     assert!(patch.across.iter().chain(&patch.along).all(|&strength| strength <= grid.strength_max()));
     let penalty_max = grid.penalty().map_or(1, |table| *table.iter().max().unwrap());
-    assert!(u64::from(grid.strength_max()) * u64::from(penalty_max) <= u64::from(EDGE_COST_MAX));
+    let cost_max = if grid.score_shift() > 0 { EDGE_UNITS_MAX } else { EDGE_COST_MAX };
+    assert!(u64::from(grid.strength_max()) * u64::from(penalty_max) <= u64::from(cost_max));
 }
 
 /// Runs a case for each seed. It says whether its input was accepted, and both outcomes must be common.

@@ -387,6 +387,11 @@ These pages cover many bugs at once:
 - [M40. Marginals of a hard graph needed half as much memory again](M40-the-memory-of-the-search.md)
 - [M41. Rounding added up over the branches of a tree](M41-rounding-in-a-tree.md)
 - [M50. The marginals of learned weights took more memory than they were allowed](M50-features-of-a-whole-tile.md)
+- [M51. Rounding took the whole tolerance of an ordinary folder of floats](M51-float-folders-that-stalled.md)
+- [M52. Marginals were refused if huge entries had several sizes](M52-huge-entries-of-several-sizes.md)
+- [M53. A large penalty multiplied the rounding of a strength](M53-a-penalty-times-a-rounding.md)
+- [M54. An error-correcting code got no marginals](M54-a-code-without-marginals.md)
+- [M55. A pin beside a near tie scored a quantum too much](M55-a-pin-beside-a-near-tie.md)
 
 ### Learning and Python
 

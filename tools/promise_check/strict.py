@@ -101,22 +101,24 @@ def long_silences(record):
 def a_line_every_second(record, _):
     """From the request on, a stream on a node that is neither down, frozen nor cut off has a line every second.
 
-    A stream that the tap has timed gets no slack, but for the time in which the canary was not run either. Any other goes by the recorder's clock."""
+    A stream that the tap has timed gets no slack, but for the time in which the canary was not run either. Any other goes by the recorder's clock,
+    and so does a silence that lasted until the client gave up, since no packet ends it."""
     away, stood_still, busy = spells(record, "down", "cut", "thin"), hiccups(record), collections.defaultdict(list)
     for entry in record.of("cancel"):
         busy[entry["job"]].append((entry["began"], entry["ended"]))
     broken = {entry["stream"]: entry for entry in record.of("broken") if "timed out" in entry["reply"]}
     answered = {watch["stream"] for watch in record.of("watch")}
-    timed = {entry["stream"] for entry in record.of("timed stream")} - set(broken)
+    timed = {entry["stream"] for entry in record.of("timed stream")}
     for entry, silence in long_silences(record):
         if silence["seconds"] - silence["stalled"] > LINE_SECONDS:
             yield f"a node sent nothing for {silence['seconds']:.2f} s {'before its first line' if silence['is_first'] else 'between two lines'}", entry
     for watch, entries in record.streams() + [(entry, []) for stream, entry in broken.items() if stream not in answered]:
-        if "node" not in watch or watch["stream"] in timed:
+        if "node" not in watch:
             continue
         entries = entries + [broken[watch["stream"]]] if watch["stream"] in broken else entries
         for start, entry in zip([watch["began"], *(entry["ended"] for entry in entries)], entries):
-            if (silence := entry["ended"] - start) > LINE_SECONDS + SLACK_SECONDS:
+            is_timed = watch["stream"] in timed and entry["op"] == "event"
+            if not is_timed and (silence := entry["ended"] - start) > LINE_SECONDS + SLACK_SECONDS:
                 if not overlaps(away[watch["node"]] + busy[watch["job"]] + stood_still, start, entry["ended"]):
                     yield f"a stream was silent for {silence:.1f} s {'before its first line' if start == watch['began'] else 'between two lines'}", entry
 
@@ -128,23 +130,16 @@ def is_change(deed):
     return deed["deed"] != "keep_copy" and (deed["deed"] != "start" or any(deed["outcomes"]))
 
 
-def changes_for(record):
-    """Gives for each job the times of the changes. A deed counts from its end, with one exception.
-
-    `cluster recover` returns some seconds after the cluster works again, and a job that is writing its map shows no progress until it
-    is done. So for a job that was `publishing` meanwhile, the recovery counts from the new leader's first answer instead."""
-    deeds, moved = list(filter(is_change, record.of("deed"))), {}
-    for number, deed in enumerate(deeds):
-        if deed["deed"] == "recover":
-            meanwhile = [sight for sight in record.sights if deed["began"] < sight.entry["ended"] < deed["ended"]]
-            first = min((sight.entry["ended"] for sight in meanwhile if sight.current), default=deed["ended"])
-            moved |= {(sight.job, number): first for sight in meanwhile if sight.state == "publishing"}
-    return lambda job: [moved.get((job, number), deed["ended"]) for number, deed in enumerate(deeds)]
+def time_of(change, record):
+    """A deed takes effect at its end. But `cluster recover` returns only some seconds after its new leader's first answer."""
+    if change["deed"] != "recover":
+        return change["ended"]
+    return min([change["ended"], *(sight.entry["ended"] for sight in record.sights if sight.current and sight.entry["ended"] > change["began"])])
 
 
 def standstills(record, sights):
     """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
-    changes, news = changes_for(record), collections.defaultdict(dict)
+    changes, news = [time_of(deed, record) for deed in record.of("deed") if is_change(deed)], collections.defaultdict(dict)
     over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
@@ -154,7 +149,7 @@ def standstills(record, sights):
             news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
     for job in record.works:
         start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
-        times = sorted(time for time in (*news[job].values(), *changes(job)) if start < time < end)
+        times = sorted(time for time in (*news[job].values(), *changes) if start < time < end)
         # A job that nobody looked at may have gone on.
         is_seen_stuck = lambda a, b: any(a + PAUSE_SECONDS < time < b for time in seen[job])
         yield from ((job, a, b) for a, b in itertools.pairwise([start, *times, end]) if is_seen_stuck(a, b))

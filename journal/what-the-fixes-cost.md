@@ -18,7 +18,7 @@ More faults need the operator, the README's learned map is a little worse, and a
 The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md) (job 1). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
 which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.
 [An honest gap for rasters](M15-the-gap-of-a-raster.md) came later, and makes labeling a raster take about three times the processor time. Its messages take twice the memory, which [a tighter count](M28-rasters-refused-for-memory.md) makes up for up to about 40 classes. With 180, a thread needs about 45 MiB more.
-Not measured here: [a warm start](N3-N5-a-warm-start-only-starts.md) often saves no time once the scenes have changed, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
+Not measured here: [a warm start](N30-a-smaller-correction.md) saves no time once the scenes have changed, planning to learn reads the annotated pixels once more, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
 and [under 512 MiB](K12-what-one-process-needs.md) the solver may be up to a quarter slower.
 Marginals with [large robust regions](M16-M33-exact-robust-regions.md) take up to a seventh longer on `regions:`, and far longer if the regions have high caps.
 Marginals of a grid with fractions and strong edges [read their input twice, and need more memory](M35-rounding-in-a-flat-area.md).
@@ -59,19 +59,24 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
 - An output that is silent for over 45 s, or for 8 s if its storage hangs for the leader alone, [moves the lead to another node](H13-an-output-that-hangs-for-the-leader.md), which starts all outputs again. A poison tile [is tried on three machines](H28-two-sick-machines.md).
 - While reads take over a second, a node [can have more tasks than `--threads`](H43-a-worker-that-keeps-its-work.md). While one output hangs on a node, [slow pieces of others pass through the publisher](H40-pieces-for-a-node-that-hangs.md).
+- While the leader takes over 0.5 s, [more streams begin with `waiting`](H60-a-late-line-from-a-new-leader.md). While an input gives errors, [`fetch` replaces no file](H61-a-link-that-gave-errors.md). A painter's read that hangs [is kept for 200 s](H63-a-confidence-of-slow-input.md).
+- After a change of leader, an output [shows a reason sooner](H62-a-reason-that-began-again.md), and [is handed on later](H64-a-slow-step-and-endless-handovers.md). A submission with a very slow read [can need a third try](H66-a-check-that-came-back.md).
 - An operator's `forget` [asks the leader twice](H70-H71-forgetting-twice.md), as a user's always did.
 - After a recovery a node [answers only once the leader has checked it](H42-a-job-denied-during-a-merge.md).
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
 - A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one, [about eight times](M39-dead-ends-in-two-dimensions.md) after a dead end.
+- If that search gives up, a small graph [is also labeled](M54-a-code-without-marginals.md), in up to 128 MiB. A folder of floats [is screened twice](M51-float-folders-that-stalled.md), and its marginals are refused if [large penalties would magnify its rounding](M53-a-penalty-times-a-rounding.md).
 - A folder of scenes with [a link that cannot be followed](H50-a-scene-out-of-sight.md) is refused, even if that was no scene.
 - An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
+- An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,
   so `benches/learning_maps.py network` now misses two of its bars (roads, and the gain over a model without edges) and two of its aims. In return, longer training no longer spoils the weights.
   Measured again after the last change to the rounding, those three figures are the same. That was the third scoring of the test scenes since the method was chosen on them, and nothing was tuned on it.
 - A raster, or a map from learned weights, [cannot reach a tolerance below about 0.02%](M27-rounding-took-the-whole-tolerance.md), and ends as `stalled` if its scores differ by less than about a thousandth of its smoothing.
+- Under a learned table with cheap borders, [rounding takes more of the gap at the other borders](M29-cheap-borders-of-a-learned-table.md).
 - A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph whose fractions were rounded [seldom reaches a gap of 0](M34-rounding-at-any-unit.md).
 
 ## Formats and protocols

@@ -12,6 +12,7 @@ use seamline_model::InputError;
 
 use super::child::Child;
 use super::messages::{Answer, News, Request};
+use crate::error::Error;
 
 /// A call is poison once it has killed so many children that ran it alone.
 const DEATHS_ALONE: usize = 3;
@@ -70,6 +71,8 @@ pub(crate) struct Subject {
     /// How many times [`PATIENCE`] a call is waited for. It doubles whenever stalled calls return after all, so that
     /// input which is merely slow is read in the end.
     patience: AtomicU32,
+    /// See [`Subject::wait_longer`].
+    least_patience: AtomicU32,
     blocked_tasks: AtomicUsize,
     is_closed: AtomicBool,
     /// Whether a call has been given up for killing its children, and whether the last had none to run in.
@@ -122,7 +125,7 @@ impl Setback {
                  otherwise please report this as a bug in Seamline"
             )),
             Setback::NoChild(why) => InputError::Unreadable(format!("cannot start a process to read the input: {why}")),
-            Setback::Stall => InputError::Unreadable("the input does not answer: a read of it hangs".into()),
+            Setback::Stall => InputError::Unreadable(Error::STALLED_INPUT.into()),
             Setback::Closed => InputError::Unreadable(format!("{work} is no longer wanted")),
         }
     }
@@ -144,6 +147,7 @@ impl Subject {
             turns: RwLock::default(),
             stalled: Mutex::default(),
             patience: AtomicU32::new(1),
+            least_patience: AtomicU32::new(0),
             blocked_tasks: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             has_killed: AtomicBool::new(false),
@@ -153,9 +157,9 @@ impl Subject {
         })
     }
 
-    /// Lets its calls wait for their input for as long as they are wanted.
-    pub fn never_stall(&self) {
-        self.patience.store(u32::MAX, Ordering::Relaxed);
+    /// Lets its calls wait for their input so many times [`PATIENCE`], whatever else has hung.
+    pub fn wait_longer(&self, factor: u32) {
+        self.least_patience.store(factor, Ordering::Relaxed);
     }
 
     /// Says that nobody wants its calls any more. Those that are under way end within seconds.
@@ -288,7 +292,8 @@ impl Subject {
                 call.child.end();
                 return Err(Setback::Closed);
             }
-            if silent_for >= usual_patience() * self.patience.load(Ordering::Relaxed) {
+            let least = PATIENCE * self.least_patience.load(Ordering::Relaxed);
+            if silent_for >= least.max(usual_patience() * self.patience.load(Ordering::Relaxed)) {
                 self.stalled.lock().unwrap().push(Stalled::new(call, self.workspace_bytes.load(Ordering::Relaxed)));
                 return Err(Setback::Stall);
             }

@@ -297,7 +297,6 @@ These pages cover many bugs at once:
 - [K26. The rounds of a running job ended a small node](K26-rounds-that-ended-a-small-node.md)
 - [K27. Each restart gave a user another sixteenth of the disk for uploads](K27-a-sixteenth-for-each-restart.md)
 - [K28. The weights of an open job were counted nowhere](K28-the-weights-of-an-open-job.md)
-- [K25. The room of a forgotten job comes back late (open)](K25-room-that-comes-back-late.md)
 - [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
 - [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 

@@ -8,7 +8,7 @@
 
 - If the fingerprints are equal, the longer wins, and takes over the other's cancel, failure and publication.
 - Otherwise the one from after more recoveries keeps the id. The other goes on under an id that is derived from the old one, and its `model` says "was job ID before a recovery". The nodes give its results the new id, so they outlast the input.
-  The same happens to a job whose rival has been forgotten, except that its result is recomputed.
+  The same happens to a job whose rival has been forgotten ([A33](A33-a-forgotten-rival.md)).
 
 No node's copy of a rival is replaced until the merge is committed.
 

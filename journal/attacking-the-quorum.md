@@ -76,7 +76,7 @@ Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etc
 
 Somebody who wrote none of them attacked the fixes of A22 to A28.
 
-- **The merge** broke in four places: [A29](A29-a-round-that-was-never-committed.md), [A30](A30-a-rival-during-a-fetch.md) and [A31](A31-a-stopped-job-that-had-been-further.md) are fixed, and [A32](A32-a-longer-ledger-without-its-outputs.md) is open. Pages of marks forgot rivals, which is [K23](K23-a-page-and-a-rival.md). Three sides were not run with real nodes.
+- **The merge** broke in four places: [A29](A29-a-round-that-was-never-committed.md), [A30](A30-a-rival-during-a-fetch.md) and [A31](A31-a-stopped-job-that-had-been-further.md) are fixed, and [A32](A32-a-longer-ledger-without-its-outputs.md) was fixed later. Pages of marks forgot rivals, which is [K23](K23-a-page-and-a-rival.md). Three sides were not run with real nodes.
 - **The comparison of voters** (A25) harmed no healthy cluster. Three and five nodes went through 39 power cuts and 91 starts of a member on its own data, with freezes, while clients submitted, cancelled and forgot 5,900 jobs. No member was taken for damaged.
   Two voters of three that had lost their last revisions served the same report again, in both of two runs. If their damage is equal it goes unnoticed, since they agree, and only the mirrors then guard what was confirmed.
 - **A24's test** fails without its fix. A27's was only read: with one record for a name, the higher serial wins, and the test fails.

@@ -1,6 +1,12 @@
 """A recovery leaves nobody out for good. What either side has confirmed is merged when they meet."""
+import base64
+import contextlib
 import functools
+import http.client
+import json
+import re
 import shutil
+import ssl
 import time
 
 import pytest
@@ -80,6 +86,35 @@ def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, 
     all_serve(cluster, job, later)
     assert cluster.fetch(job).tobytes() == labels.tobytes()
     rig.until(lambda: all(session(cluster, name, token) == 200 for name in cluster.pids for token in tokens), "the users to be known")
+
+
+def call_etcd(cluster, name, method, body):
+    authority, own = cluster.identity()
+    tls = ssl.create_default_context(cafile=authority)
+    tls.load_cert_chain(own)
+    host, port = address(cluster, name).rsplit(":", 1)
+    with contextlib.closing(http.client.HTTPSConnection(host, int(port) + 1, context=tls)) as connection:
+        connection.request("POST", f"/v3/kv/{method}", json.dumps(body))
+        return json.loads(connection.getresponse().read())
+
+
+def test_a_recovery_keeps_to_the_memory_however_many_reports_etcd_has(up):
+    """A36. To make 100 MiB of reports would take hours, so they are put straight into etcd."""
+    crc32c = pytest.importorskip("google_crc32c", reason="it comes with Zarr 3").value
+    cluster = up(3)
+    job, (voter, *others) = finish(cluster, "n1", "precious"), cluster.voters()
+    text = lambda content: base64.b64encode(content).decode()
+    (first,) = call_etcd(cluster, voter, "range", {"key": text(b"seamline/"), "range_end": text(b"seamline0"), "limit": 1})["kvs"]
+    prefix, report = b"/".join(base64.b64decode(first["key"]).split(b"/")[:2]), bytes(2048)
+    for number in range(400):
+        keys = [prefix + f"/reports/{number:016x}/00000000/{round:010}".encode() for round in range(128)]
+        puts = [{"key": text(key), "value": text(report + crc32c(key + report).to_bytes(4, "little"))} for key in keys]
+        rig.until(lambda: call_etcd(cluster, voter, "txn", {"success": [{"request_put": put} for put in puts]}).get("succeeded"), "etcd")
+    cluster.kill(*others)
+    before = users.memory_of(cluster.pids[voter], "VmHWM")
+    assert cluster.recover(at=voter)["recovered"] and not cluster.count_in_logs("nothing can be salvaged")
+    all_serve(cluster, job, names=[voter])
+    assert users.memory_of(cluster.pids[voter], "VmHWM") - before < 75 * users.MIB
 
 
 def recovered_apart(relayed):
@@ -237,6 +272,108 @@ def test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key(relayed, for
     (kept,) = (it for it in cluster.get("jobs") if it["key"] == "one key")
     assert kept["name"] == other
     assert cluster.fetch(kept["job"]).tobytes() == jobs.label("mosaic:16x16").labels.tobytes()
+
+
+def finish_rivals(cluster, tmp_path, sides):
+    """Each side finishes another job under one key, and its input is removed. Gives their id, and each side's labels."""
+    labels = {}
+    for seed, (side, names) in enumerate(sides.items()):
+        (tmp_path / side).mkdir()
+        model = rig.write_frustrated(tmp_path / side, 48, seed=seed)
+        labels[side] = jobs.label(model, "--tile", 16, "--max-rounds", 2).labels.tobytes()
+        request = {"key": "one key", "name": side, "model": str(model), "config": {"tile": 16, "max_rounds": 2}}
+        job = rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
+    for side, names in sides.items():
+        await_archiving(cluster, names, job)
+        shutil.rmtree(tmp_path / side)
+    return job, labels
+
+
+def rivals(cluster, count):
+    """The ids of the jobs under the key, by their names, once every node lists so many beside the one from before."""
+    rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == count + 1 for name in cluster.pids), f"{count} rivals")
+    return {it["name"]: it["job"] for it in cluster.get("jobs") if it["key"] == "one key"}
+
+
+def forget(cluster, name, job):
+    rig.until(lambda: call(cluster, name, "DELETE", f"jobs/{job}")[0] in (200, 404), "the job to be forgotten")
+
+
+SIDES = {"n1": ["n1", "n2", "n3"], "n4": ["n4", "n5", "n6"]}
+
+
+def test_an_id_that_two_jobs_have_had_gives_the_answers_of_neither(relayed, tmp_path):
+    """A19. Nobody can tell which of them a client means."""
+    cluster, _ = recovered_apart(relayed)
+    job, labels = finish_rivals(cluster, tmp_path, SIDES)
+    meet(cluster)
+    ids = rivals(cluster, 2)
+    asked = [("GET", ""), ("GET", "/best"), ("GET", "/labels"), ("POST", "/cancel"), ("DELETE", ""), ("POST", "/rounds/2/tiles")]
+    for name in cluster.pids:
+        for method, path in asked:
+            ask = lambda: call(cluster, name, method, f"jobs/{job}{path}", [0] if "tiles" in path else None)
+            rig.until(lambda: (answer := ask())[0] == 400 and all(it in str(answer[1]) for it in ids.values()), f"a refusal of {method} {path}")
+    for side, its_id in ids.items():
+        assert cluster.fetch(its_id).tobytes() == labels[side]
+        assert cluster.ask("watch", its_id)[-1]["event"] == "done"
+    for its_id in ids.values():
+        forget(cluster, "n1", its_id)
+    assert not rivals(cluster, 0)
+
+
+def test_a_result_outlasts_its_input_though_the_other_side_has_forgotten_its_rival(relayed, tmp_path):
+    """A33. The mark of the forgotten job must not take the other's result with it."""
+    cluster, _ = recovered_apart(relayed)
+    job, labels = finish_rivals(cluster, tmp_path, SIDES)
+    forget(cluster, "n1", job)
+    meet(cluster)
+    assert cluster.fetch(rivals(cluster, 1)["n4"]).tobytes() == labels["n4"]
+
+
+def test_an_old_disk_brings_back_no_job_that_both_sides_of_a_recovery_forgot(relayed):
+    """A34. One node of each side is down while its side forgets its job under the key."""
+    cluster, _ = recovered_apart(relayed)
+    for side, late, model in [("n1", "n3", "mosaic:16x16"), ("n4", "n6", "mosaic:32x32")]:
+        job = rig.until(lambda: (it := submit(cluster, side, "one key", model)) and it["done"] and it["job"], "a job")
+        await_archiving(cluster, SIDES[side], job)
+        rig.until(lambda: len(etcd(cluster, side).get("voters", ())) == 3, "three voters")
+        cluster.kill(late)
+        forget(cluster, side, job)
+    cluster.heal()
+    rig.until(lambda: len({etcd(cluster, name).get("identity") for name in ("n1", "n2", "n4", "n5")}) == 1, "the sides to meet")
+    later = finish(cluster, "n1", "later")
+    cluster.start("n3", "n6")
+    all_serve(cluster, later)
+    assert [it["key"] for it in cluster.jobs()] == ["before", "later"]
+
+
+def test_a_fetch_that_cannot_be_met_names_the_result_that_the_other_side_had_stored(relayed, tmp_path):
+    """A32. Only a node without any outputs tells of the later rounds, and the input is gone."""
+    cluster = relayed("abcdef")
+    (tmp_path / "model").mkdir()
+    model = rig.write_frustrated(tmp_path / "model", 32, seed=1), "--tile", 16
+    job = cluster.ask("label", *model, *ENDLESS, "--shards", 1, "--detach")[0]["job"]
+    rig.until(lambda: status(cluster, "n1", job)["saved_round"] > 1, "some rounds")
+    cluster.partition(*SIDES["n1"])
+    lose_etcd(cluster)
+    rig.side_by_side(lambda name: cluster.recover(at=name), list(SIDES))
+    cancel(cluster, "n1", job)
+    end = status(cluster, "n1", job)["saved_round"]
+    rig.until(lambda: status(cluster, "n4", job)["saved_round"] > end + rig.BEYOND_THE_WINDOW, "the other side to get further")
+    await_archiving(cluster, SIDES["n1"], job)
+    labels = jobs.label(*model, "--tolerance", 0, "--max-rounds", end, "--patience", 100_000).labels.tobytes()
+    cluster.kill(*SIDES["n4"])
+    shutil.rmtree(tmp_path / "model")
+    # What they know of the job is now only in their members of etcd.
+    for name in SIDES["n4"]:
+        for segment in (cluster.folder / name).glob("files/*.log"):
+            segment.unlink()
+    cluster.heal()
+    cluster.start(*SIDES["n4"])
+    rig.until(lambda: status(cluster, "n1", job)["saved_round"] > end, "the later rounds")
+    refusal = lambda: str(call(cluster, "n1", "GET", f"jobs/{job}/labels", seconds=60)[1])
+    spare = rig.until(lambda: re.search(rf"as of round {end} can be fetched as job (\w+)", refusal()), "a refusal")[1]
+    assert cluster.fetch(spare).tobytes() == labels and confirmed_jobs(cluster, "n1") == {job}
 
 
 def test_two_jobs_that_run_under_one_key_each_keep_their_own_model_when_the_sides_meet(relayed, tmp_path):

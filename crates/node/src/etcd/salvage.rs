@@ -7,27 +7,29 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::time::Duration;
 
-use bytes::Bytes;
-use seamline_protocol::{ClusterIdentity, EtcdReply};
+use seamline_protocol::{ClusterIdentity, EtcdReply, Input, Node, RECORD_PREFIXES, REPORTS_PREFIX};
 use tokio::time::{sleep, timeout};
 
 use super::directory::client_url;
-use super::gateway::Gateway;
+use super::gateway::{CallError, Gateway};
 use super::supervisor::Supervisor;
 use super::wal::Wal;
+use crate::driver::Driver;
 use crate::machine::random;
 
 const LIMIT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// The keys under `prefix` after every entry in the log of the member whose data is in `data`, which stays untouched.
-/// Damaged values are left out: other survivors have the same.
+/// Gives the protocol the keys under `prefix` after every entry in the log of the member whose data is in `data`, which
+/// stays untouched. Damaged values are left out: other survivors have the same.
 pub async fn salvage(
     supervisor: &Supervisor,
     http: &reqwest::Client,
     prefix: &str,
     data: &Path,
-) -> io::Result<Vec<(String, Bytes)>> {
+    is_outdated: bool,
+    driver: &Driver,
+) -> io::Result<()> {
     let original = data.to_owned();
     let copy = tokio::task::spawn_blocking(move || {
         let copy = tempfile::tempdir_in(original.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
@@ -40,20 +42,60 @@ pub async fn salvage(
     let address = unused_address()?;
     let mut child = supervisor.spawn_alone(&copy.path().join("data"), &address)?;
     let gateway = Gateway::new(http, &client_url(&address));
-    let read = async {
-        loop {
-            if let Ok(EtcdReply::Values(values)) = gateway.read_sound(prefix).await {
-                return values;
-            }
-            sleep(RETRY_AFTER).await;
-        }
-    };
     let outcome = tokio::select! {
-        values = timeout(LIMIT, read) => values.map_err(|_| io::Error::other("etcd does not answer on that data")),
+        outcome = pass_on(&gateway, prefix, is_outdated, driver) => outcome,
         exit = child.wait() => Err(io::Error::other(format!("etcd cannot use that data, and ended with {}", exit?))),
     };
     let _ = child.kill().await;
     outcome
+}
+
+/// The records come first. The reports may be more than the node's memory holds, so they follow a few jobs at a time.
+async fn pass_on(gateway: &Gateway, prefix: &str, is_outdated: bool, driver: &Driver) -> io::Result<()> {
+    let mut values = Vec::new();
+    for start in RECORD_PREFIXES {
+        if let EtcdReply::Values(records) = persist(|| gateway.read_sound(prefix, start)).await? {
+            values.extend(records);
+        }
+    }
+    driver.input(Input::Salvaged { values, is_outdated });
+
+    let mut reports = Vec::new();
+    let mut from = None;
+    loop {
+        let (page, next) = persist(|| gateway.read_sound_page(prefix, REPORTS_PREFIX, from.as_deref())).await?;
+        reports.extend(page);
+        // The last job may have more reports on the next page.
+        let last_job = reports.last().filter(|_| next.is_some()).map(|(key, _)| job_of(key));
+        let whole = reports.partition_point(|(key, _)| Some(job_of(key)) != last_job);
+        if whole > 0 {
+            while driver.look(Node::is_taking_salvage).await == Some(true) {
+                sleep(RETRY_AFTER / 10).await;
+            }
+            driver.input(Input::Salvaged { values: reports.drain(..whole).collect(), is_outdated });
+        }
+        if next.is_none() {
+            return Ok(());
+        }
+        from = next;
+    }
+}
+
+/// What the keys of one submission's reports have in common.
+fn job_of(key: &str) -> &str {
+    key.rsplit_once('/').map_or(key, |(job, _round)| job)
+}
+
+async fn persist<T, Read: Future<Output = Result<T, CallError>>>(read: impl Fn() -> Read) -> io::Result<T> {
+    let tries = async {
+        loop {
+            if let Ok(answer) = read().await {
+                return answer;
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    };
+    timeout(LIMIT, tries).await.map_err(|_| io::Error::other("etcd does not answer on that data"))
 }
 
 /// Whether the recovery that made this identity has found a newer log than the one in a former member's folder.

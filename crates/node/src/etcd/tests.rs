@@ -226,7 +226,7 @@ async fn the_data_of_a_member_without_a_vote_can_be_salvaged() {
 
         Wal::read(&members.data(1)).unwrap().prepare_to_run_alone().unwrap();
         let mut alone = members.start(1, 2, "--force-new-cluster");
-        let read = until(async || members.gateway(1).read_sound("ours/").await.ok());
+        let read = until(async || members.gateway(1).read_sound("ours/", "").await.ok());
         tokio::select! {
             read = read => assert!(matches!(read, EtcdReply::Values(values) if values.len() == keys)),
             exit = alone.wait() => panic!("etcd ended with {exit:?} on {keys} keys; a learner's: {is_learner}"),

@@ -24,8 +24,10 @@ pub fn shards_with_reports(shards: u32) -> impl Iterator<Item = Shard> {
 }
 
 /// etcd keeps a job's reports too, so that they outlast the loss of those shards. No leader loads them.
+pub const REPORTS_PREFIX: &str = "reports/";
+
 pub fn reports_prefix(job: JobId) -> String {
-    format!("reports/{job}/")
+    format!("{REPORTS_PREFIX}{job}/")
 }
 
 pub fn report_key(job: JobId, nonce: u32, round: Round) -> String {

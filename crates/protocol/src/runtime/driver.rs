@@ -37,7 +37,7 @@ pub enum Input {
     Identity(ClusterIdentity),
     /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
     Salvaged {
-        /// All that its log would make, were every entry committed.
+        /// What its log would make, were every entry committed: all the records, or later all the reports of some jobs.
         values: Vec<(String, Bytes)>,
         /// Whether another survivor [has a newer log](ClusterIdentity::knows_a_newer_log).
         is_outdated: bool,

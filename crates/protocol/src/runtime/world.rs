@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use seamline_model::Round;
 
-use crate::api::{BlobId, JobId};
+use crate::api::{BlobId, JobId, Refusal};
 use crate::job::footprint::Footprint;
-use crate::job::ledger::Ledger;
+use crate::job::ledger::{Ledger, resolve};
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
 use crate::runtime::decisions::Decisions;
@@ -23,6 +23,16 @@ pub struct World {
 impl World {
     pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
         self.mirror.ledger(job)
+    }
+
+    /// See [`resolve`].
+    pub fn resolve(&self, asked: JobId) -> Result<JobId, Refusal> {
+        resolve(asked, self.ledger(asked), self.mirror.ledgers.values())
+    }
+
+    /// Whether some results are due to a job that has another id by now.
+    pub fn has_heir(&self, run: RunId, rounds: Round) -> bool {
+        self.mirror.ledgers.values().any(|ledger| ledger.inherits(run, rounds))
     }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {

@@ -7,9 +7,11 @@ use seamline_model::{Decision, InputError, Round};
 use serde::Deserialize;
 
 use super::sampler::Sampler;
-use crate::api::{JobId, JobState, Publication, Submission};
+use crate::api::{Config, JobId, JobState, Mode, Profile, Publication, Submission};
+use crate::codec::encode;
 use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, submission_nonce};
 use crate::job::plan::Plan;
+use crate::{DiskReply, Input, Node, Output};
 
 /// The round with which the job is done.
 const LAST: Round = 5;
@@ -118,4 +120,20 @@ fn a_submission_from_after_a_recovery_keeps_its_key_unless_the_lost_one_is_the_s
         assert!(later.adds_to(&loser) && !loser.adds_to(&later));
     }
     assert!(lost("one", 4).adds_to(&later) && !later.adds_to(&lost("one", 4)));
+}
+
+/// A37. Etcd's leader logged a submission and died. The others then confirmed another job under that key.
+#[test]
+fn a_submission_that_only_a_log_has_takes_no_confirmed_job_out_of_the_mirror() {
+    let (name, machine, address, engine) = Default::default();
+    let profile = Profile { name, machine, address, engine, threads: 1, memory: 1 << 30, disk: 1 << 30 };
+    let mut node = Node::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1));
+    let Some(Output::Disk(listing, _)) = node.poll() else { panic!("a node begins with its disk") };
+    node.handle(Duration::ZERO, Input::Disk(listing, Ok(DiskReply::Files(Vec::new()))));
+    while node.poll().is_some() {}
+    for logged in [ledger(1, "confirmed", LAST + 1), ledger(2, "never committed", 0)] {
+        let values = vec![("state/job".into(), encode(&logged.since(&Version::default())))];
+        node.handle(Duration::ZERO, Input::Salvaged { values, is_outdated: false });
+    }
+    assert!(node.confirmed().iter().any(|job| job.saved_round == LAST));
 }

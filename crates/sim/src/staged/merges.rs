@@ -1,6 +1,8 @@
 //! Jobs that were stopped, and of which a recovery finds another history.
 
-use seamline_protocol::{EtcdHealth, JobState, MemoryEtcd, Request};
+use std::collections::BTreeSet;
+
+use seamline_protocol::{EtcdHealth, JobId, JobState, MemoryEtcd, Request, audit};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::SECOND;
@@ -112,29 +114,81 @@ fn a_cancelled_job_that_an_earlier_recovery_may_have_taken_further_says_so() -> 
     world.conclude()
 }
 
-/// A job is cancelled at round 2, and its input changes. Then a disk that a recovery has missed brings round 4, but only
-/// some of its shards.
-// known_bug("A32")
+impl World {
+    fn disks(&self) -> Vec<Disk> {
+        self.cluster.hosts.iter().map(|host| host.disk.clone()).collect()
+    }
+
+    /// Cancels the job at a round, and gives the disks once it is archived.
+    fn stop_at(&mut self, round: u32) -> Result<Vec<Disk>, Violation> {
+        self.employ(0, Client::owner(0, &self.scenario.jobs[0]));
+        self.run_until(|world| world.known[0].round == round)?;
+        self.cancel_the_job()?;
+        self.run_for(60)?;
+        Ok(self.disks())
+    }
+
+    /// Empties etcd, gives the hosts these disks, and recovers the cluster.
+    fn recover_with(&mut self, disks: Vec<Disk>) -> Result<(), Violation> {
+        self.put_in_etcd(MemoryEtcd::default());
+        for (host, disk) in disks.into_iter().enumerate() {
+            self.replace_disk(Fault::OldDisk, host, disk, SECOND)?;
+        }
+        self.run_for(2)?;
+        assert!(self.recover());
+        self.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)
+    }
+
+    /// The jobs that some node knows beside the scenario's own.
+    fn other_jobs(&self) -> BTreeSet<JobId> {
+        let known = self.cluster.hosts.iter().flat_map(|host| &host.process).flat_map(|it| it.node.confirmed());
+        known.map(|status| status.job).filter(|&id| id != self.scenario.jobs[0].id()).collect()
+    }
+
+    /// On how many machines the rarest shard of a job's round is.
+    fn fewest_copies(&self, job: JobId, round: u32) -> usize {
+        let replicas = copies::present(&self.cluster.hosts, job, self.known[0].shards.unwrap(), round);
+        replicas.iter().map(BTreeSet::len).min().unwrap()
+    }
+}
+
+/// A32. A job is cancelled at round 2, and its input changes. Then a disk that a recovery has missed brings round 4, but
+/// not all of its shards. Only when the other disks of that side come too is the result of round 2 dropped.
 #[test]
-#[should_panic(expected = "no result is left")]
-fn a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand() {
-    let play = || -> Result<World, Violation> {
-        let mut world = under_way(EtcdKind::Reliable, 1)?;
-        world.run_until(|world| world.known[0].round == 4)?;
-        world.run_for(1)?;
-        let old_disk = world.cluster.hosts[0].disk.clone();
-        world.recover_from(None)?;
-        world.pester(1)?;
-        world.run_until(|world| world.known[0].round == 2)?;
-        world.cancel_the_job()?;
-        world.run_until(|world| world.has_reached("a job is archived"))?;
+fn a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand() -> Result<(), Violation> {
+    for (is_new, is_late_first) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = under_way(EtcdKind::Reliable, 3)?;
+        let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+        let mut long = world.stop_at(4)?;
+        long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0 && held.has_result));
+        if is_new {
+            world.recover_from(None)?;
+        } else {
+            world.recover_with(early)?;
+        }
+        let short = world.stop_at(2)?;
         world.scenario.jobs[0].source.change();
-        world.replace_disk(Fault::OldDisk, 0, old_disk, 0)?;
+        if is_late_first {
+            world.recover_from(Some(long[0].clone()))?;
+            for (host, disk) in short.into_iter().enumerate().skip(1) {
+                world.replace_disk(Fault::OldDisk, host, disk, 0)?;
+            }
+        } else {
+            world.replace_disk(Fault::OldDisk, 0, long[0].clone(), 0)?;
+        }
         world.pester(60)?;
-        Ok(world)
-    };
-    let world = play().expect("the scenario breaks no other promise");
-    let (id, known) = (world.scenario.jobs[0].id(), &world.known[0]);
-    let replicas = copies::present(&world.cluster.hosts, id, known.shards.unwrap(), known.round);
-    assert!(replicas.iter().all(|machines| !machines.is_empty()), "no result is left");
+        world.black_out(0, SECOND)?;
+        world.run_for(60)?;
+        assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
+        let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
+        assert!(world.fewest_copies(spare, 2) >= 3);
+
+        for (host, disk) in long.into_iter().enumerate().skip(2) {
+            world.replace_disk(Fault::OldDisk, host, disk, 0)?;
+        }
+        world.run_for(120)?;
+        assert!(world.fewest_copies(id, 4) >= 3 && world.other_jobs().is_empty());
+        world.conclude()?;
+    }
+    Ok(())
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seamline_protocol::{Config, JobId, Request, audit};
+use seamline_protocol::{Config, JobId, Request, audit, audit_mirror};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, Micros, SECOND};
@@ -228,7 +228,12 @@ fn about_to_be_displaced(cost: Micros) -> Result<World, Violation> {
     let mut first = job("toy", Toy::in_a_row(DISPLACED_SHARDS, 2), 10);
     first.submission.shards = Some(DISPLACED_SHARDS);
     let mut world = World::staged(config(3), 3, vec![first]);
-    recover_without_the_job(&mut world)?;
+    give_the_key_to_other_work(&mut world, cost)?;
+    Ok(world)
+}
+
+fn give_the_key_to_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
+    recover_without_the_job(world)?;
     world.scenario.jobs[0].source.change();
 
     let mut other = job("toy", Toy::in_a_row(4, 2), cost);
@@ -236,8 +241,8 @@ fn about_to_be_displaced(cost: Micros) -> Result<World, Violation> {
     world.cluster.sources.insert(other.submission.spec.clone(), other.source.clone());
     world.employ(0, Client::owner(0, &other));
     (world.scenario.jobs[0], world.known[0]) = (other, Default::default());
-    world.run_for(40)?;
-    Ok(world)
+    world.known[0].has_rival = true;
+    world.run_for(40)
 }
 
 /// How many results of the displaced job are on some disk under its new id.
@@ -255,6 +260,29 @@ fn a_node_that_leaves_as_it_returns_hands_over_the_results_of_a_displaced_job() 
     world.cluster.ask_to_leave(0);
     world.run_until(|world| world.cluster.hosts[0].retired)?;
     assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    Ok(())
+}
+
+/// A35. The node can read its results, but not the only copy of their ledger.
+#[test]
+fn a_node_that_leaves_keeps_the_results_of_a_rival_whose_ledger_it_cannot_read() -> Result<(), Violation> {
+    let config = Config { segment_bytes: 1, ..config(3) };
+    let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 2), MILLI)]);
+    give_the_key_to_other_work(&mut world, MILLI)?;
+    let disk = &mut world.cluster.hosts[0].disk;
+    let has_results = |file: &(&str, &[u8])| audit([*file]).iter().any(|held| held.has_result);
+    let (results, others): (Vec<_>, Vec<_>) = disk.durable().partition(has_results);
+    assert!(!results.is_empty() && audit_mirror(results).0.is_empty());
+    disk.unreadable = others.into_iter().map(|(name, _)| name.to_owned()).collect();
+    let id = world.scenario.jobs[0].id();
+    world.cluster.start(0);
+    world.run_for(60)?;
+    assert!(world.cluster.hosts[0].results(id).next().is_some() && renamed_results(&world) == 0);
+
+    world.cluster.ask_to_leave(0);
+    world.run_until(|world| world.cluster.hosts[0].process.as_ref().is_some_and(|it| it.node.has_left()))?;
+    let node = &world.cluster.hosts[0].process.as_ref().unwrap().node;
+    assert!(node.holds_result(id, 0) && !node.has_handed_over());
     Ok(())
 }
 

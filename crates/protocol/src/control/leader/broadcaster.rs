@@ -143,9 +143,15 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     peer.has_lender = lender.is_some();
     let lacking = super::recovery::lacking(peer, jobs);
     let mut kept: Vec<JobId> = lacking.iter().map(|&(id, _)| id).collect();
+    // A mark makes the node drop the results of a job that it has displaced, unless the node knows of their heir.
+    let is_heir =
+        |id: &&JobId| jobs.get(**id).is_some_and(|job| job.draft.displaced_from().is_some() && job.draft.has_ended());
+    if peer.unequal.iter().filter(is_heir).any(|&id| !peer.known(id).covers(&jobs.version(id))) {
+        kept.extend(peer.unequal.iter().filter(|&&id| jobs.version(id).is_forgotten()));
+    }
     if committer.leadership.is_merging() {
-        // The node's may be the only copy of a rival, until all that the merge has made of it is committed.
-        let is_rival = |id: &JobId| peer.known(*id).is_rival_of(&jobs.version(*id));
+        // The node's may be the only copy of a rival or a spare, until all that the merge has made of it is committed.
+        let is_rival = |id: &JobId| peer.known(*id).is_lost_in(*id, &jobs.version(*id));
         // A page of marks would make the node drop such a rival too.
         let is_page = |id: &JobId| jobs.get(*id).is_some_and(|job| job.committed.is_page());
         kept.extend(peer.unequal.iter().copied().filter(|id| is_rival(id) || is_page(id)));

@@ -21,6 +21,8 @@ use crate::runtime::driver::{EtcdOp, EtcdReply};
 pub const STATE_PREFIX: &str = "state/";
 /// Headers of more than [`SMALL_BYTES_MAX`] lie apart, so that a number of keys bounds the bytes of a page.
 pub const LARGE_PREFIX: &str = "large/";
+/// The keys that hold the jobs and the users begin with one of these.
+pub const RECORD_PREFIXES: [&str; 2] = [LARGE_PREFIX, STATE_PREFIX];
 pub const SMALL_BYTES_MAX: usize = 16 << 10;
 const JOBS_PREFIX: &str = "state/job";
 const USERS_KEY: &str = "state/users";

@@ -20,7 +20,7 @@ use serve::Purpose;
 
 use crate::api::{Address, JobId};
 use crate::job::entry::{Entry, Head, Kind};
-use crate::job::ledger::Ledger;
+use crate::job::ledger::{Ledger, spare_id};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::result::{RESCUED_SHARD, ShardSet, rescued_reports};
 use crate::runtime::context::{Context, Retry};
@@ -65,9 +65,11 @@ impl Replica {
         self.copies.keys().copied()
     }
 
-    /// Whether it has nothing of use. A log that lacks its beginning is of none.
-    pub fn is_empty(&self) -> bool {
-        self.copies.values().all(|copy| copy.next == 0) && self.results.is_empty()
+    /// Whether it has nothing to hand over. A log that lacks its beginning is of no use, and nobody takes the results
+    /// that [stay](Replica::release_rivals) beside an unreadable segment.
+    pub fn is_empty(&self, world: &World, storage: &Storage) -> bool {
+        let stays = |run| storage.has_unreadable_copies() && self.has_lost(world, run);
+        self.copies.values().all(|copy| copy.next == 0) && self.results.has_only(stays)
     }
 
     /// Whether it has a log or a result of a job.
@@ -87,8 +89,10 @@ impl Replica {
         let Some(ledger) = world.ledger(job) else { return };
         let run = ledger.run();
         let runs = RunId::all_of(job);
-        for run in [run, ledger.run_with_results()] {
-            self.discard_short_results(storage, run, ledger.len());
+        for run in self.results.runs_of(job) {
+            if ledger.has_outgrown(run, self.results.rounds(run)) {
+                self.set_short_results_aside(storage, run, ledger.len());
+            }
         }
         if let Some(former_id) = ledger.header.as_ref().and_then(|header| header.former_id) {
             self.renamings.insert(RunId { job: former_id, ..ledger.run_with_results() }, job);
@@ -102,7 +106,7 @@ impl Replica {
                 self.grown.insert(id);
             }
         }
-        self.results.remove_runs(storage, job, |run| ledger.has_replaced(run));
+        self.remove_replaced_results(world, storage, job);
         let has_logs = needs_log(ledger, run);
         if !has_logs {
             // A shard whose first entries are still on their way to the disk has no copy yet.
@@ -118,11 +122,43 @@ impl Replica {
         }
     }
 
+    fn remove_replaced_results(&mut self, world: &World, storage: &mut Storage, job: JobId) {
+        let Some(ledger) = world.ledger(job) else { return };
+        let mut inherited = self.results.runs_of(job);
+        inherited.retain(|&run| ledger.has_replaced(run) && world.has_heir(run, self.results.rounds(run)));
+        self.results.remove_runs(storage, job, |run| ledger.has_replaced(run) && !inherited.contains(&run));
+    }
+
     /// One side of a recovery may have stopped a job, and made its results, at an earlier round than the other.
-    fn discard_short_results(&mut self, storage: &mut Storage, run: RunId, rounds: Round) {
-        if self.results.rounds(run) < rounds {
+    fn set_short_results_aside(&mut self, storage: &mut Storage, run: RunId, rounds: Round) {
+        let held = self.results.rounds(run);
+        if held < rounds {
             for shard in self.results.of_run(run).iter() {
+                self.results.outgrown.insert(run.shard(shard), held);
                 self.discard(storage, run.shard(shard));
+            }
+        }
+    }
+
+    /// Gives a few of those to their [spare](Ledger::spare). Each goes only once its copy is on disk.
+    fn fill_spares(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
+        let outgrown = self.results.outgrown.iter().map(|(&old, &rounds)| (old, spare_id(old.run, rounds)));
+        let due: Vec<_> = outgrown.filter(|(_, job)| world.ledger(*job).is_some()).take(RENAMED_AT_ONCE).collect();
+        for (old, job) in due {
+            let new = RunId { job, ..old.run }.shard(old.shard);
+            if self.results.holds(new) || world.mirror.version(job).is_forgotten() {
+                self.results.remove_outgrown(storage, old);
+            } else if !storage.is_known(&Key::Result(new)) && !storage.is_congested(cx) {
+                self.read(cx, storage, vec![Key::Result(old)], Purpose::Rename { old, new });
+            }
+        }
+    }
+
+    /// Drops those for which there is no spare, or none any more. The node must know every job.
+    pub fn release_outgrown(&mut self, world: &World, storage: &mut Storage) {
+        for (of, rounds) in self.results.outgrown.clone() {
+            if !world.mirror.version(spare_id(of.run, rounds)).header {
+                self.results.remove_outgrown(storage, of);
             }
         }
     }
@@ -133,7 +169,7 @@ impl Replica {
         let ledger = world.ledger(job).filter(|ledger| ledger.has_ended() && ledger.len() == self.results.rounds(run));
         if ledger.is_none() || self.results.of_run(run).is_empty() {
             self.renamings.remove(&run);
-            return;
+            return self.remove_replaced_results(world, storage, run.job);
         }
         for shard in self.results.of_run(run).iter().take(RENAMED_AT_ONCE) {
             let (old, new) = (run.shard(shard), RunId { job, ..run }.shard(shard));
@@ -147,19 +183,24 @@ impl Replica {
 
     /// Drops the results of submissions that have lost to a rival under their key, unless a displaced job is to have
     /// them. Nobody would take them over from a node that leaves. The node must know every job.
+    ///
+    /// They stay while a segment cannot be read, since that may have the only copy of their ledger.
     pub fn release_rivals(&mut self, world: &World, storage: &mut Storage) {
         for run in self.results.runs() {
-            let Some(ledger) = world.ledger(run.job).filter(|ledger| ledger.header.is_some()) else { continue };
-            let inherits = |heir: &Ledger| {
-                heir.header.as_ref().is_some_and(|header| header.former_id == Some(run.job))
-                    && heir.run_with_results().attempt == run.attempt
-                    && heir.len() <= self.results.rounds(run)
-            };
-            let has_lost = ledger.has_outlived(run) && run != rescued_reports(ledger).run;
-            if has_lost && !world.mirror.ledgers.values().any(inherits) {
+            if self.has_lost(world, run) && !storage.has_unreadable_copies() {
                 self.results.remove_runs(storage, run.job, |other| other == run);
             }
         }
+    }
+
+    fn has_lost(&self, world: &World, run: RunId) -> bool {
+        let Some(ledger) = world.ledger(run.job).filter(|ledger| ledger.header.is_some()) else { return false };
+        let inherits = |heir: &Ledger| {
+            heir.header.as_ref().is_some_and(|header| header.former_id == Some(run.job))
+                && heir.run_with_results().attempt == run.attempt
+                && heir.len() <= self.results.rounds(run)
+        };
+        ledger.has_outlived(run) && run != rescued_reports(ledger).run && !world.mirror.ledgers.values().any(inherits)
     }
 
     pub fn discard(&mut self, storage: &mut Storage, of: ShardId) {
@@ -299,17 +340,21 @@ impl Replica {
 
     fn add(&mut self, world: &World, storage: &mut Storage, of: ShardId, head: Head, bytes: u64) {
         let ledger = world.ledger(of.run.job);
-        let is_result = head.kind == Kind::Results && !ledger.is_some_and(|ledger| ledger.has_replaced(of.run));
+        let rounds = head.round.saturating_add(1);
+        let is_replaced = || ledger.is_some_and(|it| it.has_replaced(of.run)) && !world.has_heir(of.run, rounds);
+        let is_result = head.kind == Kind::Results && !is_replaced();
         if is_result && of.shard == RESCUED_SHARD {
             return self.results.note_durable(of, Round::MAX);
         }
-        if is_result {
-            let rounds = head.round + 1;
-            let saved = ledger.filter(|ledger| !ledger.has_outlived(of.run)).map_or(0, Ledger::len);
-            if rounds < self.results.rounds(of.run).max(saved) {
-                return storage.remove(&Key::Result(of));
+        if head.kind == Kind::Results && of.shard != RESCUED_SHARD {
+            if rounds < self.results.rounds(of.run) || ledger.is_some_and(|it| it.has_outgrown(of.run, rounds)) {
+                self.results.outgrown.insert(of, rounds);
+                return;
             }
-            self.discard_short_results(storage, of.run, rounds);
+            self.results.outgrown.remove(&of);
+        }
+        if is_result {
+            self.set_short_results_aside(storage, of.run, rounds);
             self.results.note_durable(of, rounds);
         }
         if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
@@ -329,6 +374,7 @@ impl Replica {
 
     pub fn lost(&mut self, storage: &mut Storage, of: ShardId, key: Key) {
         if key == Key::Result(of) {
+            self.results.outgrown.remove(&of);
             self.results.remove(storage, of);
         }
         if self.copies.get_mut(&of).is_some_and(|copy| copy.lose(of, key)) {
@@ -353,6 +399,7 @@ impl Replica {
         }
         self.fold_next(cx, world, storage);
         self.rename_results(cx, world, storage);
+        self.fill_spares(cx, world, storage);
         self.check_next(cx, storage);
         self.results.save_rescued(storage);
         self.results.ask(cx, storage);

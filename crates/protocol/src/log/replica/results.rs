@@ -34,11 +34,15 @@ pub struct Results {
     last_bytes: Option<u64>,
     /// Rescued reports that are not on disk yet. Nobody can be asked for them again, so they outlast a failed write.
     unsaved: BTreeMap<ShardId, Bytes>,
+    /// Those on disk that a merge has made too short, with their rounds. They only wait to be given to a
+    /// [spare](Ledger::spare).
+    pub outgrown: BTreeMap<ShardId, Round>,
 }
 
 impl Results {
-    pub fn is_empty(&self) -> bool {
-        self.held.is_empty() && self.unsaved.is_empty()
+    /// Whether all that it has is on disk, and of runs that pass a test.
+    pub fn has_only(&self, test: impl Fn(RunId) -> bool) -> bool {
+        self.held.keys().all(|&run| test(run)) && self.unsaved.is_empty() && self.outgrown.is_empty()
     }
 
     pub fn holds(&self, of: ShardId) -> bool {
@@ -55,6 +59,10 @@ impl Results {
 
     pub fn runs(&self) -> Vec<RunId> {
         self.held.keys().copied().collect()
+    }
+
+    pub fn runs_of(&self, job: JobId) -> Vec<RunId> {
+        self.held.range(RunId::all_of(job)).map(|(&run, _)| run).collect()
     }
 
     pub fn of_run(&self, run: RunId) -> ShardSet {
@@ -95,7 +103,9 @@ impl Results {
     }
 
     pub fn remove(&mut self, storage: &mut Storage, of: ShardId) {
-        storage.remove(&Key::Result(of));
+        if !self.outgrown.contains_key(&of) {
+            storage.remove(&Key::Result(of));
+        }
         let Some(shards) = self.held.get_mut(&of.run) else { return };
         shards.remove(of.shard);
         if shards.is_empty() {
@@ -103,6 +113,11 @@ impl Results {
             self.rounds.remove(&of.run);
         }
         self.changed.insert(of.run);
+    }
+
+    pub fn remove_outgrown(&mut self, storage: &mut Storage, of: ShardId) {
+        self.outgrown.remove(&of);
+        storage.remove(&Key::Result(of));
     }
 
     /// Removes the results that the leader has found to be surplus. It waits to hear of the run, whatever was here.

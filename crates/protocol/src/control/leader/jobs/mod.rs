@@ -20,8 +20,8 @@ use seamline_model::Round;
 
 use super::budget::Budget;
 use super::nodes::Nodes;
-use crate::api::{JobId, JobState, Users};
-use crate::job::ledger::{Delta, Ledger, Version, displaced_key};
+use crate::api::{JobId, JobState, Refusal, Users};
+use crate::job::ledger::{Delta, Ledger, Version, displaced_id, resolve};
 use crate::job::plan::{RunId, SHARDS_MAX};
 use crate::job::view::{Place, View};
 use crate::runtime::context::Context;
@@ -62,6 +62,11 @@ impl Jobs {
     /// A job, or the page of marks that stands in for it. That cannot be edited.
     pub fn get(&self, id: JobId) -> Option<&Job> {
         self.jobs.get(&id).or_else(|| self.page_with(id))
+    }
+
+    /// See [`resolve`].
+    pub fn resolve(&self, asked: JobId) -> Result<JobId, Refusal> {
+        resolve(asked, self.get(asked).map(|job| &job.committed), self.jobs.values().map(|job| &job.committed))
     }
 
     /// That of a job's draft.
@@ -123,7 +128,7 @@ impl Jobs {
         let ids: BTreeSet<JobId> = ledgers.iter().map(|ledger| ledger.job).collect();
         let pages: Vec<_> = ledgers.iter().filter(|it| it.is_page()).cloned().collect();
         let exists = |id: JobId| ids.contains(&id) || pages.iter().any(|page| page.has_mark_of(id));
-        let is_displaced = |ledger: &Ledger| exists(JobId::of(&displaced_key(ledger.job, ledger.nonce)));
+        let is_displaced = |ledger: &Ledger| exists(displaced_id(ledger.job, ledger.nonce));
         let (displaced, others): (Vec<Ledger>, Vec<Ledger>) = ledgers.into_iter().partition(is_displaced);
         for ledger in others {
             self.load_ledger(cx, ledger);
@@ -160,8 +165,17 @@ impl Jobs {
     pub fn settle_rivalry(&mut self, cx: &Context, mut rival: Ledger) -> bool {
         let (id, theirs) = (rival.job, rival.version());
         let ours = self.version(id);
-        let was_displaced = self.get(JobId::of(&displaced_key(id, rival.nonce))).is_some();
+        let was_displaced = self.get(displaced_id(id, rival.nonce)).is_some();
         let is_same_work = theirs.fingerprint == ours.fingerprint;
+        if !is_same_work && theirs.is_forgotten() && ours.is_forgotten() {
+            // Only one mark can stay under the id. The other keeps an old disk from bringing its job back as displaced.
+            for mark in [theirs, ours] {
+                let displaced = displaced_id(id, mark.nonce);
+                if self.get(displaced).is_none() {
+                    self.add(cx, displaced, mark.nonce).draft.forget();
+                }
+            }
+        }
         let has_won = theirs.adds_to(&ours) && (is_same_work || theirs.is_forgotten() || !was_displaced);
         if has_won {
             let Some(job) = self.edit(id) else { return false };
@@ -182,6 +196,16 @@ impl Jobs {
             }
         }
         has_won
+    }
+
+    /// Drafts the [spare](Ledger::spare) of a node's ledger, if its results give way to those of the job's draft.
+    pub fn keep_spare(&mut self, cx: &Context, theirs: &Ledger) {
+        let id = theirs.version().spare_beside(theirs.job, &self.version(theirs.job));
+        if let Some(id) = id.filter(|&id| self.get(id).is_none())
+            && let Some(spare) = theirs.spare()
+        {
+            self.add(cx, id, theirs.nonce).draft = spare;
+        }
     }
 
     /// See [`Ledger::repacked`].
@@ -327,6 +351,7 @@ impl Jobs {
 
     /// Keeps a round's outputs from being folded away for a while.
     pub fn pin(&mut self, cx: &Context, id: JobId, round: Round) {
+        let id = self.resolve(id).unwrap_or(id);
         if let Some(job) = self.edit(id).filter(|job| job.committed.best_at(round) == Some(round)) {
             job.pins.insert(round, cx.now);
             job.last_active = cx.now;

@@ -16,6 +16,12 @@ impl Jobs {
         self.pages.iter().map(|page| &self.jobs[page]).find(|page| page.committed.has_mark_of(id))
     }
 
+    /// Whether any page has the mark of this work under this id. Those of a recovery's two sides may differ.
+    pub fn has_packed(&self, id: JobId, fingerprint: u64) -> bool {
+        let mut marks = self.pages.iter().filter_map(|page| self.jobs[page].committed.mark_of(id));
+        marks.any(|mark| mark.fingerprint == fingerprint)
+    }
+
     /// Drafts pages if enough marks are loose. The first takes the place of the smallest page, if all that fits in one.
     pub fn pack_marks(&mut self, cx: &Context) {
         let is_packing = self.uncommitted().any(|job| job.draft.is_page() && !job.is_committed());

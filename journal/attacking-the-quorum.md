@@ -104,3 +104,19 @@ Somebody who wrote none of these changes read them.
 | A latecomer's cancel may replace a failure | Looser, and rightly: two sides have confirmed different ends, which is A19, and only one can stay. It takes a latecomer, never replaces `done` or a cancel, and lets no round go back |
 | Each latecomer excuses one change | Stricter than any number. An excuse that is not used does not expire |
 | The route `log` in `test_security.py` | Stricter: one more route must refuse strangers |
+
+## A fourth attack
+
+Somebody who wrote none of them attacked the fixes of A29 to A31 and K23, and tried again what had been left.
+
+- **What broke:** [A33](A33-a-forgotten-rival.md), [A34](A34-forgotten-on-both-sides.md), [A35](A35-a-rival-without-its-ledger.md), [A36](A36-all-reports-at-once.md) and [A37](A37-a-rival-that-only-a-log-has.md). All are fixed, and so are [A32](A32-a-longer-ledger-without-its-outputs.md) and the wrong answer after a merge in [A19](A19-two-sides-of-a-recovery.md). `mark_stopped_jobs` held, by reading.
+- **Three sides.** Nine real nodes were recovered in three groups, each of which finished another job under one key, and the inputs were removed. In four runs, with up to six kills of one, three or all nodes during the merge, every result was served with the same bits, also after a power cut.
+- **Kills in the middle of a recovery,** in six runs with the cluster's own etcd or the user's, needed no second recovery and denied no job.
+- **Two running jobs under one key,** each with an output of its own, were both published after the merge, as arrays and as GeoTIFFs.
+- **Old disks** beside voters that had been down, on three, four, six and seven nodes, undid no commit.
+- **Equal damage in two or three voters of three** is indeed not noticed by their comparison. But the mirrors show what etcd lacks, the cluster halts and says so, and `cluster recover` restores the job. No node denied it.
+
+| Changed test | Why |
+|---|---|
+| `a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand` | It looked for a round whose outputs no machine had. [A32's page](A32-a-longer-ledger-without-its-outputs.md) has its successor |
+| The two tests of R43 | Their client may now be refused the id that two jobs have had, which is A19's fix. The referee allows that only where a test has staged such a rival |

@@ -252,6 +252,9 @@ These pages cover many bugs at once:
 - [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
 - [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
 - [H60. A new leader's first line came 14 ms late (open)](H60-a-late-line-from-a-new-leader.md)
+- [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
+- [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
+- [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
 
 ### What earlier pages had admitted
 
@@ -347,6 +350,11 @@ These pages cover many bugs at once:
 - [F46, F48, F49. The order of plain files, without the clock](F46-F48-F49-order-without-the-clock.md)
 - [F47. A late writer moved a later Zarr aside on NFS](F47-a-late-zarr-on-nfs.md)
 - [F50. A piece that landed after its attempt was cleared away](F50-a-piece-that-landed-late.md)
+- [F51. Two jobs that spelt one output differently](F51-one-output-spelt-in-two-ways.md)
+- [F52, F53, F54, F55. More of a user's files that a writer destroyed](F52-F53-F54-F55-more-files-that-were-lost.md)
+- [F56, F57, F58. More dialects that were misread](F56-F57-F58-more-dialects.md)
+- [F59. A `.zarr` that was protected against writing was replaced](F59-a-protected-zarr.md)
+- [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
 
 ### Bounds, labels and marginals
 

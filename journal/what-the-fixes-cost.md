@@ -60,6 +60,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - Slowness can cause repeated work: [a read of over 15 s](H5-input-or-output-that-hangs.md), [a disk operation of over 20 s](H2-a-disk-that-hangs.md), or [most machines being away for 20 to 60 s](H8-a-minute-for-lost-copies.md).
 - An output that is silent for over 45 s, or for 8 s if its storage hangs for the leader alone, [moves the lead to another node](H13-an-output-that-hangs-for-the-leader.md), which starts all outputs again. A poison tile [is tried on three machines](H28-two-sick-machines.md).
 - While reads take over a second, a node [can have more tasks than `--threads`](H43-a-worker-that-keeps-its-work.md). While one output hangs on a node, [slow pieces of others pass through the publisher](H40-pieces-for-a-node-that-hangs.md).
+- An operator's `forget` [asks the leader twice](H70-H71-forgetting-twice.md), as a user's always did.
 - After a recovery a node [answers only once the leader has checked it](H42-a-job-denied-during-a-merge.md).
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
@@ -81,4 +82,5 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).
+- Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).

@@ -169,7 +169,12 @@ These pages cover many bugs at once:
 - [A29. A round that was never committed lengthened a cancelled job](A29-a-round-that-was-never-committed.md)
 - [A30. A fetch went on with the shards of a job that a rival had replaced](A30-a-rival-during-a-fetch.md)
 - [A31. After a recovery, a stopped job did not say that it may have been further](A31-a-stopped-job-that-had-been-further.md)
-- [A32. A stopped job can gain rounds whose outputs no machine has (open)](A32-a-longer-ledger-without-its-outputs.md)
+- [A32. A stopped job gained rounds whose outputs no machine had, and lost its result](A32-a-longer-ledger-without-its-outputs.md)
+- [A33. The mark of a forgotten job took its rival's result with it](A33-a-forgotten-rival.md)
+- [A34. An old disk brought back a job that both sides of a recovery had forgotten](A34-forgotten-on-both-sides.md)
+- [A35. A node that left dropped results whose ledger it could not read](A35-a-rival-without-its-ledger.md)
+- [A36. A recovery read all jobs' reports into memory at once](A36-all-reports-at-once.md)
+- [A37. A submission that only a log had took a confirmed job out of the mirror](A37-a-rival-that-only-a-log-has.md)
 
 ### Rounds, replicas, uploads and results
 

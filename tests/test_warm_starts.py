@@ -48,7 +48,7 @@ def test_a_warm_start_learns_from_corrected_scenes(fault, tmp_path):
     pytest.param([1, 1, 1151, 1151], [1, 0, 2, 3], [0, 1, 2, 3], id="two rare classes were swapped"),
     pytest.param([80, 1024, 1200], [1, 0, 1], [0, 0, 1], id="a small part of a class was drawn as another"),
     pytest.param([6, 1098, 1200], [1, 0, 1], [0, 0, 1], id="so was a four-hundredth of the annotations"),
-    pytest.param([2, 1102, 1200], [1, 0, 1], [0, 0, 1], id="so was under a thousandth", marks=pytest.mark.known_bug("N30")),
+    pytest.param([2, 1102, 1200], [1, 0, 1], [0, 0, 1], id="so was under a thousandth"),
 ])
 def test_a_warm_start_learns_from_a_small_correction_to_large_scenes(kinds, earlier, corrected, tmp_path):
     """N27, N30. There are so many fields of each kind of ground, and last night some kinds were drawn as other classes."""
@@ -66,6 +66,57 @@ def test_a_warm_start_learns_from_a_small_correction_to_large_scenes(kinds, earl
     test = write([(test_features, np.uint8(corrected)[test_ground])], tmp_path / "test")
     _, warm = learn(train, tmp_path / "w.json", *options, "--validate", test, "--weights", tmp_path / "w.json")
     assert accuracy(warm) > 0.95
+
+
+def started_warm(weights):
+    return json.loads(weights.read_text())["made_from"]["data"]["warm_start"] is not None
+
+
+def test_a_warm_start_is_made_only_for_the_problem_that_its_weights_were_learned_for(tmp_path):
+    """N30. After the least change, the weights are those of a fresh start. The order of the classes is no change."""
+    _, train, _ = annotated.synthetic(seed=0, labels=3, bands=3, size=160, noise=0.5, wrong=0)
+    features, annotations = train[0]
+    annotations[:, 48:] = annotated.UNLABELED
+    row, column = np.argwhere(annotations == 1)[0]
+
+    def changed(array, place, value):
+        array = array.copy()
+        array[place] = value
+        return array
+
+    def night(scenes, *options, order=(0, 1, 2)):
+        (tmp_path / "legend.json").write_text(json.dumps({"classes": [{"name": "abc"[code], "value": code} for code in order]}))
+        folder = write(scenes, tmp_path / f"{len(scenes)}-scenes")
+        return learn(folder, tmp_path / "w.json", "--legend", tmp_path / "legend.json", "--max-rounds", 3, *options)[1]["digest"]
+
+    night([(features, annotations)])
+    warm = "--weights", (tmp_path / "w.json").rename(tmp_path / "earlier.json")
+    for scenes, options in [
+        ([(features, changed(annotations, (row, column), 2))], ()),
+        ([(features, changed(annotations, (row, column), annotated.UNLABELED))], ()),
+        ([(changed(features, (row, 50), features[row, 51]), annotations)], ()),
+        ([(features, annotations), (features[:20, :20], annotations[:20, :20])], ()),
+        ([(features, annotations)], ("--class-weights", "1,1,1.01")),
+        ([(features, annotations)], ("--regularisation", 1.01)),
+    ]:
+        assert night(scenes, *options) == night(scenes, *options, *warm) and not started_warm(tmp_path / "w.json")
+    night([(features, annotations)], *warm, "--tile", 40, "--tolerance", 0.005, order=(2, 0, 1))
+    assert started_warm(tmp_path / "w.json")
+
+
+def test_so_it_is_on_a_graph(tmp_path):
+    """N30."""
+    (chunk,) = annotated_map(tmp_path / "train", 1, 1600)
+    job = tmp_path / "w.json", "--labels", 5, "--max-rounds", 3
+    learn(tmp_path / "train", *job)
+    warm = "--weights", (tmp_path / "w.json").rename(tmp_path / "earlier.json")
+    learn(tmp_path / "train", *job, *warm)
+    assert started_warm(tmp_path / "w.json")
+    learn(tmp_path / "train", *job, *warm, "--regularisation", 1.01)
+    assert not started_warm(tmp_path / "w.json")
+    chunk["annotations"][7] = (chunk["annotations"][7] + 1) % 5
+    corrected = write_graph(tmp_path / "corrected", chunk)
+    assert learn(corrected, *job, *warm)[1]["digest"] == learn(corrected, *job)[1]["digest"]
 
 
 @pytest.mark.parametrize("objective", ["likelihood", "errors"])
@@ -112,6 +163,40 @@ def test_night_after_night_on_the_same_scenes_the_weights_stay_as_good(crops):
         _, warm = learn(*crops, "--weights", crops[1])
         assert accuracy(warm) > accuracy(fresh) - 0.02 and warm["objective"] < fresh["objective"] + 0.01
         assert json.loads(crops[1].read_text())["made_from"]["data"]["warm_start"]
+
+
+@pytest.mark.parametrize("objective", ["likelihood", "errors"])
+@pytest.mark.parametrize("scenes", ["scenes:2x40x40,labels=5,noise=200", "regions:600,labels=5,noise=200"])
+def test_weights_that_have_converged_are_not_trained_further(scenes, objective, tmp_path):
+    """N40. Unless the tolerance is smaller, or the earlier job was cut short."""
+    job = scenes, tmp_path / "w.json", "--labels", 5, "--objective", objective
+    warm = "--weights", tmp_path / "w.json"
+
+    def outcome(*options):
+        """How it ended, and whether the weights moved."""
+        rounds, done = learn(*job, *options)
+        return done["status"], len({event["weights_digest"] for event in rounds}) > 1
+
+    def differences():
+        classes = json.loads((tmp_path / "w.json").read_text())["classes"]
+        weights = np.array([[*each["weights"], each["bias"]] for each in classes if each["bias"] > -1e6])
+        return weights - weights[0]
+
+    assert outcome() == ("converged", True)
+    first = differences()
+    for _ in range(3):
+        assert outcome(*warm) == ("converged", False)
+    assert differences() == pytest.approx(first, abs=1e-4)
+    assert outcome(*warm, "--tolerance", 0, "--max-rounds", 8) == ("round_limit", True)
+    assert outcome(*warm, "--max-rounds", 8)[1]
+
+
+def test_weights_whose_edges_are_at_their_limit_keep_their_objective(tmp_path):
+    """N40. Their file has them divided by their size, and there the prior would charge far more."""
+    labels, train, _ = annotated.synthetic(seed=3, labels=3, bands=3, size=24, noise=0.5, wrong=0)
+    job = write(train[:2], tmp_path / "train"), tmp_path / "w.json", "--labels", labels, "--objective", "likelihood", "--learn-penalty"
+    (_, fresh), (_, warm) = learn(*job), learn(*job, "--weights", tmp_path / "w.json")
+    assert fresh["weights_at_limit"] and started_warm(tmp_path / "w.json") and warm["objective"] < fresh["objective"] + 0.01
 
 
 def test_training_for_longer_does_not_spoil_the_maps(crops):

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use seamline_io::graph::{GraphSource, Options, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
-use seamline_model::InputError;
 use seamline_model::graph::{Graph, Header, Lift};
+use seamline_model::report::Digest;
+use seamline_model::{InputError, TileId};
 use seamline_raster::Inputs;
 use seamline_region_graphs::Marginals;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::origin::Origin;
 use super::packed::Packed;
 use super::weighted::read_json;
 use crate::goal::complete;
@@ -48,6 +50,17 @@ pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
     read_json(path, GraphWeights::from_json)
 }
 
+/// What learning from a graph minimises. [`seamline_learn::Problem`] is the same for scenes, and says why it is kept.
+fn problem_digest(graph: &dyn Graph, config: &LearnConfig) -> Result<Digest, InputError> {
+    let shared = json!([config.class_weights, graph.header().fraction_bits]);
+    let mut digest = config.objective_digest().merge(Digest::of(b"graph", shared.to_string().as_bytes()));
+    for tile in (0..graph.header().tiles).map(TileId) {
+        let piece = postcard::to_stdvec(&*graph.read(tile)?).expect("a piece is plain data");
+        digest = digest.merge(Digest::of(b"piece", &piece));
+    }
+    Ok(digest)
+}
+
 impl GraphModel {
     /// Whether a MODEL argument is one of these.
     pub(crate) fn is_named(model: &str, reading: &Reading, goal: Goal) -> Result<bool, InputError> {
@@ -62,7 +75,8 @@ impl GraphModel {
         goal: Goal,
         settings: &Settings,
     ) -> Result<Self, InputError> {
-        let weights = reading.weights.as_deref().map(read_graph_weights).transpose()?;
+        let read = |path| read_json(path, |name, text| Ok((GraphWeights::from_json(name, text)?, Origin::of(text))));
+        let weights = reading.weights.as_deref().map(read).transpose()?;
         let options = Options {
             evidence: reading.evidence.as_deref(),
             tile: settings.get("tile").and_then(Value::as_u64),
@@ -86,7 +100,7 @@ impl GraphModel {
             }
         }
         match weights {
-            Some(weights) => GraphModel::weighted(source, weights),
+            Some((weights, _)) => GraphModel::weighted(source, weights),
             None => Ok(GraphModel { source, role: Role::Given }),
         }
     }
@@ -101,17 +115,26 @@ impl GraphModel {
         scenes: &str,
         options: Options,
         config: &LearnConfig,
-        warm: Option<GraphWeights>,
+        earlier: Option<(GraphWeights, Origin)>,
     ) -> Result<Self, InputError> {
         let usual_tile = Some(TILE.min(LEARNING_LABELS / config.labels.max(1) as u64));
         let source = GraphSource::describe_all(scenes, Options { usual_tile, ..options })?;
-        let plan = GraphPlan::survey(&*source.open()?, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
+        let graph = source.open()?;
+        let problem = problem_digest(&*graph, config)?;
+        let mut warm = None;
+        if let Some((weights, origin)) = earlier {
+            GraphPlan::check_start(&weights, &*graph, config)?;
+            let digest = weights.digest();
+            warm = origin.warm(weights, &digest, problem, config);
+        }
+        let plan = GraphPlan::survey(&*graph, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
         let record = json!({
             "source": source.name,
             "variables": source.header.variables,
             "tiles": source.header.tiles,
             "class_variables": plan.class_variables,
-            "warm_start": warm.filter(|_| plan.is_warm()).as_ref().map(GraphWeights::digest),
+            "problem_digest": problem,
+            "warm_start": warm.filter(|_| plan.is_warm()).map(|warm| warm.weights.digest()),
         });
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
         Ok(GraphModel { source, role: Role::Annotated(survey) })

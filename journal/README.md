@@ -256,7 +256,13 @@ These pages cover many bugs at once:
 - [H53. A cluster's own files were taken for absent when they gave errors](H53-own-files-taken-for-absent.md)
 - [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
 - [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
-- [H60. A new leader's first line came 14 ms late (open)](H60-a-late-line-from-a-new-leader.md)
+- [H60. A new leader's first line came 14 ms late](H60-a-late-line-from-a-new-leader.md)
+- [H61. An output replaced its input through a link that gave errors](H61-a-link-that-gave-errors.md)
+- [H62. Each new leader waited 20 s again before it said why an output stood still](H62-a-reason-that-began-again.md)
+- [H63. No confidence could be made of input that was merely slow](H63-a-confidence-of-slow-input.md)
+- [H64. One slow step sent the lead round for ever](H64-a-slow-step-and-endless-handovers.md)
+- [H65. A publisher that woke too early left its hidden folder](H65-a-hidden-folder-left-behind.md)
+- [H66. A submission that came back to a node whose input hung stayed there for ever](H66-a-check-that-came-back.md)
 - [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
@@ -291,6 +297,8 @@ These pages cover many bugs at once:
 - [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
 - [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
 - [K25. The room of a forgotten job comes back late (open)](K25-room-that-comes-back-late.md)
+- [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
+- [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 
 ### Access
 
@@ -398,6 +406,11 @@ These pages cover many bugs at once:
 - [M40. Marginals of a hard graph needed half as much memory again](M40-the-memory-of-the-search.md)
 - [M41. Rounding added up over the branches of a tree](M41-rounding-in-a-tree.md)
 - [M50. The marginals of learned weights took more memory than they were allowed](M50-features-of-a-whole-tile.md)
+- [M51. Rounding took the whole tolerance of an ordinary folder of floats](M51-float-folders-that-stalled.md)
+- [M52. Marginals were refused if huge entries had several sizes](M52-huge-entries-of-several-sizes.md)
+- [M53. A large penalty multiplied the rounding of a strength](M53-a-penalty-times-a-rounding.md)
+- [M54. An error-correcting code got no marginals](M54-a-code-without-marginals.md)
+- [M55. A pin beside a near tie scored a quantum too much](M55-a-pin-beside-a-near-tie.md)
 
 ### Learning and Python
 

@@ -286,6 +286,14 @@ def test_a_pin_on_a_class_without_a_chance_has_its_own_score(tmp_path, kind):
     assert log_z <= jobs.marginals(*arguments).done["log_z_bound"] <= log_z + 0.1
 
 
+def test_a_pin_beside_a_near_tie_has_its_own_score(tmp_path):
+    """M55. The second class is less than a quantum behind the first, and the pinned one between one and two."""
+    logits = np.tile(np.float32([0, -1e-8, -1.5 * 2.0**-22]), (100, 1))
+    pins = write_tif(tmp_path / "pins.tif", np.full((100, 1), 2, "uint8"))
+    done = jobs.label(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits", "--pins", pins).done
+    assert done["quantum"] == 2.0**-22 and done["score"] <= logits[:, 2].sum(dtype=float) <= done["bound"]
+
+
 @pytest.mark.parametrize(("kind", "value", "temperature"), [("logits", -np.inf, 100_000), ("logits", -1e6, 100_000), ("probabilities", 0, 100)])
 def test_a_class_far_below_the_others_stays_there_at_a_high_temperature(tmp_path, kind, value, temperature):
     """M24."""
@@ -333,12 +341,47 @@ def test_scores_that_are_weak_beside_the_edges_still_converge(tmp_path, source):
     assert jobs.label(model, *options[source]).done["status"] == "converged"
 
 
-@pytest.mark.known_bug("M29")
-def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path):
-    """M29. The only cost is that of a border between two classes whose penalty is a twentieth of the others'."""
+def test_a_folder_whose_borders_lie_on_weak_edges_still_converges(tmp_path):
+    """M51. The scores are sure of every pixel, and the strengths follow an image's contrast."""
+    rng, classes = np.random.default_rng(0), np.arange(40) // 10
+    scores = 8 * np.eye(4)[classes] + rng.normal(size=(40, 40, 4))
+    right = np.where(np.diff(classes), 0.03, 2.5) * rng.random((40, 39))
+    model = write_grid(tmp_path, scores, right, 2.5 * rng.random((39, 40)))
+    assert jobs.label(model, "--tile", 16, certify=True).done["status"] == "converged"
+
+
+def test_a_folder_whose_scores_are_weak_beside_its_strongest_edge_still_converges(tmp_path):
+    """M51."""
+    scores, strengths = log_probabilities(1), np.r_[300, np.full(1998, 0.4)]
+    scores[0, 0] = -10_000
+    assert jobs.label(write_row(tmp_path, scores, strengths), certify=True).done["status"] == "converged"
+
+
+def steep_row(tmp_path, strongest, steepest):
+    """A row in which a small strength times a large penalty decides each belief."""
+    rng, penalty = np.random.default_rng(0), steepest * (1 - np.eye(3, dtype=int))
+    scores, strengths = rng.normal(size=(200, 3)), np.r_[strongest, 3 * rng.random(198) / steepest]
+    scores[0, 0] = -1000
+    return write_grid(tmp_path / "model", scores[None], strengths[None], np.zeros((0, 200)), penalty), chain_truth(scores, strengths, penalty)
+
+
+@pytest.mark.parametrize(("strongest", "steepest"), [(0.001, 3000), (0.1, 1000), (0.001, 100_000)])
+def test_a_large_penalty_does_not_multiply_the_rounding_of_a_strength(tmp_path, strongest, steepest):
+    """M53."""
+    model, (_, log_z, beliefs) = steep_row(tmp_path, strongest, steepest)
+    job = attempt("marginals", model, tmp_path)
+    if job is None:
+        assert steepest == 100_000
+        return
+    assert log_z <= job[0][-1]["log_z_bound"] and np.abs(job[1][0] - beliefs).max() <= 0.01
+
+
+@pytest.mark.parametrize("cheap", [0.06, pytest.param(0.006, marks=pytest.mark.known_bug("M29"))])
+def test_a_border_that_a_learned_table_makes_cheap_still_converges(tmp_path, cheap):
+    """M29. The only cost is that of a border between two classes whose penalty is a small part of the others'."""
     features = np.zeros((3, 40, 40), "float32")
     features[0, :, :20] = features[1, :, 20:] = 5
-    penalty = np.float32([[0, 0.06, 1.2], [0.06, 0, 1.2], [1.2, 1.2, 0]])
+    penalty = np.float32([[0, cheap, 1.2], [cheap, 0, 1.2], [1.2, 1.2, 0]])
     (tmp_path / "weights.json").write_text(json.dumps(weights_by_hand(np.eye(3), 1.3, penalty)))
     model = rasters.write(tmp_path / "features.tif", features)
     assert jobs.label(model, "--weights", tmp_path / "weights.json").done["status"] == "converged"

@@ -55,6 +55,9 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | f9432928 | 91323 | 5 | `troubled_merge`, `swapped_disks`, `rolling_power_cut`, `empty_disk` | 794 | 9 | 1,527 | 58,545 | None |
 | f9432928 | 937002 | 5 | `quorum_gone_for_good`, `needless_recovery`, `power_cut_twice` | 638 | 10 | 805 | 35,201 | H73, in the check: three jobs |
 | f9432928 | 822045 | 5 | `unreadable_files` | 457 | 7 | 509 | 29,883 | H62: twice, jobs that were publishing gave their reason a few seconds late |
+| 6eabb09b with 0caafa38 | 822045 | 5 | `unreadable_files`: the same seed, after H62's fix | 428 | 6 | 487 | 27,738 | None |
+| 6eabb09b with 0caafa38 | 290733 | 7 | `recovery_beside_a_quorum`, `troubled_merge` | 408 | 2 | 979 | 37,957 | None |
+| 6eabb09b with 0caafa38 | 197967 | 7 | `greed`, `quorum_gone_for_good` | 357 | 4 | 582 | 24,721 | None |
 
 ## The breaches at b6061fe2 and f9432928
 
@@ -64,7 +67,7 @@ No data was lost, no answer or map was wrong, and no round went back. In nine me
 - **[H70](H70-H71-forgetting-twice.md):** an operator's repeated `DELETE` got 200. It is fixed in f9432928.
 - **[A19](A19-two-sides-of-a-recovery.md):** the quorum cancelled a job at round 25 while the hidden side finished it, so after the merge it was done. That breaks promise 26, and cannot be helped: [either side's end may have been seen](A22-cancelled-on-one-side.md).
 - **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`. `cluster recover` took 19 s, and lost nothing.
-- **H62:** while no node could read its files, the leader was restarted. The next one counted its 20 s afresh, so a job that was publishing gave its reason after 34 s.
+- **[H62](H62-a-reason-that-began-again.md):** while no node could read its files, the leader was restarted. The next one counted its 20 s afresh, so a job that was publishing gave its reason after 34 s.
 - **[H73](H73-a-false-alarm-after-a-recovery.md), and [H74 and H75](H74-H75-two-more-false-alarms.md),** were the check's own. With its corrections, the records of H73 and H74 show no breach of those promises.
 
 ## The breaches at 0acdb7e4

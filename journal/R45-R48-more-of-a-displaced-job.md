@@ -9,7 +9,7 @@ All follow a recovery that has missed a node, and a second submission of other w
 | R47 | The node deleted the first job's upload | It heard of the second job before the first one's new id. An earlier leader's word that it knew every job still counted | That word counts only in the session in which it was given |
 | R48 | The node could not read its files when it returned. When it could, it deleted the first job | A ledger on disk that had lost to a rival was taken for one that a leader had seen | Unless a leader has checked the whole disk since, the node displaces the job itself, and joins again as a latecomer |
 
-As a precaution, a node also keeps every result that a displaced job might need, for as long as it has not heard of that job's end.
+R45 is the same bug as [A33](A33-a-forgotten-rival.md), and a result stays if either fix keeps it. As a precaution, a node also keeps every result that a displaced job might need, for as long as it has not heard of that job's end.
 
 **Tests.** In the simulator: `a_displaced_job_keeps_its_results_although_its_rival_is_forgotten`, `results_that_can_be_read_again_go_to_their_displaced_job`, `a_displaced_job_keeps_its_upload` and `a_job_whose_files_come_back_after_its_rival_is_known_is_displaced`.
 

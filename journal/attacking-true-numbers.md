@@ -100,3 +100,6 @@ Somebody who did not write them attacked the fixes of M27, M38, M39 and M41, and
 - A raster of 64-bit floats, or of integers beyond 2^24, is read as float32, as [its page](../docs/rasters.md#rounding) says. With logits of 1e9 that shows in the labels.
 - `label` still counts a unit of 2^-14 for each factor of a graph with fractions and an entry of -1e9. If the factors hardly conflict, that can take the whole tolerance.
 - Scores of about 1e-10 in a folder are added up in units of 2^-64, which is coarser than `tools/check.py` allows for.
+
+**Long runs of `test_random_fractions.py`.** Before these fixes, 10,000 cases with seed 2921 found nothing. That fuzzer drew no large penalties, and checked no convergence.
+After them, 13,000 cases with seed 3930 found no false bound, gap, belief or status. One long chain had a true bound that was 1.9 above log Z, where its new test allowed 1.4. That limit had been a guess, and is now the documented unit for each factor.

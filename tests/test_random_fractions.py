@@ -217,7 +217,9 @@ def test_long_chains_with_huge_entries(tmp_path, batch):
         model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(variables), sides_tables=[-penalty])
         job = jobs.marginals(model, "--threads", 1, "--temperature", temperature, "--tile", rng.choice([500, 8192]))
         _, log_z, beliefs = chain_truth(scores, np.ones(variables - 1), penalty, temperature)
-        assert -1e-15 * abs(log_z) <= job.done["log_z_bound"] - log_z <= 0.001 * variables + 1e-14 * abs(log_z)
+        # Each factor may be rounded up by a unit, which is 2^-12 beside the largest entries.
+        rounding = 2 * variables * 2.0**-12 / temperature
+        assert -1e-15 * abs(log_z) <= job.done["log_z_bound"] - log_z <= rounding + 1e-14 * abs(log_z)
         assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.005
 
 

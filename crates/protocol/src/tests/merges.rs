@@ -7,9 +7,13 @@ use seamline_model::{Decision, InputError, Round};
 use serde::Deserialize;
 
 use super::sampler::Sampler;
-use crate::api::{JobId, JobState, Publication, Submission};
+use crate::api::{Config, JobId, JobState, Mode, Profile, Publication, Submission};
+use crate::codec::encode;
 use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, submission_nonce};
 use crate::job::plan::Plan;
+use crate::runtime::mirror::Mirror;
+use crate::runtime::storage::Storage;
+use crate::{DiskReply, Input, Node, Output};
 
 /// The round with which the job is done.
 const LAST: Round = 5;
@@ -118,4 +122,47 @@ fn a_submission_from_after_a_recovery_keeps_its_key_unless_the_lost_one_is_the_s
         assert!(later.adds_to(&loser) && !loser.adds_to(&later));
     }
     assert!(lost("one", 4).adds_to(&later) && !later.adds_to(&lost("one", 4)));
+}
+
+/// A37. Etcd's leader logged a submission and died. The others then confirmed another job under that key.
+#[test]
+fn a_submission_that_only_a_log_has_takes_no_confirmed_job_out_of_the_mirror() {
+    let (name, machine, address, engine) = Default::default();
+    let profile = Profile { name, machine, address, engine, threads: 1, memory: 1 << 30, disk: 1 << 30 };
+    let mut node = Node::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1));
+    let Some(Output::Disk(listing, _)) = node.poll() else { panic!("a node begins with its disk") };
+    node.handle(Duration::ZERO, Input::Disk(listing, Ok(DiskReply::Files(Vec::new()))));
+    while node.poll().is_some() {}
+    for logged in [ledger(1, "confirmed", LAST + 1), ledger(2, "never committed", 0)] {
+        let values = vec![("state/job".into(), encode(&logged.since(&Version::default())))];
+        node.handle(Duration::ZERO, Input::Salvaged { values, is_outdated: false });
+    }
+    assert!(node.confirmed().iter().any(|job| job.saved_round == LAST));
+}
+
+/// K35. The leader takes a mark for the word that this very submission was forgotten, and then drops it for good.
+#[test]
+fn no_mirror_makes_a_mark_for_the_rival_of_a_forgotten_job() {
+    let (mut mark, rival) = (ledger(1, "one", 2), ledger(2, "another", LAST + 1));
+    mark.forget();
+    let page = Ledger::page_of([&mark]);
+    for order in [[&page, &rival], [&rival, &page], [&mark, &rival], [&rival, &mark]] {
+        let (mut mirror, mut storage) = (Mirror::default(), Storage::default());
+        for ledger in order {
+            mirror.apply(&mut storage, &ledger.since(&Version::default()));
+        }
+        assert_eq!(mirror.version(mark.job), mark.version());
+    }
+}
+
+/// K36. A leader that steps down adds to its own mirror only what has no rival there.
+#[test]
+fn a_page_is_known_to_hold_the_mark_of_a_rival() {
+    let (mut mirror, mut storage) = (Mirror::default(), Storage::default());
+    mirror.merge(&mut storage, &ledger(2, "another", LAST + 1));
+    for (mut mark, is_rival) in [(ledger(1, "one", 2), true), (ledger(2, "another", 2), false)] {
+        mark.forget();
+        assert_eq!(mirror.has_rival_of(&mark), is_rival);
+        assert_eq!(mirror.has_rival_of(&Ledger::page_of([&mark])), is_rival);
+    }
 }

@@ -56,12 +56,14 @@ class Store:
 
     def __init__(self, s3):
         self.s3, self.victims, self.mischief, self.struck = s3, lambda path: False, "hang", threading.Event()
+        self.struck_keys = set()
 
     def judge(self, method, path):
         # A `.tif` appears when its multipart upload is completed.
         path, _, query = path.partition("?")
         is_completion = method == "POST" and query.startswith("uploadId")
         if ((method == "PUT" and not query) or is_completion) and self.victims(path):
+            self.struck_keys.add(path.removeprefix(f"/{self.s3.bucket}/"))
             self.struck.set()
             return self.mischief
 
@@ -174,7 +176,10 @@ def test_the_next_leader_publishes(cluster, store, expected, tmp_path, fault, ou
         cluster.thaw(leader)
         rig.until(lambda: "has stopped publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the old leader to stop")
         assert_published(store.s3.download(tmp_path / "later"), expected, out)
-    assert len(store.s3.keys()) == files
+    # The held piece may land at this very moment, and is then there until its node has removed it (F50). Nothing else may be.
+    keys = set(store.s3.keys())
+    assert len(keys - store.struck_keys if moment == LAST_PIECE else keys) <= files <= len(keys)
+    rig.until(lambda: len(store.s3.keys()) == files, "the held piece to be removed")
 
 
 @pytest.mark.parametrize("out", [".vrt", ".zarr"])

@@ -22,3 +22,19 @@ Two more failed once in a run of the whole suite beside a second one, after the 
 | `test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key`, once, on a fast and quiet machine | The engine lost a job. It is [K35](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md) | In the engine. The test is unchanged |
 | The property test `messages_between_lanes_are_the_least_over_their_labels`, in 2 of about 160,000 cases, which is one run in 300 | The test's definition was wrong. Under Potts the solver charges nothing between two blocks' rest lanes, on purpose, even if they share no label. To charge less keeps the bound true. The test demanded the least over real pairs of labels, which differs if those lanes share none and the sender's is its cheapest | The definition has that rule too, and the test still demands equality, on the same inputs. A fixed case beside it reaches the rule in every run |
 | `taking_over_by_a_stale_read_is_caught`, which never failed | It searched 7,605 seeds, and any change of the protocol could have made it search all 40,000 in vain | It is removed. `a_leader_that_believes_a_stale_read_is_caught` plants the same bug, demands the same broken promise, and needs no luck |
+| `test_the_next_leader_publishes`, which did not fail again | Since [F50](F50-a-piece-that-landed-late.md) a piece that lands late is removed by its node a moment later. The test could count the files in that moment | It still allows no other file too many, even for a moment, and waits only for the held piece to go |
+
+## The runs
+
+All were on 32 cores with a load of 55 to 230, so none shows what happens on a quiet machine. Those that kept their files in memory at least had fast disks.
+
+| Commit | What ran | Result |
+|---|---|---|
+| b6061fe2 | The Python suite, with 8 workers | 2,626 passed, none failed |
+| b6061fe2 | The test of K35, 28 times, in memory | 2 failed, as it had before |
+| b6061fe2 with K35's fix | That test 12 times. Then, 5 times each and in memory, the newest 95 tests of clusters and maps, `test_history.py` and `test_the_next_leader_publishes` | 782 passed, none failed |
+| The same | The tests of the protocol and the simulator, and 1,000 fresh seeds from 20270551000 | None failed |
+| 9c4a3fba | The Python suite, with 10 workers | 2,735 passed, none failed |
+| 9c4a3fba | The test of K35 48 times, and `test_the_next_leader_publishes` 100 times, in memory | None failed |
+| 9c4a3fba | The Rust tests that use clocks, files or sockets: those of the node 40 times, and those of the commands, `io`, jobs and rasters at least 19 times | None failed |
+| 3aab2e2d | The 20 newest tests of clusters and four of merges, 6 times each, in memory | 187 passed. Five repeats of one test failed because they shared a cluster, which had its user already. A suite runs it once |

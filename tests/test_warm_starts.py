@@ -191,6 +191,47 @@ def test_weights_that_have_converged_are_not_trained_further(scenes, objective, 
     assert outcome(*warm, "--max-rounds", 8)[1]
 
 
+def test_a_class_without_annotations_still_counts_for_the_objective(tmp_path):
+    """N41. The prior follows the number of classes, and the weight of each counts against the mean of all."""
+    _, train, _ = annotated.synthetic(seed=0, labels=3, bands=3, size=48, noise=1.5)
+    scenes = write(train[:2], tmp_path / "train")
+
+    def is_kept(classes, *options):
+        (tmp_path / "legend.json").write_text(json.dumps({"classes": [{"name": f"c{code}", "value": code} for code in range(classes)]}))
+        rounds, _ = learn(scenes, tmp_path / "w.json", "--legend", tmp_path / "legend.json", *options)
+        return len({event["weights_digest"] for event in rounds}) == 1
+
+    assert not is_kept(4)
+    warm = "--weights", (tmp_path / "w.json").rename(tmp_path / "earlier.json")
+    assert [is_kept(4, *warm, "--class-weights", weights) for weights in ("1,1,1,100", "2,2,2,2")] == [False, True]
+    for classes in (3, 5):
+        assert not is_kept(classes, *warm) and started_warm(tmp_path / "w.json")
+
+
+def test_a_graphs_weights_whose_terms_were_edited_are_not_kept(tmp_path):
+    """N41. Their digest covers only what is learned."""
+    job = "regions:600,labels=5,noise=200", tmp_path / "w.json", "--labels", 5
+    learn(*job)
+    edited = json.loads((tmp_path / "w.json").read_text())
+    units = [term["unit"] for term in edited["terms"]]
+    edited["terms"] = [term | {"unit": 0} for term in edited["terms"]]
+    (tmp_path / "edited.json").write_text(json.dumps(edited))
+    learn(*job, "--weights", tmp_path / "edited.json")
+    assert [term["unit"] for term in json.loads((tmp_path / "w.json").read_text())["terms"]] == units
+
+
+@pytest.mark.parametrize("scenes", ["scenes:2x40x40,labels=5", "regions:600,labels=5"])
+def test_the_command_says_when_it_sets_earlier_weights_aside(scenes, tmp_path):
+    """N42."""
+    def warns(*options):
+        process = jobs.run("learn", scenes, "-o", tmp_path / "w.json", "--labels", 5, "--max-rounds", 2, *options)
+        assert process.returncode == 0, process.stderr
+        return "warning: training starts afresh" in process.stderr
+
+    warm = "--weights", tmp_path / "w.json"
+    assert [warns(), warns(*warm), warns(*warm, "--regularisation", 2)] == [False, False, True]
+
+
 def test_weights_whose_edges_are_at_their_limit_keep_their_objective(tmp_path):
     """N40. Their file has them divided by their size, and there the prior would charge far more."""
     labels, train, _ = annotated.synthetic(seed=3, labels=3, bands=3, size=24, noise=0.5, wrong=0)

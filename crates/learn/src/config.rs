@@ -91,6 +91,12 @@ impl LearnConfig {
         self.objective.unwrap_or_default()
     }
 
+    /// What a mistake on a class costs, if the mean of all classes is 1.
+    pub(crate) fn class_cost(&self, class: usize) -> f32 {
+        let mean = self.class_weights.iter().sum::<f64>() / self.labels as f64;
+        self.class_weights.get(class).map_or(1.0, |weight| (weight / mean) as f32)
+    }
+
     /// The digest of the settings that decide what is minimised, apart from the classes and their weights.
     pub fn objective_digest(&self) -> Digest {
         let settings = json!([self.objective, self.windows, self.regularisation, self.learn_penalty]);

@@ -104,9 +104,7 @@ pub struct Evidence {
 impl Evidence {
     pub fn new(config: &LearnConfig, groups: &[Vec<Label>]) -> Evidence {
         let allowed_classes = AllowedClasses::new(config.labels, groups);
-        let mean = config.class_weights.iter().sum::<f64>() / config.labels as f64;
-        let weight = |class: usize| config.class_weights.get(class).map_or(1.0, |weight| (weight / mean) as f32);
-        let mut costs: Vec<f32> = (0..config.labels).map(weight).collect();
+        let mut costs: Vec<f32> = (0..config.labels).map(|class| config.class_cost(class)).collect();
         costs.resize(allowed_classes.len(), GROUP_COST);
         Evidence { allowed_classes, objective: config.objective(), costs }
     }

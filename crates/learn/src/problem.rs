@@ -65,8 +65,8 @@ impl Problem {
         let class = |(label, &own): (usize, &Digest)| {
             let with_it = groups.iter().zip(of_groups).filter(|(members, _)| members.contains(&(label as Label)));
             let all = with_it.fold(own, |all, (_, &group)| all.merge(group));
-            let weight = config.class_weights.get(label).unwrap_or(&1.0);
-            (all != Digest::default()).then(|| Digest::of(&weight.to_le_bytes(), format!("{own}{all}").as_bytes()))
+            let cost = config.class_cost(label);
+            (all != Digest::default()).then(|| Digest::of(&cost.to_le_bytes(), format!("{own}{all}").as_bytes()))
         };
         Ok(Problem { shared, classes: of_classes.iter().enumerate().map(class).collect() })
     }
@@ -81,7 +81,7 @@ impl Problem {
     }
 }
 
-/// Gives `take` the windows that have annotations, and those that touch them. No feature reaches further than that.
+/// Gives `take` the windows that have annotations, and those that touch them. No annotated pixel's features reach further.
 fn near_annotations(
     scene: &dyn Scene,
     allowed_classes: &AllowedClasses,

@@ -181,6 +181,15 @@ impl Model {
         if let Model::Map(map) = self { map.warning() } else { None }
     }
 
+    /// Whether it is to be learned from, and not from earlier weights.
+    pub fn starts_afresh(&self) -> bool {
+        match self.about().form {
+            Form::Scenes(survey) => !survey.plan().is_warm(),
+            Form::AnnotatedGraph(survey) => !survey.plan().is_warm(),
+            _ => false,
+        }
+    }
+
     /// The image that its edges follow, if that is a raster.
     pub fn backdrop(&self) -> Option<Backdrop> {
         match self {

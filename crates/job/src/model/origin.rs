@@ -17,7 +17,9 @@ impl Origin {
     /// The file's weights, which have this `digest`, as a warm start. `None` if they were learned for another `problem`.
     pub fn warm<W>(&self, weights: W, digest: &str, problem: Digest, config: &LearnConfig) -> Option<Warm<W>> {
         let Origin(made_from) = self;
+        // A class without annotations is no part of the problem, but the prior is the stronger the more classes there are.
         let has_converged = made_from["converged"] == true
+            && made_from["config"]["labels"] == config.labels
             && made_from["weights_digest"] == digest
             && made_from["config"]["tolerance"].as_f64().is_some_and(|tolerance| tolerance <= config.tolerance);
         (made_from["data"]["problem_digest"] == problem.to_string()).then_some(Warm { weights, has_converged })

@@ -88,7 +88,7 @@ impl GraphPlan {
             GraphPlan { form, is_warm: false, keeps_start: false, centres, shape, class_variables, cut_regions };
         let Some(Warm { weights: warm, has_converged }) = warm else { return Ok(plan) };
         GraphPlan::check_start(warm, graph, config)?;
-        if *has_converged && warm.standardise == plan.form.standardise {
+        if *has_converged && warm.has_form_of(&plan.form) {
             let form = GraphWeights { classes: classes::kept(&warm.classes), ..warm.clone() };
             return Ok(GraphPlan { form, is_warm: true, keeps_start: true, ..plan });
         }

@@ -112,6 +112,12 @@ impl GraphWeights {
         digest(&self.vector()).to_string()
     }
 
+    /// Whether the two have the same features and terms, and so differ only in what is learned.
+    pub(super) fn has_form_of(&self, other: &GraphWeights) -> bool {
+        let form = |term: &Term| (term.kind, term.ramp, term.unit);
+        self.standardise == other.standardise && self.terms.iter().map(form).eq(other.terms.iter().map(form))
+    }
+
     /// Refuses a graph with other features or labels.
     pub fn check(&self, name: &str, header: &Header) -> Result<(), InputError> {
         let wanted = (self.classes.len() as u32, self.standardise.len() as u32, self.region_features);

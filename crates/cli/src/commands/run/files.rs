@@ -106,7 +106,7 @@ pub struct Learn {
 /// Fits the help on how to read a model to `learn`, which has a use for only one of those flags.
 pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
-        "weights" => flag.help("Start from these weights"),
+        "weights" => flag.help("Start from these weights, if they were learned from the same data and settings"),
         "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
         "scores" | "smoothing" | "guide" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
         _ => flag,

@@ -77,3 +77,22 @@ Other kinds of array lost their masks, fill values or coordinates ([N35](N35-mas
 - N31: 11 of 12 kinds of network have the same digests in two processes. One with long doubles does not, and so resumes only after a full check.
 - 110 small sets of scenes and graphs, with both objectives: a warm start from converged weights had the same accuracy and objective. Five took more rounds than the fresh job.
 - The changes to `test_predict.py` for N25, N31 and N32 only add cases and remove one mark of a known bug, so the tests are as strict as before.
+
+## A fourth attack: N25, N30 and N35 to N40
+
+**What broke.** Fetched weights differed from the job's own ([N43](N43-fetched-weights-never-converged.md)). Weights were kept as converged under another prior ([N41](N41-converged-for-another-objective.md)), and were set aside in silence ([N42](N42-set-aside-in-silence.md)).
+
+**What held.**
+
+- The digest changes with one pixel of the features or the guide, and with one that has no data. It is the same for `.npy`, GeoTIFF, NumPy and Dask, for other tiles and shards of scenes, and for another order of the classes and of a group's.
+- 45 sets of scenes and graphs, with up to 180 classes and both objectives. All 41 that converged were kept by a warm start, which converged too. Its estimate of the objective was at most 0.013 higher, and at most 0.025 lower.
+- Warm starts on four nodes, with the leader killed or all of them: the reports and the weights of one process, both where those are kept and where they are trained further, and on a graph.
+- Planning's extra read goes through the raster cache, one window at a time. Planning took 5 to 65% more processor time, on one thread, and up to 37 MB more of a large allowance, or 5 MB more under `--memory 64MiB`. It has no progress bar, only the reminder after 25 s.
+- 1,200 xarrays: 12 kinds of file, opened in four ways, and put through the operations of xarray and rioxarray. N36 refused none. The only refusals were those of [N34](N34-values-that-look-stored.md), for scaled floats and a whole scale.
+  `rio.reproject(nodata=...)` can fill the holes with the new value and still state the old one. Such an array is read as it states.
+
+**What was left.** A warm start is set aside, which costs only time, if the default objective is spelt out on one night only, or if a graph gets another `--tile`. After a change in the legend's order it can be too, since the hidden units depend on that order.
+With four windows, a pixel 49 to 56 rows from an annotation can be left out of the digest, though it is in the widest window of an unlabeled pixel that takes part in inference.
+
+**The changed tests** are all stricter. The two that lost their mark of a known bug are otherwise unchanged, the two in `test_coded_arrays.py` only gained cases, and N25 keeps an expected failure for what stays open.
+All those cases and the new tests fail with the earlier code, except the one of edges at their limit, which guards against a draft of N40.

@@ -66,3 +66,17 @@ def test_every_machine_is_killed_and_the_scenes_were_uploaded(up, lesson):
     cluster.finish(client, lesson[1])
     cluster.ask("fetch", client.id(), "-o", cluster.folder / "fetched.json")
     assert (cluster.folder / "fetched.json").read_bytes() == lesson[1].labels.tobytes()
+
+
+@pytest.mark.parametrize("scenes", ["scenes:2x40x40,labels=5", "regions:600,labels=5"])
+def test_fetched_weights_are_those_that_the_job_would_have_written(up, scenes, tmp_path):
+    """N43. The second job starts from the weights that were fetched of the first."""
+    on = "--cluster", up(1).folder
+    fetched = tmp_path / "fetched.json"
+    for start in [(), ("--weights", fetched)]:
+        expected = jobs.learn(scenes, "--labels", 5, *start)
+        assert expected.done["status"] == "converged"
+        job = jobs.succeed("learn", scenes, "--labels", 5, *start, "--detach", *on).strip()
+        jobs.succeed("watch", job, *on)
+        jobs.succeed("fetch", job, *on, "-o", fetched)
+        assert fetched.read_bytes() == expected.labels.tobytes()

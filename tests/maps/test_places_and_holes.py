@@ -202,6 +202,35 @@ def test_a_sidecar_counts_in_any_case_of_letters(tmp_path):
     assert rasters.assert_as_gdal_reads(path, tmp_path)[1].a == 2
 
 
+def test_an_empty_crs_in_a_sidecar_takes_the_files_own_away(tmp_path):
+    """F62."""
+    path = rasters.write(tmp_path / "a.tif", SCORES)
+    (tmp_path / "a.tif.aux.xml").write_text("<PAMDataset><SRS></SRS></PAMDataset>")
+    assert rasters.assert_as_gdal_reads(path, tmp_path)[0] is None
+
+
+def test_the_bytes_of_a_sidecars_nodata_value_count_before_its_digits(tmp_path):
+    """F62."""
+    path = rasters.write(tmp_path / "a.tif", np.where(HOLES, np.float32(-5), SCORES))
+    value = '<NoDataValue le_hex_equiv="00000000000014C0">-9</NoDataValue>'
+    bands = "".join(f'<PAMRasterBand band="{band + 1}">{value}</PAMRasterBand>' for band in range(len(SCORES)))
+    (tmp_path / "a.tif.aux.xml").write_text(f"<PAMDataset>{bands}</PAMDataset>")
+    rasters.assert_as_gdal_reads(path, tmp_path)
+
+
+@pytest.mark.parametrize("name", ["a.zarr", "a.zarr/logits/fan" + "/*" * 12 + ".tif"], ids=["zarr", "pattern"])
+def test_links_that_fan_out_are_refused_at_once(name, tmp_path):
+    """F63. There are 10^12 ways through these."""
+    rasters.as_xarray(SCORES).to_zarr(tmp_path / "a.zarr")
+    levels = [tmp_path / "a.zarr/logits/fan", *(tmp_path / str(level) for level in range(12))]
+    for level in levels:
+        level.mkdir()
+    for level, next_level in zip(levels, levels[1:]):
+        for link in range(10):
+            (level / str(link)).symlink_to(next_level)
+    assert "links lead to one folder" in rasters.refusal("label", tmp_path / name, *LOGITS, "--dry-run")
+
+
 @pytest.mark.parametrize("colours, bands", [("CMYK", 4), ("CIELAB", 3)])
 def test_colours_that_gdal_converts_are_refused(colours, bands, tmp_path):
     """F56."""

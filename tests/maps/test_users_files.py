@@ -51,12 +51,26 @@ def test_a_command_never_overwrites_a_file_that_it_reads(model, tmp_path):
     assert victim.read_bytes() == before, f"exit {process.returncode}, and the input is gone"
 
 
+def with_mount(source, alias):
+    """What to put before a command that is to see a file or a folder twice."""
+    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"', source, alias]
+    if not shutil.which("unshare") or subprocess.run([*mounted, "true"], capture_output=True).returncode:
+        pytest.skip("needs the right to mount")
+    return mounted
+
+
+def test_an_input_is_known_that_is_mounted_under_another_name(tmp_path):
+    """F61."""
+    (alias := tmp_path / "alias.tif").touch()
+    before = (model := rasters.write(tmp_path / "a.tif", SCORES)).read_bytes()
+    process = subprocess.run([*with_mount(model, alias), *jobs.command("label", alias, *LOGITS, "-o", model)], capture_output=True)
+    assert model.read_bytes() == before and b"part of the model" in process.stderr
+
+
 def test_an_input_is_known_in_a_folder_that_is_mounted_twice(tmp_path):
     """F53."""
     (data := tmp_path / "data").mkdir(), (alias := tmp_path / "alias").mkdir()
-    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", 'mount --bind "$0" "$1" && shift && exec "$@"', data, alias]
-    if not shutil.which("unshare") or subprocess.run([*mounted, "true"], capture_output=True).returncode:
-        pytest.skip("needs the right to mount")
+    mounted = with_mount(data, alias)
     before = rasters.write(data / "a.tif", SCORES).read_bytes()
     label = lambda out: subprocess.run([*mounted, *jobs.command("label", data / "a.tif", *LOGITS, "-o", alias / out)], capture_output=True).returncode
     assert [label("a.tif"), label("b.tif")] == [2, 0] and (data / "a.tif").read_bytes() == before

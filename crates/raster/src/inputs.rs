@@ -1,5 +1,6 @@
 //! The files that a job reads, which no output may replace.
 
+use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -106,7 +107,16 @@ fn is_within(inner: &Path, outer: &Path) -> bool {
     let is_outer = |path: &Path| {
         path.file_name() == outer.file_name() && folder_of(path).is_some_and(|it| Some(it) == folder_of(outer))
     };
-    inner.starts_with(outer) || inner.ancestors().any(is_outer)
+    inner.starts_with(outer) || inner.ancestors().any(is_outer) || is_within_mount_of(inner, outer)
+}
+
+/// The same where the file or folder itself is mounted, under any name. To replace a hard link harms no other.
+fn is_within_mount_of(inner: &Path, outer: &Path) -> bool {
+    let look = |path: &Path| access::to_read(Some(path).filter(|it| it.is_absolute())?).ok()?.metadata().ok();
+    let identity = |found: &Metadata| (found.dev(), found.ino(), found.mtime(), found.mtime_nsec());
+    let Some(outer) = look(outer).filter(|found| found.is_dir() || found.nlink() == 1) else { return false };
+    let is_outer = |path: &Path| look(path).is_some_and(|found| identity(&found) == identity(&outer));
+    if outer.is_dir() { inner.ancestors().any(is_outer) } else { is_outer(inner) }
 }
 
 impl FromIterator<Inputs> for Inputs {

@@ -2,17 +2,27 @@
 //!
 //! No rename names the file that it replaces. But one can be told to replace nothing, and one can exchange two names, so
 //! that what came out can be looked at and put back.
+//!
+//! The writer may stop before it has looked. So it first leaves a note of what may go, and whoever clears up after it
+//! [keeps](keep_if_unchecked) anything else.
 
-use std::fs;
-use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
+use super::leftovers::{DOOMED, with_suffix};
 use super::staged::sync_folder_of;
 use crate::access::{look_at_name, to_write};
+
+/// What the name of a note adds to the name that is being exchanged.
+const NOTE: &str = "-exchange";
 
 /// What had a name at some moment: nothing, or a file of this length and time of modification. A rename keeps both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,11 +31,20 @@ pub struct Seen(Option<(u64, SystemTime)>);
 impl Seen {
     /// What has this name now. A link is not followed.
     pub fn at(path: &Path) -> io::Result<Seen> {
-        Ok(Seen(look_at_name(path)?.map(|found| (found.len(), found.modified().expect("Unix tells that")))))
+        Ok(look_at_name(path)?.as_ref().map_or(Seen(None), Seen::of))
+    }
+
+    fn of(found: &fs::Metadata) -> Seen {
+        Seen(Some((found.len(), found.modified().expect("Unix tells that"))))
     }
 
     fn is_at(self, path: &Path) -> bool {
         Seen::at(path).is_ok_and(|now| now == self)
+    }
+
+    fn line_in_note(self) -> String {
+        let since_1970 = |time: SystemTime| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos();
+        self.0.map_or("nothing".into(), |(length, time)| format!("{length} {}", since_1970(time)))
     }
 
     /// Puts a file in the place of the output at which this was seen, in one step and durably, unless something else is
@@ -33,12 +52,13 @@ impl Seen {
     pub fn replace(self, file: &Path, output: &Path) -> io::Result<()> {
         let new = to_write(file)?;
         let old = to_write(output)?;
-        if !self.is_at(&old) {
+        // A plain rename would not replace a folder either.
+        if !self.is_at(&old) || look_at_name(&*old)?.is_some_and(|found| found.is_dir()) {
             return Err(written_meanwhile());
         }
         let replaced = match self.0 {
             None => rename_to_free_name(&new, &old),
-            Some(_) => exchange_if(&new, &old, |found| self.is_at(found)),
+            Some(_) => exchange_if(&new, &old, self, |found| self.is_at(found)),
         };
         match replaced {
             Err(error) if error.kind() == ErrorKind::Unsupported && self.is_at(&old) => fs::rename(&*new, &*old)?,
@@ -64,17 +84,24 @@ fn rename_to_free_name(file: &Path, name: &Path) -> io::Result<()> {
     fs::hard_link(file, name).map_err(|error| if is_final(&error) { error } else { ErrorKind::Unsupported.into() })
 }
 
-/// Exchanges two names, and undoes that unless what came out of `old` may go. A file system that cannot exchange them
-/// gives `Unsupported`.
-pub(super) fn exchange_if(new: &Path, old: &Path, may_go: impl Fn(&Path) -> bool) -> io::Result<()> {
+/// Exchanges two names, and undoes that unless what came out of `old` may go. That is known of what was `checked` there.
+/// A file system that cannot exchange them gives `Unsupported`.
+pub(super) fn exchange_if(new: &Path, old: &Path, checked: Seen, may_go: impl Fn(&Path) -> bool) -> io::Result<()> {
     let exchange = || renameat_with(CWD, new, CWD, old, RenameFlags::EXCHANGE);
     let own = Seen::at(new)?;
-    exchange().map_err(|error| if error == Errno::NOENT { ErrorKind::NotFound } else { ErrorKind::Unsupported })?;
-    if may_go(new) {
+    let note = note_for(new);
+    let remove_note = || drop(fs::remove_file(&note));
+    write_note(&note, [own, checked]).inspect_err(|_| remove_note())?;
+    if let Err(error) = exchange() {
+        remove_note();
+        return Err(if error == Errno::NOENT { ErrorKind::NotFound } else { ErrorKind::Unsupported }.into());
+    }
+    if may_go(new) && look_at_name(new)?.is_some() {
+        remove_note();
         return Ok(());
     }
     match exchange() {
-        // A later writer has cleared it away, so the exchange stands.
+        // A later writer has taken it away, and needs the note. The exchange stands.
         Err(Errno::NOENT) if old.exists() => return Ok(()),
         Err(_) => fs::rename(new, old)?,
         // The output has been written once more, and that is the file which its writer wants there.
@@ -82,7 +109,55 @@ pub(super) fn exchange_if(new: &Path, old: &Path, may_go: impl Fn(&Path) -> bool
         Ok(()) => {}
     }
     sync_folder_of(old)?;
+    remove_note();
     Err(written_meanwhile())
+}
+
+/// It keeps its name when what it describes is doomed.
+fn note_for(exchanged: &Path) -> PathBuf {
+    let mut name = exchanged.as_os_str().as_bytes();
+    while let Some(shorter) = name.strip_suffix(DOOMED.as_bytes()) {
+        name = shorter;
+    }
+    with_suffix(OsStr::from_bytes(name).as_ref(), NOTE)
+}
+
+pub(super) fn is_note(path: &Path) -> bool {
+    path.as_os_str().as_bytes().ends_with(NOTE.as_bytes())
+}
+
+fn write_note(note: &Path, may_go: [Seen; 2]) -> io::Result<()> {
+    let [own, checked] = may_go.map(Seen::line_in_note);
+    let mut file = File::create_new(note)?;
+    file.write_all(format!("{own}\n{checked}\n").as_bytes())?;
+    file.sync_all()?;
+    sync_folder_of(note)
+}
+
+/// Comes before the removal of what a writer may have exchanged with an output, and no longer can. If that is neither the
+/// writer's own nor what it had checked, it becomes `OUT.kept-NUMBER`.
+///
+/// It is not put back, since the writer's result is whole, and may have been confirmed by now.
+pub(super) fn keep_if_unchecked(doomed: &Path, output: &Path) -> io::Result<()> {
+    let pinned = to_write(doomed)?;
+    let note = note_for(&pinned);
+    if !look_at_name(&note)?.is_some_and(|found| found.is_file()) {
+        return Ok(());
+    }
+    let text = match fs::read_to_string(&note) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        text => text?,
+    };
+    let Some(found) = look_at_name(&*pinned)? else { return Ok(()) };
+    let line = Seen::of(&found).line_in_note();
+    // The exchange comes only after the whole note.
+    if text.matches('\n').count() == 2 && text.lines().all(|may_go| may_go != line) {
+        let kept = to_write(with_suffix(output, &format!(".kept-{}", found.ino())))?;
+        fs::rename(&*pinned, &*kept)?;
+        sync_folder_of(&kept)?;
+    }
+    let _ = fs::remove_file(note);
+    Ok(())
 }
 
 pub(super) fn written_meanwhile() -> io::Error {
@@ -91,7 +166,11 @@ pub(super) fn written_meanwhile() -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use std::panic::catch_unwind;
+    use std::time::Duration;
+
     use super::*;
+    use crate::leftovers::{Leftovers, PASSING, hidden_beside};
 
     /// S33.
     #[test]
@@ -103,16 +182,57 @@ mod tests {
         let seen = Seen::at(&old).unwrap();
         fs::write(&old, "by hand").unwrap();
         assert!(rename_to_free_name(&new, &old).is_err());
-        assert!(exchange_if(&new, &old, |found| seen.is_at(found)).is_err());
+        assert!(exchange_if(&new, &old, seen, |found| seen.is_at(found)).is_err());
         assert_eq!(fs::read(&old).unwrap(), b"by hand");
 
         let overwrite = |_: &Path| fs::write(&old, "by hand again").is_err();
-        if exchange_if(&new, &old, overwrite).unwrap_err().kind() != ErrorKind::Unsupported {
+        if exchange_if(&new, &old, seen, overwrite).unwrap_err().kind() != ErrorKind::Unsupported {
             assert_eq!(fs::read(&old).unwrap(), b"by hand again");
         }
 
         fs::write(&new, "new").unwrap();
         Seen::at(&old).unwrap().replace(&new, &old).unwrap();
         assert!(fs::read(&old).unwrap() == b"new" && !new.exists());
+    }
+
+    /// S38. The writer stops at its look at what came out of the exchange, and the next one clears up.
+    #[test]
+    fn what_a_stopped_writer_has_taken_unchecked_is_kept() {
+        for (is_folder, is_by_hand) in [(false, true), (false, false), (true, true), (true, false)] {
+            let top = tempfile::tempdir().unwrap();
+            let old = top.path().join("out");
+            let hidden = hidden_beside(&old, "1");
+            let new = if is_folder { hidden.clone() } else { hidden.join(PASSING) };
+            let file_of = |name: &Path| if is_folder { name.join("file") } else { name.into() };
+            let write = |name: &Path, content: &str, seconds| {
+                fs::create_dir_all(file_of(name).parent().unwrap()).unwrap();
+                fs::write(file_of(name), content).unwrap();
+                File::open(name).unwrap().set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
+            };
+            write(&new, "new", 1);
+            write(&old, "old", 2);
+            let checked = Seen::at(&old).unwrap();
+            if is_by_hand {
+                write(&old, "by hand", 3);
+            }
+            if let Ok(outcome) = catch_unwind(|| exchange_if(&new, &old, checked, |_| panic!("stopped"))) {
+                return assert_eq!(outcome.unwrap_err().kind(), ErrorKind::Unsupported);
+            }
+            Leftovers::find(&old, "").unwrap().remove().unwrap();
+            let mut left: Vec<_> = top.path().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+            left.sort();
+            let contents: Vec<_> = left.iter().map(|name| fs::read_to_string(file_of(name)).unwrap()).collect();
+            assert_eq!(contents, if is_by_hand { &["new", "by hand"][..] } else { &["new"] });
+        }
+    }
+
+    /// S38.
+    #[test]
+    fn a_file_never_replaces_a_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let [new, old] = ["new", "old"].map(|name| folder.path().join(name));
+        fs::write(&new, "new").unwrap();
+        fs::create_dir(&old).unwrap();
+        assert!(Seen::at(&old).unwrap().replace(&new, &old).is_err() && old.is_dir());
     }
 }

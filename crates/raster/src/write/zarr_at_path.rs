@@ -40,9 +40,10 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
     let commit = move || {
         // If the folder was taken away meanwhile, the metadata has made a new one, which has no marker.
         output.marker().check()?;
+        let checked = Seen::at(&store)?;
         check_replaceable(&output.place).map_err(io::Error::other)?;
         output.folder().join(MARKER).remove()?;
-        leftovers::replace_folder(&hidden, &store, may_go).map_err(attempt::explain)
+        leftovers::replace_folder(&hidden, &store, checked, may_go).map_err(attempt::explain)
     };
     Ok((proof, Box::new(commit)))
 }

@@ -19,7 +19,7 @@ A job now notes what is at OUT before the publisher checks it, and its last step
 **S33 is open** where there is no such step.
 - Google's store takes no condition on the completion of an upload, and some S3 servers ignore it. A plain conditional `PUT` would not do, since [it can arrive late](F27-stores-without-conditional-copies.md).
 - NFS cannot exchange two names. To move the old file aside first would leave readers without a map in every ordinary replacement, and until the next writer if the leader died there. So the job only looks again, just before its rename.
-- A file that came in the instant before an exchange has a hidden name until it is put back. If the leader stops just then, its successor clears that away.
+- A file that came in the instant before an exchange has a hidden name until it is put back. If the leader stops just then, it is [kept under another name](S38-a-file-under-a-hidden-name.md).
 
 Our own writers do not depend on any of this, since they revoke each other.
 

@@ -19,3 +19,6 @@ Somebody who did not write the fixes for S2, S4, S7, S15 and S18 to S23 read the
 **The second attack** was on S26 and S28 to S30. It found [S31](S31-a-publisher-that-woke-on-a-leader.md), [S32 and S33](S32-S33-after-the-last-look.md), and [S34](S34-a-backup-by-hard-link.md), which the fix of S28 had caused.
 The new test of S28 does not demand what the old one did, that a link to a file which anybody may read is refused. That demand was wrong: whoever makes such a link could copy the file instead, and it would refuse ordinary data sets.
 For files that the link's maker may not read, which the old test never tried, it is strict.
+
+**The figures of `docs/security.md`** were compared with the code, and agree. The tests on clusters demand the times of a revocation, the room for uploads, and what a stranger may take.
+They only showed that the other limits on requests exist, so `crates/node/src/quota.rs` now demands their figures. That two users could keep a node busy also kept the operator out, which was [S37](S37-two-users-kept-the-operator-out.md).

@@ -58,7 +58,27 @@ This one was on S31, S32, S34, F45 to F48 and F50, and on variants of the first 
 
 **What broke.** [F51](F51-one-output-spelt-in-two-ways.md), [F52 to F55](F52-F53-F54-F55-more-files-that-were-lost.md), [F59](F59-a-protected-zarr.md) and [F60](F60-a-vrt-of-an-odd-name.md) are mended.
 
-**Seen and left.**
+**Seen and left** to the fourth attack.
 - Our JPEG decoder rounds YCbCr a little differently from GDAL's. A file keeps its own holes under a VRT that drops their nodata value, as is intended.
 - An `.aux.xml` was misread that had been edited to have an empty `SRS`, or a nodata value whose digits contradict its hexadecimal form.
 - Links that lead many times into each other make a pattern, or the listing of a Zarr, take exponential time.
+
+## The fourth attack
+
+This one was on S33, F49 and F51 to F60.
+
+**What held.** The new refusals hit nothing common. Of 267 files from `gdal_translate`, `gdalbuildvrt`, `gdalwarp`, rasterio and rioxarray, each gave the same map or the same refusal as before them.
+S33's test in `changes.rs`, and that of a killed job's hidden names, fail once their fix is taken out.
+
+**What broke.** [S38](S38-a-file-under-a-hidden-name.md) and [F61 to F63](F61-F62-F63-mounts-sidecars-and-links.md) are mended.
+
+**JPEG in YCbCr is no bug.** The standard leaves open how the halved colours are brought to full size. On sharp random colours we are within 3 of libjpeg-turbo.
+libjpeg 9, which rasterio's wheels bring, differs from both by up to 147, so GDAL's own values depend on its build.
+
+**S33 stays open on NFS.** To rename the old file aside and then link the new one in would break the promise that an earlier result stays until the new one appears.
+
+| Changed test | Verdict |
+|---|---|
+| S33's | Stricter. The old case must now pass, and asserts that its fault struck. The case of a `.vrt` passes without the fix too, since that copy had its condition already |
+| `tools/stores.py` | It refuses more, as S3 does. A store without conditions is the expected failure |
+| F48's and F49's | As strict. Without the lock, F48's tests the attribute alone, and F49's stands for two machines |

@@ -82,4 +82,5 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
+- To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).

@@ -1,0 +1,14 @@
+# S37. Two users could keep the operator from revoking them
+
+**How it showed.** Two users held 512 stalled requests each. The node then answered everybody else with 503, and so the operator's revocation too.
+
+**Cause.** One user may take half of a node's requests, so two could take all.
+
+**Fix.** Once all are taken, each user who has less than half may have four more. So anybody can still ask for a status or cancel a job, and a revocation ends the requests of its token.
+
+Two users can still hold the memory for large answers, or the threads that check models, until they are revoked. A smaller share would only raise the number of users that it takes,
+and to give each user some of their own would break the limit on a node's memory.
+
+**Test.** `users_who_have_all_requests_keep_nobody_else_out` in `crates/node/src/quota.rs`.
+
+**Cost.** None.

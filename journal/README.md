@@ -169,7 +169,12 @@ These pages cover many bugs at once:
 - [A29. A round that was never committed lengthened a cancelled job](A29-a-round-that-was-never-committed.md)
 - [A30. A fetch went on with the shards of a job that a rival had replaced](A30-a-rival-during-a-fetch.md)
 - [A31. After a recovery, a stopped job did not say that it may have been further](A31-a-stopped-job-that-had-been-further.md)
-- [A32. A stopped job can gain rounds whose outputs no machine has (open)](A32-a-longer-ledger-without-its-outputs.md)
+- [A32. A stopped job gained rounds whose outputs no machine had, and lost its result](A32-a-longer-ledger-without-its-outputs.md)
+- [A33. The mark of a forgotten job took its rival's result with it](A33-a-forgotten-rival.md)
+- [A34. An old disk brought back a job that both sides of a recovery had forgotten](A34-forgotten-on-both-sides.md)
+- [A35. A node that left dropped results whose ledger it could not read](A35-a-rival-without-its-ledger.md)
+- [A36. A recovery read all jobs' reports into memory at once](A36-all-reports-at-once.md)
+- [A37. A submission that only a log had took a confirmed job out of the mirror](A37-a-rival-that-only-a-log-has.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -207,7 +212,9 @@ These pages cover many bugs at once:
 - [R40. A surplus log was the last that could be read](R40-a-surplus-log-was-the-last.md)
 - [R41. A late confirmation of an upload counted for a later request](R41-a-late-confirmation.md)
 - [R42, R43. The results of a rival submission were kept too long, or not long enough](R42-R43-the-results-of-rivals.md)
-- [R44. A node holds memory without a job (open)](R44-memory-without-a-job.md)
+- [R44. A node held the most of a message whose last fragment was lost](R44-memory-without-a-job.md)
+- [R45 to R48. Four more ways to lose a displaced job's results or input](R45-R48-more-of-a-displaced-job.md)
+- [R49. A node deleted the upload of a job that was in a file it could not read](R49-the-upload-of-an-unreadable-job.md)
 
 ### Promises under faults
 
@@ -251,7 +258,13 @@ These pages cover many bugs at once:
 - [H53. A cluster's own files were taken for absent when they gave errors](H53-own-files-taken-for-absent.md)
 - [H54. An output that hung kept all later jobs from ending, on any disk](H54-another-jobs-disk.md)
 - [H55. The lead went round for ever once an output had hung on every node](H55-endless-handovers.md)
-- [H60. A new leader's first line came 14 ms late (open)](H60-a-late-line-from-a-new-leader.md)
+- [H60. A new leader's first line came 14 ms late](H60-a-late-line-from-a-new-leader.md)
+- [H61. An output replaced its input through a link that gave errors](H61-a-link-that-gave-errors.md)
+- [H62. Each new leader waited 20 s again before it said why an output stood still](H62-a-reason-that-began-again.md)
+- [H63. No confidence could be made of input that was merely slow](H63-a-confidence-of-slow-input.md)
+- [H64. One slow step sent the lead round for ever](H64-a-slow-step-and-endless-handovers.md)
+- [H65. A publisher that woke too early left its hidden folder](H65-a-hidden-folder-left-behind.md)
+- [H66. A submission that came back to a node whose input hung stayed there for ever](H66-a-check-that-came-back.md)
 - [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
@@ -285,7 +298,12 @@ These pages cover many bugs at once:
 - [K22. A restart gave a user a second share of the room for uploads](K22-a-second-share-of-uploads.md)
 - [K23. A page of marks forgot another job under the same key](K23-a-page-and-a-rival.md)
 - [K24. Each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md)
-- [K25. The room of a forgotten job comes back late (open)](K25-room-that-comes-back-late.md)
+- [K25. The room of a forgotten job came back late](K25-room-that-comes-back-late.md)
+- [K26. The rounds of a running job ended a small node](K26-rounds-that-ended-a-small-node.md)
+- [K27. Each restart gave a user another sixteenth of the disk for uploads](K27-a-sixteenth-for-each-restart.md)
+- [K28. The weights of an open job were counted nowhere](K28-the-weights-of-an-open-job.md)
+- [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
+- [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 
 ### Access
 
@@ -393,6 +411,11 @@ These pages cover many bugs at once:
 - [M40. Marginals of a hard graph needed half as much memory again](M40-the-memory-of-the-search.md)
 - [M41. Rounding added up over the branches of a tree](M41-rounding-in-a-tree.md)
 - [M50. The marginals of learned weights took more memory than they were allowed](M50-features-of-a-whole-tile.md)
+- [M51. Rounding took the whole tolerance of an ordinary folder of floats](M51-float-folders-that-stalled.md)
+- [M52. Marginals were refused if huge entries had several sizes](M52-huge-entries-of-several-sizes.md)
+- [M53. A large penalty multiplied the rounding of a strength](M53-a-penalty-times-a-rounding.md)
+- [M54. An error-correcting code got no marginals](M54-a-code-without-marginals.md)
+- [M55. A pin beside a near tie scored a quantum too much](M55-a-pin-beside-a-near-tie.md)
 
 ### Learning and Python
 
@@ -418,3 +441,9 @@ These pages cover many bugs at once:
 - [N31. `predict` crashed, or filled the memory, on what a network refers to](N31-what-a-network-refers-to.md)
 - [N32. `predict` checked the network on a blank window that had holes](N32-a-blank-probe-with-holes.md)
 - [N34. An xarray whose scaled values look like stored ones was scaled twice](N34-values-that-look-stored.md)
+- [N35. A mask was lost on the way to NumPy](N35-masks-on-the-way-to-numpy.md)
+- [N36. Only an array's first value for no data counted](N36-every-value-for-no-data.md)
+- [N37. A failed `Graph.save` destroyed the earlier graph, and a graph hid a later model](N37-saving-a-graph.md)
+- [N38. A result lost its coordinates as an argument](N38-a-result-as-an-argument.md)
+- [N39. `predict` did not know an ONNX model by the weights beside it](N39-weights-beside-a-model.md)
+- [N40. A little more training every night still spoilt the weights](N40-a-little-more-training-every-night.md)

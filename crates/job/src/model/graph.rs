@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use seamline_io::graph::{GraphSource, Options, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
-use seamline_model::InputError;
 use seamline_model::graph::{Graph, Header, Lift};
+use seamline_model::report::Digest;
+use seamline_model::{InputError, TileId};
 use seamline_raster::Inputs;
 use seamline_region_graphs::Marginals;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::origin::Origin;
 use super::packed::Packed;
 use super::weighted::read_json;
 use crate::goal::complete;
@@ -38,7 +40,7 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GraphSurvey {
     pub(crate) header: Header,
-    plan: Packed<GraphPlan>,
+    pub(crate) plan: Packed<GraphPlan>,
     /// What the weights file says of its data.
     pub(crate) record: Value,
 }
@@ -46,6 +48,17 @@ pub struct GraphSurvey {
 /// Reads a file of weights for region graphs.
 pub fn read_graph_weights(path: &Path) -> Result<GraphWeights, InputError> {
     read_json(path, GraphWeights::from_json)
+}
+
+/// What learning from a graph minimises. [`seamline_learn::Problem`] is the same for scenes, and says why it is kept.
+fn problem_digest(graph: &dyn Graph, config: &LearnConfig) -> Result<Digest, InputError> {
+    let shared = json!([config.class_weights, graph.header().fraction_bits]);
+    let mut digest = config.objective_digest().merge(Digest::of(b"graph", shared.to_string().as_bytes()));
+    for tile in (0..graph.header().tiles).map(TileId) {
+        let piece = postcard::to_stdvec(&*graph.read(tile)?).expect("a piece is plain data");
+        digest = digest.merge(Digest::of(b"piece", &piece));
+    }
+    Ok(digest)
 }
 
 impl GraphModel {
@@ -62,7 +75,8 @@ impl GraphModel {
         goal: Goal,
         settings: &Settings,
     ) -> Result<Self, InputError> {
-        let weights = reading.weights.as_deref().map(read_graph_weights).transpose()?;
+        let read = |path| read_json(path, |name, text| Ok((GraphWeights::from_json(name, text)?, Origin::of(text))));
+        let weights = reading.weights.as_deref().map(read).transpose()?;
         let options = Options {
             evidence: reading.evidence.as_deref(),
             tile: settings.get("tile").and_then(Value::as_u64),
@@ -86,7 +100,7 @@ impl GraphModel {
             }
         }
         match weights {
-            Some(weights) => GraphModel::weighted(source, weights),
+            Some((weights, _)) => GraphModel::weighted(source, weights),
             None => Ok(GraphModel { source, role: Role::Given }),
         }
     }
@@ -101,17 +115,26 @@ impl GraphModel {
         scenes: &str,
         options: Options,
         config: &LearnConfig,
-        warm: Option<GraphWeights>,
+        earlier: Option<(GraphWeights, Origin)>,
     ) -> Result<Self, InputError> {
         let usual_tile = Some(TILE.min(LEARNING_LABELS / config.labels.max(1) as u64));
         let source = GraphSource::describe_all(scenes, Options { usual_tile, ..options })?;
-        let plan = GraphPlan::survey(&*source.open()?, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
+        let graph = source.open()?;
+        let problem = problem_digest(&*graph, config)?;
+        let mut warm = None;
+        if let Some((weights, origin)) = earlier {
+            GraphPlan::check_start(&weights, &*graph, config)?;
+            let digest = weights.digest();
+            warm = origin.warm(weights, &digest, problem, config);
+        }
+        let plan = GraphPlan::survey(&*graph, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
         let record = json!({
             "source": source.name,
             "variables": source.header.variables,
             "tiles": source.header.tiles,
             "class_variables": plan.class_variables,
-            "warm_start": warm.filter(|_| plan.is_warm()).as_ref().map(GraphWeights::digest),
+            "problem_digest": problem,
+            "warm_start": warm.filter(|_| plan.is_warm()).map(|warm| warm.weights.digest()),
         });
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
         Ok(GraphModel { source, role: Role::Annotated(survey) })
@@ -124,6 +147,10 @@ impl GraphModel {
             Role::Annotated(survey) => Form::AnnotatedGraph(survey.clone()),
         };
         About { inputs: Inputs::named(self.source.main_files()), ..About::new(self.source.name.clone(), form) }
+    }
+
+    pub(crate) fn weights_bytes(&self) -> u64 {
+        if let Role::Weighted { weights, .. } = &self.role { weights.held_bytes() } else { 0 }
     }
 
     /// A weighted piece is made from another.
@@ -145,5 +172,43 @@ impl GraphSurvey {
     /// The terms that will be learned, and how much is annotated.
     pub fn plan(&self) -> &GraphPlan {
         &self.plan
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use seamline_learn::Linear;
+
+    use super::*;
+    use crate::{Blobs, Model, Source, Spec};
+
+    struct NoBlobs;
+
+    impl Blobs for NoBlobs {
+        fn get(&self, name: &str) -> Result<Bytes, String> {
+            Err(name.into())
+        }
+    }
+
+    /// K28. Weights may have more classes than the graph has labels, and an open job keeps them all.
+    #[test]
+    fn a_job_needs_memory_for_its_weights() {
+        let open_bytes = |classes: usize| {
+            let settings = Settings::new();
+            let given = GraphModel::describe("regions:1000,labels=2", &Reading::default(), Goal::Label, &settings);
+            let source = given.unwrap().source;
+            let features = source.header.variable_features as usize;
+            let weights = GraphWeights {
+                standardise: vec![[0.0, 1.0]; features],
+                classes: vec![Linear { bias: 0.0, weights: vec![0.0; features] }; classes],
+                region_features: source.header.region_features,
+                terms: Vec::new(),
+            };
+            let model = Model::Graph(GraphModel::weighted(source, weights).unwrap().into());
+            let spec = Spec::new(Source::Shared(model.into()), Goal::Label, &settings).unwrap();
+            spec.program(Arc::new(NoBlobs)).unwrap().needs().open_bytes
+        };
+        assert!(open_bytes(100_002) >= open_bytes(2) + 100_000 * size_of::<Linear>() as u64);
     }
 }

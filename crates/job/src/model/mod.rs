@@ -2,6 +2,7 @@
 
 mod graph;
 mod map;
+mod origin;
 mod packed;
 mod scenes;
 mod weighted;
@@ -217,6 +218,16 @@ impl Model {
     /// Whether to open it is to hold all of it, so that nodes should get it in pieces even if they can read its files.
     pub fn is_held(&self) -> bool {
         matches!(self, Model::Graph(graph) if graph.source.is_held())
+    }
+
+    /// The memory of the weights that score it, of which it has a copy while it is open.
+    pub(crate) fn weights_bytes(&self) -> u64 {
+        match self {
+            Model::Graph(graph) => graph.weights_bytes(),
+            Model::Weighted(weighted) => weighted.weights_bytes(),
+            Model::Map(map) => map.weights_bytes(),
+            Model::Mosaic(_) | Model::Folder(_) | Model::Scenes(_) => 0,
+        }
     }
 
     /// Opens the model where it was described. Its files must be as they were then.

@@ -335,6 +335,8 @@ These pages cover many bugs at once:
 - [S32, S33. A file that came after the last look](S32-S33-after-the-last-look.md)
 - [S34. A backup by hard link stopped a nightly job](S34-a-backup-by-hard-link.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
+- [S37. Two users could keep the operator from revoking them](S37-two-users-kept-the-operator-out.md)
+- [S38. A user's file was cleared away with a stopped writer's leftovers](S38-a-file-under-a-hidden-name.md)
 
 ### Files and maps
 
@@ -374,6 +376,7 @@ These pages cover many bugs at once:
 - [F56, F57, F58. More dialects that were misread](F56-F57-F58-more-dialects.md)
 - [F59. A `.zarr` that was protected against writing was replaced](F59-a-protected-zarr.md)
 - [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
+- [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 
 ### Bounds, labels and marginals
 

@@ -450,3 +450,6 @@ These pages cover many bugs at once:
 - [N38. A result lost its coordinates as an argument](N38-a-result-as-an-argument.md)
 - [N39. `predict` did not know an ONNX model by the weights beside it](N39-weights-beside-a-model.md)
 - [N40. A little more training every night still spoilt the weights](N40-a-little-more-training-every-night.md)
+- [N41. Weights were kept as converged although the objective had changed](N41-converged-for-another-objective.md)
+- [N42. `learn` set the given weights aside in silence](N42-set-aside-in-silence.md)
+- [N43. Fetched weights never said that they had converged](N43-fetched-weights-never-converged.md)

@@ -3,6 +3,7 @@ import concurrent.futures
 import json
 import os
 import select
+import shutil
 import signal
 import subprocess
 import time
@@ -10,6 +11,7 @@ import time
 import pytest
 
 import annotated
+import file_faults
 import jobs
 import rasters
 import rig
@@ -497,7 +499,9 @@ def test_a_job_that_was_cancelled_holds_no_thread(up, is_paused):
     """S8. Each of its tiles would take many minutes."""
     cluster = up(3, "--memory", "1GiB")
     config = {"labels": 32, "tile": 256, "sweeps": 10_000, "tolerance": 0}
-    job = users.submit(cluster, cluster.token(), {"key": "k", "goal": "learn", "model": "scenes:6x256x256,labels=32", "config": config})
+    request = {"key": "k", "goal": "learn", "model": "scenes:6x256x256,labels=32", "config": config}
+    # To check it is to make its scenes, which takes ten seconds of processor time.
+    job = users.submit(cluster, cluster.token(), request, seconds=rig.HANG_SECONDS)
     rig.until(lambda: not users.small_job_ends(cluster, cluster.token(), 3), "slow tiles to take the threads")
     if is_paused:
         cluster.kill(victim := next(name for name in cluster.workers() if name != "n1"))
@@ -821,3 +825,78 @@ def test_submissions_that_come_back_with_input_that_hangs_keep_nobody_out_and_ar
             faults.mend()
     assert has_ended, "a job that needs no file waits for the others' input"
     assert [answer.result()[0] for answer in again] == [503] * 4
+
+
+def finish_while_the_output_hangs(cluster, faults, model, output):
+    """A job that has saved its last round, and whose publisher has yet to look at its input."""
+    for pid in cluster.pids.values():
+        faults.add("hang", output.parent, group=-pid)
+    job = cluster.ask("label", model, "--detach", "-o", output)[0]["job"]
+    rig.until(lambda: users.state(cluster, job) == "publishing", "the job to publish")
+    return job
+
+
+def test_a_job_replaces_its_old_map_although_its_input_hangs_by_then(faults, up, tmp_path):
+    """H67. The map's folder has the same name as the model's, so that the two would be compared on their disks."""
+    (out := tmp_path / "out/monday").mkdir(parents=True)
+    (model := tmp_path / "in/monday").mkdir(parents=True)
+    (out / "map.npy").write_text("old")
+    cluster = up(1, "--allow-write", out)
+    job = finish_while_the_output_hangs(cluster, faults, rig.write_frustrated(model, 16, seed=1), out / "map.npy")
+    faults.rules.clear()
+    faults.add("hang", model.parent)
+    rig.until(lambda: users.state(cluster, job) == "done", "the output")
+    assert jobs.load(out / "map.npy").shape == (16, 16)
+
+
+def test_a_result_is_fetched_whatever_has_become_of_its_input(faults, up, tmp_path):
+    """H67. Only while the input's storage hangs can nobody tell whether the old map is part of it."""
+    (model := tmp_path / "model").mkdir()
+    cluster = up(1)
+    client = cluster.follow(rig.write_frustrated(model, 16, seed=1))
+    labels, old = client.job().labels, tmp_path / "old.npy"
+    fetch = lambda output: jobs.run("fetch", client.id(), "--cluster", cluster.folder, "-o", output, timeout=rig.HANG_SECONDS)
+    old.write_text("old")
+    faults.add("stuck", model)
+    fresh, refused = rig.side_by_side(fetch, [tmp_path / "new.npy", old])
+    assert fresh.returncode == 0 and (jobs.load(tmp_path / "new.npy") == labels).all(), fresh.stderr
+    assert "the storage of the input does not answer" in refused.stderr and old.read_text() == "old"
+    faults.mend()
+    shutil.rmtree(model)
+    assert fetch(old).returncode == 0 and (jobs.load(old) == labels).all()
+
+
+def test_another_node_publishes_for_a_leader_whose_output_hangs_although_the_input_gives_errors(faults, up, tmp_path):
+    """H68. The output replaces an old map."""
+    (out := tmp_path / "out").mkdir()
+    (model := tmp_path / "model").mkdir()
+    (out / "map.npy").write_text("old")
+    cluster = up(3, "--allow-write", out)
+    job = finish_while_the_output_hangs(cluster, faults, rig.write_frustrated(model, 16, seed=1), out / "map.npy")
+    leader = cluster.leader()
+    faults.rules.clear()
+    faults.rules.append(f"0 unresolved {model}\n")
+    faults.add("hang", out, group=cluster.pids[leader])
+    rig.until(lambda: users.state(cluster, job) == "done", "the output")
+    assert jobs.load(out / "map.npy").shape == (16, 16)
+
+
+def test_a_painter_gives_up_a_read_that_hangs_for_good_although_it_is_asked_again_and_again(folders, their_etcd, tmp_path, monkeypatch):
+    """H69. Only the first read hangs, as one does on a mount that is then replaced."""
+    clock = file_faults.FastClock(tmp_path / "clock")
+    with monkeypatch.context() as patch:
+        model = poison.plant(tmp_path, patch, f'if (!mkdir("{tmp_path}/struck", 0700)) pause()', everywhere=True)
+        patch.setenv("LD_PRELOAD", f"{clock.environment['LD_PRELOAD']} {os.environ['LD_PRELOAD']}")
+        patch.setenv("CLOCK_PLAN", clock.environment["CLOCK_PLAN"])
+        cluster = folders().up("--nodes", 1, "--threads", 1, "--etcd", ",".join(their_etcd.urls))
+    client = cluster.follow(model, "--tile", poison.TILE, "--max-rounds", 1)
+    client.job()
+    rig.until(lambda: not poison.children(cluster), "the node to close the model")
+    (tmp_path / "armed").touch()
+    with concurrent.futures.ThreadPoolExecutor(1) as thread:
+        fetch = thread.submit(jobs.run, "fetch", client.id(), "--cluster", cluster.folder, "-o", tmp_path / "map.npy", "--confidence", tmp_path / "sure.tif")
+        rig.until((tmp_path / "struck").exists, "the read to hang")
+        hung = set(poison.children(cluster))
+        with clock.racing(speed=25):
+            rig.until(lambda: fetch.done() or not hung & set(poison.children(cluster)), "the read to be given up")
+    assert fetch.result().returncode == 0, fetch.result().stderr

@@ -1,8 +1,15 @@
 //! Signs that some work is still reading its input. They tell a slow disk or server from one that hangs.
 
 use std::cell::RefCell;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+/// A watcher counts such waits and reads no clock, so that time in which the whole machine was frozen does not count.
+const WAIT: Duration = Duration::from_millis(250);
 
 thread_local! {
     static CURRENT: RefCell<Option<Pulse>> = const { RefCell::new(None) };
@@ -50,4 +57,32 @@ pub fn excused<T>(wait: impl FnOnce() -> T) -> T {
     let outcome = wait();
     signs.excused_threads.fetch_sub(1, Ordering::Relaxed);
     outcome
+}
+
+/// What `work` gives, unless it shows no sign of life for longer than `is_wanted` allows. It is then left on its thread.
+pub fn unless_it_hangs<T: Send + 'static>(
+    work: impl FnOnce() -> T + Clone + Send + 'static,
+    is_wanted: impl Fn(Duration) -> bool,
+) -> Option<T> {
+    let pulse = Pulse::default();
+    let (under_way, end) = mpsc::channel::<()>();
+    let (its_pulse, its_work) = (pulse.clone(), work.clone());
+    let spawned = thread::Builder::new().name("look".into()).spawn(move || {
+        let _under_way = under_way;
+        its_pulse.during(its_work)
+    });
+    let Ok(thread) = spawned else { return Some(work()) };
+    let mut silence = Duration::ZERO;
+    while end.recv_timeout(WAIT) == Err(RecvTimeoutError::Timeout) {
+        silence += WAIT;
+        if pulse.take() {
+            beat();
+            silence = Duration::ZERO;
+        }
+        if !is_wanted(silence) {
+            return None;
+        }
+    }
+    beat();
+    Some(thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
 }

@@ -32,7 +32,9 @@ impl Service {
             return Some(false);
         }
         let to = destination(&self.status_as_saved(job).await.ok()?)?;
-        let best = self.best(job).await.ok()?;
+        let mut best = self.best(job).await.ok()?;
+        // A publisher can do without the input, whose storage may fail or hang by now.
+        best.model.inputs = Default::default();
         let probe = move || maps(&to).is_ok() && to.claim(&best.task, &best.model).is_ok();
         let began = Instant::now();
         let outcome = tokio::task::spawn_blocking(move || errands::run(job, probe, || began.elapsed() < PROBE_LIMIT));

@@ -3,14 +3,19 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use seamline_io::graph::{linked_chunks, manifest_beside};
-use seamline_io::{OutputError, access, memory};
+use seamline_io::{OutputError, access, memory, pulse};
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
+
+/// How long one look at an input is waited for, and how long if an output must be refused without it.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PATIENCE_MAX: Duration = Duration::from_secs(20);
 
 /// Paths and URLs. They travel with a result, so that they are still known when it is fetched or saved days later.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,44 +53,78 @@ impl Inputs {
     }
 
     /// Refuses an output that is an input or another output, or that holds one or lies in one, however it is spelt.
+    /// An input whose storage fails or hangs may be a link to any file. But a result can still be saved under a new name.
     pub fn check_apart<'a>(&self, outputs: impl Iterator<Item = &'a Path>) -> Result<(), OutputError> {
-        self.compare(outputs, |output, input, fault| output.check_apart_from_unknown(input, fault))
+        self.compare(outputs, Guarded::is_no_file)
     }
 
-    /// The same for outputs that have passed that check before. An input whose storage fails by now goes by its name.
+    /// The same for outputs that have passed that check before. An input whose storage fails or hangs by now goes by its
+    /// name.
     pub fn check_still_apart<'a>(&self, outputs: impl Iterator<Item = &'a Path>) -> Result<(), OutputError> {
-        self.compare(outputs, |output, input, _| output.check_apart_from(input))
+        self.compare(outputs, |_| true)
     }
 
+    /// An input that cannot be looked at is compared by its name, and only with outputs that are `harmless`.
     fn compare<'a>(
         &self,
         outputs: impl Iterator<Item = &'a Path>,
-        after_a_fault: fn(&Guarded, &Path, &io::Error) -> Result<(), OutputError>,
+        is_harmless: fn(&Guarded) -> bool,
     ) -> Result<(), OutputError> {
         let mut guarded: Vec<Guarded> = Vec::new();
         for name in outputs {
             let output = Guarded::new(name)
                 .map_err(|why| OutputError::Unusable(format!("{} cannot be written: {why}", name.display())))?;
             for earlier in &guarded {
-                output.check_apart_from(&earlier.real)?;
+                output.check_apart_from(&earlier.real, is_within)?;
             }
             guarded.push(output);
         }
-        // A few packed bytes can name millions of files, so the names are never held as a list.
+        if self.is_empty() {
+            return Ok(());
+        }
+        let (inputs, outputs) = (self.clone(), guarded.clone());
+        let look = move || inputs.compare_real_names(&outputs, is_harmless);
+        let is_wanted = |silence| silence < PATIENCE || (silence < PATIENCE_MAX && !guarded.iter().all(is_harmless));
+        if let Some(verdict) = pulse::unless_it_hangs(look, is_wanted) {
+            return verdict;
+        }
+        for output in &guarded {
+            if !is_harmless(output) {
+                return Err(output.may_be_input("the storage of the input does not answer"));
+            }
+            let check = |name: &Path| output.check_apart_from(name, |inner, outer| inner.starts_with(outer));
+            self.names.iter().try_for_each(|name| check(name.as_ref()))?;
+            self.for_each_packed(check)?;
+        }
+        Ok(())
+    }
+
+    /// This waits for the storage of the input.
+    fn compare_real_names(&self, outputs: &[Guarded], is_harmless: fn(&Guarded) -> bool) -> Result<(), OutputError> {
+        let compare = |input: &Path| outputs.iter().try_for_each(|output| output.check_apart_from(input, is_within));
+        let after_a_fault = |name: &Path, fault| match outputs.iter().find(|output| !is_harmless(output)) {
+            Some(output) => Err(output.may_be_input(&format!("{} cannot be looked at: {fault}", name.display()))),
+            None => compare(name),
+        };
         let check = |name: &Path| match real_name(name) {
-            Ok(input) => guarded.iter().try_for_each(|output| output.check_apart_from(&input)),
-            Err(fault) => guarded.iter().try_for_each(|output| after_a_fault(output, name, &fault)),
+            Ok(input) => compare(&input),
+            Err(fault) => after_a_fault(name, fault),
         };
         for name in self.names.iter().map(Path::new) {
             check(name)?;
             match linked_chunks(name) {
                 Ok(links) => links.iter().try_for_each(|link| check(link))?,
-                Err(fault) => guarded.iter().try_for_each(|output| after_a_fault(output, name, &fault))?,
+                Err(fault) => after_a_fault(name, fault)?,
             }
         }
+        self.for_each_packed(check)
+    }
+
+    /// A few packed bytes can name millions of files, so the names are never held as a list.
+    fn for_each_packed(&self, check: impl Fn(&Path) -> Result<(), OutputError>) -> Result<(), OutputError> {
         for packed in &self.packed {
             let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
-            let (text, _reservation) = unpack(packed).ok_or_else(unknown)?;
+            let (text, _reservation) = pulse::excused(|| unpack(packed)).ok_or_else(unknown)?;
             text.split_terminator('\0').try_for_each(|name| check(name.as_ref()))?;
         }
         Ok(())
@@ -93,35 +132,33 @@ impl Inputs {
 }
 
 /// An output that must be no other file.
-struct Guarded<'a> {
-    name: &'a Path,
+#[derive(Clone)]
+struct Guarded {
+    name: PathBuf,
     real: PathBuf,
     /// A graph's manifest stands for all its chunks, any of which may be a link.
     manifests: Vec<PathBuf>,
 }
 
-impl Guarded<'_> {
-    fn new(name: &Path) -> io::Result<Guarded<'_>> {
+impl Guarded {
+    fn new(name: &Path) -> io::Result<Guarded> {
         let real = real_name(name)?;
         let manifests = [manifest_beside(name), manifest_beside(&real)];
         let manifests = manifests.iter().flatten().map(|manifest| real_name(manifest)).collect::<Result<_, _>>()?;
-        Ok(Guarded { name, real, manifests })
+        Ok(Guarded { name: name.into(), real, manifests })
     }
 
-    /// An input whose storage fails may be a link to any file. But a result can still be saved under a new name.
-    fn check_apart_from_unknown(&self, input: &Path, fault: &io::Error) -> Result<(), OutputError> {
+    /// Whether no link can lead to it.
+    fn is_no_file(&self) -> bool {
         let is_url = self.real.is_relative();
-        if is_url || matches!(access::look_at_name(&self.real), Ok(None)) {
-            return self.check_apart_from(input);
-        }
-        Err(OutputError::Unusable(format!(
-            "{} may be part of the model, since {} cannot be looked at: {fault}; name a new output",
-            self.name.display(),
-            input.display()
-        )))
+        is_url || matches!(access::look_at_name(&self.real), Ok(None))
     }
 
-    fn check_apart_from(&self, other: &Path) -> Result<(), OutputError> {
+    fn may_be_input(&self, why: &str) -> OutputError {
+        OutputError::Unusable(format!("{} may be part of the model, since {why}; name a new output", self.name.display()))
+    }
+
+    fn check_apart_from(&self, other: &Path, is_within: fn(&Path, &Path) -> bool) -> Result<(), OutputError> {
         if self.manifests.iter().any(|it| it == other) || is_within(other, &self.real) || is_within(&self.real, other) {
             let why = "is part of the model, or another output";
             return Err(OutputError::Unusable(format!("{} {why}; name another output", self.name.display())));

@@ -93,6 +93,7 @@ struct Call {
 struct Stalled {
     call: Call,
     bytes: u64,
+    since: Instant,
     has_returned: bool,
 }
 
@@ -195,6 +196,14 @@ impl Subject {
             self.patience.store(self.patience.load(Ordering::Relaxed).saturating_mul(2), Ordering::Relaxed);
         }
         false
+    }
+
+    /// When the last of its calls stalled, if any has yet to return.
+    pub fn stalled_since(&self) -> Option<Instant> {
+        if !self.is_stalled() {
+            return None;
+        }
+        self.stalled.lock().unwrap().last().map(|call| call.since)
     }
 
     /// Has a child answer a request. The first two attempts share their child, and so their deaths prove nothing.
@@ -312,7 +321,7 @@ impl Stalled {
         STALLED_CALLS.fetch_add(1, Ordering::Relaxed);
         STALLED_BYTES.fetch_add(bytes, Ordering::Relaxed);
         call.child.stalled_calls().fetch_add(1, Ordering::Relaxed);
-        Stalled { call, bytes, has_returned: false }
+        Stalled { call, bytes, since: Instant::now(), has_returned: false }
     }
 
     fn is_under_way(&mut self) -> bool {

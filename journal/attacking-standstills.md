@@ -103,6 +103,42 @@ Somebody else again attacked the fixes of H40 to H43 and H50 to H55, and what th
 **The tests.** The unit tests of H20's second fix, H41 and H42 each fail when their fix is taken out.
 `test_a_job_that_was_cancelled_holds_no_thread[paused]` failed in four runs of eight on a busy machine, also before these fixes: the small job that probes the threads was paused too, and kept an idle child. It now cancels that job first, and still demands that no child is left.
 
+## The fifth attack
+
+Somebody else again attacked the fixes of H60 to H66, H70 and H71, and ran variants of older bugs. All that broke is fixed.
+
+| Attacked | What broke |
+|---|---|
+| H61 | [An output waited for its input](H67-an-output-that-waited-for-its-input.md), and [no node would take one over](H68-no-heir-while-the-input-gave-errors.md) |
+| H63 | [A hung read that was kept for ever](H69-a-hung-read-that-was-kept-for-ever.md) |
+| H60 | Nothing. The program never prints a `waiting` line, and every other reader of a stream skips them |
+| H62, H64 to H66 | Nothing, by reading |
+
+**What held.**
+
+- A raster's and a graph's result were fetched over their old files when the input was gone, unreadable for this user, a link to nowhere, a loop of links, or a plain file where a folder had been.
+- An operator and a user forgot 96 jobs while the leader was killed twice and frozen twice. No command failed, and no job was left.
+- A tile that crashed by a bad pointer, by its stack or by exiting with 0 failed its own job and cost no node. So did one of marginals, three such jobs at once, and one while the leader was killed.
+- With one replica or two, the leader or two workers at once left during a job, also an uploaded one. No round was recomputed, and an earlier result was kept. A job also ended rightly when two nodes were asked to leave as a third died.
+- Five nodes of eight were frozen or killed, the leader among them, also with one replica and under marginals. No job was silent for over 25 s.
+- With nodes 0.9 s apart each way, jobs ended, also uploaded ones, and a user was served by every node.
+
+**What we left.** A *client* that was 0.9 s away each way could not fetch a confidence: it took each node for silent, and gave up after a minute with that reason. At 0.45 s it could.
+If a painter's read hangs for good after the model has been opened, that node keeps it for as long as it is asked every 5 s. So a job's own confidence waits, with a reason, if that happens on every node.
+
+| Changed | Verdict |
+|---|---|
+| H60's test | Stricter in effect. The old one was allowed to fail, and so held nothing. The new one fails for any wait over 0.66 s, and under a load of 100 all its 120 tries took 0.50 to 0.53 s. The whole second is held by `a_line_every_second` in the promise check, and with half a second's allowance by H6's test |
+| Two tests of `test_api.py` | As strict: the same events, and the same error |
+| The cancelled job, `paused` | As strict: the slow job is still paused when it is cancelled, and no child may be left |
+| The faults `unresolved` and `stuck` | They only add faults |
+| H73 in the promise check | As strict as after any other repair. It excuses only the seconds between the new leader's first answer and the command's return, and two breaches now count that did not |
+| H74 | The lines of a stream that timed out are held to 1.0 s like all others, and its last silence as before |
+| H75 | No assertion has changed, and the hoarder must still be refused. But no usual run now has greed beside failing storage |
+
+`test_a_job_that_was_cancelled_holds_no_thread` failed by chance in its set-up. To check its model takes 10 s of processor time, and the submission was given 20 s. It now waits as for any other step, and its demands are the same.
+`export` has a second guard, so a test of H61's two changes there passed without them, and we did not keep it.
+
 ## The attackers' own changes to tests
 
 Somebody who wrote none of these changes read them.

@@ -265,6 +265,9 @@ These pages cover many bugs at once:
 - [H64. One slow step sent the lead round for ever](H64-a-slow-step-and-endless-handovers.md)
 - [H65. A publisher that woke too early left its hidden folder](H65-a-hidden-folder-left-behind.md)
 - [H66. A submission that came back to a node whose input hung stayed there for ever](H66-a-check-that-came-back.md)
+- [H67. A finished job's output waited for its input](H67-an-output-that-waited-for-its-input.md)
+- [H68. No node would take over an output while its input gave errors](H68-no-heir-while-the-input-gave-errors.md)
+- [H69. A painter kept a hung read for as long as anybody asked](H69-a-hung-read-that-was-kept-for-ever.md)
 - [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)

@@ -156,7 +156,10 @@ impl Guarded {
     }
 
     fn may_be_input(&self, why: &str) -> OutputError {
-        OutputError::Unusable(format!("{} may be part of the model, since {why}; name a new output", self.name.display()))
+        OutputError::Unusable(format!(
+            "{} may be part of the model, since {why}; name a new output",
+            self.name.display()
+        ))
     }
 
     fn check_apart_from(&self, other: &Path, is_within: fn(&Path, &Path) -> bool) -> Result<(), OutputError> {

@@ -61,6 +61,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - An output that is silent for over 45 s, or for 8 s if its storage hangs for the leader alone, [moves the lead to another node](H13-an-output-that-hangs-for-the-leader.md), which starts all outputs again. A poison tile [is tried on three machines](H28-two-sick-machines.md).
 - While reads take over a second, a node [can have more tasks than `--threads`](H43-a-worker-that-keeps-its-work.md). While one output hangs on a node, [slow pieces of others pass through the publisher](H40-pieces-for-a-node-that-hangs.md).
 - While the leader takes over 0.5 s, [more streams begin with `waiting`](H60-a-late-line-from-a-new-leader.md). While an input gives errors, [`fetch` replaces no file](H61-a-link-that-gave-errors.md). A painter's read that hangs [is kept for 200 s](H63-a-confidence-of-slow-input.md).
+- While a finished job's input hangs, [its output comes 5 s later, and `fetch` replaces no file](H67-an-output-that-waited-for-its-input.md).
 - After a change of leader, an output [shows a reason sooner](H62-a-reason-that-began-again.md), and [is handed on later](H64-a-slow-step-and-endless-handovers.md). A submission with a very slow read [can need a third try](H66-a-check-that-came-back.md).
 - An operator's `forget` [asks the leader twice](H70-H71-forgetting-twice.md), as a user's always did.
 - After a recovery a node [answers only once the leader has checked it](H42-a-job-denied-during-a-merge.md).
@@ -89,4 +90,5 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
+- To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).

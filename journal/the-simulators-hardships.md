@@ -33,5 +33,8 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 | 44634863, 60782439 | 17,000 from 20270208000 | 4, each after a recovery: A30, A31, A32, and one in which the referee was wrong |
 | fed71dbf | 9,000 from 20270300000 | None |
 | 64e6ff96 | 53,000 from 20270400000 | 2, both [R44](R44-memory-without-a-job.md) |
+| 53dad8b5 | 8,000 from 20270300000 | 17. In 16 a node kept files without a job, after a fix of the same day. In one the check was wrong, as follows |
+
+Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.
 
 No single build has yet been through 100,000.

@@ -56,6 +56,10 @@ impl World {
             return Ok(());
         }
         let is_needed = self.operator.etcd_was_harmed || has_lost_a_survivor || self.has_lost_its_voters();
+        // Etcd has as long to come back after the second storm as after the first.
+        if !is_needed && now < self.last_storm.saturating_add(PATIENCE) {
+            return Ok(());
+        }
         let logs =
             || self.cluster.hosts.iter().map(|host| host.disk.member.as_ref().map(Data::log)).collect::<Vec<_>>();
         require!(is_needed, Progress, "etcd is not back by itself, though its members have {:?}", logs());

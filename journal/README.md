@@ -265,6 +265,9 @@ These pages cover many bugs at once:
 - [H64. One slow step sent the lead round for ever](H64-a-slow-step-and-endless-handovers.md)
 - [H65. A publisher that woke too early left its hidden folder](H65-a-hidden-folder-left-behind.md)
 - [H66. A submission that came back to a node whose input hung stayed there for ever](H66-a-check-that-came-back.md)
+- [H67. A finished job's output waited for its input](H67-an-output-that-waited-for-its-input.md)
+- [H68. No node would take over an output while its input gave errors](H68-no-heir-while-the-input-gave-errors.md)
+- [H69. A painter kept a hung read for as long as anybody asked](H69-a-hung-read-that-was-kept-for-ever.md)
 - [H70, H71. Forgetting a job twice](H70-H71-forgetting-twice.md)
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
@@ -335,6 +338,8 @@ These pages cover many bugs at once:
 - [S32, S33. A file that came after the last look](S32-S33-after-the-last-look.md)
 - [S34. A backup by hard link stopped a nightly job](S34-a-backup-by-hard-link.md)
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
+- [S37. Two users could keep the operator from revoking them](S37-two-users-kept-the-operator-out.md)
+- [S38. A user's file was cleared away with a stopped writer's leftovers](S38-a-file-under-a-hidden-name.md)
 
 ### Files and maps
 
@@ -374,6 +379,7 @@ These pages cover many bugs at once:
 - [F56, F57, F58. More dialects that were misread](F56-F57-F58-more-dialects.md)
 - [F59. A `.zarr` that was protected against writing was replaced](F59-a-protected-zarr.md)
 - [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
+- [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 
 ### Bounds, labels and marginals
 
@@ -447,3 +453,6 @@ These pages cover many bugs at once:
 - [N38. A result lost its coordinates as an argument](N38-a-result-as-an-argument.md)
 - [N39. `predict` did not know an ONNX model by the weights beside it](N39-weights-beside-a-model.md)
 - [N40. A little more training every night still spoilt the weights](N40-a-little-more-training-every-night.md)
+- [N41. Weights were kept as converged although the objective had changed](N41-converged-for-another-objective.md)
+- [N42. `learn` set the given weights aside in silence](N42-set-aside-in-silence.md)
+- [N43. Fetched weights never said that they had converged](N43-fetched-weights-never-converged.md)

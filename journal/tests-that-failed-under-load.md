@@ -39,3 +39,4 @@ All were on 32 cores with a load of 55 to 230, so none shows what happens on a q
 | 9c4a3fba | The Rust tests that use clocks, files or sockets: those of the node 40 times, and those of the commands, `io`, jobs and rasters at least 19 times | None failed |
 | 3aab2e2d | The 20 newest tests of clusters and four of merges, 6 times each, in memory | 187 passed. Five repeats of one test failed because they shared a cluster, which had its user already. A suite runs it once |
 | 3aab2e2d | The four tests of clusters that are expected to fail, 10 times each | None passed by chance |
+| b6061fe2 211 times, and 9c4a3fba 89 times | Each of the 29 property tests, with fresh seeds | One failure in 8,700 runs, at b6061fe2. It is the one above |

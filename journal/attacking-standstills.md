@@ -123,7 +123,7 @@ Somebody else again attacked the fixes of H60 to H66, H70 and H71, and ran varia
 - Five nodes of eight were frozen or killed, the leader among them, also with one replica and under marginals. No job was silent for over 25 s.
 - With nodes 0.9 s apart each way, jobs ended, also uploaded ones, and a user was served by every node.
 
-**What we left.** A *client* that was 0.9 s away each way could not fetch a confidence: it took each node for silent, and gave up after a minute with that reason. At 0.45 s it could.
+**What we left.** A *client* that was 0.9 s away each way could not fetch a confidence: it took each node for silent, and gave up after a minute with that reason. At 0.45 s it could. That is now [H85](H85-a-client-that-is-far-away.md).
 If a painter's read hangs for good after the model has been opened, that node keeps it for as long as it is asked every 5 s. So a job's own confidence waits, with a reason, if that happens on every node.
 
 | Changed | Verdict |
@@ -139,6 +139,15 @@ If a painter's read hangs for good after the model has been opened, that node ke
 `test_a_job_that_was_cancelled_holds_no_thread` failed by chance in its set-up. To check its model takes 10 s of processor time, and the submission was given 20 s. It now waits as for any other step, and its demands are the same.
 `export` has a second guard, so a test of H61's two changes there passed without them, and we did not keep it.
 
+## The sixth attack
+
+Somebody else again looked for ways in which the fixes of H67 to H69 lose data, and found none.
+
+- A command replaces no local file while its input is silent. It only writes under a new name, and it looks at that name again after the wait.
+- A job's own output does go by the input's name after 5 s. But it was compared in full at the submission, and replaces nothing that has been put there since.
+  We moved the input to the output's place, with and without an old map there, and made the output a link to the input. Each time the input's name hung too, the job refused to publish, and the input was unchanged.
+- By reading, H68's probe replaces nothing, and the heir makes all the checks again. H69 changes only how long a read is kept.
+
 ## The attackers' own changes to tests
 
 Somebody who wrote none of these changes read them.
@@ -147,3 +156,4 @@ Somebody who wrote none of these changes read them.
 |---|---|
 | H38's set-up, moved into `write_two_folders` | As strict: the same inputs, fault and assertion |
 | The fault `blip` in `file_faults.py` | It only adds a fault. When it strikes it lifts all rules, so it suits only a test with one rule, as its one test is |
+| The set-up of `test_a_job_that_was_cancelled_holds_no_thread` | The old test was wrong. We measured 10.3 s of processor time for that submission, so it failed with half a core. No document gives a submission a time, and the 20 s were only the default of `users.submit`. The new one is as strict: the job is the same, it must be accepted and take the threads, and the 20 s and 45 s after its cancellation are unchanged |

@@ -111,6 +111,15 @@ def test_a_long_round_trip_between_nodes_costs_only_time(folders, tmp_path, dela
     assert client.job().answer == jobs.label(*arguments).answer
 
 
+@pytest.mark.known_bug("H85")
+def test_a_long_round_trip_to_the_client_costs_only_time(folders):
+    """H85. Through this relay, a new connection's first answer takes two round trips, and so twice the 3 s allowed."""
+    cluster = folders(network.Distant).up("abc")
+    cluster.delay = 1.5
+    address = f"https://{cluster.outer}:{network.FIRST_PORT}"
+    rig.succeed("jobs", "--cluster", address, "--token-file", cluster.credentials / "operator.token")
+
+
 @pytest.mark.parametrize("is_known", [True, False], ids=["a running job", "an unknown job"])
 def test_a_stream_has_a_line_every_second_while_the_leader_is_frozen(up, tmp_path, is_known):
     """H6. The node that is asked is neither frozen nor cut off. Half a second is allowed for a busy machine."""

@@ -365,15 +365,41 @@ def steep_row(tmp_path, strongest, steepest):
     return write_grid(tmp_path / "model", scores[None], strengths[None], np.zeros((0, 200)), penalty), chain_truth(scores, strengths, penalty)
 
 
-@pytest.mark.parametrize(("strongest", "steepest"), [(0.001, 3000), (0.1, 1000), (0.001, 100_000)])
+@pytest.mark.parametrize(("strongest", "steepest"), [(0.001, 3000), (0.1, 1000), (0.001, 100_000), (3, 10_000)])
 def test_a_large_penalty_does_not_multiply_the_rounding_of_a_strength(tmp_path, strongest, steepest):
-    """M53."""
+    """M53, M56."""
     model, (_, log_z, beliefs) = steep_row(tmp_path, strongest, steepest)
-    job = attempt("marginals", model, tmp_path)
-    if job is None:
-        assert steepest == 100_000
-        return
-    assert log_z <= job[0][-1]["log_z_bound"] and np.abs(job[1][0] - beliefs).max() <= 0.01
+    job = jobs.marginals(model)
+    assert log_z <= job.done["log_z_bound"] and np.abs(job.labels[0] - beliefs).max() <= 0.01
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_nor_does_it_for_a_costly_pair_that_the_scores_make_likely(tmp_path, is_pinned):
+    """M56. The edge costs 1,000 nats if it is cut, and the second pixel loses as much if it is not."""
+    strengths, penalty = np.array([0.01000588]), 100_000 * (1 - np.eye(2, dtype=int))
+    scores = np.array([[1040, 0], [0, 1000.588]])
+    model = write_grid(tmp_path / "model", scores[None], strengths[None], np.zeros((0, 2)), penalty)
+    pins = ("--pins", write_tif(tmp_path / "pins.tif", np.uint8([[0], [255]]))) if is_pinned else ()
+    job = jobs.marginals(model, "--temperature", 4 if is_pinned else 1, *pins)
+    assert np.abs(job.labels[0] - [[1, 0], [0.5, 0.5]]).max() <= 0.01
+
+
+@pytest.mark.parametrize("least_penalty", [0, 1])
+def test_the_checker_accepts_a_folder_of_tiny_scores(tmp_path, least_penalty):
+    """M58."""
+    rng = np.random.default_rng(0)
+    scores, right, down = (1e-10 * array for array in (rng.normal(size=(30, 30, 3)), rng.random((30, 29)), rng.random((29, 30))))
+    model = write_grid(tmp_path, scores, right, down, 1 - np.eye(3, dtype=int) + least_penalty)
+    jobs.label(model, certify=True).check(model)
+
+
+@pytest.mark.parametrize("goal", [jobs.label, jobs.marginals])
+@pytest.mark.parametrize("kind", ["float64", "int32"])
+def test_the_reports_say_that_a_raster_is_read_as_float32(tmp_path, goal, kind):
+    """M59. A float32 cannot tell these logits apart."""
+    logits = (1e9 + 5 * np.random.default_rng(0).normal(size=(50, 3))).astype(kind)
+    assert goal(write_tif(tmp_path / "logits.tif", logits), "--scores", "logits").done["read_as"] == "float32"
+    assert "read_as" not in goal(write_row(tmp_path / "folder", logits - 1e9, np.ones(49))).done
 
 
 @pytest.mark.parametrize("cheap", [0.06, pytest.param(0.006, marks=pytest.mark.known_bug("M29"))])

@@ -272,21 +272,42 @@ def test_a_code_that_its_scores_decode_has_marginals(tmp_path, tile):
     assert jobs.marginals(model, "--tile", tile, "--max-rounds", 1).done["log_z_bound"] >= scores[np.arange(3000), sent].sum()
 
 
-def chain_with_an_outlier(folder, unit):
+# Taken off all scores of one variable, it changes no belief, but no smaller number can then stand for the huge ones.
+NO_ROUND_NUMBER = 123_456_789
+
+
+def chain_with_an_outlier(folder, unit, constant=0):
     scores = unit * np.random.default_rng(0).normal(size=(300, 3))
     scores[0, 0] = -1e9
+    scores[1] -= constant
     graph = Graph(scores, [("potts", scope, 0.7 * unit) for scope in chain_scopes(300)])
     return graph, graph.write(folder / "model"), (scores, np.full(299, 0.7 * unit))
 
 
+@pytest.mark.parametrize("constant", [0, NO_ROUND_NUMBER])
 @pytest.mark.parametrize("unit", [1, 1e-3, 1e-5], ids=["control", "thousandths", "below the unit"])
-def test_an_outlier_does_not_hide_the_gap_of_a_graph(tmp_path, unit):
-    """M19."""
-    graph, model, chain = chain_with_an_outlier(tmp_path, unit)
+def test_an_outlier_does_not_hide_the_gap_of_a_graph(tmp_path, unit, constant):
+    """M19. Without the constant, the outlier is lifted (M57)."""
+    graph, model, chain = chain_with_an_outlier(tmp_path, unit, constant)
     job, best = jobs.label(model), chain_truth(*chain)[0]
     gap = (best - graph.score(job.labels)) / (chain[0].max(1).sum() - best)
     assert job.done["gap"] is None or job.done["gap"] >= gap
-    assert job.done["status"] == "converged" if unit == 1 else job.done["status"] == "stalled" and "rounded" in job.done["hint"]
+    assert job.done["status"] == "converged" if unit == 1 or not constant else job.done["status"] == "stalled" and "rounded" in job.done["hint"]
+
+
+@pytest.mark.parametrize("tile", [8192, 500])
+@pytest.mark.parametrize("kind", ["label", "pair", "unavoidable", "evidence"])
+def test_a_graph_with_few_conflicts_converges_beside_a_huge_number(tmp_path, kind, tile):
+    """M57."""
+    scores = 4 * np.eye(3)[np.arange(3000) // 100 % 2] + np.random.default_rng(0).normal(size=(3000, 3))
+    penalty = 0.7 * (1 - np.eye(3))
+    penalty[0, 2] += 1e9 * (kind == "pair")
+    scores[::50] += {"label": [0, 0, -1e9], "pair": 0, "unavoidable": -1e9, "evidence": [1e9, 0, 0]}[kind]
+    job = jobs.label(write_chunk(tmp_path, scores=scores, sides_scopes=chain_scopes(3000), sides_tables=[-penalty]), "--tile", tile)
+    best, labels = chain_truth(scores, np.ones(2999), penalty)[0], job.labels.astype(int)
+    score = scores[np.arange(3000), labels].sum() - penalty[labels[:-1], labels[1:]].sum()
+    assert job.done["status"] == "converged" and job.done["score"] == pytest.approx(score, abs=1e-3, rel=0)
+    assert best <= job.done["bound"] and best - score <= job.done["gap"] * (scores.max(1).sum() - best) + 1e-4
 
 
 def test_an_outlier_does_not_spoil_the_beliefs_of_a_graph(tmp_path):
@@ -338,10 +359,6 @@ def test_a_graph_whose_factors_all_have_their_way_has_no_gap(tmp_path):
     """The control of M34."""
     done = jobs.label(Graph([[0.3, 0.1], [0.7, 0.2]], [("potts", (0, 1), 0.1)]).write(tmp_path), "--tolerance", 0).done
     assert (done["status"], done["gap"], done["bound"]) == ("converged", 0, done["score"])
-
-
-# Taken off all scores of one variable, it changes no belief, but no smaller number can then stand for the huge ones.
-NO_ROUND_NUMBER = 123_456_789
 
 
 def test_rounding_does_not_add_up_to_a_wrong_belief(tmp_path):

@@ -216,11 +216,17 @@ def test_long_chains_with_huge_entries(tmp_path, batch):
         scores -= rng.choice(sizes, scores.shape) * is_huge * (1 if is_local else rng.choice([1, 1, -1]))
         model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(variables), sides_tables=[-penalty])
         job = jobs.marginals(model, "--threads", 1, "--temperature", temperature, "--tile", rng.choice([500, 8192]))
-        _, log_z, beliefs = chain_truth(scores, np.ones(variables - 1), penalty, temperature)
+        best, log_z, beliefs = chain_truth(scores, np.ones(variables - 1), penalty, temperature)
         # Each factor may be rounded up by a unit, which is 2^-12 beside the largest entries.
         rounding = 2 * variables * 2.0**-12 / temperature
         assert -1e-15 * abs(log_z) <= job.done["log_z_bound"] - log_z <= rounding + 1e-14 * abs(log_z)
         assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.005
+        job = jobs.label(model, "--threads", 1, "--tile", rng.choice([500, 8192]), "--max-rounds", 12)
+        labels, error = job.labels.astype(int), 1e-14 * np.abs(scores.max(1)).sum() + 1e-14 * abs(best)
+        score = scores[np.arange(variables), labels].sum() - penalty[labels[:-1], labels[1:]].sum()
+        ceiling = scores.max(1).sum() - (variables - 1) * penalty.min()
+        assert -error <= job.done["score"] - score <= 2 * variables * 2.0**-12 + error and best <= job.done["bound"] + error
+        assert job.done["gap"] is None or best - score <= job.done["gap"] * (ceiling - best) + error
 
 
 @pytest.mark.parametrize("kind", ["folder", "logits", "probabilities"])

@@ -15,6 +15,8 @@ pub(crate) struct Sourced {
     /// `None` if the solver's are the user's. Reports go back into the user's units before they are saved, so that no
     /// client needs to know.
     pub units: Option<Units>,
+    /// See [`About::is_read_as_float32`]. No bound allows for that rounding, so every report names it.
+    pub is_read_as_float32: bool,
     /// The memory that reading the model takes on each thread.
     pub reading_bytes: u64,
     /// What a node could use besides, for decoded blocks.
@@ -68,6 +70,9 @@ impl Sourced {
         let mut event: Value = serde_json::from_str(&report).expect("the controller writes JSON");
         if let Some(units) = &self.units {
             units.restore(&mut event);
+        }
+        if self.is_read_as_float32 {
+            event["read_as"] = "float32".into();
         }
         event["engine"] = crate::engine().into();
         event.to_string()

@@ -149,7 +149,9 @@ impl Spec {
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Wrapped(Masked { program, grid, tiling }));
         }
-        let program = Wrapped(Sourced { program, units, reading_bytes, cache_bytes, held_bytes, admitted });
+        let is_read_as_float32 = about.is_read_as_float32;
+        let program =
+            Wrapped(Sourced { program, units, is_read_as_float32, reading_bytes, cache_bytes, held_bytes, admitted });
         Ok(Arc::new(Wrapped(Contained(program))))
     }
 }

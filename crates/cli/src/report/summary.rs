@@ -33,6 +33,9 @@ pub fn of_ending(done: &Value) -> String {
         let (tiles, gap) = (number(&retired["tiles"]), percent(&retired["gap"]));
         add("retired", format!("{gap} of gap is left in tiles that stopped improving, {tiles} in all"));
     }
+    if let Some(kind) = done["read_as"].as_str() {
+        add("read as", format!("{kind}; all this is true of the input at that precision"));
+    }
     if let Some(quantum) = done["quantum"].as_f64() {
         let step = if quantum < 1.0 { format!("1/{}", 1.0 / quantum) } else { quantum.to_string() };
         add("rounding", format!("to multiples of {step}, which all this allows for"));

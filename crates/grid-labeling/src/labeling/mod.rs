@@ -37,7 +37,9 @@ impl Labeling {
             return Err(InputError::Invalid("the tile size must be at least 1".into()));
         }
         let score_shift_min = if grid.remainders().is_curved { seamline_model::curve::FINE_BITS } else { 0 };
-        if !(score_shift_min..=SCORE_SHIFT_MAX).contains(&grid.score_shift()) {
+        let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
+        let edges_fit = grid.strength_max().saturating_mul(penalty_max) <= seamline_model::EDGE_UNITS_MAX;
+        if !edges_fit || !(score_shift_min..=SCORE_SHIFT_MAX).contains(&grid.score_shift()) {
             return Err(InputError::Invalid(format!("{} was not read for a labeling; submit it again", grid.name())));
         }
         let tiling = Tiling::of(&*grid, config.tile)?;

@@ -8,7 +8,7 @@
 //! A gap is relative to the costs that a labeling pays, which may be far below the greatest. So unless even steps lose
 //! nothing, a labeling's costs follow the [curve], as a raster's do, and its strengths are counted in fine steps.
 
-use seamline_model::{EDGE_COST_MAX, EDGE_UNITS_MAX, InputError, KNEE, Rect, Remainders, STRETCHED_BITS};
+use seamline_model::{EDGE_COST_MAX, InputError, KNEE, Rect, Remainders, STRETCHED_BITS};
 use seamline_model::{Steps, curve, out_of_reach};
 use serde::{Deserialize, Serialize};
 
@@ -31,10 +31,7 @@ const MEDIAN_STEPS_MIN: f64 = 1024.0;
 
 /// Marginals need a strength to be exact in an `f32`.
 const STRENGTH_UNITS_MAX: f64 = (1 << 24) as f64;
-pub(super) const SCORE_SHIFT_MAX: u32 = 15;
-/// A pair of labels that costs up to so many temperatures may lose so many to rounding. That moves a belief by 0.015.
-const LIKELY_NATS: f64 = 16.0;
-const EDGE_ERROR_NATS_MAX: f64 = 0.06;
+pub(super) const SCORE_SHIFT_MAX: u32 = 23;
 
 /// The values of one row that are read at a time.
 const ROW_VALUES: usize = 1 << 14;
@@ -131,7 +128,7 @@ impl Scale {
         })?;
         let mut scale = edges.scale(fraction_bits, 0, None);
         if purpose.temperature != 0.0 && is_any_rounded {
-            return Scale::with_finer_edges(arrays, rect, survey, (even, fraction_bits), purpose.temperature);
+            return Scale::with_finer_edges(arrays, rect, survey, even, fraction_bits);
         }
         // For marginals, what counts is the steps in the temperature.
         if purpose.temperature != 0.0 || scale.remainders.is_exact() {
@@ -140,7 +137,7 @@ impl Scale {
         let curved = Steps::fit(edge_cost_max, 0.0, f64::INFINITY);
         if curved.is_curved() && !purpose.is_for_export {
             // The grid's own offset takes back the score that it gives each pixel's best label.
-            let mut tally = Tally { offset: pixels.offset, remainders: curved.remainders(false), unseen: 0.0 };
+            let mut tally = Tally { remainders: curved.remainders(false), unseen: 0.0, ..pixels };
             let bits = curve::FINE_BITS.saturating_add_signed(curved.bits());
             each_edge(arrays, rect, |strength| tally.add_edge(strength, self::steps(bits), survey.penalties))?;
             scale = tally.scale(bits, curve::FINE_BITS, Some(curved));
@@ -161,31 +158,19 @@ impl Scale {
         Ok(scale)
     }
 
-    /// For marginals. A table multiplies what a strength has lost, so strengths get a finer unit than the scores.
+    /// For marginals. A table multiplies what a strength has lost, so strengths get a finer unit than the scores. No
+    /// penalty is above 2^20, and no edge costs more steps than that, so an edge loses under an eighth of a step.
     fn with_finer_edges(
         arrays: &Arrays,
         rect: Rect,
         survey: &Survey,
-        (mut tally, step_bits): (Tally, u32),
-        temperature: f64,
+        mut tally: Tally,
+        step_bits: u32,
     ) -> Result<Scale, InputError> {
-        let [least_penalty, greatest_penalty] = survey.penalties;
-        let units_max = STRENGTH_UNITS_MAX.min(f64::from(EDGE_UNITS_MAX) / greatest_penalty.max(1.0));
-        let fits = |&shift: &u32| survey.strength_max * steps(step_bits + shift) <= units_max;
+        let fits = |&shift: &u32| survey.strength_max * steps(step_bits + shift) <= STRENGTH_UNITS_MAX;
         let shift = (0..=SCORE_SHIFT_MAX).rev().find(fits).unwrap_or(0);
-        let (units, mut error_max) = (steps(step_bits + shift), 0.0);
         tally.unseen *= steps(shift);
-        each_edge(arrays, rect, |strength| {
-            tally.add_edge(strength, units, survey.penalties);
-            let likely_penalty = (greatest_penalty - least_penalty).min(LIKELY_NATS * temperature / strength);
-            error_max = f64::max(error_max, (strength * units).fract() / units * likely_penalty);
-        })?;
-        if temperature > 0.0 && error_max > EDGE_ERROR_NATS_MAX * temperature {
-            return Err(arrays.right.invalid(format_args!(
-                "and down.npy cannot be rounded more finely than to 1/{units}, which is too coarse for penalties of up \
-                 to {greatest_penalty} at a temperature of {temperature}; lower the greatest strengths or penalties"
-            )));
-        }
+        each_edge(arrays, rect, |strength| tally.add_edge(strength, steps(step_bits + shift), survey.penalties))?;
         Ok(tally.scale(step_bits + shift, shift, None))
     }
 
@@ -198,16 +183,22 @@ impl Scale {
 /// What rounding takes off the pixels and the edges so far.
 #[derive(Clone, Copy, Default)]
 struct Tally {
-    /// In [`SUM_UNITS`], rounded up.
+    /// In [`SUM_UNITS`]: the whole ones, and the sum of the fractions, which matter only to a model of tiny scores.
     offset: i128,
+    offset_fractions: f64,
     remainders: Remainders,
     /// [`Remainders::unseen`], before it is rounded up.
     unseen: f64,
 }
 
 impl Tally {
+    fn add_to_offset(&mut self, score: f64) {
+        self.offset += (score * SUM_UNITS) as i128;
+        self.offset_fractions += (score * SUM_UNITS).fract();
+    }
+
     fn add_pixel(&mut self, scores: &[f64], steps: f64) {
-        self.offset += (best(scores) * SUM_UNITS).ceil() as i128;
+        self.add_to_offset(best(scores));
         let mut unseen = 0.0;
         for cost in costs(scores).map(|cost| cost * steps) {
             if cost < 1.0 {
@@ -224,7 +215,7 @@ impl Tally {
     /// An edge charges its least penalty whatever the labels are, so that part of its remainder is a constant.
     fn add_edge(&mut self, strength: f64, units: f64, [least_penalty, greatest_penalty]: [f64; 2]) {
         let remainder = (strength * units).fract();
-        self.offset -= (remainder * least_penalty / units * SUM_UNITS) as i128;
+        self.add_to_offset(-remainder * least_penalty / units);
         if strength * units < 1.0 {
             self.unseen += remainder * (greatest_penalty - least_penalty);
         } else {
@@ -234,7 +225,8 @@ impl Tally {
 
     fn scale(self, fraction_bits: u32, score_shift: u32, curve: Option<Steps>) -> Scale {
         let remainders = Remainders { unseen: self.unseen.ceil() as u64, ..self.remainders };
-        Scale { fraction_bits, score_shift, curve, offset: self.offset as f64 / SUM_UNITS, remainders }
+        let offset = (self.offset as f64 + self.offset_fractions) / SUM_UNITS;
+        Scale { fraction_bits, score_shift, curve, offset, remainders }
     }
 }
 

@@ -19,6 +19,9 @@ use super::weighted::read_json;
 use crate::goal::complete;
 use crate::{About, Form, Goal, Reading, Settings};
 
+/// A labeling's gap counts a unit for each factor. If huge entries leave it fewer bits than these, they are lifted.
+const LABELING_BITS_WANTED: u32 = 24;
+
 /// The labels in a tile that is learned from, unless the user says otherwise. Its messages then take a few megabytes.
 const LEARNING_LABELS: u64 = 1 << 17;
 
@@ -90,8 +93,11 @@ impl GraphModel {
         }
         let mut source = GraphSource::describe(model, options)?;
         let temperature = goal.temperature(settings);
-        let may_lift = goal == Goal::Marginals && weights.is_none() && source.is_in_chunks();
-        if may_lift && !Marginals::has_unit_for(source.open()?, temperature) {
+        let wants_finer_unit = |source: &GraphSource| match goal {
+            Goal::Marginals => source.open().map(|graph| !Marginals::has_unit_for(graph, temperature)),
+            _ => Ok(source.header.rounding.terms > 0 && source.header.fraction_bits < LABELING_BITS_WANTED),
+        };
+        if weights.is_none() && source.is_in_chunks() && wants_finer_unit(&source)? {
             let lift = Lift::of(&*source.open()?, temperature)?;
             if let Some(lift) = lift {
                 // It may be held in memory, where only one need fit.

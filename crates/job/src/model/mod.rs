@@ -101,6 +101,9 @@ pub struct About {
     /// What has been taken off the score of every labeling, in the user's units.
     #[serde(default)]
     pub score_offset: f64,
+    /// Whether its values are read, and its scores computed, as 32-bit floats, whatever type its files have.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_read_as_float32: bool,
     /// Where a grid lies, and what its classes are.
     #[serde(default)]
     pub map: Map,
@@ -276,7 +279,15 @@ impl Opened {
 impl About {
     /// A model of whole numbers, of which nothing more is known.
     pub(crate) fn new(name: String, form: Form) -> About {
-        About { name, form, fraction_bits: None, score_offset: 0.0, map: Map::default(), inputs: Inputs::default() }
+        About {
+            name,
+            form,
+            fraction_bits: None,
+            score_offset: 0.0,
+            is_read_as_float32: false,
+            map: Map::default(),
+            inputs: Inputs::default(),
+        }
     }
 
     /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.

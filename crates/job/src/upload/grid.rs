@@ -79,9 +79,13 @@ impl GridCut {
         let blocks = Tiling::new(shape, self.block).filter(|_| self.block <= 1 << 20)?;
         let table = self.penalty.as_deref();
         let penalty_max = table.and_then(|table| table.iter().copied().max()).unwrap_or(1).max(1);
-        let cost_max = if self.score_shift > 0 { EDGE_UNITS_MAX } else { EDGE_COST_MAX };
+        let has_edges_in_range = if self.score_shift > 0 {
+            self.strength_max.max(penalty_max) <= EDGE_UNITS_MAX
+        } else {
+            u64::from(self.strength_max.max(1)) * u64::from(penalty_max) <= u64::from(EDGE_COST_MAX)
+        };
         let sound = table.is_none_or(|table| table.len() == labels * labels)
-            && u64::from(self.strength_max.max(1)) * u64::from(penalty_max) <= u64::from(cost_max)
+            && has_edges_in_range
             && self.score_shift <= SCORE_SHIFT_MAX
             && largest_bytes(blocks, self.has_costs) <= BLOB_BYTES_MAX;
         sound.then_some(blocks)

@@ -1,9 +1,9 @@
-//! Marginals of a graph that says "forbidden" with huge numbers, such as -1e9, which leave its other scores a coarse unit.
+//! A graph that says "forbidden" with huge numbers, such as -1e9, which leave its other scores a coarse unit.
 //!
 //! Write a labeling's score as `rest - huge * k`, where each entry adds its nearest multiple of `huge` to the whole
 //! number `k`. If `huge` exceeds all that the rest and the entropy can make up for, only the labelings with the least `k`
 //! have any probability, and their rests decide it. So every such number gives the same marginals, and the least leaves
-//! the finest unit.
+//! the finest unit. It also puts the labelings in the same order, so a labeling job loses nothing by it either.
 //!
 //! If huge entries only rule out some of each variable's labels, their sizes do not matter at all. They need exceed no
 //! more than what acts on one variable.
@@ -37,8 +37,8 @@ pub enum Lift {
 }
 
 impl Lift {
-    /// The lift that keeps a graph's marginals at a temperature and leaves the least entries, if any helps. This reads
-    /// every piece.
+    /// The lift that keeps a graph's marginals at a temperature and leaves the least entries, if any helps. A
+    /// temperature of 0 is for a labeling. This reads every piece.
     pub fn of(graph: &dyn Graph, temperature: f64) -> Result<Option<Lift>, InputError> {
         let header = graph.header();
         let largest = header.largest.magnitude.div_ceil(1 << header.fraction_bits);
@@ -62,8 +62,10 @@ impl Lift {
         let Couplings { degree, strongest, .. } = header.couplings;
         // Counting numbers multiply the entropy.
         let heat = temperature * (1.0 + f64::from(count_max) * (degree as f64 + 1.0));
+        // A labeling's `k` is read off its score, which the solver may round once more, though never beyond 2^-12.
+        let margin = 1.0 + if temperature == 0.0 { header.rounding.terms as f64 / 2048.0 } else { 0.0 };
         let beyond = |rest: u128, entropy: f64| {
-            (2.0 * ((rest >> header.fraction_bits) as f64 + 1.0 + heat * (entropy + MARGIN_NATS))).ceil() as u64
+            (2.0 * ((rest >> header.fraction_bits) as f64 + margin + heat * (entropy + MARGIN_NATS))).ceil() as u64
         };
         // Each lift comes with about the largest entry that it leaves.
         let shrinks = measures.iter().zip(rests).map(|(&from, rest)| {
@@ -72,7 +74,9 @@ impl Lift {
         });
         let at_one = (highest_top - lowest_top) as u128 + u128::from(degree) * (u128::from(strongest) + 1);
         let floor = beyond(at_one, ln(header.variables as f64 * f64::from(header.labels_max)));
-        let lifts = shrinks.chain(header.hard_span.is_none().then_some((floor, Lift::Floor(floor))));
+        // A floor cannot be undone in the score of a labeling that stands on it.
+        let may_floor = header.hard_span.is_none() && temperature != 0.0;
+        let lifts = shrinks.chain(may_floor.then_some((floor, Lift::Floor(floor))));
         Ok(lifts.filter(|&(left, _)| left < largest / 2).min_by_key(|&(left, _)| left).map(|(_, lift)| lift))
     }
 
@@ -85,6 +89,14 @@ impl Lift {
             }
             _ => score,
         }
+    }
+
+    /// A labeling's score or the ceiling in the given graph, from that in the lifted one, in units of 2^-`fraction_bits`.
+    /// This never falls as its argument rises, so it also takes a bound to a bound.
+    pub fn undo_score(self, units: i128, fraction_bits: u32) -> i128 {
+        let Lift::Shrink { from, to, .. } = self else { return units };
+        let [from, to] = [from, to.max(1)].map(|huge| i128::from(huge) << fraction_bits);
+        units + (units + to / 2).div_euclid(to) * (from - to)
     }
 
     /// A bound on the given graph's log Z, from one on the lifted graph's. No rest reaches `to / 2`, so a bound that is

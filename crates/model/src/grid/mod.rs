@@ -170,7 +170,8 @@ pub trait Grid: Send + Sync {
     fn penalty(&self) -> Option<&[u32]>;
 
     /// No strength is larger than this, and its product with any penalty is at most [`EDGE_COST_MAX`], or with a score
-    /// shift [`EDGE_UNITS_MAX`].
+    /// shift [`EDGE_UNITS_MAX`]. Marginals multiply in floating point, so with a score shift only a labeling limits the
+    /// product.
     fn strength_max(&self) -> u32;
 
     /// A *step* of the scores is 2^this *units*, in which edges, energies and bounds are counted.

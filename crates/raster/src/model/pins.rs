@@ -57,7 +57,7 @@ impl Pins {
         }
         let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
         let step = power_of_two(grid.score_shift() as i32);
-        let reach = out_of_reach(f64::from(grid.strength_max() * penalty_max) / step, temperature / step);
+        let reach = out_of_reach(f64::from(grid.strength_max()) * f64::from(penalty_max) / step, temperature / step);
         let reach = if grid.remainders().is_curved { curve::KNEE_CODE.into() } else { reach };
         let Ok(least) = i16::try_from((f64::from(FLOOR) + reach).ceil() as i64) else {
             return invalid(

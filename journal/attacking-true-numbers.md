@@ -103,3 +103,25 @@ Somebody who did not write them attacked the fixes of M27, M38, M39 and M41, and
 
 **Long runs of `test_random_fractions.py`.** Before these fixes, 10,000 cases with seed 2921 found nothing. That fuzzer drew no large penalties, and checked no convergence.
 After them, 13,000 cases with seed 3930 found no false bound, gap, belief or status. One long chain had a true bound that was 1.9 above log Z, where its new test allowed 1.4. That limit had been a guess, and is now the documented unit for each factor.
+
+## The fifth attack
+
+Somebody who did not write them attacked the fixes of M28, M29, M40 and M50 to M55, and took up the three things that the fourth attack had left.
+
+**What broke, and is fixed.** M53 [refused tables that forbid a pair, and still let a belief be wrong](M56-a-costly-pair-that-is-likely.md). What had been left became [M57](M57-a-labeling-beside-a-huge-number.md), [M58](M58-tiny-scores-in-a-folder.md) and [M59](M59-a-raster-is-read-as-float32.md).
+
+**What held.**
+- 200 learned tables of every steepness have true bounds on a row, and none that converged before M29's change stalls now. Nor did any of over 50 ordinary folders of floats end worse than before M51.
+- With the least memory that admits them, folders, rasters and weights with pins and strong edges stay within it, and so do codes of 3,000 and 12,000 bits. M54 adds under 1 MiB to what hard lattices of up to 14,400 variables need.
+- Lifted graphs and steep folders give the same bits in one process, in shards, on a cluster and when uploaded.
+- Small graphs with huge entries in every kind of region, some of them forbidden, have true scores, bounds and gaps under M57.
+- 3,120 fresh cases of `test_random_fractions.py`, with seed 56571, found nothing. Its seeds are fixed unless `SEAMLINE_TEST_SEED` is set, so it cannot fail by chance.
+
+| Changed test | Verdict |
+|---|---|
+| The two refusals and the small preferences of `test_graph_truth.py` | Stricter. The old graphs must get the right beliefs, and the refusal is still demanded where no lift exists |
+| `folders.rs` | As strict. The old numbers are pinned at a temperature, and the curve for a labeling |
+| `fuzz.rs` | As strict. 2^27 is what `Grid` has promised for a score shift since M21, and other grids keep 2^20 |
+| The two cases of M29 | Stricter. The old case must pass |
+| "cannot hold pixels" in the fuzzer | No older case has pins, so none is excused. The refusal is as old as pins |
+| The long chains' limit on the bound | Rightly replaced. A unit for each factor is what the guide promised in 0.2.0, and nothing promised the first limit. The new one is half as wide at a temperature of 1, and 1.6 times as wide at 0.3. It takes the coarsest unit for every chain. That the bound is true, and the beliefs, are checked as before |

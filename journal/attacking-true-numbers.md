@@ -111,7 +111,7 @@ Somebody who did not write them attacked the fixes of M28, M29, M40 and M50 to M
 **What broke, and is fixed.** M53 [refused tables that forbid a pair, and still let a belief be wrong](M56-a-costly-pair-that-is-likely.md). What had been left became [M57](M57-a-labeling-beside-a-huge-number.md), [M58](M58-tiny-scores-in-a-folder.md) and [M59](M59-a-raster-is-read-as-float32.md).
 
 **What held.**
-- 200 learned tables of every steepness have true bounds on a row, and none that converged before M29's change stalls now. Nor did any of over 50 ordinary folders of floats end worse than before M51.
+- 200 learned tables of every steepness have true bounds on a row, and none that converged before M29's change stalls now. Nor did any of about 50 ordinary folders of floats end worse than before M51.
 - With the least memory that admits them, folders, rasters and weights with pins and strong edges stay within it, and so do codes of 3,000 and 12,000 bits. M54 adds under 1 MiB to what hard lattices of up to 14,400 variables need.
 - Lifted graphs and steep folders give the same bits in one process, in shards, on a cluster and when uploaded.
 - Small graphs with huge entries in every kind of region, some of them forbidden, have true scores, bounds and gaps under M57.

@@ -422,6 +422,10 @@ These pages cover many bugs at once:
 - [M53. A large penalty multiplied the rounding of a strength](M53-a-penalty-times-a-rounding.md)
 - [M54. An error-correcting code got no marginals](M54-a-code-without-marginals.md)
 - [M55. A pin beside a near tie scored a quantum too much](M55-a-pin-beside-a-near-tie.md)
+- [M56. Steep tables were refused, or still spoiled a belief](M56-a-costly-pair-that-is-likely.md)
+- [M57. A graph with -1e9 for "forbidden" stalled](M57-a-labeling-beside-a-huge-number.md)
+- [M58. The checker rejected a folder of tiny scores](M58-tiny-scores-in-a-folder.md)
+- [M59. No report said that a raster is read as float32](M59-a-raster-is-read-as-float32.md)
 
 ### Learning and Python
 

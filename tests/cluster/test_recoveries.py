@@ -321,6 +321,35 @@ def test_an_id_that_two_jobs_have_had_gives_the_answers_of_neither(relayed, tmp_
     assert not rivals(cluster, 0)
 
 
+def test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again(relayed):
+    """A39, A40. They repeat their submissions, or ask by the old id once the other job has been forgotten."""
+    cluster, _ = recovered_apart(relayed)
+    models = {"n1": "mosaic:16x16", "n4": "mosaic:32x32"}
+
+    def submit(side, key, model):
+        request = {"key": key, "name": side, "model": model}
+        return rig.until(lambda: (it := call(cluster, side, "POST", "jobs", request))[0] in (200, 400) and it, "an answer")[1].get("job")
+
+    (old_id,) = {submit(side, "one key", model) for side, model in models.items()}
+    (same,) = {submit(side, "the same work", "mosaic:16x16") for side in models}
+    single = submit("n4", "one side's", "mosaic:16x16")
+    meet(cluster)
+    ids = rivals(cluster, 4)
+    assert {side: submit(side, "one key", model) for side, model in models.items()} == ids
+    assert [status(cluster, "n1", job)["job"] for job in (same, single)] == [same, single]
+
+    (displaced,) = (it["job"] for it in cluster.jobs() if f"was job {old_id}" in it["model"])
+    (other,) = set(ids.values()) - {displaced}
+    cancel(cluster, "n1", other)
+    forget(cluster, "n1", other)
+    for method, path in [("GET", ""), ("GET", "/events"), ("POST", "/cancel"), ("DELETE", ""), ("POST", "/rounds/1/tiles")]:
+        ask = lambda: call(cluster, "n4", method, f"jobs/{old_id}{path}", [0] if "tiles" in path else None)
+        rig.until(lambda: (answer := ask())[0] == 400 and displaced in str(answer[1]), f"a refusal of {method} {path}")
+    cancel(cluster, "n1", displaced)
+    forget(cluster, "n1", displaced)
+    rig.until(lambda: call(cluster, "n1", "GET", f"jobs/{old_id}")[0] == 404, "the id to be unknown")
+
+
 def test_a_result_outlasts_its_input_though_the_other_side_has_forgotten_its_rival(relayed, tmp_path):
     """A33. The mark of the forgotten job must not take the other's result with it."""
     cluster, _ = recovered_apart(relayed)

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use super::sampler::Sampler;
 use crate::api::{Config, JobId, JobState, Mode, Profile, Publication, Submission};
 use crate::codec::encode;
-use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, submission_nonce};
+use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, resolve, submission_nonce};
 use crate::job::plan::Plan;
 use crate::runtime::mirror::Mirror;
 use crate::runtime::storage::Storage;
@@ -165,4 +165,18 @@ fn a_page_is_known_to_hold_the_mark_of_a_rival() {
         assert_eq!(mirror.has_rival_of(&mark), is_rival);
         assert_eq!(mirror.has_rival_of(&Ledger::page_of([&mark])), is_rival);
     }
+}
+
+/// A38. A long ledger reaches a node in pieces, and the clients of the rival that it replaces are waiting for news.
+#[test]
+fn no_piece_of_a_ledger_is_shown_under_an_id_that_two_jobs_have_had() {
+    let (mut winner, mut copy) = (ledger(2, "one", LAST + 1), ledger(1, "another", 2));
+    winner.fate.contested = true;
+    for _header_and_rounds in 0..LAST + 2 {
+        let mut piece = winner.since(&copy.version());
+        piece.truncate(1);
+        copy.apply(&piece);
+        assert!(resolve(copy.job, Some(&copy), [&copy].into_iter()).is_err());
+    }
+    assert_eq!(copy.version(), winner.version());
 }

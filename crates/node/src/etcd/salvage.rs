@@ -5,7 +5,7 @@
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use seamline_protocol::{ClusterIdentity, EtcdReply, Input, Node, RECORD_PREFIXES, REPORTS_PREFIX};
 use tokio::time::{sleep, timeout};
@@ -48,6 +48,22 @@ pub async fn salvage(
     };
     let _ = child.kill().await;
     outcome
+}
+
+/// Repeats a salvage for some time after its first failure, however late that comes. A timeout has had its time.
+pub async fn retry<Attempt: Future<Output = io::Result<()>>>(
+    patience: Duration,
+    attempt: impl Fn() -> Attempt,
+) -> io::Result<()> {
+    let mut first_failure: Option<Instant> = None;
+    loop {
+        let Err(error) = attempt().await else { return Ok(()) };
+        if first_failure.is_some_and(|it| it.elapsed() >= patience) || error.kind() == io::ErrorKind::TimedOut {
+            return Err(error);
+        }
+        first_failure.get_or_insert_with(Instant::now);
+        sleep(patience / 4).await;
+    }
 }
 
 /// The records come first. The reports may be more than the node's memory holds, so they follow a few jobs at a time.
@@ -95,7 +111,7 @@ async fn persist<T, Read: Future<Output = Result<T, CallError>>>(read: impl Fn()
             sleep(RETRY_AFTER).await;
         }
     };
-    timeout(LIMIT, tries).await.map_err(|_| io::Error::other("etcd does not answer on that data"))
+    timeout(LIMIT, tries).await.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "etcd does not answer on that data"))
 }
 
 /// Whether the recovery that made this identity has found a newer log than the one in a former member's folder.

@@ -252,3 +252,17 @@ fn flip_byte_of(path: &Path, text: &[u8]) {
     bytes[at] ^= 1;
     std::fs::write(path, bytes).unwrap();
 }
+
+/// A41. The etcd that reads the old data is killed after a long while.
+#[tokio::test]
+async fn a_salvage_that_is_cut_off_late_is_repeated() {
+    let patience = Duration::from_millis(20);
+    let attempts = std::cell::Cell::new(0);
+    let attempt = || async {
+        tokio::time::sleep(2 * patience).await;
+        attempts.set(attempts.get() + 1);
+        if attempts.get() == 1 { Err(std::io::Error::other("etcd has ended")) } else { Ok(()) }
+    };
+    assert!(super::salvage::retry(patience, attempt).await.is_ok());
+    assert!(super::salvage::retry(patience, || async { Err(std::io::Error::other("damaged")) }).await.is_err());
+}

@@ -193,29 +193,29 @@ fn a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand() -> Result<(
     Ok(())
 }
 
-/// The same, but the job is not archived yet when round 4 turns up, since too few machines are up for that.
+/// The same, but the job is not archived yet when round 4 turns up.
+// known_bug("A42")
 #[test]
-fn probe() -> Result<(), Violation> {
-  for (is_new, wait) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
-    let mut world = under_way(EtcdKind::Reliable, 3)?;
-    let (id, early) = (world.scenario.jobs[0].id(), world.disks());
-    let mut long = world.stop_at(4)?;
-    long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0 && held.has_result));
-    if is_new { world.recover_from(None)?; } else { world.recover_with(early)?; }
-    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
-    for host in 2..5 {
-        world.kill(host, FOR_GOOD)?;
-    }
-    world.run_until(|world| world.known[0].round == 2)?;
-    world.cancel_the_job()?;
-    world.run_for(wait)?;
-    println!("before {}", world.fewest_copies(id, 2));
-    world.scenario.jobs[0].source.change();
-    world.replace_disk(Fault::OldDisk, 2, long[0].clone(), 0)?;
-    world.apply(Remedy::Start(2));
-    world.pester(60)?;
-    world.run_for(60)?;
-    println!("{is_new} {wait}: round {} copies4 {} copies2 {} others {:?}", world.known[0].round, world.fewest_copies(id, 4), world.fewest_copies(id, 2), world.other_jobs());
-  }
-  panic!()
+#[should_panic(expected = "no result is left")]
+fn a_stopped_job_that_is_not_archived_yet_keeps_its_result_too() {
+    let play = || -> Result<World, Violation> {
+        let mut world = under_way(EtcdKind::Reliable, 3)?;
+        let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+        let mut long = world.stop_at(4)?;
+        long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0 && held.has_result));
+        world.recover_with(early)?;
+        world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
+        world.run_until(|world| world.known[0].round == 2)?;
+        world.cancel_the_job()?;
+        assert_eq!(world.fewest_copies(id, 2), 3);
+        world.scenario.jobs[0].source.change();
+        world.replace_disk(Fault::OldDisk, 0, long[0].clone(), 0)?;
+        world.pester(60)?;
+        world.run_for(60)?;
+        Ok(world)
+    };
+    let world = play().expect("the scenario breaks no other promise");
+    assert_eq!(world.known[0].round, 4);
+    let mut jobs = world.other_jobs().into_iter().chain([world.scenario.jobs[0].id()]);
+    assert!(jobs.any(|job| world.fewest_copies(job, 2) > 0), "no result is left");
 }

@@ -111,7 +111,9 @@ async fn persist<T, Read: Future<Output = Result<T, CallError>>>(read: impl Fn()
             sleep(RETRY_AFTER).await;
         }
     };
-    timeout(LIMIT, tries).await.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "etcd does not answer on that data"))
+    timeout(LIMIT, tries)
+        .await
+        .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "etcd does not answer on that data"))
 }
 
 /// Whether the recovery that made this identity has found a newer log than the one in a former member's folder.

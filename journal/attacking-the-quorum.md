@@ -120,3 +120,33 @@ Somebody who wrote none of them attacked the fixes of A29 to A31 and K23, and tr
 |---|---|
 | `a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand` | It looked for a round whose outputs no machine had. [A32's page](A32-a-longer-ledger-without-its-outputs.md) has its successor |
 | The two tests of R43 | Their client may now be refused the id that two jobs have had, which is A19's fix. The referee allows that only where a test has staged such a rival |
+
+## A fifth attack
+
+Somebody who wrote none of them attacked the fixes of A32 to A37, K35, K36, and the refusal of an id that two jobs have had.
+
+- **What broke:** [A38 to A40](A38-A40-an-id-that-two-jobs-have-had.md) and [A41](A41-a-salvage-that-is-cut-off.md), which are fixed, and [A42](A42-a-stopped-job-that-is-not-archived.md), which is open.
+- **The refused id.** Clients that followed both sides' running jobs ended with the refusal, and so did `status`, `watch`, `fetch`, `cancel` and `forget`. Both jobs went on under their new ids. Python and the page in a browser were not tried.
+- **Salvage** restored all reports of a job of 4,200 rounds from one member's data, also when the node was killed in the middle.
+- **Marks in two pages** (A34) kept two old disks from bringing their jobs back, in runs with real nodes. There is still no test of that.
+- **By reading,** a spare counts in the budget as any job does, and no repair overwrites a result that waits for its spare.
+- **Left as they are,** and found only by reading. A different job that a log has and etcd never committed also makes a confirmed job's id refused. The id is refused too if the sides' jobs differ only in their output.
+  If a job is displaced, and only then a third history brings the word that it was forgotten, it stays under its new id.
+- **A32's simulator test** fails without its fix. So does A35's, though only if the later guard for unreadable files is taken out as well.
+
+| Changed test | Verdict |
+|---|---|
+| A32's expected failure | Rightly replaced. It asked for a copy of round 4, which no machine had. Its successor demands three copies of round 2, in four orders and after a power cut, and that the spare goes in the end |
+| The referee accepts a refused id if `has_rival` | Narrow enough. Only the tests that stage a rival set it, it excuses one message, and what they demand of the results is unchanged. The random scenarios still allow no such refusal |
+
+**The larger models of the cold start** ran side by side for 32 minutes, on a busy machine. None found a counterexample.
+
+| Voters, newcomers, entries, changes, elections | Damaged disks | States |
+|---|---|---|
+| (3, 1, 2, 1, 2) | 1 | 27.1 million |
+| (4, 0, 2, 1, 1) | 2 | 13.9 million |
+| (4, 0, 4, 2, 1) | 1 | 42.3 million, and not finished |
+| (4, 1, 1, 1, 1) | 2 | 18.5 million |
+| (4, 1, 2, 1, 1) | 1 | 23.6 million |
+| (5, 0, 1, 1, 1) | 2 | 20.5 million |
+| (5, 0, 2, 2, 1) | 1 | 20.8 million, and not finished |

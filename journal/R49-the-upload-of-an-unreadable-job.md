@@ -8,4 +8,4 @@
 
 **The test.** `an_upload_stays_while_its_job_may_be_in_a_file_that_cannot_be_read`, in the simulator.
 
-**The cost.** A node with a segment that has been unreadable ever since a recovery frees neither uploads nor the results of forgotten jobs, and cannot leave while it has a rival's results. Remove the file that its log names, and restart it.
+**The cost.** A node with a segment that has been unreadable ever since a recovery frees no uploads. Of forgotten jobs it keeps [only those results](R51-results-beside-an-unreadable-file.md) that are a rival's or were recomputed from round 0. Remove the file that its log names, and restart it.

@@ -21,6 +21,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | A surplus result | `control/leader/archive.rs` | As many machines as there are replicas hold it, [have just read it](R32-a-surplus-copy-was-the-last.md), and no earlier order is still open |
 | A result on a node that leaves | `Replica::release_rivals` | Etcd has committed [another submission](R37-the-results-of-a-rival.md) under its key. The node knows every job, and [none is to have the result](R42-R43-the-results-of-rivals.md) |
 | A displaced job's result under its former id | `Replica::rename_results` | It is durable on this disk under the new id |
+| An [orphan](R50-the-logs-of-a-displaced-job.md): after a recovery, the log of a rival or of a forgotten job | `log/replica/orphans.rs` | It is durable on this disk under the displaced job's id. Or the node knows every job, and none may need it |
 | The logs of an archived job | `Replica::reconcile` | Etcd has committed the summary, which needs every result on all its replicas |
 | The logs and results of an earlier run | the same | Etcd has committed that a later run has caught up, or that this one was given up |
 | All of a forgotten job | the same, and `Mirror::apply` | Etcd has committed that it is forgotten. After a recovery, its id may also be on [another job's results](R45-R48-more-of-a-displaced-job.md), so for results the node must know every job, and none may need them (`Replica::release_forgotten`) |

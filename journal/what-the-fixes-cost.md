@@ -84,7 +84,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - **The wire format went from 4 to 5, and the disk format from 3 to 4.** Nodes of 0.2.0 cannot join, and their data folders are refused and left untouched. Fetch what matters, and create a new cluster.
   Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md), and [the Raft term that it names](A29-a-round-that-was-never-committed.md).
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
-- Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md), and not on a node that [has been unable to read a file ever since](R49-the-upload-of-an-unreadable-job.md).
+- Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md), [that of logs too](R50-the-logs-of-a-displaced-job.md). A node that [has been unable to read a file ever since](R49-the-upload-of-an-unreadable-job.md) frees no uploads.
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).

@@ -35,6 +35,12 @@ impl World {
         self.mirror.ledgers.values().any(|ledger| ledger.inherits(run, rounds))
     }
 
+    /// Whether a run is the first of the very submission that was forgotten, and so no rival's.
+    pub fn is_known_to_be_forgotten(&self, run: RunId) -> bool {
+        let Some(ledger) = self.ledger(run.job).filter(|ledger| ledger.fate.forgotten) else { return false };
+        run.attempt == ledger.mark_of(run.job).map_or(ledger.nonce, |mark| mark.nonce)
+    }
+
     pub fn plan(&self, job: JobId) -> Option<&Plan> {
         Some(&self.ledger(job)?.header.as_ref()?.plan)
     }

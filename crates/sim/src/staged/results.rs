@@ -355,6 +355,116 @@ fn results_that_can_be_read_again_go_to_their_displaced_job() -> Result<(), Viol
     Ok(())
 }
 
+/// N0 is down, with the only logs of a job that has just ended. Its input is gone, and its key has gone to other work.
+fn displaced_before_it_has_results(config: Config, cost: Micros) -> Result<World, Violation> {
+    let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 12), MILLI)]);
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    world.run_for(1)?;
+    world.kill(0, FOR_GOOD)?;
+    assert!(world.known[0].shards == Some(4) && world.cluster.hosts[0].results(JobId::of("toy")).next().is_none());
+    recover_without_n0(&mut world)?;
+    submit_other_work(&mut world, cost)?;
+    Ok(world)
+}
+
+/// R50. Its rival is running, archived or forgotten. N0 returns in one of four ways.
+#[test]
+fn a_displaced_job_keeps_its_logs() -> Result<(), Violation> {
+    for rival in ["runs", "is archived", "is forgotten"] {
+        for n0 in ["stays", "leaves", "is restarted", "cannot read"] {
+            let cost = if rival == "runs" { 100 * SECOND } else { MILLI };
+            let mut world = displaced_before_it_has_results(config(3), cost)?;
+            let id = world.scenario.jobs[0].id();
+            if rival == "is forgotten" {
+                world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
+                world.run_until(|world| world.known[0].forgotten)?;
+            }
+            let disk = &mut world.cluster.hosts[0].disk;
+            match n0 {
+                "cannot read" => disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect(),
+                "is restarted" => disk.ailment = Some(Ailment::Full),
+                _ => {}
+            }
+            world.cluster.start(0);
+            if n0 == "leaves" {
+                world.cluster.ask_to_leave(0);
+            }
+            world.run_for(20)?;
+            if n0 == "is restarted" {
+                world.kill(0, SECOND)?;
+            }
+            world.cluster.hosts[0].disk.unreadable.clear();
+            world.cluster.hosts[0].disk.ailment = None;
+            world.run_for(120)?;
+            assert_eq!(renamed_results(&world), 4, "the rival {rival}, and n0 {n0}");
+
+            world.cluster.ask_to_leave(0);
+            world.run_until(|world| world.cluster.hosts[0].retired)?;
+        }
+    }
+    Ok(())
+}
+
+/// R50. One segment with entries cannot be read at first, so the logs have a hole, or lack their beginning or their end.
+#[test]
+fn a_displaced_job_keeps_the_parts_of_its_logs_that_can_be_read() -> Result<(), Violation> {
+    for eighths in 0..=8 {
+        let mut world = displaced_before_it_has_results(Config { segment_bytes: 1, ..config(3) }, MILLI)?;
+        let disk = &mut world.cluster.hosts[0].disk;
+        let mut files: Vec<_> = disk.lengths().map(|(name, _)| name.to_owned()).collect();
+        files.retain(|name| name.ends_with(".log"));
+        assert!(files.len() > 8);
+        disk.unreadable = vec![files.swap_remove((files.len() - 1) * eighths / 8)];
+        world.cluster.start(0);
+        world.run_for(20)?;
+        world.cluster.hosts[0].disk.unreadable.clear();
+        world.run_for(300)?;
+        assert_eq!(renamed_results(&world), 4, "at {eighths} eighths");
+    }
+    Ok(())
+}
+
+/// R50. The job was still running. It fails for want of its input, but the rounds that were saved have a result.
+#[test]
+fn a_displaced_job_that_cannot_go_on_keeps_its_saved_rounds() -> Result<(), Violation> {
+    let config = Config { replay_rounds: 2, ..config(3) };
+    let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 60), 500 * MILLI)]);
+    world.run_until(|world| world.known[0].round >= 20)?;
+    world.kill(0, FOR_GOOD)?;
+    recover_without_n0(&mut world)?;
+    submit_other_work(&mut world, MILLI)?;
+    world.cluster.start(0);
+    world.run_for(300)?;
+    assert_eq!(renamed_results(&world), 4);
+    Ok(())
+}
+
+/// R51. N0 has a segment that has been unreadable ever since a recovery.
+#[test]
+fn a_segment_that_cannot_be_read_keeps_no_result_of_a_job_that_is_known_to_be_forgotten() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 2), MILLI)]);
+    recover_without_the_job(&mut world)?;
+    let disk = &mut world.cluster.hosts[0].disk;
+    disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log")).collect();
+    world.cluster.start(0);
+    world.run_for(20)?;
+    world.kill(3, FOR_GOOD)?;
+    submit_other_work(&mut world, MILLI)?;
+    world.run_for(60)?;
+    let id = world.scenario.jobs[0].id();
+    let has_results = |world: &World| {
+        let node = &world.cluster.hosts[0].process.as_ref().unwrap().node;
+        (0..4).any(|shard| node.holds_result(id, shard))
+    };
+    world.run_until(has_results)?;
+
+    world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
+    world.run_until(|world| world.known[0].forgotten)?;
+    world.run_for(10)?;
+    assert!(!has_results(&world));
+    Ok(())
+}
+
 fn with_an_upload() -> (Job, BlobId) {
     let mut job = job("toy", Toy::in_a_row(4, 2), MILLI);
     job.blobs = vec!["its only input".into()];

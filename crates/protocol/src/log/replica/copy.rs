@@ -71,6 +71,19 @@ impl LogCopy {
         next.parent != last.mark.digest
     }
 
+    /// Whether it reaches as far as another copy, has the same records up to there or has folded them, and also has
+    /// what that one has beyond a hole.
+    pub fn covers(&self, other: &LogCopy) -> bool {
+        let digest = |copy: &LogCopy| copy.last_before(other.next).map(|head| head.mark.digest);
+        let agrees = self.next >= other.next && (self.folded() > other.next || digest(self) == digest(other));
+        agrees && other.entries_from(self.next).all(|(head, _)| self.entries.contains_key(&head.round))
+    }
+
+    /// Its entries from a round on, even those beyond a hole.
+    pub fn entries_from(&self, from: Round) -> impl Iterator<Item = &(Head, u64)> {
+        self.entries.range(from..).map(|(_, entry)| entry)
+    }
+
     /// Whether the shard was asleep when the copy last heard of it.
     pub fn is_asleep(&self) -> bool {
         self.last_before(self.next).is_some_and(|last| last.kind == Kind::Quiet)

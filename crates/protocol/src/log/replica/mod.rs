@@ -5,6 +5,7 @@
 //! from any node, but a copy counts only as far as it reaches without a hole. A replica that lacks a round asks for it.
 
 mod copy;
+mod orphans;
 mod results;
 mod serve;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use copy::LogCopy;
 use copy::key;
+use orphans::may_be_orphaned;
 pub use results::Results;
 use seamline_model::Round;
 use serve::Purpose;
@@ -58,6 +60,8 @@ pub struct Replica {
     displaced: BTreeSet<JobId>,
     /// The forgotten jobs under whose ids there are results that a displaced job may need.
     forgotten: BTreeSet<JobId>,
+    /// The copies that are [orphans].
+    orphans: BTreeSet<ShardId>,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
     found: BTreeMap<ShardId, (Head, u64)>,
 }
@@ -67,11 +71,15 @@ impl Replica {
         self.copies.keys().copied()
     }
 
-    /// Whether it has nothing to hand over. A log that lacks its beginning is of no use, and nobody takes the results
-    /// that [stay](Replica::release_rivals) beside an unreadable segment.
+    /// Whether it has nothing to hand over. A log that lacks its beginning is of no use, and nobody takes the orphans
+    /// and the results that [stay](Replica::release_rivals) beside an unreadable segment.
     pub fn is_empty(&self, world: &World, storage: &Storage) -> bool {
-        let stays = |run| storage.has_unreadable_copies() && self.has_lost(world, run);
-        self.copies.values().all(|copy| copy.next == 0) && self.results.has_only(stays)
+        let stays = |run: RunId| {
+            let is_ownerless = || self.forgotten.contains(&run.job) && !self.is_inherited(world, run);
+            storage.has_unreadable_copies() && (self.has_lost(world, run) || is_ownerless())
+        };
+        let is_left = |of| storage.has_unreadable_copies() && self.orphans.contains(of);
+        self.copies.iter().all(|(of, copy)| copy.next == 0 || is_left(of)) && self.results.has_only(stays)
     }
 
     /// Whether it has a log or a result of a job.
@@ -104,10 +112,14 @@ impl Replica {
         let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
         for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
             // Only a view vouches that our ledger is the present one.
-            if (ledger.has_outlived(id.run) && world.view.run(run).is_some()) || !needs_log(ledger, id.run) {
-                self.discard_log(storage, id);
-            } else {
+            let is_outlived = ledger.has_outlived(id.run) && world.view.run(run).is_some();
+            if !is_outlived && needs_log(ledger, id.run) {
+                self.orphans.remove(&id);
                 self.grown.insert(id);
+            } else if may_be_orphaned(cx, ledger, id.run) && !self.results.holds(id) {
+                self.orphans.insert(id);
+            } else {
+                self.discard_log(storage, id);
             }
         }
         if may_hide_a_rival(cx, ledger) {
@@ -116,7 +128,7 @@ impl Replica {
             self.remove_replaced_results(world, storage, job);
         }
         let has_logs = needs_log(ledger, run);
-        if !has_logs {
+        if !has_logs && self.orphans.range(first..=last).next().is_none() {
             // A shard whose first entries are still on their way to the disk has no copy yet.
             let entry = |of, round, form| Key::Entry { of, round, form };
             storage.remove_all(entry(first, 0, Form::Single), entry(last, Round::MAX, Form::Base));
@@ -207,11 +219,12 @@ impl Replica {
     }
 
     /// Drops the results under the ids of forgotten jobs, unless a displaced job is to have them. The node must know
-    /// every job.
-    pub fn release_forgotten(&mut self, world: &World, storage: &mut Storage) {
+    /// every job that the leader does.
+    pub fn release_forgotten(&mut self, world: &World, storage: &mut Storage, may_lack_a_job: bool) {
         for job in std::mem::take(&mut self.forgotten) {
             let mut inherited = self.results.runs_of(job);
-            inherited.retain(|&run| self.is_inherited(world, run));
+            let may_be_unknown = |run| may_lack_a_job && !world.is_known_to_be_forgotten(run);
+            inherited.retain(|&run| may_be_unknown(run) || self.is_inherited(world, run));
             self.results.remove_runs(storage, job, |run| !inherited.contains(&run));
             if !inherited.is_empty() {
                 self.forgotten.insert(job);
@@ -244,6 +257,7 @@ impl Replica {
         let first = Key::Entry { of, round: 0, form: Form::Single };
         storage.remove_all(first, Key::Entry { of, round: Round::MAX, form: Form::Base });
         self.copies.remove(&of);
+        self.orphans.remove(&of);
         self.changed.insert(of);
     }
 
@@ -388,6 +402,9 @@ impl Replica {
         }
         if ledger.is_none_or(|ledger| needs_log(ledger, of.run)) && (is_result || head.kind != Kind::Results) {
             self.add_to_copy(storage, of, head, bytes);
+        } else if head.kind != Kind::Results && ledger.is_some_and(|ledger| may_be_orphaned(cx, ledger, of.run)) {
+            self.orphans.insert(of);
+            self.add_to_copy(storage, of, head, bytes);
         } else if !is_result {
             storage.remove(&key(of, &head));
         }
@@ -428,6 +445,7 @@ impl Replica {
         }
         self.fold_next(cx, world, storage);
         self.rename_results(cx, world, storage);
+        self.rename_next_log(cx, world, storage);
         self.fill_spares(cx, world, storage);
         self.check_next(cx, storage);
         self.results.save_rescued(storage);
@@ -488,8 +506,12 @@ fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: 
 
 /// Whether a job is forgotten, and results under its id may be those of another submission. That takes a recovery.
 fn may_hide_a_rival(cx: &Context, ledger: &Ledger) -> bool {
-    let was_never_recovered = cx.config.is_alone() || cx.identity.as_ref().is_some_and(|it| it.recoveries == 0);
-    ledger.fate.forgotten && !was_never_recovered
+    ledger.fate.forgotten && was_recovered(cx)
+}
+
+/// A node that does not know its cluster yet must assume so.
+fn was_recovered(cx: &Context) -> bool {
+    !cx.config.is_alone() && cx.identity.as_ref().is_none_or(|it| it.recoveries > 0)
 }
 
 /// Whether a run's logs may still be needed, as far as archiving and forgetting go.

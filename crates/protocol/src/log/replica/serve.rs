@@ -38,6 +38,8 @@ pub enum Purpose {
         old: ShardId,
         new: ShardId,
     },
+    /// The new name of an [orphan](super::orphans).
+    RenameLog(ShardId),
     Check(Address, ShardId),
     Fold {
         of: ShardId,
@@ -178,6 +180,14 @@ impl Replica {
                 if let Some(result) = self.open_result(cx, storage, old, &log[0]) {
                     storage.put(Key::Result(new), result.seal(new, log[0].head.clone()).bytes);
                 }
+            }
+            Purpose::RenameLog(new) => {
+                for Entry { head, bytes } in log {
+                    if !self.results.holds(new) && !storage.is_known(&key(new, &head)) {
+                        storage.put(key(new, &head), bytes);
+                    }
+                }
+                self.rename_next_log(cx, world, storage);
             }
             Purpose::Check(leader, of) => {
                 let result = log.first().filter(|entry| entry.head.kind == Kind::Results);

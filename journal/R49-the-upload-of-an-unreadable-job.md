@@ -4,8 +4,8 @@
 
 **The cause.** The leader said that the node knew every job, which was true only of the jobs that the leader knew.
 
-**The fix.** That word counts for nothing while a segment is set aside, unless a leader has checked the whole disk since the last recovery (`Mirror::may_lack_a_job`). This guards the results of [displaced jobs](R45-R48-more-of-a-displaced-job.md) too.
+**The fix.** That word counts for nothing while a segment that the node has not read is set aside, unless a leader has checked the whole disk since the last recovery (`Mirror::may_lack_a_job`). This guards the results of [displaced jobs](R45-R48-more-of-a-displaced-job.md) too.
 
 **The test.** `an_upload_stays_while_its_job_may_be_in_a_file_that_cannot_be_read`, in the simulator.
 
-**The cost.** A node with a segment that has been unreadable ever since a recovery frees no uploads. Of forgotten jobs it keeps [only those results](R51-results-beside-an-unreadable-file.md) that are a rival's or were recomputed from round 0. Remove the file that its log names, and restart it.
+**The cost.** A node with a segment that it could not read at its start, and that has been unreadable ever since a recovery, frees no uploads. Of forgotten jobs it keeps [only those results](R51-results-beside-an-unreadable-file.md) that are a rival's or were recomputed from round 0. Remove the file that its log names, and restart it.

@@ -170,7 +170,7 @@ impl Mirror {
     /// Whether a segment that cannot be read may hold a job that the last recovery has missed.
     pub fn may_lack_a_job(&self, storage: &Storage, identity: Option<&ClusterIdentity>) -> bool {
         let Some((recoveries, nonce)) = identity.map(ClusterIdentity::rank) else { return false };
-        recoveries > 0 && !storage.is_known(&Key::Checked(recoveries, nonce)) && storage.is_incomplete()
+        recoveries > 0 && !storage.is_known(&Key::Checked(recoveries, nonce)) && storage.has_unread_segment()
     }
 
     /// Whether all of it is on disk.

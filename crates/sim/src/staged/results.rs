@@ -439,6 +439,29 @@ fn a_displaced_job_that_cannot_go_on_keeps_its_saved_rounds() -> Result<(), Viol
     Ok(())
 }
 
+/// R51, and seed 20270350585. N0 has read its segments before they fail, so they hold no job that it does not know.
+#[test]
+fn a_segment_that_fails_after_the_start_keeps_no_upload() -> Result<(), Violation> {
+    let (job, blob) = with_an_upload();
+    let id = job.id();
+    let mut world = World::staged(config(3), 3, vec![job]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    let disk = &mut world.cluster.hosts[0].disk;
+    disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log")).collect();
+    let has_result = |world: &World| world.cluster.hosts[0].process.as_ref().unwrap().node.holds_result(id, 0);
+    assert!(has_result(&world) && world.cluster.hosts[0].disk.has_blob(blob));
+    world.run_until(|world| !has_result(world))?;
+    world.put_in_etcd(Default::default());
+    world.run_for(5)?;
+    assert!(world.recover());
+
+    world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
+    world.run_until(|world| world.known[0].forgotten)?;
+    world.run_for(3800)?;
+    assert!(!world.cluster.hosts[0].disk.has_blob(blob));
+    Ok(())
+}
+
 /// R51. N0 has a segment that has been unreadable ever since a recovery.
 #[test]
 fn a_segment_that_cannot_be_read_keeps_no_result_of_a_job_that_is_known_to_be_forgotten() -> Result<(), Violation> {

@@ -99,3 +99,14 @@ Somebody who wrote none of these changes read them.
 **What broke.** Three earlier suspicions were right: [weights were not counted](K28-the-weights-of-an-open-job.md), [rounds could end a small node](K26-rounds-that-ended-a-small-node.md), and [restarts added up to a larger share of uploads](K27-a-sixteenth-for-each-restart.md). All are fixed.
 
 **What held,** by reading. K24: every claim to lead carries the count on, whether it wins or not. A leader that dies takes only its last transaction's bytes with it.
+
+## A fifth attack
+
+Nothing was found in K25 to K28. `test_budget.py`, `test_keeping.py`, `test_limits.py` and `test_greed.py` pass with all of them merged.
+
+- **K26,** by reading. A node that counts for the room has twice that room, so only one that does not count can pause a job. The reason names it.
+- **K28.** On 64 real nodes of 2400 MiB and 7 GiB of disk, a dry run still admits `mosaic:200000x200000`, with 80.9 of 111 GiB of memory, and on 28 nodes at least. Only jobs with weights, and those that learn, need more than they did.
+
+| Test that changed | Verdict |
+|---|---|
+| K15's and K25's tests, which are now one | Stricter than K15's, which waited for room: it has the same 400 jobs and allows no refusal. It does not depend on the machine's speed, since the leader counts again before it refuses, and packs at each commit |

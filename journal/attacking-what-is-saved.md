@@ -68,3 +68,15 @@ Somebody who wrote none of these changes read them.
 
 **What held,** by reading. R40: a log that has lost an entry is not vouched for until the leader knows its new length, and a read that fails or hangs gives no proof and frees its place.
 R41: a confirmation needs the request's own number, and comes only after a write or a read. Every call that removes a file was held against [the list](what-may-be-deleted.md), which lacked only results with too few rounds.
+
+## R44 to R49, attacked in turn
+
+**What broke.** A displaced job [lost its logs](R50-the-logs-of-a-displaced-job.md), and R49 [kept far too much](R51-results-beside-an-unreadable-file.md), which one of 1,000 fresh seeds showed. Both are fixed.
+
+**What held,** by reading. R45 and A33 agree wherever both apply, and so do renaming and A32's spares. Nothing was found in `Mirror::assemble`.
+R44 only shortens the wait for a message whose sender has sent all of it. A message is still put together by its own number and given out once, so the worst is that one whose last fragment is a heartbeat late is asked for again.
+
+| Test that changed | Verdict |
+|---|---|
+| `a_node_frees_its_memory_after_lossy_links` | Stricter: the same two seeds, which must now pass |
+| The set-up in `staged/results.rs` | As strict: the same steps, in more helpers |

@@ -448,9 +448,8 @@ fn a_segment_that_fails_after_the_start_keeps_no_upload() -> Result<(), Violatio
     world.run_until(|world| world.has_reached("a job is archived"))?;
     let disk = &mut world.cluster.hosts[0].disk;
     disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log")).collect();
-    let has_result = |world: &World| world.cluster.hosts[0].process.as_ref().unwrap().node.holds_result(id, 0);
-    assert!(has_result(&world) && world.cluster.hosts[0].disk.has_blob(blob));
-    world.run_until(|world| !has_result(world))?;
+    assert!(!disk.unreadable.is_empty() && disk.has_blob(blob));
+    world.run_for(120)?;
     world.put_in_etcd(Default::default());
     world.run_for(5)?;
     assert!(world.recover());

@@ -109,4 +109,4 @@ Nothing was found in K25 to K28. `test_budget.py`, `test_keeping.py`, `test_limi
 
 | Test that changed | Verdict |
 |---|---|
-| K15's and K25's tests, which are now one | Stricter than K15's, which waited for room: it has the same 400 jobs and allows no refusal. It does not depend on the machine's speed, since the leader counts again before it refuses, and packs at each commit |
+| K15's and K25's tests, which are now one | Stricter than K15's, which waited for room: it has the same 400 jobs and allows no refusal. It does not depend on the machine's speed, since the leader counts again before it refuses, and packs at each commit. On a busy machine it passes without the fix of K25, so that is guarded by its test in the simulator |

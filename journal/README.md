@@ -215,6 +215,8 @@ These pages cover many bugs at once:
 - [R44. A node held the most of a message whose last fragment was lost](R44-memory-without-a-job.md)
 - [R45 to R48. Four more ways to lose a displaced job's results or input](R45-R48-more-of-a-displaced-job.md)
 - [R49. A node deleted the upload of a job that was in a file it could not read](R49-the-upload-of-an-unreadable-job.md)
+- [R50. A displaced job lost its logs, and with its input gone, its result](R50-the-logs-of-a-displaced-job.md)
+- [R51. One unreadable file kept the results of every forgotten job](R51-results-beside-an-unreadable-file.md)
 
 ### Promises under faults
 

@@ -277,6 +277,7 @@ These pages cover many bugs at once:
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
 - [H74, H75. Two more false alarms](H74-H75-two-more-false-alarms.md)
+- [H85. A client that is very far away takes every node for silent (open)](H85-a-client-that-is-far-away.md)
 
 ### What earlier pages had admitted
 

@@ -175,6 +175,9 @@ These pages cover many bugs at once:
 - [A35. A node that left dropped results whose ledger it could not read](A35-a-rival-without-its-ledger.md)
 - [A36. A recovery read all jobs' reports into memory at once](A36-all-reports-at-once.md)
 - [A37. A submission that only a log had took a confirmed job out of the mirror](A37-a-rival-that-only-a-log-has.md)
+- [A38 to A40. An id that two jobs have had still misled their clients](A38-A40-an-id-that-two-jobs-have-had.md)
+- [A41. A salvage that was cut off after two seconds was not tried again](A41-a-salvage-that-is-cut-off.md)
+- [A42. A stopped job that is not archived yet can lose its result in a merge (open)](A42-a-stopped-job-that-is-not-archived.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -215,6 +218,8 @@ These pages cover many bugs at once:
 - [R44. A node held the most of a message whose last fragment was lost](R44-memory-without-a-job.md)
 - [R45 to R48. Four more ways to lose a displaced job's results or input](R45-R48-more-of-a-displaced-job.md)
 - [R49. A node deleted the upload of a job that was in a file it could not read](R49-the-upload-of-an-unreadable-job.md)
+- [R50. A displaced job lost its logs, and with its input gone, its result](R50-the-logs-of-a-displaced-job.md)
+- [R51. One unreadable file kept the results of every forgotten job](R51-results-beside-an-unreadable-file.md)
 
 ### Promises under faults
 
@@ -272,6 +277,7 @@ These pages cover many bugs at once:
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
 - [H74, H75. Two more false alarms](H74-H75-two-more-false-alarms.md)
+- [H85. A client that is very far away takes every node for silent (open)](H85-a-client-that-is-far-away.md)
 
 ### What earlier pages had admitted
 
@@ -422,6 +428,10 @@ These pages cover many bugs at once:
 - [M53. A large penalty multiplied the rounding of a strength](M53-a-penalty-times-a-rounding.md)
 - [M54. An error-correcting code got no marginals](M54-a-code-without-marginals.md)
 - [M55. A pin beside a near tie scored a quantum too much](M55-a-pin-beside-a-near-tie.md)
+- [M56. Steep tables were refused, or still spoiled a belief](M56-a-costly-pair-that-is-likely.md)
+- [M57. A graph with -1e9 for "forbidden" stalled](M57-a-labeling-beside-a-huge-number.md)
+- [M58. The checker rejected a folder of tiny scores](M58-tiny-scores-in-a-folder.md)
+- [M59. No report said that a raster is read as float32](M59-a-raster-is-read-as-float32.md)
 
 ### Learning and Python
 

@@ -1,40 +1,44 @@
 # What the fixes cost
 
-Version 0.3.0 only fixes bugs, and a fix was kept even if it had a price. **Labeling the mosaic takes a fifth to a quarter longer, and a folder of floats or a raster about three times as long.**
+Version 0.3.0 only fixes bugs, and a fix was kept even if it had a price. **Labeling the mosaic takes a fifth to a third longer, a raster about three times as long, and a folder of floats nearly five times.**
 More faults need the operator, the README's learned map is a little worse, and a cluster of 0.2.0 cannot be upgraded in place. Each bug's page has its smaller costs.
 
 ## Speed
-0.2.0 (80336a2) and d6e38c8 took turns on a quiet server with 32 cores (AMD EPYC). These are the seconds of the whole command: the median of three runs, and their range. Later fixes and jobs at full size were not measured.
+0.2.0 (80336a2) and 23772af8 took turns on a quiet server with 32 cores (AMD EPYC). These are the seconds of the whole command: the median of three runs, and their range. Jobs at full size were not measured.
 
-| Job | 0.2.0 | d6e38c8 | New over old |
+| Job | 0.2.0 | 23772af8 | New over old |
 |---|---|---|---|
-| 1. Labeling a folder of floats, on one thread | 0.96 (0.90 to 1.00) | 2.73 (2.55 to 2.91) | **2.8** |
-| 2. Labeling the mosaic, on one thread | 5.57 (5.36 to 5.87) | 6.72 (6.66 to 6.90) | **1.21** |
-| 3. Labeling a larger mosaic, on four local nodes | 6.13 (5.87 to 6.67) | 7.63 (7.52 to 7.64) | **1.24** |
-| 4. Ten rounds of marginals, on those nodes | 8.69 (8.34 to 9.63) | 10.24 (9.51 to 10.47) | 1.18; the ranges just overlap |
-| 5. 500 small rounds, on those nodes | 5.25 (4.82 to 5.37) | 5.18 (5.03 to 5.65) | 0.99 |
-| 6. Twenty rounds of learning, on four threads | 14.10 (12.37 to 15.25) | 12.33 (12.09 to 13.32) | 0.87; the ranges overlap, so we claim no gain |
+| 1. Labeling a folder of floats, on one thread | 0.97 (0.85 to 0.97) | 4.61 (4.46 to 5.08) | **4.8** |
+| 2. Labeling the mosaic, on one thread | 5.69 (5.31 to 5.75) | 6.73 (6.55 to 7.40) | **1.18** |
+| 3. Labeling a larger mosaic, on four local nodes | 5.97 (5.83 to 6.28) | 7.75 (7.43 to 8.18) | **1.30** |
+| 4. Ten rounds of marginals, on those nodes | 8.76 (8.22 to 8.97) | 9.62 (9.40 to 9.79) | **1.10** |
+| 5. 500 small rounds, on those nodes | 5.01 (4.82 to 5.19) | 5.38 (5.21 to 6.00) | **1.08** |
+| 6. Twenty rounds of learning, on four threads | 12.12 (11.46 to 12.20) | 12.51 (12.05 to 13.19) | 1.03; the ranges overlap |
+| 7. Labeling a GeoTIFF of logits, on one thread | 0.83 (0.67 to 0.83) | 2.64 (2.54 to 2.66) | **3.2** |
 
-The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md) (job 1). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
+The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md), and [screened twice](M51-float-folders-that-stalled.md) (job 1, which took 2.6 s before the second of these). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
 which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.
-[An honest gap for rasters](M15-the-gap-of-a-raster.md) came later, and makes labeling a raster take about three times the processor time. Its messages take twice the memory, which [a tighter count](M28-rasters-refused-for-memory.md) makes up for up to about 40 classes. With 180, a thread needs about 45 MiB more.
+[An honest gap for rasters](M15-the-gap-of-a-raster.md) slows job 7. Its messages take twice the memory, which [a tighter count](M28-rasters-refused-for-memory.md) makes up for up to about 40 classes. With 180, a thread needs about 45 MiB more.
 Not measured here: [a warm start](N30-a-smaller-correction.md) saves no time once the scenes have changed, planning to learn reads the annotated pixels once more, [graphs with hard constraints](M7-M11-hard-constraints-across-districts.md) have slower rounds,
 and [under 512 MiB](K12-what-one-process-needs.md) the solver may be up to a quarter slower.
 Marginals with [large robust regions](M16-M33-exact-robust-regions.md) take up to a seventh longer on `regions:`, and far longer if the regions have high caps.
 Marginals of a grid with fractions and strong edges [read their input twice, and need more memory](M35-rounding-in-a-flat-area.md).
 
-To repeat it, run `make all` at each commit, put its `target/release` on the path, and run this in an empty folder. It needs NumPy. We ran the jobs in the order 2, 6, 1, 3, 5, 4.
+To repeat it, run `make all` at each commit, put its `target/release` on the path, and run this in an empty folder. It needs NumPy and rasterio. We ran the jobs in the order 2, 6, 1, 7, 3, 5, 4.
 
 ```sh
 mkdir hard float && python3 - <<'END'
-import numpy as np
+import numpy as np, rasterio
 r, n = np.random.default_rng(1), 2048
 def save(folder, dtype, **arrays):
     for name, values in arrays.items(): np.save(f"{folder}/{name}.npy", values.astype(dtype))
 save("hard", "i2", scores=r.integers(0, 100, (128, 128, 4)), right=r.integers(0, 4, (128, 127)),
      down=r.integers(0, 4, (127, 128)), penalty=r.integers(0, 60, (4, 4)) + 60 * np.eye(4))
 truth = r.integers(0, 16, (n // 32, n // 32)).repeat(32, 0).repeat(32, 1)
-save("float", "f4", scores=r.normal(size=(n, n, 16)) + 2 * np.eye(16)[truth], right=np.ones((n, n - 1)), down=np.ones((n - 1, n)))
+scores = r.normal(size=(n, n, 16)) + 2 * np.eye(16)[truth]
+save("float", "f4", scores=scores, right=np.ones((n, n - 1)), down=np.ones((n - 1, n)))
+with rasterio.open("logits.tif", "w", width=n, height=n, count=16, dtype="float32", tiled=True) as file:
+    file.write(scores.transpose(2, 0, 1).astype("f4"))
 END
 time seamline label float --threads 1 -o 1.npy --json
 time seamline label mosaic:4096x4096,seed=1 --threads 1 -o 2.npy --json
@@ -44,6 +48,7 @@ time seamline marginals mosaic:384x384,seed=1 --tile 96 --temperature 20 --toler
 time seamline label hard --tile 32 --tolerance 0 --patience 500 --max-rounds 500 --cluster c -o 5.npy --json
 seamline cluster down c
 time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-rounds 20 --threads 4 -o 6.json --json
+time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.tif --json
 ```
 
 ## Availability

@@ -13,6 +13,6 @@ The leader forgets the spare once the job's own results are all stored, or the j
 **Tests.** `a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand` has the same and a new submission, with either side first, and a power cut. It takes the place of the test that was expected to fail, which looked for the outputs of round 4, though no machine had them.
 `test_a_fetch_that_cannot_be_met_names_the_result_that_the_other_side_had_stored` compares the labels, with real nodes.
 
-**Its limit.** A job that is not archived yet has no stored result, and gets no spare. Archiving follows some seconds after its end, if enough machines are up. Until then its result can still be lost, which is [A42](A42-a-stopped-job-that-is-not-archived.md).
+**Its limit.** At first a job that was not archived yet got no spare. That was [A42](A42-a-stopped-job-that-is-not-archived.md).
 
 **The cost.** The disk of a second result while the spare lasts, and the mark of one more forgotten job. A node that returns with only a shorter end costs a change of leader.

@@ -1,16 +1,23 @@
-# A42. A stopped job that is not archived yet can lose its result in a merge (open)
+# A42. A stopped job that is not archived yet can lose its result in a merge
 
-This is what remains of [A32](A32-a-longer-ledger-without-its-outputs.md).
+This is what remained of [A32](A32-a-longer-ledger-without-its-outputs.md).
 
 **How it shows.** A job is cancelled at round 2, and its input changes. Before it is archived, a node that a recovery has missed brings round 4, but not all of its outputs.
 The longer ledger wins, the nodes drop their logs of round 2, and round 4 cannot be recomputed. The fetch says so, and gives nothing wrong, but a confirmed result is gone.
 In the simulator this happened if the node came within five seconds of the cancel, with the same submission or a new one. Archiving also waits while fewer machines are up than there are replicas.
 
-**The cause.** Only an archived ledger gets a spare, since a spare inherits stored results, and this job still has logs.
+**The cause.** Only an archived ledger got a spare, since a spare inherited only stored results, and this job still has logs.
 
-**What was tried.** It was staged and measured, and two fixes were thought through. Neither was built, so this has had no real attempt yet.
+**The fix.** Every job that has ended gets a spare when its results give way, archived or not.
 
-- To give a stopped job a spare too. The node must then offer its whole ledger, and its logs must be copied to the spare's id, as those of a displaced job are. A mirror that is taking the longer ledger in pieces looks like a stopped job at each piece, and must not ask for a spare each time.
-- To let the leader archive its stopped jobs before it steps down for the merge. That is less code, but delays a merge, and does not help when too few machines are up.
+- The leader writes into the ledger with how many rounds the job ended (`final_rounds`), and only a ledger of just that length gets a spare. A mirror that takes a longer ledger in pieces is longer than that, so it asks for no further ones.
+- The merge reads the node's whole ledger for the spare, as it does a rival's.
+- Nodes copy the job's logs to the spare's id, as they do [those of a displaced job](R50-the-logs-of-a-displaced-job.md). Until that copy is on disk, a node that knows of the spare neither folds the log nor drops it as surplus. If the longer ledger is archived, the log stays as an orphan.
 
-**Test.** `a_stopped_job_that_is_not_archived_yet_keeps_its_result_too`, which is expected to fail.
+From there on the spare is checked, repaired and archived like any job that has ended, and it goes when A32's does.
+
+**The tests.** In the simulator, `a_stopped_job_that_is_not_archived_yet_keeps_its_result_too` has the same and a new submission, a longer ledger that is archived or not, and power cuts during the merge. Then the other side's outputs come, or the job is forgotten, and nothing of the spare may be left.
+In `a_stopped_job_that_is_not_archived_yet_keeps_no_spare_beside_a_whole_result` they come at once. `a_ledger_that_takes_a_longer_one_in_pieces_needs_only_one_spare` is a unit test. No test with real nodes has this case.
+
+**The cost.** One more number in a ledger's fate and version, which changes the formats on disk and on the wire. A second copy of the logs until the spare is archived, and the spare's missing shards are recomputed.
+After a recovery, the logs that a stopped job no longer needs are freed one message from the leader later.

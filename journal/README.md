@@ -177,7 +177,7 @@ These pages cover many bugs at once:
 - [A37. A submission that only a log had took a confirmed job out of the mirror](A37-a-rival-that-only-a-log-has.md)
 - [A38 to A40. An id that two jobs have had still misled their clients](A38-A40-an-id-that-two-jobs-have-had.md)
 - [A41. A salvage that was cut off after two seconds was not tried again](A41-a-salvage-that-is-cut-off.md)
-- [A42. A stopped job that is not archived yet can lose its result in a merge (open)](A42-a-stopped-job-that-is-not-archived.md)
+- [A42. A stopped job that is not archived yet can lose its result in a merge](A42-a-stopped-job-that-is-not-archived.md)
 
 ### Rounds, replicas, uploads and results
 

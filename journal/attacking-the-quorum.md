@@ -125,7 +125,7 @@ Somebody who wrote none of them attacked the fixes of A29 to A31 and K23, and tr
 
 Somebody who wrote none of them attacked the fixes of A32 to A37, K35, K36, and the refusal of an id that two jobs have had.
 
-- **What broke:** [A38 to A40](A38-A40-an-id-that-two-jobs-have-had.md) and [A41](A41-a-salvage-that-is-cut-off.md), which are fixed, and [A42](A42-a-stopped-job-that-is-not-archived.md), which is open.
+- **What broke:** [A38 to A40](A38-A40-an-id-that-two-jobs-have-had.md), [A41](A41-a-salvage-that-is-cut-off.md) and [A42](A42-a-stopped-job-that-is-not-archived.md), which are fixed.
 - **The refused id.** Clients that followed both sides' running jobs ended with the refusal, and so did `status`, `watch`, `fetch`, `cancel` and `forget`. Both jobs went on under their new ids. Python and the page in a browser were not tried.
 - **Salvage** restored all reports of a job of 4,200 rounds from one member's data, also when the node was killed in the middle.
 - **Marks in two pages** (A34) kept two old disks from bringing their jobs back, in runs with real nodes. There is still no test of that.

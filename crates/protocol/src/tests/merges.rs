@@ -101,6 +101,24 @@ fn a_merge_takes_back_no_round_and_no_end_in_any_order() {
     }
 }
 
+/// A42. Between the pieces it is cancelled and too short as well, but it never had results of those rounds.
+#[test]
+fn a_ledger_that_takes_a_longer_one_in_pieces_needs_only_one_spare() {
+    let [short, long] = [2, LAST].map(|rounds| {
+        let mut stopped = ledger(1, "one", rounds);
+        stopped.cancel();
+        stopped.note_final_rounds();
+        stopped
+    });
+    let spare = |it: &Ledger| it.version().spare_beside(it.job, &long.version());
+    assert_eq!(spare(&short), Some(short.spare().unwrap().job));
+    let (merged, pieces) = merge(&short, &long);
+    assert!(pieces.len() > 2 && !merged.lacks_final_rounds());
+    for piece in pieces {
+        assert_eq!(spare(&assemble([piece])[0]), None);
+    }
+}
+
 #[test]
 fn the_results_of_the_longer_side_count_though_the_shorter_was_rewound() {
     let (mut short, mut long) = (ledger(1, "one", 2), ledger(1, "one", LAST + 1));

@@ -14,7 +14,7 @@ use crate::member::Data;
 use crate::referee::Violation;
 use crate::scenario::EtcdKind;
 use crate::toy::Toy;
-use crate::world::{Remedy, World};
+use crate::world::{Alarm, Remedy, World};
 
 /// A job of slow rounds, of which clients have just seen the second. Each call gives the same world.
 fn under_way(etcd: EtcdKind, replicas: u32) -> Result<World, Violation> {
@@ -193,29 +193,113 @@ fn a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand() -> Result<(
     Ok(())
 }
 
-/// The same, but the job is not archived yet when round 4 turns up.
-// known_bug("A42")
+/// A42. The same, but the job is not archived yet when round 4 turns up.
 #[test]
-#[should_panic(expected = "no result is left")]
-fn a_stopped_job_that_is_not_archived_yet_keeps_its_result_too() {
-    let play = || -> Result<World, Violation> {
-        let mut world = under_way(EtcdKind::Reliable, 3)?;
-        let (id, early) = (world.scenario.jobs[0].id(), world.disks());
-        let mut long = world.stop_at(4)?;
-        long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0 && held.has_result));
-        world.recover_with(early)?;
-        world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
-        world.run_until(|world| world.known[0].round == 2)?;
-        world.cancel_the_job()?;
-        assert_eq!(world.fewest_copies(id, 2), 3);
-        world.scenario.jobs[0].source.change();
-        world.replace_disk(Fault::OldDisk, 0, long[0].clone(), 0)?;
-        world.pester(60)?;
-        world.run_for(60)?;
-        Ok(world)
-    };
-    let world = play().expect("the scenario breaks no other promise");
-    assert_eq!(world.known[0].round, 4);
-    let mut jobs = world.other_jobs().into_iter().chain([world.scenario.jobs[0].id()]);
-    assert!(jobs.any(|job| world.fewest_copies(job, 2) > 0), "no result is left");
+fn a_stopped_job_that_is_not_archived_yet_keeps_its_result_too() -> Result<(), Violation> {
+    for case in 0..8 {
+        let (is_new, is_longer_archived, is_forgotten) = (case & 1 != 0, case & 2 != 0, case & 4 != 0);
+        // The first play finds the second in which the spare is made. The others cut the power during it.
+        let mut second = 0;
+        let steps = if is_forgotten { 0 } else { 5 };
+        for power_cut in [None].into_iter().chain((0..steps).map(|step| Some(step * SECOND / steps))) {
+            let mut world = under_way(EtcdKind::Reliable, 3)?;
+            let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+            world.run_until(|world| world.known[0].round == 4)?;
+            world.cancel_the_job()?;
+            world.run_for(if is_longer_archived { 60 } else { 1 })?;
+            assert_eq!(world.has_reached("a job is archived"), is_longer_archived);
+            let mut long = world.disks();
+            long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0));
+            if is_new {
+                world.recover_from(None)?;
+            } else {
+                world.recover_with(early)?;
+            }
+            world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
+            world.run_until(|world| world.known[0].round == 2)?;
+            world.cancel_the_job()?;
+            assert_eq!(world.fewest_copies(id, 2), 3);
+            world.scenario.jobs[0].source.change();
+            world.replace_disk(Fault::OldDisk, 0, long[0].clone(), 0)?;
+            if let Some(offset) = power_cut {
+                world.run_until(|world| world.cluster.now() >= second)?;
+                (0..5).for_each(|host| world.cluster.alarm(offset, Alarm::Ambush(host)));
+                let life = world.cluster.hosts[1].config.incarnation;
+                world.storming = true;
+                world.run_for(1)?;
+                world.storming = false;
+                world.run_until(|world| world.cluster.hosts[1].config.incarnation != life)?;
+            } else {
+                world.run_until(|world| !world.other_jobs().is_empty())?;
+                second = world.cluster.now() - SECOND;
+            }
+            world.pester(60)?;
+            world.run_for(60)?;
+            assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
+            let spares = Vec::from_iter(world.other_jobs());
+            assert_eq!(spares.len(), 1, "case {case}, {power_cut:?}");
+            assert!(world.fewest_copies(spares[0], 2) >= 3, "case {case}, {power_cut:?}");
+
+            if is_forgotten {
+                world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
+            } else {
+                for (host, disk) in long.into_iter().enumerate().skip(2) {
+                    world.replace_disk(Fault::OldDisk, host, disk, 0)?;
+                }
+            }
+            world.run_for(120)?;
+            assert!(world.other_jobs().is_empty(), "case {case}, {power_cut:?}");
+            assert!(is_forgotten || world.fewest_copies(id, 4) >= 3);
+            // This also finds whatever is left on a disk once the job is forgotten.
+            world.conclude()?;
+        }
+    }
+    Ok(())
+}
+
+/// A42. The longer ledger brings all its outputs, so the spare goes by itself.
+#[test]
+fn a_stopped_job_that_is_not_archived_yet_keeps_no_spare_beside_a_whole_result() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+    let long = world.stop_at(4)?;
+    world.recover_with(early)?;
+    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
+    world.run_until(|world| world.known[0].round == 2)?;
+    world.cancel_the_job()?;
+    world.scenario.jobs[0].source.change();
+    for (host, disk) in long.into_iter().enumerate().skip(2) {
+        world.replace_disk(Fault::OldDisk, host, disk, 0)?;
+    }
+    world.run_until(|world| !world.other_jobs().is_empty())?;
+    world.pester(10)?;
+    world.run_for(120)?;
+    assert!(world.fewest_copies(id, 4) >= 3 && world.other_jobs().is_empty());
+    world.conclude()
+}
+
+/// A42. Only etcd has the cancel: the mirrors had not written it when the power failed, and their nodes return late.
+#[test]
+fn a_stopped_job_keeps_its_result_though_no_mirror_has_the_stop() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+    let mut long = world.stop_at(4)?;
+    long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0));
+    world.recover_with(early)?;
+    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
+    world.run_until(|world| world.known[0].round == 2)?;
+    world.run_for(1)?;
+    let before_the_cancel = world.disks();
+    world.cancel_the_job()?;
+    world.scenario.jobs[0].source.change();
+    world.replace_disk(Fault::OldDisk, 0, long[0].clone(), 0)?;
+    for (host, disk) in before_the_cancel.into_iter().enumerate().skip(1) {
+        world.replace_disk(Fault::OldDisk, host, disk, 30 * SECOND)?;
+    }
+    world.pester(60)?;
+    world.run_for(90)?;
+    assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
+    let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
+    assert!(world.fewest_copies(spare, 2) >= 3);
+    world.conclude()
 }

@@ -93,6 +93,11 @@ impl LogCopy {
         self.entries.values().next().map(|(head, _)| head).filter(|head| head.kind.is_folded())
     }
 
+    /// Whether it has been folded into a result.
+    pub fn is_result(&self) -> bool {
+        self.base().is_some_and(|base| base.kind == Kind::Results)
+    }
+
     /// The rounds before this one are in a folded entry.
     pub fn folded(&self) -> Round {
         self.base().map_or(0, |base| base.round + 1)

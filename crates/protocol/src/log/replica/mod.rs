@@ -62,6 +62,8 @@ pub struct Replica {
     forgotten: BTreeSet<JobId>,
     /// The copies that are [orphans].
     orphans: BTreeSet<ShardId>,
+    /// The logs that a [spare](Ledger::spare) has been given, and that spare.
+    given_to_spares: BTreeSet<(ShardId, JobId)>,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
     found: BTreeMap<ShardId, (Head, u64)>,
 }
@@ -108,6 +110,7 @@ impl Replica {
             self.displaced.insert(job);
         } else {
             self.displaced.remove(&job);
+            self.given_to_spares.retain(|&(_, spare)| spare != job);
         }
         let (first, last) = (runs.start().shard(0), runs.end().shard(Shard::MAX));
         for id in self.copies.range(first..=last).map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -116,7 +119,7 @@ impl Replica {
             if !is_outlived && needs_log(ledger, id.run) {
                 self.orphans.remove(&id);
                 self.grown.insert(id);
-            } else if may_be_orphaned(cx, ledger, id.run) && !self.results.holds(id) {
+            } else if may_be_orphaned(cx, ledger, id.run) && !self.copies[&id].is_result() {
                 self.orphans.insert(id);
             } else {
                 self.discard_log(storage, id);
@@ -466,7 +469,7 @@ impl Replica {
     }
 
     fn fold(&mut self, cx: &mut Context, world: &World, storage: &mut Storage, of: ShardId) -> Option<()> {
-        let copy = self.copies.get(&of)?;
+        let copy = self.copies.get(&of).filter(|_| !self.is_owed_to_a_spare(world, of))?;
         let standing = world.view.standing(of.run)?;
         let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
         let best = world.ledger(of.run.job)?.best_at(round)?;

@@ -2,20 +2,24 @@
 //!
 //! After a recovery they may be all that is left of a [displaced](Ledger::displaced) job whose input is gone. So they are
 //! copied to that job's new id, where the leader checks them as it does any copy that returns.
+//!
+//! A [spare](Ledger::spare) gets the logs of its job in the same way. Those need not be orphans, since the longer ledger
+//! may go on with them.
 
 use super::serve::Purpose;
-use super::{Replica, key, needs_log, was_recovered};
+use super::{LogCopy, Replica, key, needs_log, was_recovered};
 use crate::api::JobId;
 use crate::job::ledger::Ledger;
-use crate::job::plan::{RunId, ShardId};
+use crate::job::plan::{RunId, Shard, ShardId};
 use crate::runtime::context::Context;
 use crate::runtime::storage::{Key, Storage};
 use crate::runtime::world::World;
 use crate::transport::message::LogAnswer;
 
-/// Whether a run's logs may be those of another submission than this ledger's.
+/// Whether a run's logs may be those of another submission than this ledger's, or of an earlier stop.
 pub fn may_be_orphaned(cx: &Context, ledger: &Ledger, run: RunId) -> bool {
-    was_recovered(cx) && (ledger.fate.forgotten || !ledger.has_had(run))
+    let may_have_a_spare = ledger.fate.cancelled || ledger.fate.failure.is_some();
+    was_recovered(cx) && (ledger.fate.forgotten || may_have_a_spare || !ledger.has_had(run))
 }
 
 impl Replica {
@@ -25,11 +29,16 @@ impl Replica {
         if is_renaming || storage.is_congested(cx) || storage.error().is_some() {
             return;
         }
-        for old in self.orphans.clone() {
-            let Some(new) = self.new_name(world, old) else { continue };
+        for (old, heir) in self.logs_to_copy(world) {
+            let new = RunId { job: heir.job, ..old.run }.shard(old.shard);
             let Some(orphan) = self.copies.get(&old) else { continue };
             if self.results.holds(new) || self.copies.get(&new).is_some_and(|copy| copy.covers(orphan)) {
-                self.discard_log(storage, old);
+                if heir.spare_of().is_some() {
+                    self.given_to_spares.insert((old, heir.job));
+                    self.grown.insert(old);
+                } else if !self.is_owed_to_a_spare(world, old) {
+                    self.discard_log(storage, old);
+                }
                 continue;
             }
             let missing = orphan.entries_from(self.reach(new)).filter(|(head, _)| !storage.is_known(&key(new, head)));
@@ -41,32 +50,51 @@ impl Replica {
         }
     }
 
-    fn new_name(&self, world: &World, old: ShardId) -> Option<ShardId> {
-        let mut heirs = self.displaced.iter().filter_map(|&job| world.ledger(job));
-        let heir = heirs.find(|heir| may_need(heir, old.run) && heir.has_had(old.run))?;
-        Some(RunId { job: heir.job, ..old.run }.shard(old.shard))
+    fn logs_to_copy<'a>(&self, world: &'a World) -> Vec<(ShardId, &'a Ledger)> {
+        let mut due = Vec::new();
+        for heir in self.displaced.iter().filter_map(|&job| world.ledger(job)) {
+            let Some(former) = heir.former_run().filter(|_| !heir.is_at_rest()) else { continue };
+            let runs = RunId::all_of(former.job);
+            for (&old, _) in self.copies.range(runs.start().shard(0)..=runs.end().shard(Shard::MAX)) {
+                let is_due = if heir.spare_of().is_some() { heir.has_ended() } else { self.orphans.contains(&old) };
+                if is_due && self.may_need(heir, old) && heir.has_had(old.run) {
+                    due.push((old, heir));
+                }
+            }
+        }
+        due
     }
 
-    /// Drops the orphans that no displaced job may need, and gives their jobs. The node must know every job.
+    /// Such a log must be neither folded nor dropped yet.
+    pub fn is_owed_to_a_spare(&self, world: &World, of: ShardId) -> bool {
+        let mut heirs = self.displaced.iter().filter_map(|&job| world.ledger(job));
+        heirs.any(|heir| heir.spare_of().is_some() && self.may_need(heir, of) && heir.has_had(of.run))
+    }
+
+    /// The heir's ledger may still be on its way, so any run under its former id may turn out to be its own.
+    fn may_need(&self, heir: &Ledger, old: ShardId) -> bool {
+        let new = RunId { job: heir.job, ..old.run };
+        let is_own = heir.former_run().is_some_and(|former| former.job == old.run.job);
+        let is_of_use = |log: &LogCopy| !log.is_result() && (!heir.has_ended() || log.folded() <= heir.len());
+        let is_owed =
+            || !self.given_to_spares.contains(&(old, heir.job)) && self.copies.get(&old).is_some_and(is_of_use);
+        is_own && needs_log(heir, new) && !heir.has_replaced(new) && (heir.spare_of().is_none() || is_owed())
+    }
+
+    /// Drops the orphans that no displaced job or spare may need, and gives their jobs. The node must know every job.
     pub fn release_orphans(&mut self, world: &World, storage: &mut Storage, may_lack_a_job: bool) -> Vec<JobId> {
         if self.orphans.is_empty() {
             return Vec::new();
         }
-        let heirs: Vec<&Ledger> = world.mirror.ledgers.values().filter(|it| it.displaced_from().is_some()).collect();
+        let heirs: Vec<&Ledger> = world.mirror.ledgers.values().filter(|it| it.former_run().is_some()).collect();
         let mut released = Vec::new();
         for of in self.orphans.clone() {
             let may_be_unknown = may_lack_a_job && !world.is_known_to_be_forgotten(of.run);
-            if !may_be_unknown && !heirs.iter().any(|heir| may_need(heir, of.run)) {
+            if !may_be_unknown && !heirs.iter().any(|heir| self.may_need(heir, of)) {
                 self.discard_log(storage, of);
                 released.push(of.run.job);
             }
         }
         released
     }
-}
-
-/// The heir's ledger may still be on its way, so any run under its former id may turn out to be its own.
-fn may_need(heir: &Ledger, old: RunId) -> bool {
-    let new = RunId { job: heir.job, ..old };
-    heir.displaced_from() == Some(old.job) && needs_log(heir, new) && !heir.has_replaced(new)
 }

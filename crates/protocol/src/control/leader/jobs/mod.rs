@@ -42,7 +42,8 @@ pub struct Jobs {
     /// The users as they are committed, and as they are to be.
     pub users: Users,
     pub drafted_users: Users,
-    /// The [rivals](Version::is_rival_of) that a merge is reading from the nodes, by their nonces.
+    /// The [rivals](Version::is_rival_of) that a merge is reading from the nodes, by their nonces. A ledger that is
+    /// to become a [spare](Ledger::spare) is here too, under the spare's id.
     pub rivals: BTreeMap<(JobId, u32), Ledger>,
     /// A merge has added rounds to a job of which the leader had seen an end or results, or has put a rival in its place.
     pub has_moved_an_end: bool,
@@ -202,14 +203,9 @@ impl Jobs {
         has_won
     }
 
-    /// Drafts the [spare](Ledger::spare) of a node's ledger, if its results give way to those of the job's draft.
-    pub fn keep_spare(&mut self, cx: &Context, theirs: &Ledger) {
-        let id = theirs.version().spare_beside(theirs.job, &self.version(theirs.job));
-        if let Some(id) = id.filter(|&id| self.get(id).is_none())
-            && let Some(spare) = theirs.spare()
-        {
-            self.add(cx, id, theirs.nonce).draft = spare;
-        }
+    /// The id of the [spare](Ledger::spare) that a node's version of a job needs, unless that is drafted already.
+    pub fn missing_spare(&self, id: JobId, theirs: &Version) -> Option<JobId> {
+        theirs.spare_beside(id, &self.version(id)).filter(|&spare| self.get(spare).is_none())
     }
 
     /// See [`Ledger::repacked`].

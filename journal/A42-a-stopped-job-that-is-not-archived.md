@@ -11,13 +11,13 @@ In the simulator this happened if the node came within five seconds of the cance
 **The fix.** Every job that has ended gets a spare when its results give way, archived or not.
 
 - The leader writes into the ledger with how many rounds the job ended (`final_rounds`), and only a ledger of just that length gets a spare. A mirror that takes a longer ledger in pieces is longer than that, so it asks for no further ones.
-- The merge reads the node's whole ledger for the spare, as it does a rival's.
+- The merge reads the node's whole ledger for the spare, as it does a rival's. If the leader's own ledger gives way, that gets one too, since no mirror may have its end yet.
 - Nodes copy the job's logs to the spare's id, as they do [those of a displaced job](R50-the-logs-of-a-displaced-job.md). Until that copy is on disk, a node that knows of the spare neither folds the log nor drops it as surplus. If the longer ledger is archived, the log stays as an orphan.
 
 From there on the spare is checked, repaired and archived like any job that has ended, and it goes when A32's does.
 
 **The tests.** In the simulator, `a_stopped_job_that_is_not_archived_yet_keeps_its_result_too` has the same and a new submission, a longer ledger that is archived or not, and power cuts during the merge. Then the other side's outputs come, or the job is forgotten, and nothing of the spare may be left.
-In `a_stopped_job_that_is_not_archived_yet_keeps_no_spare_beside_a_whole_result` they come at once. `a_ledger_that_takes_a_longer_one_in_pieces_needs_only_one_spare` is a unit test. No test with real nodes has this case.
+In `a_stopped_job_that_is_not_archived_yet_keeps_no_spare_beside_a_whole_result` they come at once, and in `a_stopped_job_keeps_its_result_though_no_mirror_has_the_stop` only etcd knows of the cancel. `a_ledger_that_takes_a_longer_one_in_pieces_needs_only_one_spare` is a unit test. No test with real nodes has this case.
 
 **The cost.** One more number in a ledger's fate and version, which changes the formats on disk and on the wire. A second copy of the logs until the spare is archived, and the spare's missing shards are recomputed.
 After a recovery, the logs that a stopped job no longer needs are freed one message from the leader later.

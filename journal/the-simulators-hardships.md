@@ -38,3 +38,9 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.
 
 No single build has yet been through 100,000.
+
+**A50: a node that is behind a merge.** In seed 20270619823 a job finished at round 32. A recovery lost it, and it was submitted again and cancelled at round 13. An old disk then brought the finished job back, and the merge made it done, as [A22](A22-cancelled-on-one-side.md) says.
+A node that had been cut off 13 s before that disk returned still told a watcher "cancelled at round 13", unconfirmed, and the referee called that a change of the ending.
+But an unconfirmed status "may be behind", and that node could not know of the merge. To keep the demand, a node would have to ask the leader before it showed any cancelled or failed job, which the documents do not promise.
+The referee now remembers each end that it has let a merge replace. It accepts that end again only at the same round, only unconfirmed, and only from a node whose own copy has not yet shown a later end. The merged end stays binding.
+`only_a_node_that_has_not_heard_of_a_merge_may_show_the_end_that_it_replaced` shows what is still refused. The engine has not changed.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_protocol::{EtcdHealth, JobId, JobState, MemoryEtcd, Request, audit};
+use seamline_protocol::{EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit, audit_mirror};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::SECOND;
@@ -11,7 +11,7 @@ use crate::copies;
 use crate::disk::Disk;
 use crate::fault::Fault;
 use crate::member::Data;
-use crate::referee::Violation;
+use crate::referee::{Known, Referee, Violation};
 use crate::scenario::EtcdKind;
 use crate::toy::Toy;
 use crate::world::{Remedy, World};
@@ -218,4 +218,34 @@ fn a_stopped_job_that_is_not_archived_yet_keeps_its_result_too() {
     assert_eq!(world.known[0].round, 4);
     let mut jobs = world.other_jobs().into_iter().chain([world.scenario.jobs[0].id()]);
     assert!(jobs.any(|job| world.fewest_copies(job, 2) > 0), "no result is left");
+}
+
+/// A50. The referee lets a node be behind a merge, and excuses nothing else.
+#[test]
+fn only_a_node_that_has_not_heard_of_a_merge_may_show_the_end_that_it_replaced() -> Result<(), Violation> {
+    let (mut stopped, mut finished) = (under_way(EtcdKind::Ours, 3)?, under_way(EtcdKind::Ours, 3)?);
+    stopped.cancel_the_job()?;
+    finished.run_until(|world| world.known[0].ending.is_some())?;
+    stopped.run_for(5)?;
+    finished.run_for(5)?;
+    let [cancelled, done] =
+        [&stopped, &finished].map(|it| audit_mirror(it.cluster.hosts[0].disk.durable()).0.remove(0));
+    assert!(cancelled.state == JobState::Cancelled && matches!(done.state, JobState::Done(_)));
+    let job = &stopped.scenario.jobs[0];
+    let accepts = |known: &mut Known, host, status: &JobStatus, confirmed| {
+        let reply = Reply::Status(JobStatus { confirmed, ..status.clone() });
+        let mut referee = Referee { job, before: &known.clone(), known, host, must_pause: false, blobs_lost: false };
+        referee.judge(&Request::Status(job.id()), &reply).is_ok()
+    };
+
+    let mut never_shown = Known { cancelling: true, latecomers: 1, ..Known::default() };
+    assert!(accepts(&mut never_shown, 0, &done, true) && !accepts(&mut never_shown, 1, &cancelled, false));
+    let mut known = stopped.known[0].clone();
+    assert!(!accepts(&mut known.clone(), 0, &done, true), "there has been no merge");
+    known.latecomers = 1;
+    assert!(accepts(&mut known, 0, &done, true) && accepts(&mut known, 1, &cancelled, false));
+    assert_eq!(known.ending.as_ref(), Some(&done.state));
+    assert!(!accepts(&mut known, 1, &cancelled, true), "a confirmed answer is never behind");
+    assert!(accepts(&mut known, 1, &done, false) && !accepts(&mut known, 1, &cancelled, false), "no node goes back");
+    Ok(())
 }

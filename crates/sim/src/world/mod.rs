@@ -427,11 +427,11 @@ impl World {
                 round_before_recovery: 0,
                 ..known.clone()
             };
-            Referee { job, before: &aside.clone(), known: &mut aside, must_pause, blobs_lost }
+            Referee { job, before: &aside.clone(), known: &mut aside, host, must_pause, blobs_lost }
                 .judge(&client.request, reply)?;
             known.blobs = aside.blobs;
         } else {
-            Referee { job, before: &before, known, must_pause, blobs_lost }.judge(&client.request, reply)?;
+            Referee { job, before: &before, known, host, must_pause, blobs_lost }.judge(&client.request, reply)?;
         }
         if self.known[client.job].round > shown {
             self.check_durable(client.job)?;

@@ -182,6 +182,7 @@ impl World {
                 was_recovered: true,
                 may_have_lost: true,
                 is_making_room: false,
+                overtaken: Vec::new(),
                 ..known.clone()
             };
         }

@@ -38,3 +38,7 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.
 
 No single build has yet been through 100,000.
+
+In seed 20270607460 (A51) the check was wrong too. A job was done, every disk was lost, and after a recovery the job was submitted again and cancelled at round 0. During the next recovery a node returned on an old disk whose etcd log had the finished job, and it was merged in.
+Clients had been told both ends, so no system could keep both, and [A22](A22-cancelled-on-one-side.md) says that "done" stays. The referee allowed that only once a leader had stepped down for a latecomer, which a leader that is still recovering does not do.
+It now also reads the mirror and the etcd log of a node that an operator's recovery has missed, when that node joins. A cancelled or failed job may take on exactly an end that it finds there, at that round, and only in the direction of A22's table. A job that is done still never changes.

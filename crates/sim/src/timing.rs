@@ -358,7 +358,7 @@ impl Course<'_> {
         loop {
             match self.cluster.advance() {
                 Notice::Alarm(alarm) => self.ring(alarm)?,
-                Notice::Did(..) | Notice::Latecomer | Notice::LostACommit(_) => {}
+                Notice::Did(..) | Notice::Latecomer | Notice::Returned(_) | Notice::LostACommit(_) => {}
                 Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
                 Notice::Hangup(_) => return Ok(Reply::Refused(Refusal::Unavailable(String::new()))),
                 Notice::Reply(_, reply) => return Ok(*reply),

@@ -145,6 +145,8 @@ fn seeds_that_once_failed_pass() {
         20_270_214_093,
         // The survivors held two ends of one job.
         20_270_210_991,
+        // A node that a recovery had missed brought another end before that recovery was over (A51).
+        20_270_607_460,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

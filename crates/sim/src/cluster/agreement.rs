@@ -1,6 +1,8 @@
 //! What a driver does about etcd and the cluster's identity: creating, joining, recovering, and each operation.
 
-use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd};
+use seamline_protocol::{
+    ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd, audit_etcd, audit_mirror,
+};
 
 use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
 use crate::agenda::MILLI;
@@ -58,6 +60,9 @@ impl<A> Cluster<A> {
                 let Host { disk, config, .. } = &self.hosts[host];
                 if disk.identity.is_some() && !other.survivors.contains(&config.profile.address) {
                     self.chronicle.reach("a node that a recovery has missed joins");
+                    let (mut held, _) = audit_mirror(disk.durable());
+                    held.extend(disk.member.iter().flat_map(|data| audit_etcd(&pairs(data.content()))));
+                    self.notices.push_back(Notice::Returned(held));
                 }
                 self.process(host).member = None;
                 self.hosts[host].disk.directory = Default::default();

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::{
-    Address, ClusterIdentity, DiskOp, EtcdOp, Finished, Input, Lane, Node, Output, Reply, Request,
+    Address, ClusterIdentity, DiskOp, EtcdOp, Finished, Input, JobStatus, Lane, Node, Output, Reply, Request,
 };
 
 use crate::agenda::{Agenda, Micros};
@@ -74,6 +74,8 @@ pub enum Notice<A> {
     Did(usize, Deed),
     /// A leader has met a node that the last recovery missed, and that has something new.
     Latecomer,
+    /// A node that a recovery has missed has joined, with these jobs in its mirror and in its log of the old etcd.
+    Returned(Vec<JobStatus>),
     /// This host's member leads etcd, and lacks an entry that was committed.
     LostACommit(usize),
     /// A node broke its contract with the driver.

@@ -190,6 +190,7 @@ impl World {
                 }
                 Notice::Did(host, deed) => self.watch(host, deed)?,
                 Notice::Latecomer => self.expect_latecomer()?,
+                Notice::Returned(held) => self.note_returned_ends(&held),
                 Notice::LostACommit(host) => {
                     return Err(Violation {
                         promise: Promise::Durability,

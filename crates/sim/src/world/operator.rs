@@ -188,6 +188,15 @@ impl World {
         self.lower_open_questions();
     }
 
+    /// Notes how jobs have ended on the disk of a node that a recovery had missed. If that recovery is still under way,
+    /// they are merged in without a word of a latecomer.
+    pub(crate) fn note_returned_ends(&mut self, held: &[JobStatus]) {
+        for (job, known) in self.scenario.jobs.iter().zip(&mut self.known).filter(|(_, known)| known.may_have_lost) {
+            let ended = held.iter().filter(|status| status.job == job.id() && status.state.has_ended());
+            known.returned_ends.extend(ended.map(|status| (status.saved_round, status.state.clone())));
+        }
+    }
+
     /// A node has brought what the last recovery had lost, and the next leader will merge it in.
     pub(crate) fn expect_latecomer(&mut self) -> Result<(), Violation> {
         let has_recovered = self.cluster.identity.as_ref().is_some_and(|identity| identity.recoveries > 0);

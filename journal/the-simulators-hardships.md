@@ -44,3 +44,7 @@ A node that had been cut off 13 s before that disk returned still told a watcher
 But an unconfirmed status "may be behind", and that node could not know of the merge. To keep the demand, a node would have to ask the leader before it showed any cancelled or failed job, which the documents do not promise.
 The referee now remembers each end that it has let a merge replace. It accepts that end again only at the same round, only unconfirmed, and only from a node whose own copy has not yet shown a later end. The merged end stays binding.
 `only_a_node_that_has_not_heard_of_a_merge_may_show_the_end_that_it_replaced` shows what is still refused. The engine has not changed.
+
+In seed 20270607460 (A51) the check was wrong too. A job was done, every disk was lost, and after a recovery the job was submitted again and cancelled at round 0. During the next recovery a node returned on an old disk whose etcd log had the finished job, and it was merged in.
+Clients had been told both ends, so no system could keep both, and [A22](A22-cancelled-on-one-side.md) says that "done" stays. The referee allowed that only once a leader had stepped down for a latecomer, which a leader that is still recovering does not do.
+It now also reads the mirror and the etcd log of a node that an operator's recovery has missed, when that node joins. A cancelled or failed job may take on exactly an end that it finds there, at that round, and only in the direction of A22's table. A job that is done still never changes.

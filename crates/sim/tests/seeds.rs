@@ -147,6 +147,8 @@ fn seeds_that_once_failed_pass() {
         20_270_210_991,
         // A node that was cut off before a merge still showed the end that the merge had replaced (A50).
         20_270_619_823,
+        // A node that a recovery had missed brought another end before that recovery was over (A51).
+        20_270_607_460,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

@@ -145,6 +145,9 @@ fn seeds_that_once_failed_pass() {
         20_270_214_093,
         // The survivors held two ends of one job.
         20_270_210_991,
+        // A job was archived on results that were being discarded (R52), and a flaky disk never gave a whole log (R53).
+        20_270_624_594,
+        20_270_625_378,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

@@ -13,6 +13,7 @@ use crate::disk::{Ailment, Disk};
 use crate::hardship::Hardship;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::{Promise, Violation};
+use crate::store::Health;
 use crate::toy::Toy;
 use crate::world::{Alarm, IDLE_MEMORY_BYTES, Remedy, World};
 
@@ -183,4 +184,42 @@ fn one_process_without_states_gives_the_same_bits_after_a_fault() {
         world.cluster.hosts[0].mount.set_broken(true);
         world.run_for(3)
     });
+}
+
+/// Two nodes with one replica, a job of one shard that has just ended, and the host with its log. The input is gone.
+fn one_copy_of_a_log(rounds: Round) -> Result<(World, usize), Violation> {
+    let mut world = World::staged(config(1), 2, vec![job("toy", Toy::in_a_row(1, rounds), MILLI)]);
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+    let keeper = (0..2).find(|&host| !audit(world.cluster.hosts[host].disk.durable()).is_empty()).unwrap();
+    Ok((world, keeper))
+}
+
+/// R52. A node returns over a long link with a result, at about the time when the replica's log is due to be folded.
+#[test]
+fn no_job_is_archived_on_a_result_that_is_being_discarded() -> Result<(), Violation> {
+    for delay in (1..48).map(|quarters| quarters * 250 * MILLI) {
+        let (mut world, keeper) = one_copy_of_a_log(6)?;
+        let with_log = world.cluster.hosts[keeper].disk.clone();
+        world.run_for(5)?;
+        world.cluster.store.health = Health::Down;
+        world.run_until(|world| holds_result(world, keeper))?;
+        world.kill(keeper, delay)?;
+        world.kill(1 - keeper, MILLI)?;
+        world.cluster.hosts[1 - keeper].disk = with_log;
+        world.apply(Remedy::MendEtcd);
+        world.cluster.network.weather.latency = 300 * MILLI;
+        world.run_for(60)?;
+        assert!((0..2).any(|host| holds_result(&world, host)), "the result is gone, after {delay}");
+    }
+    Ok(())
+}
+
+/// R53.
+#[test]
+fn a_long_log_is_saved_from_a_disk_that_fails_half_of_its_reads() -> Result<(), Violation> {
+    let (mut world, keeper) = one_copy_of_a_log(30)?;
+    assert!(!holds_result(&world, keeper));
+    world.cluster.hosts[keeper].disk.ailment = Some(Ailment::Flaky);
+    world.run_until(|world| (0..2).any(|host| holds_result(world, host)))
 }

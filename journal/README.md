@@ -220,6 +220,8 @@ These pages cover many bugs at once:
 - [R49. A node deleted the upload of a job that was in a file it could not read](R49-the-upload-of-an-unreadable-job.md)
 - [R50. A displaced job lost its logs, and with its input gone, its result](R50-the-logs-of-a-displaced-job.md)
 - [R51. One unreadable file kept the results of every forgotten job](R51-results-beside-an-unreadable-file.md)
+- [R52. A job was archived on results that were being discarded](R52-archived-on-discarded-results.md)
+- [R53. A log on a disk that fails now and then could never be read](R53-a-log-on-a-flaky-disk.md)
 
 ### Promises under faults
 

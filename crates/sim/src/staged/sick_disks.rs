@@ -187,8 +187,8 @@ fn one_process_without_states_gives_the_same_bits_after_a_fault() {
 }
 
 /// Two nodes with one replica, a job of one shard that has just ended, and the host with its log. The input is gone.
-fn one_copy_of_a_log(rounds: Round) -> Result<(World, usize), Violation> {
-    let mut world = World::staged(config(1), 2, vec![job("toy", Toy::in_a_row(1, rounds), MILLI)]);
+fn one_copy_of_a_log(toy: Toy) -> Result<(World, usize), Violation> {
+    let mut world = World::staged(config(1), 2, vec![job("toy", toy, MILLI)]);
     world.run_until(|world| world.known[0].ending.is_some())?;
     world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
     let keeper = (0..2).find(|&host| !audit(world.cluster.hosts[host].disk.durable()).is_empty()).unwrap();
@@ -199,7 +199,7 @@ fn one_copy_of_a_log(rounds: Round) -> Result<(World, usize), Violation> {
 #[test]
 fn no_job_is_archived_on_a_result_that_is_being_discarded() -> Result<(), Violation> {
     for delay in (1..48).map(|quarters| quarters * 250 * MILLI) {
-        let (mut world, keeper) = one_copy_of_a_log(6)?;
+        let (mut world, keeper) = one_copy_of_a_log(Toy::in_a_row(1, 6))?;
         let with_log = world.cluster.hosts[keeper].disk.clone();
         world.run_for(5)?;
         world.cluster.store.health = Health::Down;
@@ -215,10 +215,10 @@ fn no_job_is_archived_on_a_result_that_is_being_discarded() -> Result<(), Violat
     Ok(())
 }
 
-/// R53.
+/// R53. Beside such large states the log is not worth folding, so it has an entry for each round.
 #[test]
 fn a_long_log_is_saved_from_a_disk_that_fails_half_of_its_reads() -> Result<(), Violation> {
-    let (mut world, keeper) = one_copy_of_a_log(30)?;
+    let (mut world, keeper) = one_copy_of_a_log(Toy::in_a_row(1, 24).with_states_of(256 << 10))?;
     assert!(!holds_result(&world, keeper));
     world.cluster.hosts[keeper].disk.ailment = Some(Ailment::Flaky);
     world.run_until(|world| (0..2).any(|host| holds_result(world, host)))

@@ -149,6 +149,9 @@ fn seeds_that_once_failed_pass() {
         20_270_619_823,
         // A node that a recovery had missed brought another end before that recovery was over (A51).
         20_270_607_460,
+        // A job was archived on results that were being discarded (R52), and a flaky disk never gave a whole log (R53).
+        20_270_624_594,
+        20_270_625_378,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

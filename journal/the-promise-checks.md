@@ -192,6 +192,24 @@ The three old tests passed three times of three on both builds, so they did not 
 After this review all three earlier tests were put back beside their successors, with the same bodies.
 - **H42's test** only lost its mark.
 
+### A review of four changes since b6061fe2
+
+Somebody who wrote none of them has read each, and run it against what it replaced.
+
+- **The simulator's 40 s for etcd: accepted, since the old check was wrong.** In seed 20270306957 etcd last served at 174 s. The second storm cut the power again at 191 s, and kept a voter down until 199 s.
+  The old check fired at 214 s, and so counted 25 s of faults against etcd. With the new one the nodes recover at 214.25 s, and the seed passes.
+  The limit is still 40 s, the first storm was always counted like this, and nothing changes outside the second. The operator recovers as early as before where that is needed.
+- **The definition in `messages_between_lanes_are_the_least_over_their_labels`: accepted, since the old one was wrong.** The solver has let two rest lanes overlap on purpose since before 80336a2, and to charge less only loosens a lower bound.
+  The test still demands equality on the same inputs, and the new rule touches one lane, under Potts alone. The fixed case fails under the old definition, so it does reach the rule.
+- **The removal of `taking_over_by_a_stale_read_is_caught`: not as strict.** The staged test that plants the same bug is older than 80336a2, so nothing took the place of the one that went.
+  Only that one showed that random faults can reach the bug. It was not wrong, and it cannot fail by chance, since a seed always takes the same course. It still passes, by seed 7605, but takes 11 minutes of CPU to get there.
+  It should return, and begin its search at 7,600.
+- **The held piece in `test_the_next_leader_publishes`: right to wait, but looser than it says.** F50's fix removes a late piece a moment after it has landed, so the old count could fail on a sound engine.
+  But the held chunk of a `.zarr` has the same key as the published one. Leaving it out of the count gave 41 files where 42 were allowed, so any one stray file could stay for five minutes.
+  The test should demand that whatever goes while it waits is a held piece.
+
+The first two tables of [the tests that failed under load](tests-that-failed-under-load.md) are older, and were not part of this review.
+
 ## The documents against the frozen list
 
 The README, CONTRACT.md and `docs/` at b6061fe2 were compared with those of 80336a2, line by line. CONTRACT.md is unchanged. Two promises had become weaker without need, and are restored: the 404 of [a repeated `DELETE`](H70-H71-forgetting-twice.md),
@@ -202,6 +220,7 @@ These promises are narrower than they were. Each is the price of a fix, without 
 | Promise | What is narrower | Why |
 |---|---|---|
 | 10, 50 | After a power cut every voter must be back with its disk, or the operator must recover | [H36](H36-a-pause-with-every-machine-back.md) |
+| 22 | If the two sides of a recovery took different jobs under one key, both get new ids when they meet. A request by the old id is refused, and the refusal names both. Before, one job kept the id, and the other's clients were given its answers | [A19](A19-two-sides-of-a-recovery.md) |
 | 23 | A node that has restarted gives no unconfirmed status until it has caught up | [A17](A17-an-old-disk-answers.md) |
 | 41, 46 | Jobs are also refused when the room for records is full, and a node that is too small for the records ends | [K2](K2-A16-R21-S3-one-budget-for-records.md), [K19](K19-a-node-too-small-for-the-records.md) |
 | 43 | A user's detached job replaces only that user's own files, and fails if something else has written its OUT | [S15](S15-any-job-replaced-any-file.md), [F26](F26-a-detached-job-and-a-later-command.md) |
@@ -210,6 +229,7 @@ These promises are narrower than they were. Each is the price of a fix, without 
 | 85 | `export` gives a coarser model than its raster, so the checker proves the bound of that model and not the raster's. `tools/audit.py` still checks the raster's own tiles | [M15](M15-the-gap-of-a-raster.md) |
 | 86 | A tolerance below the rounding of a model with fractions ends as `stalled` | [M1](M1-M2-rounding-a-float-grid.md), [M34](M34-rounding-at-any-unit.md) |
 | 90 | A model with fractions refuses a temperature that is too low for its rounding | [M5](M5-a-rasters-temperature.md) |
+| 95 | A warm start is set aside, with a warning, whenever the annotations, the pixels near them or the objective's settings have changed. Training then starts afresh, and saves no time. No score could tell a small correction from chance, so a warm start had ignored one and said `converged` | [N30](N30-a-smaller-correction.md) |
 | 99 | Rare dialects that were misread are refused | [F5](F5-F22-what-a-vrt-says.md), [F23](F23-F24-places-nodata-and-scales.md) |
 | 101 | In a store, a `.zarr` is not replaced by one on another grid. Some stores also refuse another kind of result, or a map with a `.ovr` or a `.msk` | [F17](F17-F18-replacing-a-zarr-in-a-store.md), [F36](F36-F37-late-deletions-of-sidecars.md) |
 | 106 | A network whose output is random cannot be resumed | [N7](N7-N25-another-networks-output.md) |

@@ -48,7 +48,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 
 ## Availability
 - **A second `cluster recover` lists older cancelled and failed jobs as uncertain** ([A31](A31-a-stopped-job-that-had-been-further.md)).
-- **If the sides of a recovery had different jobs under one key, the clients of both have to ask again by a new id** ([A19](A19-two-sides-of-a-recovery.md)). Before, those of one could go on. A stopped job can take the disk of two results for a while after a merge ([A32](A32-a-longer-ledger-without-its-outputs.md)).
+- **If the sides of a recovery had different jobs under one key, the clients of both have to ask again by a new id** ([A19](A19-two-sides-of-a-recovery.md)). Before, those of one could go on. While one of the jobs lives, that id is refused [even if the other is forgotten](A38-A40-an-id-that-two-jobs-have-had.md). Large data of etcd that is damaged [is tried twice](A41-a-salvage-that-is-cut-off.md) in a recovery. A stopped job can take the disk of two results for a while after a merge ([A32](A32-a-longer-ledger-without-its-outputs.md)).
 - **Lifetimes start again after a recovery or a merge** ([A24](A24-lifetimes-after-a-merge.md)), and after a cold start each voter lists the keys of all the others once ([A25](A25-a-voter-that-lost-a-key.md)).
 - **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job. That pause is [H36](H36-a-pause-with-every-machine-back.md).
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
@@ -68,7 +68,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
 - A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one, [about eight times](M39-dead-ends-in-two-dimensions.md) after a dead end.
-- If that search gives up, a small graph [is also labeled](M54-a-code-without-marginals.md), in up to 128 MiB. A folder of floats [is screened twice](M51-float-folders-that-stalled.md), and its marginals are refused if [large penalties would magnify its rounding](M53-a-penalty-times-a-rounding.md).
+- If that search gives up, a small graph [is also labeled](M54-a-code-without-marginals.md), in up to 128 MiB. A folder of floats [is screened twice](M51-float-folders-that-stalled.md). A graph with huge entries [is read up to three times](M57-a-labeling-beside-a-huge-number.md) for a labeling too.
 - A folder of scenes with [a link that cannot be followed](H50-a-scene-out-of-sight.md) is refused, even if that was no scene.
 - An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
@@ -85,7 +85,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - **The wire format went from 4 to 5, and the disk format from 3 to 4.** Nodes of 0.2.0 cannot join, and their data folders are refused and left untouched. Fetch what matters, and create a new cluster.
   Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md), and [the Raft term that it names](A29-a-round-that-was-never-committed.md).
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
-- Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md), and not on a node that [has been unable to read a file ever since](R49-the-upload-of-an-unreadable-job.md).
+- Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md), [that of logs too](R50-the-logs-of-a-displaced-job.md). A node that [has been unable to read a file ever since](R49-the-upload-of-an-unreadable-job.md) frees no uploads.
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).

@@ -58,6 +58,23 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 6eabb09b with 0caafa38 | 822045 | 5 | `unreadable_files`: the same seed, after H62's fix | 428 | 6 | 487 | 27,738 | None |
 | 6eabb09b with 0caafa38 | 290733 | 7 | `recovery_beside_a_quorum`, `troubled_merge` | 408 | 2 | 979 | 37,957 | None |
 | 6eabb09b with 0caafa38 | 197967 | 7 | `greed`, `quorum_gone_for_good` | 357 | 4 | 582 | 24,721 | None |
+| 23772af8 | 823880 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 931 | 29 | 1,541 | 50,570 | H76: one answer |
+| 23772af8 | 823881 | 5 | 14 kinds out of `minority`, `slow` and `outages` | 943 | 14 | 2,038 | 49,351 | H77: one sight of a job |
+| 23772af8 | 823882 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 956 | 19 | 1,987 | 53,660 | H36: one pause |
+| 23772af8 | 823883 | 7 | Seven kinds out of `storage` and `authority` | 1,055 | 14 | 2,749 | 68,979 | H78: 109 exits. A19: 40 sights and one stream |
+| 23772af8 | 823884 | 5 | The three kinds of power cut | 882 | 43 | 1,512 | 37,396 | None |
+| 23772af8 | 823885 | 7 | `merges`, `greed` | 1,019 | 7 | 2,570 | 68,046 | A19: 75 sights and two streams |
+
+## The breaches at 23772af8
+
+These are 96 minutes of record, with 126 faults, 12,397 jobs and 328,002 requests, beside the full test suite and at a load of up to 200 on 32 cores. `hung_disk_and_power_cut` was not drawn.
+No confirmed job, round or result was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. None of the 46,470 streams that the tap timed was silent for a second.
+
+- **[A19](A19-two-sides-of-a-recovery.md):** in two runs, at least three jobs were cancelled on one side of a recovery and finished on the other, and so were done after the merge. That breaks promise 26, as it did at b6061fe2.
+- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command.
+- **[H76](H76-a-repeated-forget-after-a-cut.md), which is new:** a repeated `DELETE` got 200 as a partition ended.
+- **[H77](H77-a-new-leader-counts-afresh.md), which is new:** under a new leader, a job that was resumed in vain had no reason for 83 ms.
+- **[H78](H78-one-node-refused-for-all.md), which H61's fix caused:** under `failing_input`, uploads could not replace their maps.
 
 ## The breaches at b6061fe2 and f9432928
 

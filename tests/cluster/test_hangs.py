@@ -209,6 +209,22 @@ def test_a_job_that_is_resumed_in_vain_goes_on_saying_why_it_stands_still(up, tm
     assert client.end()[0] == 0 and client.seen("resumed")
 
 
+@pytest.mark.known_bug("H77", certain=False)
+def test_a_new_leader_goes_on_saying_why_a_job_stands_still(up, tmp_path, monkeypatch):
+    """H77. Its only tile spins. On a very slow machine, the new leader's own 24 s may be over before it is asked."""
+    model = poison.plant(tmp_path, monkeypatch, "if (is_solver()) while (!access(ARMED, F_OK)) usleep(10000);")
+    cluster = up(4)
+    (tmp_path / "armed").touch()
+    client = rig.Client(tmp_path / "labels.npy", model, "--tile", poison.SIDE, "--max-rounds", 1, "--rounds-ahead", 1, "--cluster", cluster.folder)
+    cluster.clients.append(client)
+    job = client.id()
+    rig.until(lambda: cluster.status(job)["reason"], "a reason")
+    cluster.kill(leader := cluster.leader())
+    rig.until(lambda: cluster.leader() != leader, "another leader")
+    status = rig.until(lambda: now if (now := cluster.status(job))["confirmed"] else None, "its word")
+    assert status["reason"], "the reason is gone"
+
+
 def test_a_command_says_what_it_waits_for_while_its_own_input_hangs(faults, work, tmp_path):
     faults.add("hang", work.arguments[0])
     command = jobs.command("label", *work.arguments, "-o", tmp_path / "labels.npy")
@@ -707,6 +723,20 @@ def test_no_output_replaces_its_input_through_a_link_that_gives_errors(faults, t
     outcome = jobs.run("label", model, "-o", out)
     assert out.read_bytes() == scores and "Input/output error" in outcome.stderr, outcome.stderr
     jobs.succeed("label", model, "-o", tmp_path / "new.npy")
+
+
+@pytest.mark.known_bug("H78")
+def test_one_node_whose_input_gives_errors_does_not_keep_an_upload_from_replacing_a_map(faults, up, tmp_path):
+    """H78. The other nodes can tell that the old map is no part of the model."""
+    (out := tmp_path / "out").mkdir()
+    (model := tmp_path / "model").mkdir()
+    (out / "map.npy").write_text("old")
+    rig.write_frustrated(model, 16, seed=1)
+    cluster = up(3, "--allow-write", out)
+    faults.add("unresolved", model, group=cluster.pids["n1"])
+    job = cluster.ask("label", model, "--upload", "--detach", "-o", out / "map.npy")[0]["job"]
+    assert rig.until(lambda: state if (state := users.state(cluster, job)) in ("done", "failed") else None, "the end") == "done"
+    assert jobs.load(out / "map.npy").shape == (16, 16)
 
 
 def test_a_job_replaces_its_old_map_although_its_inputs_names_give_errors_by_then(faults, up, tmp_path):

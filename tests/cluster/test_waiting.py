@@ -111,6 +111,22 @@ def test_a_long_round_trip_between_nodes_costs_only_time(folders, tmp_path, dela
     assert client.job().answer == jobs.label(*arguments).answer
 
 
+@pytest.mark.known_bug("H76", certain=False)
+def test_a_node_that_is_cut_off_does_not_pass_on_a_repeated_forget(folders, tmp_path):
+    """H76. If the cut ends in those seconds, the leader says yes, and the client gets 200."""
+    cluster = folders(network.Relayed).up("abcd")
+    job = cluster.ask("label", "mosaic:8x8", "-o", tmp_path / "labels.npy")[0]["job"]
+    nodes, leader, apart = cluster.nodes(), cluster.leader(), cluster.workers()[0]
+    address = dict(zip(sorted(nodes), cluster.addresses()))
+    ask = lambda name, method: cluster.call(address[name], method, f"jobs/{job}")[0].status
+    cluster.partition(apart)
+    rig.until(lambda: ask(apart, "GET") == 200, "the node to answer from its own disk")
+    rig.until(lambda: ask(leader, "DELETE") in (200, 404), "the job to be forgotten")
+    asked = cluster.count_in_logs("asked to forget")
+    status = ask(apart, "DELETE")
+    assert status == 404 or cluster.count_in_logs("asked to forget") == asked, "it tried to pass the repeat on"
+
+
 @pytest.mark.known_bug("H85")
 def test_a_long_round_trip_to_the_client_costs_only_time(folders):
     """H85. Through this relay, a new connection's first answer takes two round trips, and so twice the 3 s allowed."""

@@ -21,7 +21,7 @@ Two more failed once in a run of the whole suite beside a second one, after the 
 |---|---|---|
 | `test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key`, once, on a fast and quiet machine | The engine lost a job. It is [K35](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md) | In the engine. The test is unchanged |
 | The property test `messages_between_lanes_are_the_least_over_their_labels`, in 2 of about 160,000 cases, which is one run in 300 | The test's definition was wrong. Under Potts the solver charges nothing between two blocks' rest lanes, on purpose, even if they share no label. To charge less keeps the bound true. The test demanded the least over real pairs of labels, which differs if those lanes share none and the sender's is its cheapest | The definition has that rule too, and the test still demands equality, on the same inputs. A fixed case beside it reaches the rule in every run |
-| `taking_over_by_a_stale_read_is_caught`, which never failed | It searched 7,605 seeds, and any change of the protocol could have made it search all 40,000 in vain | It is removed. `a_leader_that_believes_a_stale_read_is_caught` plants the same bug, demands the same broken promise, and needs no luck |
+| `taking_over_by_a_stale_read_is_caught`, which never failed | It searched 7,605 seeds, and any change of the protocol could have made it search all 40,000 in vain | It is removed. `a_leader_that_believes_a_stale_read_is_caught` plants the same bug, demands the same broken promise, and needs no luck. After [a review](the-promise-checks.md#a-review-of-four-changes-since-b6061fe2) it was put back, with a search that begins at 7,600 |
 | `test_the_next_leader_publishes`, which did not fail again | Since [F50](F50-a-piece-that-landed-late.md) a piece that lands late is removed by its node a moment later. The test could count the files in that moment | It still allows no other file too many, even for a moment, and waits only for the held piece to go |
 
 ## The runs

@@ -220,10 +220,10 @@ Somebody who wrote none of them has read each, and run it against what it replac
   The test still demands equality on the same inputs, and the new rule touches one lane, under Potts alone. The fixed case fails under the old definition, so it does reach the rule.
 - **The removal of `taking_over_by_a_stale_read_is_caught`: not as strict.** The staged test that plants the same bug is older than 80336a2, so nothing took the place of the one that went.
   Only that one showed that random faults can reach the bug. It was not wrong, and it cannot fail by chance, since a seed always takes the same course. It still passes, by seed 7605, but takes 11 minutes of CPU to get there.
-  It should return, and begin its search at 7,600.
+  It has been put back, and begins its search at 7,600.
 - **The held piece in `test_the_next_leader_publishes`: right to wait, but looser than it says.** F50's fix removes a late piece a moment after it has landed, so the old count could fail on a sound engine.
   But the held chunk of a `.zarr` has the same key as the published one. Leaving it out of the count gave 41 files where 42 were allowed, so any one stray file could stay for five minutes.
-  The test should demand that whatever goes while it waits is a held piece.
+  The test now demands that whatever goes while it waits is a held piece, and passed 100 times like that.
 
 The first two tables of [the tests that failed under load](tests-that-failed-under-load.md) are older, and were not part of this review.
 

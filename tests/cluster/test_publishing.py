@@ -178,8 +178,11 @@ def test_the_next_leader_publishes(cluster, store, expected, tmp_path, fault, ou
         assert_published(store.s3.download(tmp_path / "later"), expected, out)
     # The held piece may land at this very moment, and is then there until its node has removed it (F50). Nothing else may be.
     keys = set(store.s3.keys())
-    assert len(keys - store.struck_keys if moment == LAST_PIECE else keys) <= files <= len(keys)
-    rig.until(lambda: len(store.s3.keys()) == files, "the held piece to be removed")
+    if moment == LAST_PIECE and len(keys) > files:
+        left = rig.until(lambda: now if len(now := set(store.s3.keys())) == files else None, "the held piece to be removed")
+        assert left <= keys and keys - left <= store.struck_keys
+    else:
+        assert len(keys) == files
 
 
 @pytest.mark.parametrize("out", [".vrt", ".zarr"])

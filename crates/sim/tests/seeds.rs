@@ -220,6 +220,12 @@ fn trusting_an_etcd_that_has_gone_backwards_is_caught() {
     is_caught(Bug::TrustAnOldEtcd, Promise::Durability, 0);
 }
 
+/// Only one seed in several thousand catches this, so the search begins near one that has.
+#[test]
+fn taking_over_by_a_stale_read_is_caught() {
+    is_caught(Bug::TrustAStaleRead, Promise::Durability, 7_600);
+}
+
 #[test]
 fn recovering_without_all_survivors_is_caught() {
     is_caught(Bug::RecoverWithoutWaiting, Promise::Durability, 0);

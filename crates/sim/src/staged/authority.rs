@@ -191,7 +191,7 @@ fn the_first_reports_of_an_archived_job_do_not_hide_a_pause() -> Result<(), Viol
 }
 
 /// Leaders die one after another while some reads of etcd are stale. That does no harm, unless a new leader believes
-/// such a read. Only one seed in several thousand catches this, so no test searches for one.
+/// such a read. Unlike the seeds that catch this, it does not depend on luck.
 #[test]
 fn a_leader_that_believes_a_stale_read_is_caught() -> Result<(), Violation> {
     let play = |tamper: Option<Tamper>| {

@@ -279,7 +279,7 @@ These pages cover many bugs at once:
 - [H74, H75. Two more false alarms](H74-H75-two-more-false-alarms.md)
 - [H76. A repeated forget got 200 from a node that had been cut off (open)](H76-a-repeated-forget-after-a-cut.md)
 - [H77. A new leader counts a job's standstill afresh (open)](H77-a-new-leader-counts-afresh.md)
-- [H78. One node's failing input kept uploads from replacing their maps (open)](H78-one-node-refused-for-all.md)
+- [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
 - [H85. A client that is very far away takes every node for silent (open)](H85-a-client-that-is-far-away.md)
 
 ### What earlier pages had admitted

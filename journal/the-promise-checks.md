@@ -74,7 +74,7 @@ No confirmed job, round or result was lost, no answer or map was wrong, no round
 - **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command.
 - **[H76](H76-a-repeated-forget-after-a-cut.md), which is new:** a repeated `DELETE` got 200 as a partition ended.
 - **[H77](H77-a-new-leader-counts-afresh.md), which is new:** under a new leader, a job that was resumed in vain had no reason for 83 ms.
-- **[H78](H78-one-node-refused-for-all.md), which H61's fix caused:** under `failing_input`, uploads could not replace their maps.
+- **[H78](H78-one-node-refused-for-all.md), which H61's fix caused:** under `failing_input`, uploads could not replace their maps. It has since been fixed.
 
 ## The breaches at b6061fe2 and f9432928
 

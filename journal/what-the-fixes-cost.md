@@ -61,6 +61,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 - An output that is silent for over 45 s, or for 8 s if its storage hangs for the leader alone, [moves the lead to another node](H13-an-output-that-hangs-for-the-leader.md), which starts all outputs again. A poison tile [is tried on three machines](H28-two-sick-machines.md).
 - While reads take over a second, a node [can have more tasks than `--threads`](H43-a-worker-that-keeps-its-work.md). While one output hangs on a node, [slow pieces of others pass through the publisher](H40-pieces-for-a-node-that-hangs.md).
 - While the leader takes over 0.5 s, [more streams begin with `waiting`](H60-a-late-line-from-a-new-leader.md). While an input gives errors, [`fetch` replaces no file](H61-a-link-that-gave-errors.md). A painter's read that hangs [is kept for 200 s](H63-a-confidence-of-slow-input.md).
+- While no node can resolve an input's names, a detached job that would replace a file [is put off with 503](H78-one-node-refused-for-all.md), and not refused at once.
 - While a finished job's input hangs, [its output comes 5 s later, and `fetch` replaces no file](H67-an-output-that-waited-for-its-input.md).
 - After a change of leader, an output [shows a reason sooner](H62-a-reason-that-began-again.md), and [is handed on later](H64-a-slow-step-and-endless-handovers.md). A submission with a very slow read [can need a third try](H66-a-check-that-came-back.md).
 - An operator's `forget` [asks the leader twice](H70-H71-forgetting-twice.md), as a user's always did.

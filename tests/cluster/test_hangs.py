@@ -725,7 +725,6 @@ def test_no_output_replaces_its_input_through_a_link_that_gives_errors(faults, t
     jobs.succeed("label", model, "-o", tmp_path / "new.npy")
 
 
-@pytest.mark.known_bug("H78")
 def test_one_node_whose_input_gives_errors_does_not_keep_an_upload_from_replacing_a_map(faults, up, tmp_path):
     """H78. The other nodes can tell that the old map is no part of the model."""
     (out := tmp_path / "out").mkdir()

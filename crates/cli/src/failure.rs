@@ -74,7 +74,7 @@ impl From<api::Error> for Failure {
 impl From<OutputError> for Failure {
     fn from(error: OutputError) -> Failure {
         match error {
-            OutputError::Unusable(why) => Failure::BadInput(why),
+            OutputError::Unusable(why) | OutputError::MayBeInput(why) => Failure::BadInput(why),
             OutputError::NoRoom { .. } | OutputError::NoMemory(_) => Failure::Refused(error.to_string()),
             OutputError::Failed { .. } => Failure::Failed(error.to_string()),
         }

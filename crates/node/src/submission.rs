@@ -49,6 +49,8 @@ fn check_output(to: &Destination, spec: &Spec) -> Result<Turn, Error> {
     match to.claim(&spec.task, &about).and_then(|draft| draft.turn()) {
         Ok(turn) => Ok(turn),
         Err(full @ (OutputError::NoRoom { .. } | OutputError::NoMemory(_))) => Err(Error::Refused(full.to_string())),
+        // Another node may well be able to tell, so this must not be final.
+        Err(OutputError::MayBeInput(why)) => Err(Error::Unavailable(why)),
         Err(why) => Err(Error::Unreadable(why.to_string())),
     }
 }

@@ -156,7 +156,7 @@ impl Guarded {
     }
 
     fn may_be_input(&self, why: &str) -> OutputError {
-        OutputError::Unusable(format!(
+        OutputError::MayBeInput(format!(
             "{} may be part of the model, since {why}; name a new output",
             self.name.display()
         ))

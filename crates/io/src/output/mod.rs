@@ -31,6 +31,9 @@ pub enum OutputError {
     /// The path will not do. This is found before any work.
     #[error("{0}")]
     Unusable(String),
+    /// This machine cannot tell for now whether the path is part of the input, whose storage fails or hangs.
+    #[error("{0}")]
+    MayBeInput(String),
     /// The disk is too small. This too is found before any work.
     #[error("disk: {path} needs {}, and {} are available", .needed.exactly(), .available.exactly())]
     NoRoom {

@@ -40,3 +40,10 @@ All were on 32 cores with a load of 55 to 230, so none shows what happens on a q
 | 3aab2e2d | The 20 newest tests of clusters and four of merges, 6 times each, in memory | 187 passed. Five repeats of one test failed because they shared a cluster, which had its user already. A suite runs it once |
 | 3aab2e2d | The four tests of clusters that are expected to fail, 10 times each | None passed by chance |
 | b6061fe2 211 times, and 9c4a3fba 89 times | Each of the 29 property tests, with fresh seeds | One failure in 8,700 runs, at b6061fe2. It is the one above |
+
+`make test` at 23772af8, beside the promise check and a sweep of seeds at a load of up to 200, took 30 minutes. It passed 2,803 Python tests and failed two.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `test_a_description_that_names_millions_of_inputs_fills_no_node` | The engine had become fourteen times slower at it. That is [F64](F64-a-look-at-the-output-for-every-url.md) | In the engine. The test is unchanged |
+| `test_a_damaged_state_of_a_job_that_has_ended_costs_only_time` | Its set-up was wrong. It damaged the first shard that it found, and demanded that its log be folded. Logs are folded in the background, and the process had ended with eight of nine done | It damages the first shard whose log is folded. The job, the damage and the demands are the same |

@@ -29,19 +29,25 @@ def test_a_failed_read_of_a_spill_changes_no_bit(tmp_path, monkeypatch):
     assert (done["digest"], done["log_z_bound"]) == (expected["digest"], expected["log_z_bound"])
 
 
+def entries_in(data):
+    """Each log entry's key, and the middle of its value. A key is a 0, its shard, its round, and a 1 if it is folded."""
+    for start in [found.start() for found in re.finditer(b"sEaM", data)]:
+        key_bytes, value_bytes = struct.unpack_from("<II", data, start + 8)
+        key = data[start + 24 : start + 24 + key_bytes]
+        if key[0] == 0:
+            yield key, start + 24 + key_bytes + value_bytes // 2
+
+
 def damage_a_folded_log(files):
-    """Flips a bit in every entry of one shard. An entry's key is a 0, its shard, its round, and a 1 if it is folded."""
-    shard, forms = None, set()
-    for path in sorted(files.glob("*.log")):
-        data = bytearray(path.read_bytes())
-        for start in [found.start() for found in re.finditer(b"sEaM", data)]:
-            key_bytes, value_bytes = struct.unpack_from("<II", data, start + 8)
-            key = data[start + 24 : start + 24 + key_bytes]
-            if key[0] == 0 and key[:-2] == (shard := shard or key[:-2]):
-                data[start + 24 + key_bytes + value_bytes // 2] ^= 1
-                forms.add(key[-1])
+    """Flips a bit in every entry of one shard. Logs are folded in the background, so a process may end before all are."""
+    segments = {path: bytearray(path.read_bytes()) for path in sorted(files.glob("*.log"))}
+    folded = [key[:-2] for data in segments.values() for key, _ in entries_in(data) if key[-1] == 1]
+    assert folded, "no log has been folded"
+    for path, data in segments.items():
+        for key, middle in entries_in(data):
+            if key[:-2] == folded[0]:
+                data[middle] ^= 1
         path.write_bytes(data)
-    assert 1 in forms, "the log has not been folded"
 
 
 def test_a_damaged_state_of_a_job_that_has_ended_costs_only_time(tmp_path):

@@ -185,7 +185,11 @@ fn is_within(inner: &Path, outer: &Path) -> bool {
 
 /// The same where the file or folder itself is mounted, under any name. To replace a hard link harms no other.
 fn is_within_mount_of(inner: &Path, outer: &Path) -> bool {
-    let look = |path: &Path| access::to_read(Some(path).filter(|it| it.is_absolute())?).ok()?.metadata().ok();
+    // A URL is in no mount, and a mosaic may name millions of them.
+    if inner.is_relative() || outer.is_relative() {
+        return false;
+    }
+    let look = |path: &Path| access::to_read(path).ok()?.metadata().ok();
     let identity = |found: &Metadata| (found.dev(), found.ino(), found.mtime(), found.mtime_nsec());
     let Some(outer) = look(outer).filter(|found| found.is_dir() || found.nlink() == 1) else { return false };
     let is_outer = |path: &Path| look(path).is_some_and(|found| identity(&found) == identity(&outer));

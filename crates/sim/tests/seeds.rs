@@ -140,6 +140,10 @@ fn seeds_that_once_failed_pass() {
         20_270_107_205,
         20_270_107_266,
         20_270_107_504,
+        // The only log that was left had a round that was never committed, and the mirror had the cancel (A52).
+        20_270_105_442_287,
+        // A disaster's only survivor had a flaky disk (R53).
+        20_270_105_420_226,
         // A rival took a job's place during a fetch (A30), and a stopped job had been further (A31).
         20_270_215_410,
         20_270_214_093,

@@ -43,7 +43,7 @@ pub async fn salvage(
     let mut child = supervisor.spawn_alone(&copy.path().join("data"), &address)?;
     let gateway = Gateway::new(http, &client_url(&address));
     let outcome = tokio::select! {
-        outcome = pass_on(&gateway, prefix, is_outdated, driver) => outcome,
+        outcome = pass_on(&gateway, prefix, data.parent().and_then(nonce_of), is_outdated, driver) => outcome,
         exit = child.wait() => Err(io::Error::other(format!("etcd cannot use that data, and ended with {}", exit?))),
     };
     let _ = child.kill().await;
@@ -67,14 +67,20 @@ pub async fn retry<Attempt: Future<Output = io::Result<()>>>(
 }
 
 /// The records come first. The reports may be more than the node's memory holds, so they follow a few jobs at a time.
-async fn pass_on(gateway: &Gateway, prefix: &str, is_outdated: bool, driver: &Driver) -> io::Result<()> {
+async fn pass_on(
+    gateway: &Gateway,
+    prefix: &str,
+    cluster: Option<u64>,
+    is_outdated: bool,
+    driver: &Driver,
+) -> io::Result<()> {
     let mut values = Vec::new();
     for start in RECORD_PREFIXES {
         if let EtcdReply::Values(records) = persist(|| gateway.read_sound(prefix, start)).await? {
             values.extend(records);
         }
     }
-    driver.input(Input::Salvaged { values, is_outdated });
+    driver.input(Input::Salvaged { values, cluster, is_outdated });
 
     let mut reports = Vec::new();
     let mut from = None;
@@ -88,7 +94,7 @@ async fn pass_on(gateway: &Gateway, prefix: &str, is_outdated: bool, driver: &Dr
             while driver.look(Node::is_taking_salvage).await == Some(true) {
                 sleep(RETRY_AFTER / 10).await;
             }
-            driver.input(Input::Salvaged { values: reports.drain(..whole).collect(), is_outdated });
+            driver.input(Input::Salvaged { values: reports.drain(..whole).collect(), cluster, is_outdated });
         }
         if next.is_none() {
             return Ok(());
@@ -118,11 +124,16 @@ async fn persist<T, Read: Future<Output = Result<T, CallError>>>(read: impl Fn()
 
 /// Whether the recovery that made this identity has found a newer log than the one in a former member's folder.
 pub async fn is_outdated(identity: &ClusterIdentity, home: &Path) -> bool {
-    let nonce = home.file_name().and_then(|name| u64::from_str_radix(name.to_str()?, 16).ok());
+    let nonce = nonce_of(home);
     let data = home.join("data");
     let log = tokio::task::spawn_blocking(move || Wal::read(&data)?.log()).await;
     let (Some(nonce), Ok(Ok(log))) = (nonce, log) else { return false };
     identity.knows_a_newer_log(nonce, log.position.last_term)
+}
+
+/// The nonce of the identity to which a member's folder belongs.
+fn nonce_of(home: &Path) -> Option<u64> {
+    u64::from_str_radix(home.file_name()?.to_str()?, 16).ok()
 }
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {

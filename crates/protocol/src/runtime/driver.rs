@@ -39,6 +39,8 @@ pub enum Input {
     Salvaged {
         /// What its log would make, were every entry committed: all the records, or later all the reports of some jobs.
         values: Vec<(String, Bytes)>,
+        /// The nonce of the identity whose etcd it was, if that is known.
+        cluster: Option<u64>,
         /// Whether another survivor [has a newer log](ClusterIdentity::knows_a_newer_log).
         is_outdated: bool,
     },

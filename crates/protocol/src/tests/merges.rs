@@ -153,7 +153,7 @@ fn a_submission_that_only_a_log_has_takes_no_confirmed_job_out_of_the_mirror() {
     while node.poll().is_some() {}
     for logged in [ledger(1, "confirmed", LAST + 1), ledger(2, "never committed", 0)] {
         let values = vec![("state/job".into(), encode(&logged.since(&Version::default())))];
-        node.handle(Duration::ZERO, Input::Salvaged { values, is_outdated: false });
+        node.handle(Duration::ZERO, Input::Salvaged { values, cluster: None, is_outdated: false });
     }
     assert!(node.confirmed().iter().any(|job| job.saved_round == LAST));
 }

@@ -64,7 +64,8 @@ impl<A> Cluster<A> {
                 self.hosts[host].disk.identity = Some(other.clone());
                 if let Some(data) = self.hosts[host].disk.member.take() {
                     let is_outdated = other.knows_a_newer_log(data.cluster, data.last.term);
-                    self.give(host, Input::Salvaged { values: pairs(data.content()), is_outdated });
+                    let (values, cluster) = (pairs(data.content()), Some(data.cluster));
+                    self.give(host, Input::Salvaged { values, cluster, is_outdated });
                 }
                 self.give(host, Input::Identity(other.clone()));
             }

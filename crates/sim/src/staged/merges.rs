@@ -80,6 +80,25 @@ fn a_round_that_was_never_committed_does_not_lengthen_a_cancelled_job() -> Resul
     Ok(())
 }
 
+/// A52. The same, but the node hears of the cancel while its log does not, and then no newer log survives.
+#[test]
+fn a_round_that_was_never_committed_does_not_lengthen_a_job_that_the_mirror_has_as_cancelled() -> Result<(), Violation>
+{
+    let mut ahead = under_way(EtcdKind::Ours, 3)?;
+    let (host, _) = ahead.etcd_roles();
+    ahead.run_until(|world| world.known[0].round == 3)?;
+    for is_archived in [false, true] {
+        let mut world = under_way(EtcdKind::Ours, 3)?;
+        world.cancel_the_job()?;
+        world.run_until(|world| !is_archived || world.has_reached("a job is archived"))?;
+        world.run_for(1)?;
+        world.kill(host, FOR_GOOD)?;
+        world.recover_with_log(host, ahead.cluster.hosts[host].disk.member.clone(), 0)?;
+        assert_eq!((world.known[0].round, &world.known[0].ending), (2, &Some(JobState::Cancelled)));
+    }
+    Ok(())
+}
+
 /// A31. Etcd's leader logs a cancel and dies. The others go on without it, and then only that log survives.
 #[test]
 fn a_job_whose_cancel_was_never_committed_says_that_it_may_have_been_further() -> Result<(), Violation> {

@@ -19,7 +19,7 @@ From there on the spare is checked, repaired and archived like any job that has 
 **The tests.** In the simulator, `a_stopped_job_that_is_not_archived_yet_keeps_its_result_too` has the same and a new submission, a longer ledger that is archived or not, and power cuts during the merge. Then the other side's outputs come, or the job is forgotten, and nothing of the spare may be left.
 In `a_stopped_job_that_is_not_archived_yet_keeps_no_spare_beside_a_whole_result` they come at once, and in `a_stopped_job_keeps_its_result_though_no_mirror_has_the_stop` only etcd knows of the cancel. `a_ledger_that_takes_a_longer_one_in_pieces_needs_only_one_spare` is a unit test. No test with real nodes has this case.
 
-Sweeps of 12,000 seeds during this work had two failures, and both seeds fail without this fix too. Neither has been explained fully. In 20270105420226 a shard stays on the only survivor of a disaster, whose disk is flaky. In 20270105442287 a job that was cancelled at round 0 is at round 1 after two of three disks are lost, which looks like [A29](A29-a-round-that-was-never-committed.md).
+Sweeps of 12,000 seeds during this work had two failures, and both seeds fail without this fix too. Seed 20270105442287 was [A52](A52-a-round-that-only-the-last-log-has.md). Seed 20270105420226 was [R53](R53-a-log-on-a-flaky-disk.md): the only survivor of a disaster had a flaky disk, which never gave all nine entries of a log in one try. With that fix switched on at any of four moments in the failing run, the seed passes.
 
 **The cost.** One more number in a ledger's fate and version, which changes the formats on disk and on the wire. A second copy of the logs until the spare is archived, and the spare's missing shards are recomputed.
 After a recovery, the logs that a stopped job no longer needs are freed one message from the leader later.

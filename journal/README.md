@@ -178,6 +178,7 @@ These pages cover many bugs at once:
 - [A38 to A40. An id that two jobs have had still misled their clients](A38-A40-an-id-that-two-jobs-have-had.md)
 - [A41. A salvage that was cut off after two seconds was not tried again](A41-a-salvage-that-is-cut-off.md)
 - [A42. A stopped job that is not archived yet can lose its result in a merge](A42-a-stopped-job-that-is-not-archived.md)
+- [A52. A round that was never committed lengthened a cancelled job, when no newer log was left](A52-a-round-that-only-the-last-log-has.md)
 
 ### Rounds, replicas, uploads and results
 

@@ -49,6 +49,7 @@ time seamline learn scenes:4x256x256,labels=32 --labels 32 --tolerance 0 --max-r
 ## Availability
 - **A second `cluster recover` lists older cancelled and failed jobs as uncertain** ([A31](A31-a-stopped-job-that-had-been-further.md)).
 - **If the sides of a recovery had different jobs under one key, the clients of both have to ask again by a new id** ([A19](A19-two-sides-of-a-recovery.md)). Before, those of one could go on. While one of the jobs lives, that id is refused [even if the other is forgotten](A38-A40-an-id-that-two-jobs-have-had.md). Large data of etcd that is damaged [is tried twice](A41-a-salvage-that-is-cut-off.md) in a recovery. A stopped job can take the disk of two results for a while after a merge ([A32](A32-a-longer-ledger-without-its-outputs.md)), or that of two logs if it was not archived yet ([A42](A42-a-stopped-job-that-is-not-archived.md)). For that, a ledger on disk and on the wire also says with how many rounds its job ended.
+- **A recovery leaves out rounds that only an old log has, if the same node knows that the job was stopped before them** ([A52](A52-a-round-that-only-the-last-log-has.md)). They can have been confirmed only by an etcd that had gone back in time.
 - **Lifetimes start again after a recovery or a merge** ([A24](A24-lifetimes-after-a-merge.md)), and after a cold start each voter lists the keys of all the others once ([A25](A25-a-voter-that-lost-a-key.md)).
 - **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job. That pause is [H36](H36-a-pause-with-every-machine-back.md).
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.

@@ -392,6 +392,7 @@ These pages cover many bugs at once:
 - [F59. A `.zarr` that was protected against writing was replaced](F59-a-protected-zarr.md)
 - [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
 - [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
+- [F64. The output was looked at once for every URL of a mosaic](F64-a-look-at-the-output-for-every-url.md)
 
 ### Bounds, labels and marginals
 

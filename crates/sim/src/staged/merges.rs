@@ -99,6 +99,27 @@ fn a_round_that_was_never_committed_does_not_lengthen_a_job_that_the_mirror_has_
     Ok(())
 }
 
+/// A53. The same, but only the mirrors of other nodes have the cancel.
+// known_bug(A53)
+#[test]
+#[should_panic(expected = "round 3 was saved after the job had ended")]
+fn a_round_that_was_never_committed_does_not_lengthen_a_job_that_other_mirrors_have_as_cancelled() {
+    let mut ahead = under_way(EtcdKind::Ours, 3).unwrap();
+    let (host, _) = ahead.etcd_roles();
+    ahead.run_until(|world| world.known[0].round == 3).unwrap();
+    let mut world = under_way(EtcdKind::Ours, 3).unwrap();
+    world.kill(host, FOR_GOOD).unwrap();
+    world.cancel_the_job().unwrap();
+    world.run_for(1).unwrap();
+    for other in (0..5).filter(|&other| other != host) {
+        world.kill(other, FOR_GOOD).unwrap();
+        world.cluster.hosts[other].disk.member = None;
+        world.apply(Remedy::Start(other));
+    }
+    world.recover_with_log(host, ahead.cluster.hosts[host].disk.member.clone(), 4).unwrap();
+    assert_eq!((world.known[0].round, &world.known[0].ending), (2, &Some(JobState::Cancelled)));
+}
+
 /// A31. Etcd's leader logs a cancel and dies. The others go on without it, and then only that log survives.
 #[test]
 fn a_job_whose_cancel_was_never_committed_says_that_it_may_have_been_further() -> Result<(), Violation> {

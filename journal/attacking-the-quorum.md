@@ -150,3 +150,20 @@ Somebody who wrote none of them attacked the fixes of A32 to A37, K35, K36, and 
 | (4, 1, 2, 1, 1) | 1 | 23.6 million |
 | (5, 0, 1, 1, 1) | 2 | 20.5 million |
 | (5, 0, 2, 2, 1) | 1 | 20.8 million, and not finished |
+
+## A second reading of A50, A51 and A42
+
+| Changed test | Verdict |
+|---|---|
+| The referee accepts a replaced end from a node that is behind (A50) | The old demand was wrong: an unconfirmed status "may be behind", as 0.2.0 said too, and that node took nothing back. Confirmed answers are judged as before. The excuse has no time limit |
+| The referee accepts an end that a missed node brings (A51) | The old demand was wrong: clients had been told both ends, and the same merge was allowed once the recovery was over. It is a little wider than it need be, since `returned_ends` is never used up, and outlives a later recovery |
+| A42's expected failure | Rightly replaced, and stricter. It asked for one copy of round 2. Its successor demands three, in eight cases and after power cuts, and that the spare goes in the end |
+
+In both seeds a job that was confirmed as cancelled ends otherwise. That falls short of "a job ends once", and no system could avoid it once both ends have been told.
+It takes only a recovery and a disk that returns. The old quorum need not have lived, which is the one case for which the guarantees named it at this reading.
+
+- **R52** was read, and no job was found that it keeps from being archived. A leaving or sick replica gives up its slot once a fit one is complete.
+- **R53** was read. Each further try needs a gain, so a reading ends. Values come once each, in the order of their keys.
+- **A42** keeps no logs in a cluster that was never recovered, except until a node that did not know its identity has heard from the leader.
+  But the copy of a log for a spare did not ask for room, so in seed 20270703219 a node went beyond its `--disk`. That was the only failure in 3,400 seeds from 20270700000.
+  The seed passes if `rename_next_log` reads only what fits in `room_to_work`.

@@ -179,6 +179,8 @@ These pages cover many bugs at once:
 - [A41. A salvage that was cut off after two seconds was not tried again](A41-a-salvage-that-is-cut-off.md)
 - [A42. A stopped job that is not archived yet can lose its result in a merge](A42-a-stopped-job-that-is-not-archived.md)
 - [A52. A round that was never committed lengthened a cancelled job, when no newer log was left](A52-a-round-that-only-the-last-log-has.md)
+- [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
+- [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
 
 ### Rounds, replicas, uploads and results
 

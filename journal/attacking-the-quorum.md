@@ -166,4 +166,4 @@ It takes only a recovery and a disk that returns. The old quorum need not have l
 - **R53** was read. Each further try needs a gain, so a reading ends. Values come once each, in the order of their keys.
 - **A42** keeps no logs in a cluster that was never recovered, except until a node that did not know its identity has heard from the leader.
   But the copy of a log for a spare did not ask for room, so in seed 20270703219 a node went beyond its `--disk`. That was the only failure in 3,400 seeds from 20270700000.
-  The seed passes if `rename_next_log` reads only what fits in `room_to_work`.
+  That is [A54](A54-a-copy-that-did-not-ask-for-room.md), and it is fixed.

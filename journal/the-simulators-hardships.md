@@ -34,6 +34,8 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 | fed71dbf | 9,000 from 20270300000 | None |
 | 64e6ff96 | 53,000 from 20270400000 | 2, both [R44](R44-memory-without-a-job.md) |
 | 53dad8b5 | 8,000 from 20270300000 | 17. In 16 a node kept files without a job, after a fix of the same day. In one the check was wrong, as follows |
+| e0e05583 | 6,000 from 20270310000 | None |
+| 23772af8 | 30,000 from 20270600000 | 4: [R52](R52-archived-on-discarded-results.md), [R53](R53-a-log-on-a-flaky-disk.md), and two in which the referee was wrong (A50 and A51, below) |
 
 Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.
 

@@ -156,6 +156,8 @@ fn seeds_that_once_failed_pass() {
         // A job was archived on results that were being discarded (R52), and a flaky disk never gave a whole log (R53).
         20_270_624_594,
         20_270_625_378,
+        // The copy of a log for a spare took a node beyond its --disk (A54).
+        20_270_703_219,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

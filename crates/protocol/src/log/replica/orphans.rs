@@ -44,7 +44,8 @@ impl Replica {
             let missing = orphan.entries_from(self.reach(new)).filter(|(head, _)| !storage.is_known(&key(new, head)));
             let (entries, _) = LogAnswer::portion(missing, |(_, length)| *length);
             let keys: Vec<Key> = entries.iter().map(|(head, _)| key(old, head)).collect();
-            if !keys.is_empty() {
+            let bytes: u64 = entries.iter().map(|(_, length)| *length).sum();
+            if !keys.is_empty() && bytes <= storage.room_to_work(cx) {
                 return self.read(cx, storage, keys, Purpose::RenameLog(new));
             }
         }

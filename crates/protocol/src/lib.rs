@@ -85,10 +85,11 @@ pub use codec::{DISK_VERSION, WIRE_VERSION};
 #[cfg(feature = "planted-bugs")]
 pub use compute::replay_check::check_replay;
 pub use compute::task::{Finished, Task, panic_message};
+pub use control::audit::audit_etcd;
 pub use control::leader::RECORD_PREFIXES;
 pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY, inherited_log_bytes};
 pub use job::result::{REPORTS_PREFIX, RESCUED_SHARD, shards_with_reports};
-pub use log::audit::{Holding, audit, audit_decisions, audit_etcd, audit_mirror};
+pub use log::audit::{Holding, audit, audit_decisions, audit_mirror};
 pub use node::Node;
 pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtcd, Output};
 pub use transport::link::Packet;

@@ -1,5 +1,6 @@
 //! The control plane: choosing a leader, each node's session with it, and the leader itself.
 
+pub mod audit;
 pub mod catch_up;
 pub mod election;
 pub mod follower;

@@ -7,7 +7,6 @@ use seamline_model::Round;
 
 use crate::api::{JobId, JobState, JobStatus};
 use crate::codec::decode;
-use crate::control::leader::Snapshot;
 use crate::job::entry::Entry;
 use crate::job::ledger::{Delta, Ledger, Part};
 use crate::log::replica::LogCopy;
@@ -66,12 +65,6 @@ pub fn audit_decisions<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>)
         }
     }
     rounds
-}
-
-/// The jobs that a node would find in an etcd with these keys and values.
-pub fn audit_etcd(values: &[(String, Bytes)]) -> Vec<JobStatus> {
-    let status = |ledger: &Ledger| ledger.status(&ledger.version(), JobState::Running, 0.0);
-    Snapshot::decode(values).ledgers.iter().filter_map(status).collect()
 }
 
 /// The jobs, and the version of the users, that a node would find in the mirror on a disk with these files.

@@ -158,6 +158,8 @@ fn seeds_that_once_failed_pass() {
         20_270_625_378,
         // The copy of a log for a spare took a node beyond its --disk (A54).
         20_270_703_219,
+        // A read that had hung brought back entries whose sync had failed (R55).
+        20_270_816_505,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

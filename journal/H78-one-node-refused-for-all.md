@@ -8,4 +8,4 @@
 
 **The test.** `test_one_node_whose_input_gives_errors_does_not_keep_an_upload_from_replacing_a_map` in `tests/cluster/test_hangs.py`.
 
-**The cost.** If no node can resolve the names, the program treats the cluster as unavailable, and keeps asking before it gives that reason.
+**The cost.** If no node can resolve the names, the program treats the cluster as unavailable, says why after 5 s, and keeps asking until the storage answers or the user interrupts it. A dry run gives up after a minute.

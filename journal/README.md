@@ -181,6 +181,7 @@ These pages cover many bugs at once:
 - [A52. A round that was never committed lengthened a cancelled job, when no newer log was left](A52-a-round-that-only-the-last-log-has.md)
 - [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
 - [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
+- [A55. A recovery lost a cancel, when a node's log of etcd had a second submission of the job](A55-a-cancel-lost-to-a-second-submission.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -225,6 +226,7 @@ These pages cover many bugs at once:
 - [R51. One unreadable file kept the results of every forgotten job](R51-results-beside-an-unreadable-file.md)
 - [R52. A job was archived on results that were being discarded](R52-archived-on-discarded-results.md)
 - [R53. A log on a disk that fails now and then could never be read](R53-a-log-on-a-flaky-disk.md)
+- [R55. A read that had hung brought back entries that were never synced](R55-a-hung-read-brought-back-unsynced-entries.md)
 
 ### Promises under faults
 

@@ -46,4 +46,4 @@ All were on 32 cores with a load of 55 to 230, so none shows what happens on a q
 | Test | Cause | Fix |
 |---|---|---|
 | `test_a_description_that_names_millions_of_inputs_fills_no_node` | The engine had become fourteen times slower at it. That is [F64](F64-a-look-at-the-output-for-every-url.md) | In the engine. The test is unchanged |
-| `test_a_damaged_state_of_a_job_that_has_ended_costs_only_time` | Its set-up was wrong. It damaged the first shard that it found, and demanded that its log be folded. Logs are folded in the background, and the process had ended with eight of nine done | It damages the first shard whose log is folded. The job, the damage and the demands are the same |
+| `test_a_damaged_state_of_a_job_that_has_ended_costs_only_time` | Its set-up was wrong. It damaged the first shard that it found, and demanded that its log be folded. Logs are folded in the background, and the process had ended with eight of nine done | It damages the first shard whose log is folded. The job, the damage and the demands are the same. Somebody else has read it, and agrees |

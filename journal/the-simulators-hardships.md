@@ -36,10 +36,11 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 | 53dad8b5 | 8,000 from 20270300000 | 17. In 16 a node kept files without a job, after a fix of the same day. In one the check was wrong, as follows |
 | e0e05583 | 6,000 from 20270310000 | None |
 | 23772af8 | 30,000 from 20270600000 | 4: [R52](R52-archived-on-discarded-results.md), [R53](R53-a-log-on-a-flaky-disk.md), and two in which the referee was wrong (A50 and A51, below) |
+| 757c30de | 100,000 from 20270800000 | 2: [R55](R55-a-hung-read-brought-back-unsynced-entries.md) and [A55](A55-a-cancel-lost-to-a-second-submission.md) |
 
 Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.
 
-No single build has yet been through 100,000.
+No single build has yet passed all of 100,000.
 
 **A50: a node that is behind a merge.** In seed 20270619823 a job finished at round 32. A recovery lost it, and it was submitted again and cancelled at round 13. An old disk then brought the finished job back, and the merge made it done, as [A22](A22-cancelled-on-one-side.md) says.
 A node that had been cut off 13 s before that disk returned still told a watcher "cancelled at round 13", unconfirmed, and the referee called that a change of the ending.

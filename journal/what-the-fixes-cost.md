@@ -70,6 +70,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - While no node can resolve an input's names, a detached job that would replace a file [is put off with 503](H78-one-node-refused-for-all.md), and not refused at once.
 - While a finished job's input hangs, [its output comes 5 s later, and `fetch` replaces no file](H67-an-output-that-waited-for-its-input.md).
 - After a change of leader, an output [shows a reason sooner](H62-a-reason-that-began-again.md), and [is handed on later](H64-a-slow-step-and-endless-handovers.md). A submission with a very slow read [can need a third try](H66-a-check-that-came-back.md).
+- After a disk has hung, a file of its logs [counts again about a second later](R55-a-hung-read-brought-back-unsynced-entries.md). On a full disk, [a spare's logs wait for room](A54-a-copy-that-did-not-ask-for-room.md).
 - An operator's `forget` [asks the leader twice](H70-H71-forgetting-twice.md), as a user's always did.
 - After a recovery a node [answers only once the leader has checked it](H42-a-job-denied-during-a-merge.md).
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).

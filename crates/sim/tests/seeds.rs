@@ -160,6 +160,8 @@ fn seeds_that_once_failed_pass() {
         20_270_703_219,
         // A read that had hung brought back entries whose sync had failed (R55).
         20_270_816_505,
+        // A second submission in a node's log of etcd replaced the cancelled one in its mirror (A55).
+        20_270_856_128,
     ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

@@ -323,6 +323,7 @@ These pages cover many bugs at once:
 - [K28. The weights of an open job were counted nowhere](K28-the-weights-of-an-open-job.md)
 - [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
 - [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
+- [K37. A data folder stayed locked after its user had let go of it](K37-a-lock-that-a-child-kept.md)
 
 ### Access
 

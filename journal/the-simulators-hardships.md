@@ -37,6 +37,7 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 | e0e05583 | 6,000 from 20270310000 | None |
 | 23772af8 | 30,000 from 20270600000 | 4: [R52](R52-archived-on-discarded-results.md), [R53](R53-a-log-on-a-flaky-disk.md), and two in which the referee was wrong (A50 and A51, below) |
 | 757c30de | 100,000 from 20270800000 | 2: [R55](R55-a-hung-read-brought-back-unsynced-entries.md) and [A55](A55-a-cancel-lost-to-a-second-submission.md) |
+| 45c45c7c | 50,000 from 20270900000 | None |
 
 Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.
 

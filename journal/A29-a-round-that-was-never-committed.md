@@ -10,6 +10,6 @@ It still takes jobs that its mirror lacks, cancels, summaries and users.
 
 **Tests.** `a_round_that_was_never_committed_does_not_lengthen_a_cancelled_job` in the simulator, with and without archiving, and `test_a_recovery_tells_an_outdated_log_from_the_newest` with real nodes.
 
-**What remains.** If no voter that saw the cancel survives, and only another node's mirror has the cancel, the round still counts. The node's own mirror [is heeded](A52-a-round-that-only-the-last-log-has.md). The earlier result is then [kept as a spare](A32-a-longer-ledger-without-its-outputs.md).
+**What remained.** If no voter that saw the cancel survived, and only a mirror had the cancel, the round still counted. That was [A52](A52-a-round-that-only-the-last-log-has.md) and [A53](A53-a-cancel-in-another-mirror.md).
 
 **The cost.** The identity has a new field, on the wire and on disk. If the newest log then turns out to be unreadable, or its own last term committed nothing, rounds that only the older log had are made again.

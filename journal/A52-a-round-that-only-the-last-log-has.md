@@ -12,6 +12,6 @@ A mirror that was last checked under another identity proves nothing, since its 
 
 **The tests.** `a_round_that_was_never_committed_does_not_lengthen_a_job_that_the_mirror_has_as_cancelled` in the simulator, and the seed. No test with real nodes has this case.
 
-**What remains.** Each node judges its log by its own mirror. If no newer log survives, and the cancel is only in another survivor's mirror, the round still counts ([A53](A53-a-cancel-in-another-mirror.md)). Nodes that are up together copy from each other's mirrors even without a leader, which narrows this.
+**Since then.** The cancel may be only in another survivor's mirror. The fix of that, [A53](A53-a-cancel-in-another-mirror.md), has taken the place of this rule.
 
 **The cost.** No format changes. If etcd itself went back in time and ran on past a cancel that only this mirror remembers, rounds of that job which only this node's log has are left out.

@@ -9,6 +9,6 @@ The node came back, and its member of etcd took the new submission. Before a lea
 
 **The test.** The seed, in `seeds_that_once_failed_pass`. No test with real nodes has this case.
 
-**Not examined.** On this path the replaced ledger seems to get no [spare](A42-a-stopped-job-that-is-not-archived.md), and a rival in the log that loses to the mirror's does not pass on its outcome.
+**Since then.** This path had further gaps, and the leader now decides in its place ([A56](A56-a-longer-ledger-in-a-log.md)).
 
 **The cost.** None. No format changes.

@@ -167,3 +167,15 @@ It takes only a recovery and a disk that returns. The old quorum need not have l
 - **A42** keeps no logs in a cluster that was never recovered, except until a node that did not know its identity has heard from the leader.
   But the copy of a log for a spare did not ask for room, so in seed 20270703219 a node went beyond its `--disk`. That was the only failure in 3,400 seeds from 20270700000.
   That is [A54](A54-a-copy-that-did-not-ask-for-room.md), and it is fixed.
+
+## An attack on A42, A52, A54 and A55
+
+| Fix | Verdict |
+|---|---|
+| A42 | It kept a node from folding a log that a spare needs, but not from taking a folded one, and only once the node knew of the spare: [A59](A59-a-folded-log-before-the-spare.md) |
+| A52 | It held for its case. By reading, it trusted any stop in a mirror that was last checked under the log's identity, even one that a later, unfinished merge had put there. [A53](A53-a-cancel-in-another-mirror.md) has replaced it |
+| A54 | It held, by reading. But it lets a log wait for long, which made A59 likelier |
+| A55 | It mended one of several gaps in how a node merged its log: [A56](A56-a-longer-ledger-in-a-log.md), [A57](A57-a-losing-rival-in-a-log.md) and [A58](A58-other-work-in-a-log.md) |
+
+The forgotten job that stayed under its new id, which the fifth attack had left, is [A60](A60-a-mark-that-comes-late.md).
+The referee's `returned_ends` (A51) no longer outlive an operator's recovery, unless some disk still has that end. Within one recovery an end cannot be used twice, since ends change in only one direction.

@@ -188,6 +188,12 @@ impl Mirror {
         self.ledger(job).map(Ledger::version).unwrap_or_default()
     }
 
+    /// The same, but where a page stands in for the job, that of the job's own mark.
+    pub fn version_or_mark(&self, job: JobId) -> Version {
+        let mark = self.ledger(job).and_then(|page| page.mark_of(job));
+        mark.map_or_else(|| self.version(job), |mark| Ledger::of_mark(mark).version())
+    }
+
     /// A job's ledger, or the page of marks that stands in for it.
     pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
         self.ledgers.get(&job).or_else(|| self.pages_with(job).next())

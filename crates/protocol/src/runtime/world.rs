@@ -1,11 +1,13 @@
 //! What a node believes about the cluster and its jobs.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::api::{BlobId, JobId, Refusal};
 use crate::job::footprint::Footprint;
-use crate::job::ledger::{Ledger, resolve};
+use crate::job::ledger::{Ledger, LogName, resolve};
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
 use crate::runtime::decisions::Decisions;
@@ -17,6 +19,10 @@ pub struct World {
     /// This node's place in the view.
     pub me: Option<Place>,
     pub mirror: Mirror,
+    /// What its logs of earlier etcds have, and only a leader can judge: rounds and stops that may never have been
+    /// committed, and ledgers that conflict with the mirror's. The driver keeps those logs until a leader
+    /// has checked the mirror.
+    pub held_back: BTreeMap<LogName, Ledger>,
     pub decisions: Decisions,
 }
 

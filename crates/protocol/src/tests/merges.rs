@@ -7,12 +7,17 @@ use seamline_model::{Decision, InputError, Round};
 use serde::Deserialize;
 
 use super::sampler::Sampler;
-use crate::api::{Config, JobId, JobState, Mode, Profile, Publication, Submission};
+use crate::api::{Config, JobId, JobState, Member, Mode, Profile, Publication, Submission};
 use crate::codec::encode;
+use crate::job::entry::{Entry, Head, Kind, Mark};
 use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, resolve, submission_nonce};
 use crate::job::plan::Plan;
+use crate::job::view::{Change, Slot, Standing};
+use crate::log::replica::Replica;
+use crate::runtime::context::Context;
 use crate::runtime::mirror::Mirror;
 use crate::runtime::storage::Storage;
+use crate::runtime::world::World;
 use crate::{DiskReply, Input, Node, Output};
 
 /// The round with which the job is done.
@@ -33,6 +38,12 @@ fn ledger(nonce: u32, spec: &'static str, rounds: Round) -> Ledger {
         Arc::new(SavedRound { decision, digest: round.into(), elapsed: Duration::ZERO, wire_bytes: 0 })
     };
     Ledger { header: Some(Arc::new(header)), rounds: (0..rounds).map(saved).collect(), ..Ledger::new(JobId(1), nonce) }
+}
+
+fn config() -> Config {
+    let (name, machine, address, engine) = Default::default();
+    let profile = Profile { name, machine, address, engine, threads: 1, memory: 1 << 30, disk: 1 << 30 };
+    Config::new(profile, Mode::Cluster { replicas: 3 }, 1)
 }
 
 fn states() -> Vec<Ledger> {
@@ -119,6 +130,36 @@ fn a_ledger_that_takes_a_longer_one_in_pieces_needs_only_one_spare() {
     }
 }
 
+/// A59. A replica has the two rounds at which its side had stopped a job. The other side has folded its four.
+#[test]
+fn no_folded_log_takes_the_place_of_one_that_a_spare_may_need() {
+    let (mut short, mut long) = (ledger(1, "one", 2), ledger(1, "one", 4));
+    short.cancel();
+    long.cancel();
+    let (run, spare) = (long.run(), short.spare().unwrap());
+    let entry = |kind, since, round| Entry::new(Head { since, round, kind, parent: 0, mark: Mark::default() }, &());
+    for (has_heard, has_spare, may_take) in [(true, true, false), (false, false, false), (true, false, true)] {
+        let (mut cx, mut storage, mut replica) = (Context::new(config()), Storage::default(), Replica::default());
+        let mut world = World { me: Some(0), ..World::default() };
+        let standing = Standing { run, frontier: 4, ..Standing::deserialize(&mut Sampler::new()).unwrap() };
+        let slot = Slot { replicas: vec![0], ..Slot::default() };
+        let member = Member::deserialize(&mut Sampler::new()).unwrap();
+        world.view.apply(&Change::Member(0, member));
+        world.view.apply(&Change::Standing(standing));
+        world.view.apply(&Change::Slots { job: run.job, first: 0, count: 1, slot });
+        for round in 0..2 {
+            replica.durable(&cx, &world, &mut storage, run.shard(0), entry(Kind::Plain, round, round).bytes);
+        }
+        replica.note_news(&cx, 1, has_heard);
+        for ledger in [&long].into_iter().chain(has_spare.then_some(&spare)) {
+            world.mirror.merge(&mut storage, ledger);
+            replica.reconcile(&mut cx, &world, &mut storage, ledger.job);
+        }
+        let folded = vec![entry(Kind::Base, 0, 3)];
+        assert_eq!(replica.take(&cx, &world, &mut storage, &"other".into(), run.shard(0), folded), may_take);
+    }
+}
+
 #[test]
 fn the_results_of_the_longer_side_count_though_the_shorter_was_rewound() {
     let (mut short, mut long) = (ledger(1, "one", 2), ledger(1, "one", LAST + 1));
@@ -145,13 +186,13 @@ fn a_submission_from_after_a_recovery_keeps_its_key_unless_the_lost_one_is_the_s
 /// A37. Etcd's leader logged a submission and died. The others then confirmed another job under that key.
 #[test]
 fn a_submission_that_only_a_log_has_takes_no_confirmed_job_out_of_the_mirror() {
-    let (name, machine, address, engine) = Default::default();
-    let profile = Profile { name, machine, address, engine, threads: 1, memory: 1 << 30, disk: 1 << 30 };
-    let mut node = Node::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1));
+    let mut node = Node::new(config());
     let Some(Output::Disk(listing, _)) = node.poll() else { panic!("a node begins with its disk") };
     node.handle(Duration::ZERO, Input::Disk(listing, Ok(DiskReply::Files(Vec::new()))));
     while node.poll().is_some() {}
-    for logged in [ledger(1, "confirmed", LAST + 1), ledger(2, "never committed", 0)] {
+    let mut confirmed = ledger(1, "confirmed", LAST + 1);
+    confirmed.archive();
+    for logged in [confirmed, ledger(2, "never committed", 0)] {
         let values = vec![("state/job".into(), encode(&logged.since(&Version::default())))];
         node.handle(Duration::ZERO, Input::Salvaged { values, cluster: None, is_outdated: false });
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
-use crate::job::ledger::{DecisionBody, Delta, Version};
+use crate::job::ledger::{DecisionBody, Delta, LogName, Version};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::result::ShardSet;
 use crate::job::view::Place;
@@ -235,6 +235,9 @@ pub struct Report {
     pub replicas: u32,
     /// In a recovery, what the node knows of jobs and the leader does not.
     pub offers: Vec<Delta>,
+    /// All the ledgers that it [holds back](crate::runtime::world::World::held_back), and the parts that it was asked for.
+    pub held_back: Vec<(LogName, Version)>,
+    pub held_back_offers: Vec<(LogName, Delta)>,
     pub copies: Vec<CopyReport>,
     /// All the results that it has of each of these runs, and after how many rounds they were made.
     pub results: Vec<(RunId, Round, ShardSet)>,
@@ -352,6 +355,8 @@ pub struct News {
     pub knows_every_job: bool,
     /// The leader's versions of ledgers of which the node has more.
     pub lacking: Vec<(JobId, Option<Version>)>,
+    /// The same for the ledgers that the node holds back.
+    pub lacking_held_back: Vec<(LogName, Option<Version>)>,
     pub view: Option<ViewNews>,
     /// A node that could use help.
     pub lender: Option<(RunId, Place)>,

@@ -1,8 +1,6 @@
 //! What a driver does about etcd and the cluster's identity: creating, joining, recovering, and each operation.
 
-use seamline_protocol::{
-    ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd, audit_etcd, audit_mirror,
-};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd};
 
 use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
 use crate::agenda::MILLI;
@@ -60,21 +58,27 @@ impl<A> Cluster<A> {
                 let Host { disk, config, .. } = &self.hosts[host];
                 if disk.identity.is_some() && !other.survivors.contains(&config.profile.address) {
                     self.chronicle.reach("a node that a recovery has missed joins");
-                    let (mut held, _) = audit_mirror(disk.durable());
-                    held.extend(disk.member.iter().flat_map(|data| audit_etcd(&pairs(data.content()))));
-                    self.notices.push_back(Notice::Returned(held));
+                    self.notices.push_back(Notice::Returned(disk.jobs()));
                 }
                 self.process(host).member = None;
                 self.hosts[host].disk.directory = Default::default();
                 self.hosts[host].disk.identity = Some(other.clone());
-                if let Some(data) = self.hosts[host].disk.member.take() {
-                    let is_outdated = other.knows_a_newer_log(data.cluster, data.last.term);
-                    let (values, cluster) = (pairs(data.content()), Some(data.cluster));
-                    self.give(host, Input::Salvaged { values, cluster, is_outdated });
-                }
-                self.give(host, Input::Identity(other.clone()));
+                let disk = &mut self.hosts[host].disk;
+                disk.former_members.extend(disk.member.take());
+                self.tell_identity(host);
             }
         }
+    }
+
+    /// Gives a node the identity on its disk, and before it whatever older members have left there.
+    pub(super) fn tell_identity(&mut self, host: usize) {
+        let Some(identity) = self.hosts[host].disk.identity.clone() else { return };
+        for data in self.hosts[host].disk.former_members.clone() {
+            let is_outdated = identity.knows_a_newer_log(data.cluster, data.last.term);
+            let (values, cluster) = (pairs(data.content()), Some(data.cluster));
+            self.give(host, Input::Salvaged { values, cluster, is_outdated });
+        }
+        self.give(host, Input::Identity(identity));
     }
 
     /// The members of the cluster's own etcd, if it has one.
@@ -94,6 +98,10 @@ impl<A> Cluster<A> {
     pub fn tend_etcd(&mut self) -> Option<usize> {
         let mut stuck = None;
         for host in 0..self.hosts.len() {
+            let Host { process, disk, .. } = &mut self.hosts[host];
+            if process.as_ref().zip(disk.identity.as_ref()).is_some_and(|(it, own)| it.node.has_merged_into(own)) {
+                disk.former_members.clear();
+            }
             let other = self.dice.below(self.hosts.len());
             if let Some(identity) = self.hosts[other].disk.identity.clone().filter(|_| self.can_call(host, other)) {
                 self.meet(host, &identity);

@@ -197,9 +197,7 @@ impl<A> Cluster<A> {
         *process = Some(Process::new(node, life, now));
         self.hosts[host].refuses = false;
         self.tell(format_args!("n{host} starts"));
-        if let Some(identity) = self.hosts[host].disk.identity.clone() {
-            self.give(host, Input::Identity(identity));
-        }
+        self.tell_identity(host);
         self.give(host, if self.hosts[host].leaving { Input::Leave } else { Input::Tick });
     }
 

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use seamline_protocol::{EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit, audit_mirror};
 
+use super::results::submit_other_work;
 use super::{FOR_GOOD, config, job};
-use crate::agenda::SECOND;
+use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
 use crate::copies;
 use crate::disk::Disk;
 use crate::fault::Fault;
-use crate::member::Data;
+use crate::member::{Data, Entry};
 use crate::referee::{Known, Referee, Violation};
 use crate::scenario::EtcdKind;
 use crate::toy::Toy;
@@ -99,25 +100,62 @@ fn a_round_that_was_never_committed_does_not_lengthen_a_job_that_the_mirror_has_
     Ok(())
 }
 
-/// A53. The same, but only the mirrors of other nodes have the cancel.
-// known_bug(A53)
+/// A53. The same, but only the mirrors of other nodes have the cancel. The log's node is a survivor, or comes late.
 #[test]
-#[should_panic(expected = "round 3 was saved after the job had ended")]
-fn a_round_that_was_never_committed_does_not_lengthen_a_job_that_other_mirrors_have_as_cancelled() {
-    let mut ahead = under_way(EtcdKind::Ours, 3).unwrap();
+fn a_round_that_was_never_committed_does_not_lengthen_a_job_that_other_mirrors_have_as_cancelled()
+-> Result<(), Violation> {
+    let mut ahead = under_way(EtcdKind::Ours, 3)?;
     let (host, _) = ahead.etcd_roles();
-    ahead.run_until(|world| world.known[0].round == 3).unwrap();
-    let mut world = under_way(EtcdKind::Ours, 3).unwrap();
-    world.kill(host, FOR_GOOD).unwrap();
-    world.cancel_the_job().unwrap();
-    world.run_for(1).unwrap();
-    for other in (0..5).filter(|&other| other != host) {
-        world.kill(other, FOR_GOOD).unwrap();
-        world.cluster.hosts[other].disk.member = None;
-        world.apply(Remedy::Start(other));
+    ahead.run_until(|world| world.known[0].round == 3)?;
+    for is_late in [false, true] {
+        let mut world = under_way(EtcdKind::Ours, 3)?;
+        world.kill(host, FOR_GOOD)?;
+        world.cancel_the_job()?;
+        world.run_for(1)?;
+        for other in (0..5).filter(|&other| other != host) {
+            world.kill(other, FOR_GOOD)?;
+            world.cluster.hosts[other].disk.member = None;
+            world.apply(Remedy::Start(other));
+        }
+        world.cluster.hosts[host].disk.member = ahead.cluster.hosts[host].disk.member.clone();
+        if !is_late {
+            world.apply(Remedy::Start(host));
+        }
+        assert!(world.recover());
+        world.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
+        world.apply(Remedy::Start(host));
+        world.pester(30)?;
+        assert!(world.cluster.hosts[host].is_admitted());
+        assert_eq!((world.known[0].round, &world.known[0].ending), (2, &Some(JobState::Cancelled)));
+        world.conclude()?;
     }
-    world.recover_with_log(host, ahead.cluster.hosts[host].disk.member.clone(), 4).unwrap();
-    assert_eq!((world.known[0].round, &world.known[0].ending), (2, &Some(JobState::Cancelled)));
+    Ok(())
+}
+
+/// A53. Here it is the cancel that was never committed, and one log is all that is left of the confirmed rounds.
+#[test]
+fn a_cancel_that_was_never_committed_takes_no_round_out_of_another_log() -> Result<(), Violation> {
+    let mut cancelled = under_way(EtcdKind::Ours, 3)?;
+    let (host, _) = cancelled.etcd_roles();
+    cancelled.cancel_the_job()?;
+    let mut world = under_way(EtcdKind::Ours, 3)?;
+    let mut disks = world.disks();
+    world.known[0].cancelling = true;
+    world.kill(host, FOR_GOOD)?;
+    world.run_until(|world| world.known[0].round == 4)?;
+    let (heir, _) = world.etcd_roles();
+    disks.iter_mut().for_each(|disk| disk.member = None);
+    disks[host].former_members.extend(cancelled.cluster.hosts[host].disk.member.clone());
+    disks[heir].former_members.extend(world.cluster.hosts[heir].disk.member.clone());
+    for (host, disk) in disks.into_iter().enumerate() {
+        world.replace_disk(Fault::OldDisk, host, disk, SECOND)?;
+        world.apply(Remedy::Start(host));
+    }
+    assert!(world.recover());
+    world.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
+    world.pester(10)?;
+    assert_eq!((world.known[0].round, &world.known[0].ending), (4, &Some(JobState::Cancelled)));
+    Ok(())
 }
 
 /// A31. Etcd's leader logs a cancel and dies. The others go on without it, and then only that log survives.
@@ -342,6 +380,114 @@ fn a_stopped_job_keeps_its_result_though_no_mirror_has_the_stop() -> Result<(), 
     let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
     assert!(world.fewest_copies(spare, 2) >= 3);
     world.conclude()
+}
+
+impl World {
+    /// The data of a member that has all that etcd has now.
+    fn log(&self) -> Data {
+        let last = Entry { content: self.cluster.store.content.clone().into(), ..Entry::default() };
+        let cluster = self.cluster.identity.as_ref().unwrap().nonce;
+        Data { id: 0, cluster, term: 0, last, commit: 0, applied: Default::default(), is_old: false }
+    }
+
+    /// Recovers the cluster from its disks, each of which has this log beside its mirror.
+    fn recover_beside(&mut self, log: &Data) -> Result<(), Violation> {
+        let mut disks = self.disks();
+        disks.iter_mut().for_each(|disk| disk.former_members.push(log.clone()));
+        self.recover_with(disks)
+    }
+
+    /// The number of tiles of each job that the leader's node knows.
+    fn sizes_of_jobs(&self) -> BTreeSet<u32> {
+        let node = &self.cluster.hosts[self.leader()].process.as_ref().unwrap().node;
+        node.confirmed().iter().map(|status| status.tiles).collect()
+    }
+}
+
+/// A56. The longer ledger comes from the logs of the very nodes that have the result. They read those again at each start.
+#[test]
+fn a_stopped_job_keeps_its_result_though_a_log_has_a_longer_ledger() -> Result<(), Violation> {
+    for is_new in [false, true] {
+        let mut world = under_way(EtcdKind::Reliable, 3)?;
+        let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+        world.stop_at(4)?;
+        let log = world.log();
+        if is_new {
+            world.recover_from(None)?;
+        } else {
+            world.recover_with(early)?;
+        }
+        world.stop_at(2)?;
+        world.scenario.jobs[0].source.change();
+        world.known[0].latecomers = 1;
+        world.recover_beside(&log)?;
+        world.pester(30)?;
+        world.black_out(0, SECOND)?;
+        world.run_for(60)?;
+        assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
+        let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
+        assert!(world.fewest_copies(spare, 2) >= 3);
+        assert_eq!(world.cluster.etcd_health(), EtcdHealth::Serving);
+    }
+    Ok(())
+}
+
+/// A57. Only a log has the first submission and its cancel. The second has got further.
+#[test]
+fn a_rival_in_a_log_passes_on_its_cancel_though_it_loses() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    world.stop_at(2)?;
+    let log = world.log();
+    world.recover_from(None)?;
+    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
+    world.run_until(|world| world.known[0].round == 4)?;
+    world.run_for(1)?;
+    world.recover_beside(&log)?;
+    world.pester(10)?;
+    assert_eq!((world.known[0].round, &world.known[0].ending), (4, &Some(JobState::Cancelled)));
+    world.conclude()
+}
+
+/// A58. Only a log has a job of five tiles, and its key has gone to one of four.
+#[test]
+fn a_job_in_a_log_is_displaced_and_not_dropped_if_other_work_has_its_key() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    world.stop_at(2)?;
+    let log = world.log();
+    world.recover_from(None)?;
+    submit_other_work(&mut world, MILLI)?;
+    world.recover_beside(&log)?;
+    world.run_for(10)?;
+    assert_eq!(world.sizes_of_jobs(), [4, 5].into());
+    Ok(())
+}
+
+/// A60. One old disk brings a job whose key has gone to other work, and then another brings the word that it was forgotten.
+#[test]
+fn a_job_that_was_displaced_is_forgotten_when_its_mark_comes_late() -> Result<(), Violation> {
+    for is_rival_forgotten in [false, true] {
+        let mut world = under_way(EtcdKind::Reliable, 3)?;
+        let forget = Client { job: 0, request: Request::Forget(world.scenario.jobs[0].id()), role: Role::Owner };
+        let with_job = world.stop_at(2)?.remove(0);
+        world.employ(0, forget.clone());
+        world.run_for(10)?;
+        let with_mark = world.disks().remove(1);
+        world.recover_from(None)?;
+        submit_other_work(&mut world, MILLI)?;
+        if is_rival_forgotten {
+            world.employ(0, forget);
+            world.run_for(10)?;
+        }
+        world.known[0] = Known { has_rival: true, ..Known::default() };
+        world.replace_disk(Fault::OldDisk, 0, with_job, 0)?;
+        world.run_for(60)?;
+        let mut sizes = world.sizes_of_jobs();
+        assert!(sizes.remove(&5) && sizes.is_empty() == is_rival_forgotten);
+        world.replace_disk(Fault::OldDisk, 1, with_mark, 0)?;
+        world.run_for(60)?;
+        assert_eq!(world.sizes_of_jobs(), sizes);
+    }
+    Ok(())
 }
 
 /// A50. The referee lets a node be behind a merge, and excuses nothing else.

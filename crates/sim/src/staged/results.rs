@@ -242,7 +242,7 @@ fn give_the_key_to_other_work(world: &mut World, cost: Micros) -> Result<(), Vio
     submit_other_work(world, cost)
 }
 
-fn submit_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
+pub(super) fn submit_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
     world.scenario.jobs[0].source.change();
 
     let mut other = job("toy", Toy::in_a_row(4, 2), cost);

@@ -133,6 +133,7 @@ impl World {
             return false;
         }
         cluster.chronicle.reach("the cluster is recovered");
+        self.drop_returned_ends();
         self.begin_recovery(survivors);
         self.expect_what_survivors_hold();
         true
@@ -195,6 +196,16 @@ impl World {
         for (job, known) in self.scenario.jobs.iter().zip(&mut self.known).filter(|(_, known)| known.may_have_lost) {
             let ended = held.iter().filter(|status| status.job == job.id() && status.state.has_ended());
             known.returned_ends.extend(ended.map(|status| (status.saved_round, status.state.clone())));
+        }
+    }
+
+    /// An end that a node has brought earlier excuses nothing after this recovery, unless some disk still has it.
+    fn drop_returned_ends(&mut self) {
+        let held: Vec<JobStatus> = self.cluster.hosts.iter().flat_map(|host| host.disk.jobs()).collect();
+        for (job, known) in self.scenario.jobs.iter().zip(&mut self.known) {
+            known.returned_ends.retain(|(round, state)| {
+                held.iter().any(|status| (status.job, status.saved_round, &status.state) == (job.id(), *round, state))
+            });
         }
     }
 

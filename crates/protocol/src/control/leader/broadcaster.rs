@@ -172,6 +172,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
         ledgers,
         knows_every_job,
         lacking,
+        lacking_held_back: super::recovery::lacking_held_back(peer, jobs),
         view,
         lender,
         discard: std::mem::take(&mut peer.discard),

@@ -64,6 +64,9 @@ pub struct Replica {
     orphans: BTreeSet<ShardId>,
     /// The logs that a [spare](Ledger::spare) has been given, and that spare.
     given_to_spares: BTreeSet<(ShardId, JobId)>,
+    /// Whether a merge may have made a spare that the node has not heard of, and the last session in which that ended.
+    may_lack_a_spare: bool,
+    knew_every_job_in: Option<u64>,
     /// The heads and lengths of the results found at the start, until it is known which jobs are archived.
     found: BTreeMap<ShardId, (Head, u64)>,
 }
@@ -318,6 +321,11 @@ impl Replica {
         entries: Vec<Entry>,
     ) -> bool {
         let had = self.wanted(storage, of);
+        // A folded entry would take the place of the log, just as folding it here would.
+        let would_replace_log = self.reach(of) > 0 && entries.iter().any(|entry| entry.head.kind.is_folded());
+        if would_replace_log && self.is_owed_to_a_spare(world, of) {
+            return false;
+        }
         let Some(duty) = self.duties.get_mut(&of) else { return false };
         if from != cx.address() && storage.is_congested(cx) {
             return false;
@@ -458,7 +466,7 @@ impl Replica {
     /// Starts to fold one log, if any is worth it.
     fn fold_next(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
         let folding = self.reads.values().any(|purpose| matches!(purpose, Purpose::Fold { .. }));
-        if folding || storage.is_congested(cx) || storage.error().is_some() {
+        if folding || self.may_lack_a_spare || storage.is_congested(cx) || storage.error().is_some() {
             return;
         }
         while let Some(of) = self.grown.pop_first() {

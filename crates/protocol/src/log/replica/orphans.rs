@@ -66,10 +66,19 @@ impl Replica {
         due
     }
 
+    /// A spare is made before its leader leads, but its ledger may come after the view and after the longer ledger.
+    pub fn note_news(&mut self, cx: &Context, ticket: u64, knows_every_job: bool) {
+        if knows_every_job {
+            self.knew_every_job_in = Some(ticket);
+        }
+        self.may_lack_a_spare = was_recovered(cx) && self.knew_every_job_in != Some(ticket);
+    }
+
     /// Such a log must be neither folded nor dropped yet.
     pub fn is_owed_to_a_spare(&self, world: &World, of: ShardId) -> bool {
         let mut heirs = self.displaced.iter().filter_map(|&job| world.ledger(job));
-        heirs.any(|heir| heir.spare_of().is_some() && self.may_need(heir, of) && heir.has_had(of.run))
+        self.may_lack_a_spare
+            || heirs.any(|heir| heir.spare_of().is_some() && self.may_need(heir, of) && heir.has_had(of.run))
     }
 
     /// The heir's ledger may still be on its way, so any run under its former id may turn out to be its own.

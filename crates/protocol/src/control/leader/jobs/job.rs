@@ -166,7 +166,11 @@ impl Job {
         if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
             let error = with_short_reason(error);
             cx.log(format!("job {} fails: {error}", self.draft.job));
+            let had_ended = self.draft.has_ended();
             self.draft.fate.failure = Some(error);
+            if !had_ended {
+                self.draft.note_stop(cx.identity.as_ref());
+            }
         }
     }
 

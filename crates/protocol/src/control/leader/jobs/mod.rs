@@ -47,6 +47,8 @@ pub struct Jobs {
     pub rivals: BTreeMap<(JobId, u32), Ledger>,
     /// A merge has added rounds to a job of which the leader had seen an end or results, or has put a rival in its place.
     pub has_moved_an_end: bool,
+    /// A merge has drafted all that the nodes' mirrors have, and goes on with what they hold back.
+    pub has_read_mirrors: bool,
     /// As of the last [count](Jobs::recount).
     pub budget: Budget,
 }
@@ -172,6 +174,11 @@ impl Jobs {
         let ours = self.version(id);
         let was_displaced = self.get(displaced_id(id, rival.nonce)).is_some();
         let is_same_work = theirs.fingerprint == ours.fingerprint;
+        // The word that a job was forgotten may come only after it has been displaced.
+        let displaced = displaced_id(id, theirs.nonce);
+        if theirs.is_forgotten() && self.version(displaced).fingerprint == theirs.fingerprint {
+            self.edit(displaced).into_iter().for_each(|job| job.draft.forget());
+        }
         if !is_same_work && theirs.is_forgotten() && ours.is_forgotten() {
             // Only one mark can stay under the id. The other keeps an old disk from bringing its job back as displaced.
             for mark in [theirs, ours] {

@@ -49,6 +49,15 @@ def test_a_quorum_that_is_to_be_lost_is_lost_even_if_the_leader_is_no_voter():
     assert timetable and all(set(fault.line_up(6, voters)[:3]) <= set(voters) for fault in timetable)
 
 
+def test_the_side_that_is_recovered_apart_never_has_the_quorum():
+    """H89."""
+    voters = [0, 1, 2, 4, 6]
+    for fault in faults.timetable(1, [more_faults.recovery_beside_a_quorum, more_faults.troubled_merge], 7, 20_000):
+        for leader in range(7):
+            line = more_faults.line_up(fault, leader, voters)
+            assert sum(line[place] in voters for place in fault.steps[0].who) <= 2
+
+
 def record_of_a_follower_that_sees_no_progress(reason, second_opinions):
     """Its node shows round 1 throughout a fault of 42 s. Another node shows each of `second_opinions`: a time, a round and a state."""
 
@@ -124,9 +133,11 @@ def test_a_recovery_counts_from_its_leaders_first_answer(state):
     assert silences_around_a_recovery(state, silent_from=54, done_at=60, recovered=False)
 
 
-def silent_streams(folder, greeting=0.01, headers=0.01, first=0, second=0.5, stalls=(), deeds=()):
+def silent_streams(folder, greeting=0.01, headers=0.01, first=0, second=0.5, stalls=(), deeds=(), unheard_refusals=0):
     """The breaches in one stream whose node takes so long for each of its packets. The recorder dawdles for 2 s at every step."""
     time, sequence, packets = 1010, 2**32 - 700, []
+    packets += [tap.PACKET.pack(time + 1e-6 * step, 1, 40000, step % 2, (tap.SYN, tap.RESET)[step % 2], 0, 0) for step in range(2 * unheard_refusals)]
+    time += 2e-6 * unheard_refusals
     steps = [(0, False, tap.SYN, 0), (0, True, tap.SYN, 0), (2, False, 0, 200), (greeting, True, 0, 600), (2, False, 0, 300)]
     steps += [(headers, True, 0, 150), (first, True, 0, 50), (second, True, 0, 50), (3, False, tap.FIN, 0), (2, True, 0, 24)]
     for delay, is_from_node, flags, length in steps:
@@ -166,6 +177,13 @@ def test_a_stream_that_times_out_is_timed_by_the_tap_until_its_last_line(tmp_pat
     assert not silent_streams(tmp_path, deeds=[*busy, timeout, power_cut])
     assert silent_streams(tmp_path, deeds=[*busy, timeout]) == ["a stream was silent for 6.0 s between two lines"]
     assert silent_streams(tmp_path, second=1.05, deeds=[*busy, timeout, power_cut]) == ["a node sent nothing for 1.05 s between two lines"]
+
+
+def test_a_stream_that_was_asked_for_during_a_power_cut_is_timed_by_the_tap(tmp_path):
+    """H86. The tap sees the kernel's refusals before the router drops them, so the client tries again until the node is back."""
+    assert not silent_streams(tmp_path, unheard_refusals=2)
+    assert silent_streams(tmp_path, second=1.05, unheard_refusals=2) == ["a node sent nothing for 1.05 s between two lines"]
+    assert silent_streams(tmp_path, first=1.05, unheard_refusals=2) == ["a node sent nothing for 1.07 s before its first line"]
 
 
 def catches(promise, entry, *forgeries):

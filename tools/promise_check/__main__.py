@@ -22,7 +22,9 @@ from promise_check import more_faults, recording, verdict
 
 
 def usual_runs(options):
-    """Each run is a process, since it takes namespaces of its own. Returns the worst of their exit codes."""
+    """Each run is a process, since it takes namespaces of its own. Returns the worst of their exit codes.
+
+    Each has a session of its own too. Linux shares the cores among sessions, so on a busy machine all runs together would get as little as one node."""
     options.folder.mkdir(parents=True, exist_ok=True)
     runs = {}
     try:
@@ -30,7 +32,7 @@ def usual_runs(options):
             flags = [f"--faults={faults}", f"--nodes={nodes}", f"--seed={options.seed + number}", f"--seconds={options.seconds}", f"--show={options.show}"]
             flags += ["--patient"] * options.patient + ["--without-fsync"] * options.without_fsync
             with open(options.folder / f"{name}.txt", "a") as log:
-                runs[name] = subprocess.Popen([sys.executable, HERE, options.folder / name, *flags], stdout=log, stderr=log)
+                runs[name] = subprocess.Popen([sys.executable, HERE, options.folder / name, *flags], stdout=log, stderr=log, start_new_session=True)
             print(f"{name}: seed {options.seed + number}, followed in {log.name}", flush=True)
         codes = {name: run.wait() for name, run in runs.items()}
     finally:

@@ -277,6 +277,13 @@ def kinds_named(names):
     return [kind for name in names.split(",") for kind in GROUPS.get(name) or [KINDS[name]]]
 
 
+def line_up(fault, leader, voters):
+    """A fault that hides a minority counts on the first five being the voters, whoever leads."""
+    if KINDS[fault.kind] in (recovery_beside_a_quorum, troubled_merge):
+        fault = fault._replace(first=("voters", *fault.first))
+    return fault.line_up(leader, voters)
+
+
 def forgets(fault):
     """Whether it makes a disk lose something that it had synced."""
     return any(step.deed in ("wipe", "wipe_etcd", "restore", "flip", "truncate") for step in fault.steps)

@@ -391,7 +391,7 @@ class Saboteur:
             self.spare_user = self.clients.enrol(f"spare-{self.wire.now():.0f}")["name"]
             time.sleep(2)
         leader, voters = self.cluster.offices()
-        line, began = fault.line_up(leader, voters), self.wire.now()
+        line, began = more_faults.line_up(fault, leader, voters), self.wire.now()
         self.note_memory()
         print(f"{began:5.0f} s  {fault.kind}", flush=True)
         origin = began

@@ -80,10 +80,13 @@ def unpack(path, layout):
 
 def waits(packets, first_line_end):
     """For each line of a stream, the spans in which the client was waiting for the node. For the first, those of the handshake count too."""
-    start = next((packet.sequence + 1 for packet in packets if packet.is_from_node and packet.flags & SYN), None)
-    spans, is_first = [], True
-    for before, packet in itertools.pairwise(packets if start is not None else ()):
-        if packet.flags & RESET or packet.flags & FIN and not packet.length:
+    accepted = next((packet for packet in packets if packet.is_from_node and packet.flags & SYN), None)
+    if accepted is None:
+        return
+    start, spans, is_first = accepted.sequence + 1, [], True
+    for before, packet in itertools.pairwise(packets):
+        # The tap also sees the refusals of a machine that has no power, which the router drops. Those end no connection.
+        if packet.time > accepted.time and (packet.flags & RESET or packet.flags & FIN and not packet.length):
             return
         if packet.is_from_node:
             spans.append((before.time, packet.time))

@@ -14,6 +14,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | What | Where, under `protocol` | The proof |
 |---|---|---|
 | A segment | `runtime/storage/sweep.rs` | It has been written or read whole in this life, and each of its values has been removed by a rule below, or is durable in a later segment. One that cannot be read is set aside, and stays |
+| The end of a file whose sync has failed | `Disk::sync`, under `node` | This process has appended it, and [no sync has succeeded since](R56-a-second-sync-that-succeeds.md), so it has never counted |
 | A damaged value | `Storage::damaged`, `Replica::open_result` | A read succeeded, and gave bytes that fail their checksum |
 | Entries under a fold or a result | `LogCopy::insert` | The entry that replaces them is durable on this disk |
 | A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left. If the copy is complete itself, they [have just read theirs](R40-a-surplus-log-was-the-last.md) |
@@ -30,7 +31,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | Rescued reports | `control/leader/reports.rs` | The leader has read them back from etcd, or committed them |
 | A ledger's rounds in the mirror | `Mirror::save` | The summary is durable on this disk |
 | Earlier users, and earlier checks of the mirror | `Mirror` | The later users are durable. An earlier check only ever makes the node wait for a leader |
-| Parts of a ledger without its header | `Mirror::assemble` | Every segment has been read, and none has the header. Or a rival submission has won, which asks for the same work or was submitted before a leader last checked this whole disk |
+| Parts of a ledger without its header | `Mirror::assemble` | Every segment has been read, and none has the header, and they [add nothing to a displaced job](R58-R59-records-apart-from-their-header.md). Or they have a header, and a rival submission has won, which asks for the same work or was submitted before a leader last checked this whole disk |
 | Parts of the mirror in a segment that returns | `Mirror::assemble` | They [have been merged](R25-files-that-a-recovery-could-not-read.md), and their job is forgotten or its summary is durable |
 | A decision's body | `runtime/decisions.rs` | The frontier has passed it. It can also be decided again |
 | A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the present leader has said that this node knows every job. After a recovery, [no file that cannot be read](R49-the-upload-of-an-unreadable-job.md) may hold another |

@@ -117,9 +117,9 @@ def test_a_recovery_keeps_to_the_memory_however_many_reports_etcd_has(up):
     assert users.memory_of(cluster.pids[voter], "VmHWM") - before < 75 * users.MIB
 
 
-def recovered_apart(relayed):
+def recovered_apart(relayed, **options):
     """Six nodes with two users, of which n1 to n3 and n4 to n6 have each been recovered without the others."""
-    cluster = relayed("abcdef")
+    cluster = relayed("abcdef", **options)
     tokens = [users.add(cluster, name) for name in ("ada", "bob")]
     finish(cluster, "n1", "before")
     cluster.partition("n1", "n2", "n3")
@@ -348,6 +348,27 @@ def test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again(relayed
     cancel(cluster, "n1", displaced)
     forget(cluster, "n1", displaced)
     rig.until(lambda: call(cluster, "n1", "GET", f"jobs/{old_id}")[0] == 404, "the id to be unknown")
+
+
+def test_a_repeated_submission_finds_its_rival_job_although_the_output_has_been_edited(relayed, tmp_path):
+    """A63. A user's new job could not have such an output, but a repeat writes nothing."""
+    (out := tmp_path / "results").mkdir()
+    cluster, (token, _) = recovered_apart(relayed, **{"allow-write": out})
+    models = {"n1": "mosaic:16x16", "n4": "mosaic:32x32"}
+
+    def submit(side, key="one key"):
+        request = {"key": key, "name": side, "model": models[side], "output": {"path": str(out / f"{side}.npy")}}
+        return rig.until(lambda: (it := call(cluster, side, "POST", "jobs", request, token))[0] in (200, 422) and it, "an answer")[1]
+
+    for side in models:
+        job = submit(side)["job"]
+        rig.until(lambda: status(cluster, side, job)["state"] == "done", "the output")
+    meet(cluster)
+    ids = rivals(cluster, 2)
+    for side in models:
+        (out / f"{side}.npy").write_bytes(b"edited")
+        assert "an operator" in str(submit(side, "a new key"))
+        assert submit(side).get("job") == ids[side] and (out / f"{side}.npy").read_bytes() == b"edited"
 
 
 def test_a_result_outlasts_its_input_though_the_other_side_has_forgotten_its_rival(relayed, tmp_path):

@@ -13,7 +13,7 @@ use crate::trust::Role;
 
 impl Service {
     /// Refuses a job at its submission, if it could not publish its output as things stand.
-    pub async fn check_own_output(&self, job: JobId, to: &Destination) -> Result<(), Error> {
+    pub async fn check_own_output(&self, key: &str, to: &Destination) -> Result<(), Error> {
         let check = async || {
             let to = to.clone();
             let found = self.look(move || occupants(&to)).await?;
@@ -24,9 +24,11 @@ impl Service {
         }
         // The request may be a repeated one, or another job of the user's may be between its commit and the record of that.
         let excuses = |other: JobView| {
-            let is_publishing = other.user == self.user.name && other.state == State::Publishing;
+            let is_publishing = other.state == State::Publishing;
             let is_here = |output: OutputView| to.paths().any(|path| path == output.path);
-            other.job == job.to_string() || (is_publishing && other.output.is_some_and(is_here))
+            // After a recovery, a job's id need not follow from its key.
+            other.user == self.user.name
+                && (other.description.key == key || (is_publishing && other.output.is_some_and(is_here)))
         };
         let is_excused = self.jobs(excuses).await?.contains(&true);
         if is_excused { Ok(()) } else { check().await }

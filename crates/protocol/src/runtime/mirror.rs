@@ -12,7 +12,7 @@ use seamline_model::Round;
 
 use crate::api::{ClusterIdentity, JobId, Users};
 use crate::codec::{decode, encode};
-use crate::job::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version};
+use crate::job::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version, displaced_id};
 use crate::runtime::storage::{Key, Storage};
 
 #[derive(Default)]
@@ -45,6 +45,7 @@ impl Mirror {
     /// Puts together what was found, at the start or in a segment that has returned. Gives the jobs that it adds to.
     pub fn assemble(&mut self, storage: &mut Storage) -> Vec<JobId> {
         let (mut grown, mut losers) = (Vec::new(), Vec::new());
+        let mut headless_rivals = Vec::new();
         // Whatever takes the place of a rival comes before it: a mark, or a later submission.
         let mut found: Vec<_> = std::mem::take(&mut self.found).into_iter().collect();
         let is_mark = |part: &Part| matches!(part, Part::Fate(_, fate) if fate.forgotten);
@@ -60,6 +61,11 @@ impl Mirror {
                 self.found.insert((job, nonce), parts);
                 continue;
             }
+            let is_rival = |it: &Ledger| it.mark_of(job).map_or(it.nonce, |mark| mark.nonce) != nonce;
+            if ledger.header.is_none() && !ledger.fate.forgotten && self.ledger(job).is_some_and(is_rival) {
+                headless_rivals.push((job, nonce, parts));
+                continue;
+            }
             let kept = self.ledgers.get(&job);
             let is_needless = || !storage.is_incomplete() || self.version(job).is_forgotten();
             if kept.map_or_else(is_needless, |kept| kept.nonce != nonce) {
@@ -70,7 +76,8 @@ impl Mirror {
             for &part in parts.keys().filter(|&&part| self.has_replaced(job, part)) {
                 storage.remove(&Key::Ledger { job, nonce, part });
             }
-            parts.retain(|&part, _| !ledger.has(part));
+            // Without a header the mirror has taken nothing, not even a summary.
+            parts.retain(|&part, _| kept.is_none() || !ledger.has(part));
             if !parts.is_empty() && storage.is_incomplete() {
                 self.found.insert((job, nonce), parts);
             }
@@ -79,7 +86,29 @@ impl Mirror {
             grown.extend(displaced.version().adds_to(&self.version(displaced.job)).then_some(displaced.job));
             self.merge(storage, &displaced);
         }
+        // Their header may be in a segment that cannot be read yet, or their job may have been displaced without them.
+        for (job, nonce, parts) in headless_rivals {
+            let delta = Delta { job: displaced_id(job, nonce), nonce, parts: parts.values().cloned().collect() };
+            let has_grown = self.extend(storage, &delta);
+            if has_grown {
+                grown.push(delta.job);
+            }
+            if has_grown || storage.is_incomplete() {
+                self.found.insert((job, nonce), parts);
+            } else {
+                remove_parts(storage, job, nonce);
+            }
+        }
         grown
+    }
+
+    /// Gives some parts to a ledger, if that is here. Says whether they add to it.
+    fn extend(&mut self, storage: &mut Storage, delta: &Delta) -> bool {
+        let Some(mut ledger) = self.ledgers.get(&delta.job).cloned() else { return false };
+        ledger.apply(delta);
+        let adds = ledger.version().adds_to(&self.version(delta.job));
+        self.merge(storage, &ledger);
+        adds
     }
 
     /// Whether a ledger from the disk has lost its key to other work, and no leader may have seen it. That is so if its

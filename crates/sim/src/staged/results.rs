@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seamline_protocol::{BlobId, Config, JobId, Request, audit, audit_mirror};
+use seamline_protocol::{BlobId, Config, JobId, JobState, Request, audit, audit_mirror};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::client::{Client, Role};
 use crate::copies::present;
-use crate::disk::Ailment;
+use crate::disk::{Ailment, Disk};
 use crate::fault::Fault;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::Violation;
@@ -560,6 +560,68 @@ fn a_job_whose_files_come_back_after_its_rival_is_known_is_displaced() -> Result
         assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
         for process in world.cluster.hosts.iter().flat_map(|host| &host.process) {
             assert_eq!(process.node.confirmed().len(), 2);
+        }
+    }
+    Ok(())
+}
+
+fn segment_with_header(disk: &Disk) -> String {
+    let has_title = |content: &[u8]| content.windows(3).any(|bytes| bytes == b"toy");
+    disk.durable().find(|(_, content)| has_title(content)).unwrap().0.to_owned()
+}
+
+/// R59. A recovery misses n0, which returns unable to read the header of a job, but not its summary. The input is gone.
+#[test]
+fn a_summary_waits_for_a_header_that_cannot_be_read() -> Result<(), Violation> {
+    let config = Config { segment_bytes: 1, ..config(3) };
+    let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 2), MILLI)]);
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(10)?;
+    recover_without_the_job(&mut world)?;
+    world.scenario.jobs[0].source.change();
+    world.cluster.hosts[0].disk.unreadable = vec![segment_with_header(&world.cluster.hosts[0].disk)];
+    world.cluster.start(0);
+    world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
+    world.run_for(10)?;
+    let confirmed = |world: &World| world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
+    assert!(confirmed(&world).is_empty());
+
+    world.cluster.hosts[0].disk.unreadable.clear();
+    world.run_for(60)?;
+    assert!(matches!(confirmed(&world)[0].state, JobState::Done(_)));
+    Ok(())
+}
+
+/// R58. As in R48, but the job's header and its summary are in two segments, and those come back one after the other.
+#[test]
+fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> Result<(), Violation> {
+    for is_forgotten in [false, true] {
+        for is_header_first in [false, true] {
+            let config = Config { segment_bytes: 1, ..config(3) };
+            let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 2), MILLI)]);
+            world.run_until(|world| world.has_reached("a job is archived"))?;
+            world.run_for(10)?;
+            give_the_key_to_other_work(&mut world, MILLI)?;
+            if is_forgotten {
+                world.employ(0, Client { job: 0, request: Request::Forget(JobId::of("toy")), role: Role::Owner });
+                world.run_until(|world| world.known[0].forgotten)?;
+            }
+            let disk = &mut world.cluster.hosts[0].disk;
+            let header = segment_with_header(disk);
+            disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect();
+            world.cluster.start(0);
+            world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
+            world.run_for(10)?;
+            world.cluster.hosts[0].disk.unreadable.retain(|name| (*name == header) != is_header_first);
+            world.run_for(60)?;
+            world.cluster.hosts[0].disk.unreadable.clear();
+            world.run_for(120)?;
+
+            let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
+            let displaced = jobs.iter().find(|job| job.title.contains("was job")).unwrap();
+            let case = format!("forgotten: {is_forgotten}, header first: {is_header_first}");
+            assert!(matches!(displaced.state, JobState::Done(_)), "{case}");
+            assert_eq!(renamed_results(&world), 4, "{case}");
         }
     }
     Ok(())

@@ -6,7 +6,7 @@ use seamline_model::{Round, TileId};
 use seamline_protocol::{Bug, Config, Mode, Request, audit};
 
 use super::{FOR_GOOD, config, job};
-use crate::agenda::MILLI;
+use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
 use crate::cluster::Tamper;
 use crate::disk::{Ailment, Disk};
@@ -222,4 +222,40 @@ fn a_long_log_is_saved_from_a_disk_that_fails_half_of_its_reads() -> Result<(), 
     assert!(!holds_result(&world, keeper));
     world.cluster.hosts[keeper].disk.ailment = Some(Ailment::Flaky);
     world.run_until(|world| (0..2).any(|host| holds_result(world, host)))
+}
+
+/// R57. As in R52, but the node is frozen, perhaps with the order to discard waiting for it. Then the replica cannot write
+/// its result, and the frozen node gets its place.
+#[test]
+fn no_job_is_archived_on_a_new_replica_that_may_yet_discard_its_result() -> Result<(), Violation> {
+    for (delay, frozen_after) in (40..80).flat_map(|tenths| (6..10).map(move |seconds| (tenths * 100 * MILLI, seconds)))
+    {
+        let mut world = World::staged(config(1), 3, vec![job("toy", Toy::in_a_row(1, 6), MILLI)]);
+        world.run_until(|world| world.known[0].ending.is_some())?;
+        world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+        let keeper = (0..3).find(|&host| !audit(world.cluster.hosts[host].disk.durable()).is_empty()).unwrap();
+        let (replica, leader) = ((keeper + 1) % 3, (keeper + 2) % 3);
+        let with_log = world.cluster.hosts[keeper].disk.clone();
+        world.run_for(5)?;
+        world.cluster.store.health = Health::Down;
+        world.run_until(|world| holds_result(world, keeper))?;
+        world.kill(keeper, FOR_GOOD)?;
+        world.kill(replica, FOR_GOOD)?;
+        world.kill(leader, MILLI)?;
+        world.cluster.hosts[replica].disk = with_log;
+        world.apply(Remedy::MendEtcd);
+        world.run_until(|world| world.cluster.hosts[leader].leads())?;
+
+        world.cluster.network.weather.latency = 200 * MILLI;
+        world.cluster.start(replica);
+        world.cluster.alarm(delay, Alarm::Remedy(Remedy::Start(keeper)));
+        world.run_for(frozen_after)?;
+        world.cluster.freeze(keeper, 3 * SECOND);
+        world.cluster.hosts[replica].disk.ailment = Some(Ailment::Full);
+        world.run_for(10)?;
+        world.cluster.hosts[replica].disk.ailment = None;
+        world.run_for(30)?;
+        assert!((0..3).any(|host| holds_result(&world, host)), "the result is gone, after {delay} and {frozen_after}");
+    }
+    Ok(())
 }

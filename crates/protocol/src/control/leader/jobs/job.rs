@@ -66,6 +66,8 @@ pub struct Job {
     pub pins: BTreeMap<Round, Duration>,
     /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
+    /// The version of the view that last changed its slots.
+    pub placed_in_version: u64,
     /// When it last ran, or was being fetched.
     pub last_active: Duration,
     /// When it was last given runners, having had none.
@@ -99,6 +101,7 @@ impl Job {
             stuck: None,
             pins: BTreeMap::new(),
             retired: false,
+            placed_in_version: 0,
             last_active: cx.now,
             running_since: cx.now,
             spares_leader: false,

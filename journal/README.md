@@ -182,6 +182,7 @@ These pages cover many bugs at once:
 - [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
 - [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
 - [A55. A recovery lost a cancel, when a node's log of etcd had a second submission of the job](A55-a-cancel-lost-to-a-second-submission.md)
+- [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -227,6 +228,9 @@ These pages cover many bugs at once:
 - [R52. A job was archived on results that were being discarded](R52-archived-on-discarded-results.md)
 - [R53. A log on a disk that fails now and then could never be read](R53-a-log-on-a-flaky-disk.md)
 - [R55. A read that had hung brought back entries that were never synced](R55-a-hung-read-brought-back-unsynced-entries.md)
+- [R56. Entries that a disk had failed to write passed for saved](R56-a-second-sync-that-succeeds.md)
+- [R57. A job was archived on a new replica that had yet to obey an order to discard](R57-a-new-replica-with-an-old-order.md)
+- [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
 
 ### Promises under faults
 

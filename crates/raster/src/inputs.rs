@@ -10,6 +10,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use seamline_io::graph::{linked_chunks, manifest_beside};
 use seamline_io::{OutputError, access, memory, pulse};
+use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
@@ -124,9 +125,12 @@ impl Inputs {
     /// A few packed bytes can name millions of files, so the names are never held as a list.
     fn for_each_packed(&self, check: impl Fn(&Path) -> Result<(), OutputError>) -> Result<(), OutputError> {
         for packed in &self.packed {
-            let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
-            let (text, _reservation) = pulse::excused(|| unpack(packed)).ok_or_else(unknown)?;
-            text.split_terminator('\0').try_for_each(|name| check(name.as_ref()))?;
+            let (text, _reservation) = pulse::excused(|| unpack(packed))?;
+            for name in text.split_terminator('\0') {
+                // A URL is compared without a look at any storage, which would beat.
+                pulse::beat();
+                check(name.as_ref())?;
+            }
         }
         Ok(())
     }
@@ -203,11 +207,16 @@ impl FromIterator<Inputs> for Inputs {
 }
 
 /// A description may come over the network, so its size is not believed.
-fn unpack(packed: &str) -> Option<(String, memory::Reservation)> {
-    let packed = BASE64_STANDARD.decode(packed).ok()?;
-    let size = zstd::zstd_safe::get_frame_content_size(&packed).ok()??;
-    let reservation = memory::reserve(size.saturating_mul(3), "a mosaic").ok()?;
-    Some((String::from_utf8(zstd::bulk::decompress(&packed, size as usize).ok()?).ok()?, reservation))
+fn unpack(packed: &str) -> Result<(String, memory::Reservation), OutputError> {
+    let unknown = || OutputError::Unusable("the names of the job's input files cannot be read".into());
+    let packed = BASE64_STANDARD.decode(packed).map_err(|_| unknown())?;
+    let size = zstd::zstd_safe::get_frame_content_size(&packed).ok().flatten().ok_or_else(unknown)?;
+    let reservation = memory::reserve(size.saturating_mul(3), "the list of input files").map_err(|why| match why {
+        InputError::Unreadable(busy) => OutputError::MayBeInput(busy),
+        _ => unknown(),
+    })?;
+    let text = zstd::bulk::decompress(&packed, size as usize).map_err(|_| unknown())?;
+    Ok((String::from_utf8(text).map_err(|_| unknown())?, reservation))
 }
 
 /// One spelling for all the names of a file: a URL as we write it, or an absolute path without links. It need not exist.
@@ -223,4 +232,21 @@ pub fn real_name(name: &Path) -> io::Result<PathBuf> {
         }
     }
     Ok(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// K47. Or else a long list passes for storage that hangs.
+    #[test]
+    fn every_name_that_is_compared_is_a_sign_of_life() {
+        let files = ["s3://bucket/a.tif", "s3://bucket/b.tif"].map(|name| Place::parse(name).unwrap());
+        let pulse = pulse::Pulse::default();
+        let check = |_: &Path| {
+            assert!(pulse.take());
+            Ok(())
+        };
+        pulse.during(|| Inputs::of_mosaic(files.iter()).for_each_packed(check)).unwrap();
+    }
 }

@@ -31,7 +31,7 @@ pub enum OutputError {
     /// The path will not do. This is found before any work.
     #[error("{0}")]
     Unusable(String),
-    /// This machine cannot tell for now whether the path is part of the input, whose storage fails or hangs.
+    /// This machine cannot tell for now whether the path is part of the input, as when its storage fails or hangs.
     #[error("{0}")]
     MayBeInput(String),
     /// The disk is too small. This too is found before any work.

@@ -20,6 +20,10 @@ A writer that finds a new file with an earlier time cannot tell an earlier write
 | A named marker, as rasters have | A killed writer of a plain file is promised to leave nothing behind |
 | A file in the folder that notes the last beginning | It would stay for ever in each folder that anybody has written to |
 | Give way to any file that has come meanwhile | That is F34 again: on NFS the later of two commands would fail, and the older result stay, with no fault at all |
+| A lock on OUT itself, which NFS does share between machines | There may be no such file yet, each result is another file, and a job holds no lock |
+| The folder's own time of modification | Only its owner may set it, and every new file sets it back to the clock |
+
+No fix is left to try that keeps the other promises.
 
 **Tests.** Those that name these IDs in `crates/io/src/output/staged.rs`.
 

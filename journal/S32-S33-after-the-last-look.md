@@ -21,6 +21,9 @@ A job now notes what is at OUT before the publisher checks it, and its last step
 - NFS cannot exchange two names. To move the old file aside first would leave readers without a map in every ordinary replacement, and until the next writer if the leader died there. So the job only looks again, just before its rename.
 - A file that came in the instant before an exchange has a hidden name until it is put back. If the leader stops just then, it is [kept under another name](S38-a-file-under-a-hidden-name.md).
 
+**What is left to try** would narrow S33, and not close it. On NFS, a hard link to the old file would save what is written into that file in the last instant, but not a file that is moved over it.
+In Google's store, a copy from a staged object could name the old object's generation, but the tests' stand-in for that store knows no generations. Nothing helps in a store that ignores conditions.
+
 Our own writers do not depend on any of this, since they revoke each other.
 
 **Tests.** Those that name these IDs in `tests/cluster/test_owners.py`, `crates/raster/tests/changes.rs` and `crates/io/src/output`. The tests' S3 server now checks the condition of an upload's last request, as Amazon's does.

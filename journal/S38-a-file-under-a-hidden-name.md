@@ -7,7 +7,7 @@ So it did for a `.tif`, a `.vrt`, a `.npy`, and something added to a `.zarr`.
 
 **Fix.** Before an exchange, the writer leaves a durable note of the two things that may go: its own, and what it has checked at OUT, each by length and time.
 Whoever clears up gives anything else the name `OUT.kept-NUMBER`. It is not put back, since the job's result is whole and may have been confirmed by then.
-For a `.zarr`, the length and time are those of its top folder, so they show a new array, and not a change inside one.
+For a `.zarr`, they are [those of all its files](S39-S40-a-zarr-under-a-hidden-name.md).
 
 A job's file also no longer takes the place of a folder, which an exchange would allow and a rename does not.
 

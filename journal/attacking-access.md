@@ -22,3 +22,18 @@ For files that the link's maker may not read, which the old test never tried, it
 
 **The figures of `docs/security.md`** were compared with the code, and agree. The tests on clusters demand the times of a revocation, the room for uploads, and what a stranger may take.
 They only showed that the other limits on requests exist, so `crates/node/src/quota.rs` now demands their figures. That two users could keep a node busy also kept the operator out, which was [S37](S37-two-users-kept-the-operator-out.md).
+
+## The live page, in Chromium
+
+Somebody who had written none of these fixes tried the page on a local cluster. **It held.**
+
+| What was tried | What happened |
+|---|---|
+| Markup, scripts, `javascript:` and `__proto__` as a job's name, its model's name and its reason; control characters and 250 letters as a model's name | All were shown as text, and no script failed. A right-to-left mark can still turn that text round |
+| Such names for users | Markup, spaces and letters outside ASCII are refused. But a user named `..` could not be revoked, which was [S42](S42-a-user-who-could-not-be-revoked.md) |
+| Another user's job | It is shown, as the guide says. With a forged name and role in the local storage the page offers to cancel it, and the node refuses |
+| A user's or an operator's session, with and without its CSRF token | It cannot submit, upload, forget, list or change users, or renew itself. Without that token it cannot cancel |
+| A page on another port of the same host | Its form gets 403, it cannot read an answer, and it cannot frame ours |
+| A revocation, with the page and an event stream open | The stream ended 0.2 s after the command, and the page went back to the login. The cookie got 401 even once the name had a new token |
+
+**S37** holds for requests, and its test fails without the spare ones. What it left open for checks of models was [S41](S41-long-checks-kept-quick-ones-out.md).

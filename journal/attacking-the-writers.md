@@ -14,3 +14,17 @@ The other late steps were [a marker that arrived again](F35-a-marker-that-arrive
 [a `.tif` in Azure](F27-stores-without-conditional-copies.md) and [a first Zarr](F44-a-later-zarr-moved-aside.md). All are mended.
 
 **Not tried:** a real NFS, a clock that was really set, and the stores of Amazon, Google and Microsoft themselves.
+
+## The fifth attack
+
+| Fix | Verdict |
+|---|---|
+| F61 | Holds for a mounted Zarr, guide, source of a VRT and folder of arrays, and refuses no mere copy. A mounted file that has another hard link is still replaced, and lives on under that link |
+| F62 | Holds. Fourteen more forms of an empty `SRS` and of a nodata value's bytes were read as GDAL reads them |
+| F63 | Holds, also with a real folder or `..` between the links |
+| F64 | Only read. Both names are real names by then, so only a URL is relative |
+| S38 | Broken by [a change inside a Zarr, and by two writers that clear up at once](S39-S40-a-zarr-under-a-hidden-name.md). That led to [F65](F65-a-map-corrected-by-hand.md), which needs no fault at all |
+| K37 | Its test fails without it. It did not help [a program that is killed](K38-a-lock-that-a-worker-kept.md) |
+
+**A forked child also keeps the lock that orders plain files,** and that is no bug. Nobody waits for that lock, and it only puts later writers after one that did begin earlier. A test in `staged.rs` now shows that.
+The only other lock is that of a keeper on Ray, whose children close it as they start.

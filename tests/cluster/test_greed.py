@@ -3,12 +3,20 @@ import contextlib
 import json
 import os
 import resource
+import select
 import socket
+import time
 
+import flask
+import numpy as np
 import pytest
+from werkzeug.serving import make_server
 
 import jobs
+import rasters
 import rig
+import stores
+import users
 
 MEMORY, DISK = 256 << 20, 200 << 20
 SMALL = ("mosaic:64x64",)
@@ -94,3 +102,30 @@ def test_one_users_stalled_requests_and_a_strangers_connections_keep_nobody_out(
         assert cluster.call(address, "GET", f"jobs/{job}")[0].status == 200
         assert len(os.listdir(f"/proc/{cluster.pids['n1']}/fd")) < len(silent) / 2
         assert_unharmed(cluster)
+
+
+@pytest.mark.parametrize("hogs", [2, 4])
+def test_long_checks_of_any_number_of_users_keep_no_quick_one_out(up, tmp_path, hogs):
+    """S41. Each is of a mosaic that takes hours to open. Four users are enough for the threads of the slow checks too."""
+    piece, begun = rasters.write(tmp_path / "piece.tif", np.zeros((2, 8, 8), np.float32)), set()
+    app = flask.Flask("slow")
+
+    @app.route("/<int:check>/<name>")
+    def slowly(check, name):
+        begun.add(check)
+        time.sleep(1)
+        return flask.send_file(piece) if name.endswith(".tif") else flask.abort(404)
+
+    with stores.serving(make_server("127.0.0.1", 0, app, threaded=True)) as port, contextlib.ExitStack() as held:
+        site = f"http://127.0.0.1:{port}"
+        cluster = up(1, "--allow-read", site, "--allow-read", tmp_path)
+        address, connections = cluster.addresses()[0], []
+        tokens = [users.add(cluster, f"user-{number}") for number in range(hogs + 1)]
+        for check in range(2 * hogs):
+            (listing := tmp_path / f"{check}.txt").write_text("".join(f"{site}/{check}/{at}.tif\n" for at in range(20_000)))
+            request = json.dumps({"key": str(check), "model": str(listing), "reading": {"scores": "logits"}}).encode()
+            connections.append(held.enter_context(ask_and_never_read(address, tokens[check // 2], "POST", "jobs", request)))
+        answered = lambda: [status_of(it) for it in select.select(connections, [], [], 0)[0]]
+        rig.until(lambda: len(begun) == len(connections) or answered(), "every check's beginning")
+        users.submit(cluster, tokens[-1], {"key": "quick", "model": SMALL[0]}, seconds=rig.HANG_SECONDS)
+        assert set(answered()) == (set() if hogs == 2 else {503})

@@ -7,6 +7,9 @@ import shutil
 import threading
 
 import pytest
+import rasterio
+import rasterio.shutil
+import zarr
 
 import jobs
 import rig
@@ -78,6 +81,57 @@ def test_a_user_replaces_their_own_files_and_nobody_elses(up, out):
         assert publish(cluster, alice, out / "second.tif", seed, confidence=f"{out}/sure.tif") == "done"
     assert (out / "map.npy").read_bytes() != before[out / "map.npy"]
     assert publish(cluster, add(cluster, "deputy", "--role", "operator"), out / "thesis.pdf") == "done"
+
+
+def correct_chunk(path):
+    labels = zarr.open_array(path / "labels", mode="r+")
+    labels[0, 0] = labels[0, 0] ^ 1
+
+
+def correct_piece(path):
+    with rasterio.open(next(path.parent.glob(f"{path.name}.pieces/*/0-0.tif")), "r+", IGNORE_COG_LAYOUT_BREAK="YES") as piece:
+        piece.write(piece.read() ^ 1)
+
+
+def rewrite_piece(path):
+    piece = next(path.parent.glob(f"{path.name}.pieces/*/0-0.tif"))
+    rasterio.shutil.copy(piece, piece.with_name("new"), driver="COG")
+    piece.with_name("new").replace(piece)
+
+
+def wait_for_the_clock_of(folder):
+    """It moves in steps. What is written from now on is younger than all that is in the folder."""
+    latest, probe = max(file.stat().st_mtime_ns for file in folder.rglob("*")), folder.with_name("probe")
+    rig.until(lambda: probe.write_text("now") and probe.stat().st_mtime_ns > latest, "the clock's next step")
+
+
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+def test_a_map_whose_chunk_or_piece_was_corrected_by_hand_is_not_replaced(up, out):
+    """F65."""
+    cluster = up(1, "--allow-write", out)
+    alice = add(cluster, "alice")
+    for name, correct in [("a.zarr", correct_chunk), ("a.vrt", correct_piece), ("b.vrt", rewrite_piece)]:
+        assert publish(cluster, alice, out / name) == "done"
+        wait_for_the_clock_of(out)
+        correct(out / name)
+        corrected = contents(out)
+        assert publish(cluster, alice, out / name, seed=2) == "refused", name
+        assert contents(out) == corrected
+        assert publish(cluster, cluster.token(), out / name, seed=2) == "done"
+
+
+def test_nor_is_such_a_map_in_a_store(up, monkeypatch):
+    """F65."""
+    with watched_store(monkeypatch, lambda *_: None) as store:
+        cluster = up(1, "--allow-write", store.url)
+        alice = add(cluster, "alice")
+        written = lambda key: store.client.head_object(Bucket=store.bucket, Key=key)["LastModified"]
+        for name, main, ending in [("a.zarr", "a.zarr/.zmetadata", "labels/0.0"), ("a.vrt", "a.vrt", "/0-0.tif")]:
+            assert publish(cluster, alice, f"{store.url}/{name}") == "done"
+            (part,) = [key for key in store.keys() if key.startswith(name) and key.endswith(ending)]
+            correct = lambda: store.client.put_object(Bucket=store.bucket, Key=part, Body=b"by hand")
+            rig.until(lambda: correct() and written(part) > written(main), "the store's next second")
+            assert publish(cluster, alice, f"{store.url}/{name}", seed=2) == "refused", name
 
 
 def test_a_backup_by_hard_link_stops_no_nightly_job(up, out, tmp_path):

@@ -1,6 +1,7 @@
 //! What is in the place of an output already, for whoever must decide whether it may be replaced.
 
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use seamline_io::{access, leftovers};
@@ -18,11 +19,6 @@ pub(crate) const SIGNATURE_BYTES: usize = u64::BITS as usize;
 
 /// What takes the place of the old map's sidecar in a store, where a deletion could come late.
 pub(crate) const BLANK: &[u8] = b"<PAMDataset/>\n";
-
-/// A number that changes whenever the file or the map of this name is replaced, or `None` if there is none.
-pub fn stamp_of(output: &Path) -> Result<Option<u64>, InputError> {
-    Ok(main_file(output)?.map(|file| file.dated_stamp().into()))
-}
 
 /// What a writer knows of its file before that is in place, and anybody can check afterwards.
 ///
@@ -47,7 +43,7 @@ impl Proof {
         Proof(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
     }
 
-    /// That of the file or the map of this name, if it still has this [stamp](stamp_of).
+    /// That of the file or the map of this name, if it still has this [stamp](crate::stamp_of).
     pub fn of_published(output: &Path, stamp: u64) -> Result<Option<Proof>, InputError> {
         let file = main_file(output)?.filter(|file| stamp == u64::from(file.dated_stamp()));
         let is_zarr = Format::of(output.to_string_lossy().trim_end_matches('/')) == Some(Format::Zarr);
@@ -60,14 +56,18 @@ impl Proof {
     }
 
     fn of(file: &Object, is_signed: bool) -> Result<Proof, InputError> {
-        const PART_BYTES: u64 = 8 << 20;
         if let Place::Path(_) = file.place {
             return Ok(Proof(file.dated_stamp().into()));
         }
         let first = if is_signed { file.size().saturating_sub(SIGNATURE_BYTES as u64 + 1) } else { 0 };
+        Proof::of_range(file, first..file.size())
+    }
+
+    pub(crate) fn of_range(file: &Object, range: Range<u64>) -> Result<Proof, InputError> {
+        const PART_BYTES: u64 = 8 << 20;
         let mut hasher = blake3::Hasher::new();
-        for start in (first..file.size()).step_by(PART_BYTES as usize) {
-            hasher.update(&file.read(start..file.size().min(start + PART_BYTES))?);
+        for start in range.clone().step_by(PART_BYTES as usize) {
+            hasher.update(&file.read(start..range.end.min(start + PART_BYTES))?);
         }
         Ok(Proof::of_hash(hasher.finalize()))
     }
@@ -95,7 +95,7 @@ impl<Content: Read> Read for Hashing<Content> {
 }
 
 /// The file that is published last, and has the provenance.
-fn main_file(output: &Path) -> Result<Option<Object>, InputError> {
+pub(crate) fn main_file(output: &Path) -> Result<Option<Object>, InputError> {
     // A link can lead to such a name, and to spell it otherwise would be to look at another file.
     let name = output.to_str().ok_or_else(|| InputError::Invalid(format!("{output:?} is not UTF-8")))?;
     let place = Place::parse(name).map_err(InputError::Invalid)?;
@@ -140,7 +140,7 @@ pub fn is_part_of_a_map(output: &Path) -> Result<bool, InputError> {
     for folder in output.ancestors().skip(1) {
         let name = folder.to_string_lossy();
         let is_allowed = || access::to_read(folder).is_ok() || access::url_to_read(&name).is_ok();
-        if name.to_ascii_lowercase().ends_with(".zarr") && is_allowed() && stamp_of(folder)?.is_some() {
+        if name.to_ascii_lowercase().ends_with(".zarr") && is_allowed() && main_file(folder)?.is_some() {
             return Ok(true);
         }
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use seamline_model::{InputError, Pixels, Rect};
-use seamline_raster::{Attempt, Content, Output, Prepared, Product, Provenance, Raster};
+use seamline_raster::{Attempt, Content, Output, Prepared, Product, Provenance, Raster, stamp_of};
 
 const ALL: Rect = Rect { top: 0, left: 0, height: 3, width: 1500 };
 
@@ -72,6 +72,48 @@ fn a_job_replaces_nothing_that_has_come_since_it_was_prepared() {
             assert_eq!(folder.path().join(file).metadata().unwrap().modified().unwrap(), SystemTime::UNIX_EPOCH);
         }
     }
+}
+
+fn set_ahead(file: &Path) {
+    File::options().write(true).open(file).unwrap().set_modified(SystemTime::now() + Duration::from_secs(5)).unwrap();
+}
+
+/// F65. A part that is merely younger may come from a writer that woke late, or from before a step of the clock.
+#[test]
+fn a_map_gets_another_stamp_only_if_somebody_else_has_written_a_part() {
+    for (name, holder) in [("a.vrt", "a.vrt.pieces"), ("a.zarr", "a.zarr/labels")] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(name);
+        write(&path, 7);
+        let (published, part) = (stamp_of(&path).unwrap(), victim(&folder.path().join(holder)));
+        set_ahead(&part);
+        assert_eq!(stamp_of(&path).unwrap(), published, "{name}");
+        let mut stamps = vec![published];
+        for content in ["by hand", "by hand again"] {
+            std::fs::write(&part, content).unwrap();
+            set_ahead(&part);
+            let stamp = stamp_of(&path).unwrap();
+            assert!(!stamps.contains(&stamp), "{name}");
+            stamps.push(stamp);
+        }
+    }
+}
+
+/// F65, S39. The Zarr never leaves its name, so a leader that stops at any step cannot lose it.
+#[test]
+fn a_job_does_not_touch_a_zarr_that_was_corrected_since_it_was_prepared() {
+    use std::os::unix::fs::MetadataExt;
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.zarr");
+    write(&path, 7);
+    let prepared = prepare(&path, 3, Some(1));
+    let chunk = victim(&path.join("labels"));
+    std::fs::write(&chunk, "by hand").unwrap();
+    set_ahead(&chunk);
+    let last_rename = || path.metadata().map(|found| (found.ctime(), found.ctime_nsec())).unwrap();
+    let before = last_rename();
+    assert!(prepared.commit().is_err());
+    assert_eq!((std::fs::read(chunk).unwrap(), last_rename()), (b"by hand".into(), before));
 }
 
 /// S15. A listing of the folder shows the attempt to anybody.

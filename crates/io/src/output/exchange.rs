@@ -19,23 +19,29 @@ use rustix::io::Errno;
 
 use super::leftovers::{DOOMED, with_suffix};
 use super::staged::sync_folder_of;
-use crate::access::{look_at_name, to_write};
+use crate::access::{look_at_name, to_write, unless_absent};
 
 /// What the name of a note adds to the name that is being exchanged.
 const NOTE: &str = "-exchange";
 
+/// A group holds arrays, and an array holds chunks.
+const ZARR_DEPTH: usize = 2;
+
 /// What had a name at some moment: nothing, or a file of this length and time of modification. A rename keeps both.
+/// A folder has a hash of what is in it for its length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seen(Option<(u64, SystemTime)>);
 
 impl Seen {
     /// What has this name now. A link is not followed.
     pub fn at(path: &Path) -> io::Result<Seen> {
-        Ok(look_at_name(path)?.as_ref().map_or(Seen(None), Seen::of))
+        Seen::to_depth(path, ZARR_DEPTH)
     }
 
-    fn of(found: &fs::Metadata) -> Seen {
-        Seen(Some((found.len(), found.modified().expect("Unix tells that"))))
+    fn to_depth(path: &Path, depth: usize) -> io::Result<Seen> {
+        let Some(found) = look_at_name(path)? else { return Ok(Seen(None)) };
+        let length = if found.is_dir() && depth > 0 { hash_of_folder(path, depth)? } else { found.len() };
+        Ok(Seen(Some((length, found.modified().expect("Unix tells that")))))
     }
 
     fn is_at(self, path: &Path) -> bool {
@@ -72,6 +78,19 @@ impl Seen {
         let _ = fs::remove_file(&*new);
         Ok(())
     }
+}
+
+/// It does not depend on the order in which the folder is listed.
+fn hash_of_folder(folder: &Path, depth: usize) -> io::Result<u64> {
+    let mut sum = 0;
+    for entry in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
+        crate::pulse::beat();
+        let entry = entry?;
+        let line = Seen::to_depth(&entry.path(), depth - 1)?.line_in_note();
+        let hash = blake3::hash(&[entry.file_name().as_bytes(), b"/", line.as_bytes()].concat());
+        sum ^= u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+    }
+    Ok(sum)
 }
 
 /// It may leave the file its old name too. A file system that has no way to do it gives `Unsupported`.
@@ -114,7 +133,7 @@ pub(super) fn exchange_if(new: &Path, old: &Path, checked: Seen, may_go: impl Fn
 }
 
 /// It keeps its name when what it describes is doomed.
-fn note_for(exchanged: &Path) -> PathBuf {
+pub(super) fn note_for(exchanged: &Path) -> PathBuf {
     let mut name = exchanged.as_os_str().as_bytes();
     while let Some(shorter) = name.strip_suffix(DOOMED.as_bytes()) {
         name = shorter;
@@ -148,8 +167,9 @@ pub(super) fn keep_if_unchecked(doomed: &Path, output: &Path) -> io::Result<()> 
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         text => text?,
     };
+    let line = Seen::at(&pinned)?.line_in_note();
+    // Another writer may have taken it meanwhile, and then needs the note.
     let Some(found) = look_at_name(&*pinned)? else { return Ok(()) };
-    let line = Seen::of(&found).line_in_note();
     // The exchange comes only after the whole note.
     if text.matches('\n').count() == 2 && text.lines().all(|may_go| may_go != line) {
         let kept = to_write(with_suffix(output, &format!(".kept-{}", found.ino())))?;
@@ -224,6 +244,53 @@ mod tests {
             let contents: Vec<_> = left.iter().map(|name| fs::read_to_string(file_of(name)).unwrap()).collect();
             assert_eq!(contents, if is_by_hand { &["new", "by hand"][..] } else { &["new"] });
         }
+    }
+
+    /// Makes two groups, lets `meanwhile` change the one at the output after it was checked, and stops the writer just after
+    /// the exchange. Gives the output and the hidden folder, unless the file system cannot exchange two names.
+    fn stopped_after_exchange(top: &Path, meanwhile: impl FnOnce(&Path)) -> Option<[PathBuf; 2]> {
+        let old = top.join("out.zarr");
+        let new = hidden_beside(&old, "1");
+        for group in [&old, &new] {
+            fs::create_dir_all(group.join("labels")).unwrap();
+            fs::write(group.join(".zattrs"), "{}").unwrap();
+            fs::write(group.join("labels/0.0"), "chunk").unwrap();
+        }
+        let checked = Seen::at(&old).unwrap();
+        meanwhile(&old);
+        catch_unwind(|| exchange_if(&new, &old, checked, |_| panic!("stopped"))).is_err().then_some([old, new])
+    }
+
+    fn is_kept(top: &Path, file: &str) -> bool {
+        let has_it = |group: PathBuf| fs::read(group.join(file)).is_ok_and(|content| content == b"by hand");
+        let mut names = top.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        names.any(|name| name.to_string_lossy().contains("out.zarr.kept-") && has_it(name))
+    }
+
+    /// S39.
+    #[test]
+    fn so_is_a_zarr_that_has_changed_below_its_top_folder() {
+        for file in [".zattrs", "labels/0.0", "labels/0.1"] {
+            let top = tempfile::tempdir().unwrap();
+            let edit = |old: &Path| fs::write(old.join(file), "by hand").unwrap();
+            let Some([old, _]) = stopped_after_exchange(top.path(), edit) else { return };
+            Leftovers::find(&old, "").unwrap().remove().unwrap();
+            assert!(is_kept(top.path(), file), "{file}");
+        }
+    }
+
+    /// S40. Two writers clear up at once, and the one that gets the folder stops too.
+    #[test]
+    fn a_note_stays_for_whoever_has_taken_its_folder() {
+        let top = tempfile::tempdir().unwrap();
+        let add = |old: &Path| fs::write(old.join("mine"), "by hand").unwrap();
+        let Some([old, hidden]) = stopped_after_exchange(top.path(), add) else { return };
+        let found_by_second = Leftovers::find(&old, "").unwrap();
+        fs::rename(&hidden, with_suffix(&hidden, DOOMED)).unwrap();
+        found_by_second.remove().unwrap();
+        Leftovers::find(&old, "").unwrap().remove().unwrap();
+        assert!(is_kept(top.path(), "mine"));
+        assert_eq!(top.path().read_dir().unwrap().count(), 2);
     }
 
     /// S38.

@@ -116,6 +116,10 @@ impl Table {
         if !is_plain || !(1..=NAME_BYTES_MAX).contains(&name.len()) {
             return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} letters, digits, and - _ . @")));
         }
+        // A revocation has the name in its URL, where these two would mean something else.
+        if matches!(name.as_str(), "." | "..") {
+            return Err(Error::Invalid("a name cannot be . or ..; choose another".into()));
+        }
         if self.0.get(hash) == Some(user) {
             return Ok(Vec::new());
         }
@@ -166,5 +170,22 @@ impl FromStr for Role {
     fn from_str(text: &str) -> Result<Role, &'static str> {
         let all = [Role::Viewer, Role::User, Role::Operator];
         all.into_iter().find(|role| role.to_string() == text).ok_or("write viewer, user or operator")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S42.
+    #[test]
+    fn only_a_name_that_survives_in_the_url_of_its_revocation_gets_a_token() {
+        let hash: TokenHash = serde_json::from_str("\"hash\"").unwrap();
+        for name in [".", "..", "...", ".ada", "ada@example.org", "a/b", "a?b", "a%20b"] {
+            let url = reqwest::Url::parse(&format!("https://node/v1/users/{name}")).unwrap();
+            let survives = url.path_segments().unwrap().next_back() == Some(name) && !name.contains('%');
+            let user = User { name: name.into(), ..User::first_operator() };
+            assert_eq!(Table::default().add(&hash, &user).is_ok(), survives, "{name}");
+        }
     }
 }

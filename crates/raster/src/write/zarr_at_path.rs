@@ -9,7 +9,7 @@ use seamline_io::{Seen, leftovers};
 
 use super::attempt::{self, MARKER};
 use super::zarr::{self, Separator, check_replaceable, variable};
-use super::{Attempt, Commit, Output, Provenance};
+use super::{Attempt, Commit, Output, Provenance, corrections};
 use crate::Proof;
 use crate::place::Place;
 
@@ -29,7 +29,9 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
     leftovers::clear_folder(&hidden.join(variable(output.product.content)))?;
     zarr::Metadata::new(output, provenance, Separator::Dot).write(&output.folder())?;
     let proof = Proof::of_staged(&hidden.join(".zmetadata")).map_err(attempt::explain)?;
-    let look = |group: &Path| Seen::at(&group.join(".zattrs"));
+    let look = |group: &Path| -> io::Result<_> {
+        Ok((Seen::at(&group.join(".zattrs"))?, corrections::latest_in_group(&Place::Path(group.into()))?))
+    };
     let seen_by_job = (!output.attempt.is_a_commands()).then(|| look(store)).transpose()?;
     let may_go = move |old: &Path| {
         seen_by_job.is_none_or(|seen| look(old).is_ok_and(|now| now == seen))
@@ -42,6 +44,10 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
         output.marker().check()?;
         let checked = Seen::at(&store)?;
         check_replaceable(&output.place).map_err(io::Error::other)?;
+        // Whoever clears up after this writer removes what it has checked, so that must have passed every check.
+        if seen_by_job.is_some() && store.try_exists()? && !may_go(&store) {
+            return Err(io::Error::other("it has just been written by something else"));
+        }
         output.folder().join(MARKER).remove()?;
         leftovers::replace_folder(&hidden, &store, checked, may_go).map_err(attempt::explain)
     };

@@ -18,6 +18,11 @@ So the only complete check is to make every stored window again, unless the netw
 Whole numbers cannot count as weights for the same reason: a counter of calls is one. They, weights that were only added or swapped, and those in a folder or in a file whose name is put together are therefore not seen. Nor is the text of a `lambda`, unless it [wraps no other code](N31-what-a-network-refers-to.md).
 The digest of a PyTorch module has not been run, for want of PyTorch.
 
+**A second attempt** tried that complete check: make every stored window again, unless the network is an ONNX file or a PyTorch module. It is one line, and the test that is expected to fail then passes.
+But 24 cases that count the network's calls fail, because nothing is resumed: after 7 windows of 12, the next call makes all 12. That costs more than time. A run that takes longer than its machine stays up would never finish, since each call must get through every window.
+It would hit each interrupted run of a function or a class, which is how a network is given to Ray. N25 needs a changed network, the old output's name, a change that we cannot see, and the same output on the most varied of 16 windows. So the attempt was undone.
+No rule lies between the two. One that trusts a function whose code and contents look the same is fooled by a file or a server that it reads. A keyword by which the user names the network's version would be a new feature, and says no more than a new output's name does.
+
 **The test.** `python/test_predict.py`: another network or image is refused, two networks at once, an ONNX file, other weights or code in nine places, and a file of weights that is named in four ways. A fifth way is expected to fail.
 Seven cases there resumed or raced with a network that was random on purpose, which is this bug. They now use one network whose output differs by rounding alone, so they still show that a stored chunk is never rewritten and that the first writer wins. They count exactly one more call, and the race is also run with another network, which must be refused.
 

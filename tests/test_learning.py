@@ -95,6 +95,17 @@ def test_infinite_features_do_not_hide_the_others(tmp_path, value, share):
     assert accuracy_of(jobs.learn(tmp_path, "--labels", 3, "--validate", tmp_path)) > 0.95
 
 
+@pytest.mark.parametrize("code", [-9999, 65535])
+def test_nor_does_a_code_for_missing_data_that_the_file_does_not_declare(tmp_path, code):
+    """N48. The features are reflectances, and 2% of the pixels have the code in all bands."""
+    draw = np.random.default_rng(1)
+    truth = draw.integers(0, 3, (6, 6), np.uint8).repeat(16, 0).repeat(16, 1)
+    features = 0.1 + 0.04 * (np.arange(3)[:, None, None] == truth) + 0.02 * draw.normal(size=(3, 96, 96))
+    rasters.write(tmp_path / "features.tif", np.float32(np.where(draw.random(truth.shape) < 0.02, code, features)))
+    rasters.write(tmp_path / "annotations.tif", truth)
+    assert accuracy_of(jobs.learn(tmp_path, "--labels", 3, "--validate", tmp_path)) > 0.95
+
+
 def test_the_likelihoods_marginals_are_about_as_sure_as_they_are_right(small, folder, tmp_path):
     learn_to(tmp_path / "w.json", folder / "train", "--labels", LABELS, "--objective", "likelihood")
     beliefs = [jobs.marginals(scene, "--weights", tmp_path / "w.json").labels for scene in sorted((folder / "test").iterdir())]
@@ -309,6 +320,22 @@ def test_a_legend_never_gives_a_class_the_name_of_another(folder, tmp_path):
     assert (np.array([1, 0, 2, 3, 4, 5])[jobs.label(*model, *named("bacdez")).labels] == expected).mean() > 0.99
     process = jobs.run("label", *model, *named("zabcde"), "-o", tmp_path / "x.npy")
     assert process.returncode == 2 and "does not fit the weights' classes" in process.stderr
+
+
+def test_nor_does_it_swap_the_codes_of_weights_that_have_no_legend(tmp_path):
+    """N46. The annotations had the codes 0 to 2, so a legend that lists those in another order cannot go by its order."""
+    def coded(*values):
+        return "--legend", legend(tmp_path / "legend.json", classes=[{"name": f"c{value}", "value": value} for value in values], groups=[])
+
+    _, train, _ = annotated.synthetic(seed=0, labels=3, bands=3, size=48, noise=0.5, wrong=0)
+    scenes = write(train[:2], tmp_path / "train")
+    learn_to(tmp_path / "w.json", scenes, "--labels", 3, "--max-rounds", 3)
+    model = scenes / "00", "--weights", tmp_path / "w.json"
+    expected = jobs.label(*model).labels
+    for values in [(0, 1, 2), (1, 2, 3), (30, 10, 20)]:
+        assert (jobs.label(*model, *coded(*values)).labels == np.array(values)[expected]).all()
+    process = jobs.run("label", *model, *coded(2, 0, 1), "-o", tmp_path / "x.npy")
+    assert process.returncode == 2 and "would swap the classes" in process.stderr
 
 
 def test_groups_help_a_few_scribbles(tmp_path):

@@ -144,6 +144,12 @@ def test_a_night_gets_past_weights_that_no_longer_fit(team, change, flags):
     assert team.accuracy() > 0.95
 
 
+def test_a_night_gets_past_a_link_to_a_night_that_was_removed(team):
+    """N47."""
+    shutil.rmtree(team.current.resolve())
+    assert team.publish()["kept"] == "learned" and team.accuracy() > 0.95
+
+
 def test_weights_that_are_kept_label_by_tonights_legend(team):
     """N18."""
     write_legend(team, CODES, prefix="renamed")

@@ -213,6 +213,54 @@ def test_every_value_for_no_data_counts():
         seamline.label(named.assign_attrs(scale_factor=0.5), **READ)
 
 
+@pytest.mark.parametrize("kind, nodata", [(np.uint8, 255), (np.uint16, 0), (np.float32, 0)])
+def test_masking_each_band_by_itself_makes_no_new_holes(kind, nodata):
+    """N44. In a file such a value means no data only in all bands, and here it is also in single ones."""
+    stored = np.clip(20 * fields()[0] + 100, 1, 254).astype(kind)
+    stored[:, :5] = nodata
+    whole_pixels = tif("whole.tif", stored, nodata=nodata)
+    stored[1, 20:30] = nodata
+    name = tif("image.tif", stored, nodata=nodata)
+    expected = seamline.label(name, **READ)
+    assert (np.asarray(expected) == 255).sum() == 5 * 64
+
+    masked = rasterio.open(name).read(masked=True)
+    for array in [masked, *([dask.array.from_array(masked, 20, asarray=False)] if kind is np.float32 else [])]:
+        assert seamline.label(array, **READ).digest == expected.digest
+    masked[0, 40, 40] = np.ma.masked
+    assert (np.asarray(seamline.label(masked, **READ)) == 255).sum() == 5 * 64 + 1
+
+    for opened in [KINDS["masked xarray"], KINDS["decoded xarray"], lambda name: xarray.open_dataset(name, engine="rasterio", chunks=20)]:
+        assert seamline.label(opened(whole_pixels), **READ).digest == seamline.label(whole_pixels, **READ).digest
+        for call in [
+            lambda array: seamline.label(array, **READ),
+            lambda array: seamline.label(name, guide=array, **READ),
+            lambda array: seamline.learn([seamline.Scene(array, fields()[1])], **LEARN),
+            lambda array: seamline.predict(np.copy, array, "out.zarr"),
+        ]:
+            with pytest.raises(seamline.BadInput, match="NaN in some bands"):
+                call(opened(name))
+        assert (np.asarray(seamline.label(opened(name).drop_encoding(), **READ)) == 255).sum() == 15 * 64
+
+
+def test_nor_does_masking_minus_infinity():
+    """N44. It is the logit of a class that has probability 0."""
+    logits = fields()[0]
+    logits[1, 20:30] = -np.inf
+    name = tif("logits.tif", logits, nodata=-np.inf)
+    for array in [rasterio.open(name).read(masked=True), KINDS["masked xarray"](name)]:
+        with pytest.raises(seamline.BadInput, match="in some bands"):
+            seamline.label(array, **READ)
+
+
+@pytest.mark.parametrize("kind", ["rasterio", "lazy xarray", "loaded xarray", "xarray over dask", "dataset"])
+def test_a_networks_output_keeps_its_holes_when_gdal_opens_it(kind):
+    """N45."""
+    store = seamline.predict(np.copy, stored_logits("image.tif"), "out.zarr", 32, 0)
+    expected, found = (seamline.label(it, scores="probabilities", smoothing=1) for it in (store, KINDS[kind](store)))
+    assert (np.asarray(expected) == 255).sum() == 5 * 64 and found.digest == expected.digest
+
+
 def test_a_result_keeps_its_coordinates_as_an_argument():
     """N38."""
     logits = rioxarray.open_rasterio(tif("logits.tif", fields()[0]))

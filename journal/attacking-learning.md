@@ -96,3 +96,17 @@ With four windows, a pixel 49 to 56 rows from an annotation can be left out of t
 
 **The changed tests** are all stricter. The two that lost their mark of a known bug are otherwise unchanged, the two in `test_coded_arrays.py` only gained cases, and N25 keeps an expected failure for what stays open.
 All those cases and the new tests fail with the earlier code, except the one of edges at their limit, which guards against a draft of N40.
+
+## A fifth attack: N25, N41 to N43, and new variants of N1 to N19
+
+**What broke.** Masks on single bands made holes ([N44](N44-a-mask-on-each-band.md)), and a network's output lost its own through GDAL ([N45](N45-a-networks-output-through-gdal.md)).
+N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.md), [N47](N47-a-night-that-was-removed.md) and [N48](N48-a-code-that-was-not-declared.md). N25 was [tried again](N7-N25-another-networks-output.md), and stays open.
+
+**What held.**
+
+- N41 and N42, on 35 pairs of nights: legends that were reordered, swapped or extended, class weights, groups, penalties, edited weights, and other sweeps, lags and tiles. Each warm start was within 0.2 points of the fresh job, or was set aside with the warning.
+  The warning also comes with `--cluster`, `--detach`, `--upload`, `--dry-run` and `Client.submit`.
+- N43, on three nodes, with 10 jobs on scenes and graphs, converged and not. The published file, `fetch`, `Job.result`, `Job.fetch` and an attached run all gave one process's bytes. Weights of a running or a cancelled job never said `converged`.
+- `predict` refused each of 12 changes to its image: a VRT or its source, an `.aux.xml`, a `.msk`, a world file, and a Zarr array's chunks or attributes.
+- N11, on 48 sets with holes of three kinds, groups, wide codes and four types of annotations: `--validate`, `evaluate` and a few lines of NumPy gave the same accuracy and mean IoU.
+- N17: a forked worker can use a cluster that its parent has used.

@@ -110,3 +110,4 @@ N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.
 - `predict` refused each of 12 changes to its image: a VRT or its source, an `.aux.xml`, a `.msk`, a world file, and a Zarr array's chunks or attributes.
 - N11, on 48 sets with holes of three kinds, groups, wide codes and four types of annotations: `--validate`, `evaluate` and a few lines of NumPy gave the same accuracy and mean IoU.
 - N17: a forked worker can use a cluster that its parent has used.
+- N4 and N19: on new sets of crops, 20 warm nights each had the fresh run's accuracy. `benches/learning_maps.py network` gave every figure of its table again. That was before N48, which cannot touch features as small as those.

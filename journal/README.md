@@ -482,3 +482,8 @@ These pages cover many bugs at once:
 - [N41. Weights were kept as converged although the objective had changed](N41-converged-for-another-objective.md)
 - [N42. `learn` set the given weights aside in silence](N42-set-aside-in-silence.md)
 - [N43. Fetched weights never said that they had converged](N43-fetched-weights-never-converged.md)
+- [N44. A mask on each band made holes that the file does not have](N44-a-mask-on-each-band.md)
+- [N45. A network's output lost its holes when GDAL opened it](N45-a-networks-output-through-gdal.md)
+- [N46. A legend swapped the classes of weights that had none](N46-a-legend-for-weights-without-one.md)
+- [N47. Every night failed once the last published one had been removed](N47-a-night-that-was-removed.md)
+- [N48. An undeclared code for missing data made learning lose its bands](N48-a-code-that-was-not-declared.md)

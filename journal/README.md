@@ -182,6 +182,7 @@ These pages cover many bugs at once:
 - [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
 - [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
 - [A55. A recovery lost a cancel, when a node's log of etcd had a second submission of the job](A55-a-cancel-lost-to-a-second-submission.md)
+- [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -227,6 +228,9 @@ These pages cover many bugs at once:
 - [R52. A job was archived on results that were being discarded](R52-archived-on-discarded-results.md)
 - [R53. A log on a disk that fails now and then could never be read](R53-a-log-on-a-flaky-disk.md)
 - [R55. A read that had hung brought back entries that were never synced](R55-a-hung-read-brought-back-unsynced-entries.md)
+- [R56. Entries that a disk had failed to write passed for saved](R56-a-second-sync-that-succeeds.md)
+- [R57. A job was archived on a new replica that had yet to obey an order to discard](R57-a-new-replica-with-an-old-order.md)
+- [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
 
 ### Promises under faults
 
@@ -478,3 +482,8 @@ These pages cover many bugs at once:
 - [N41. Weights were kept as converged although the objective had changed](N41-converged-for-another-objective.md)
 - [N42. `learn` set the given weights aside in silence](N42-set-aside-in-silence.md)
 - [N43. Fetched weights never said that they had converged](N43-fetched-weights-never-converged.md)
+- [N44. A mask on each band made holes that the file does not have](N44-a-mask-on-each-band.md)
+- [N45. A network's output lost its holes when GDAL opened it](N45-a-networks-output-through-gdal.md)
+- [N46. A legend swapped the classes of weights that had none](N46-a-legend-for-weights-without-one.md)
+- [N47. Every night failed once the last published one had been removed](N47-a-night-that-was-removed.md)
+- [N48. An undeclared code for missing data made learning lose its bands](N48-a-code-that-was-not-declared.md)

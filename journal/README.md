@@ -329,6 +329,7 @@ These pages cover many bugs at once:
 - [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 - [K37. A data folder stayed locked after its user had let go of it](K37-a-lock-that-a-child-kept.md)
 - [K38. A forked worker kept a killed program's state folder locked](K38-a-lock-that-a-worker-kept.md)
+- [K47. A long list of inputs passed for a hang, and a busy node refused it for good](K47-a-long-list-of-inputs.md)
 
 ### Access
 

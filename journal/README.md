@@ -182,6 +182,7 @@ These pages cover many bugs at once:
 - [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
 - [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
 - [A55. A recovery lost a cancel, when a node's log of etcd had a second submission of the job](A55-a-cancel-lost-to-a-second-submission.md)
+- [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -227,6 +228,9 @@ These pages cover many bugs at once:
 - [R52. A job was archived on results that were being discarded](R52-archived-on-discarded-results.md)
 - [R53. A log on a disk that fails now and then could never be read](R53-a-log-on-a-flaky-disk.md)
 - [R55. A read that had hung brought back entries that were never synced](R55-a-hung-read-brought-back-unsynced-entries.md)
+- [R56. Entries that a disk had failed to write passed for saved](R56-a-second-sync-that-succeeds.md)
+- [R57. A job was archived on a new replica that had yet to obey an order to discard](R57-a-new-replica-with-an-old-order.md)
+- [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
 
 ### Promises under faults
 
@@ -324,6 +328,8 @@ These pages cover many bugs at once:
 - [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
 - [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 - [K37. A data folder stayed locked after its user had let go of it](K37-a-lock-that-a-child-kept.md)
+- [K38. A forked worker kept a killed program's state folder locked](K38-a-lock-that-a-worker-kept.md)
+- [K47. A long list of inputs passed for a hang, and a busy node refused it for good](K47-a-long-list-of-inputs.md)
 
 ### Access
 
@@ -357,6 +363,9 @@ These pages cover many bugs at once:
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 - [S37. Two users could keep the operator from revoking them](S37-two-users-kept-the-operator-out.md)
 - [S38. A user's file was cleared away with a stopped writer's leftovers](S38-a-file-under-a-hidden-name.md)
+- [S39, S40. A changed `.zarr` was still cleared away with a stopped writer's leftovers](S39-S40-a-zarr-under-a-hidden-name.md)
+- [S41. Two users' long checks kept everybody else from submitting](S41-long-checks-kept-quick-ones-out.md)
+- [S42. A user named `.` or `..` could not be revoked](S42-a-user-who-could-not-be-revoked.md)
 
 ### Files and maps
 
@@ -398,6 +407,7 @@ These pages cover many bugs at once:
 - [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
 - [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 - [F64. The output was looked at once for every URL of a mosaic](F64-a-look-at-the-output-for-every-url.md)
+- [F65. A job replaced a `.zarr` or a `.vrt` whose pixels had been corrected by hand](F65-a-map-corrected-by-hand.md)
 
 ### Bounds, labels and marginals
 
@@ -478,3 +488,8 @@ These pages cover many bugs at once:
 - [N41. Weights were kept as converged although the objective had changed](N41-converged-for-another-objective.md)
 - [N42. `learn` set the given weights aside in silence](N42-set-aside-in-silence.md)
 - [N43. Fetched weights never said that they had converged](N43-fetched-weights-never-converged.md)
+- [N44. A mask on each band made holes that the file does not have](N44-a-mask-on-each-band.md)
+- [N45. A network's output lost its holes when GDAL opened it](N45-a-networks-output-through-gdal.md)
+- [N46. A legend swapped the classes of weights that had none](N46-a-legend-for-weights-without-one.md)
+- [N47. Every night failed once the last published one had been removed](N47-a-night-that-was-removed.md)
+- [N48. An undeclared code for missing data made learning lose its bands](N48-a-code-that-was-not-declared.md)

@@ -64,6 +64,24 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 23772af8 | 823883 | 7 | Seven kinds out of `storage` and `authority` | 1,055 | 14 | 2,749 | 68,979 | H78: 109 exits. A19: 40 sights and one stream |
 | 23772af8 | 823884 | 5 | The three kinds of power cut | 882 | 43 | 1,512 | 37,396 | None |
 | 23772af8 | 823885 | 7 | `merges`, `greed` | 1,019 | 7 | 2,570 | 68,046 | A19: 75 sights and two streams |
+| d0e64602 | 169765 | 7 | 18 kinds out of `voters`, `uploads`, `crashes` and `cuts` | 919 | 18 | 684 | 22,574 | None |
+| d0e64602 | 169766 | 5 | 12 kinds out of `minority`, `slow` and `outages` | 987 | 12 | 850 | 21,780 | None |
+| d0e64602 | 169767 | 7 | 13 kinds out of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 1,024 | 14 | 827 | 24,579 | H36: one pause |
+| d0e64602 | 169768 | 7 | All seven of `storage` and `authority` | 1,290 | 9 | 1,181 | 32,567 | In the check, H88: two jobs, and H89: one fault that did not strike |
+| d0e64602 | 169769 | 5 | The three kinds of power cut | 920 | 24 | 682 | 17,435 | H86, in the check: two streams |
+| d0e64602 | 169770 | 7 | All five of `merges` and `greed` | 1,468 | 5 | 1,536 | 42,968 | H77, and then H87: two jobs |
+| d0e64602 | 734792 | 7 | The ten kinds of crash, cut and damage that those six had not drawn | 677 | 19 | 852 | 37,934 | None |
+| d0e64602 | 874226 | 5 | The other four: `hung_disk`, `hung_disk_and_power_cut`, `hung_input`, `half_frozen` | 665 | 12 | 762 | 33,523 | None |
+
+## The breaches at d0e64602
+
+The first eight runs are 132 minutes of record, with 113 faults of all 71 kinds, 7,374 jobs and 233,360 requests, beside the full test suite and at a load of up to 320 on 32 cores.
+No confirmed job, round or result was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. No stream that the tap timed was silent for a second. H78 did not show again under `failing_input`.
+
+- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command. `cluster recover` took 20 s, and lost nothing.
+- **[H77](H77-a-new-leader-counts-afresh.md):** a partition took every copy of some shards of two jobs, and 20 s later the lead changed. The new leader counted afresh, so they had no reason after 30 s.
+- **[H87](H87-a-rewound-job-gives-no-reason.md), which is new:** that leader then rewound both jobs, and they had no reason while they caught up either.
+- **[H86, H88 and H89](H86-H88-H89-three-faults-of-the-check.md)** were the check's own. With its correction, the record of H86 shows no breach.
 
 ## The breaches at 23772af8
 

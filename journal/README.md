@@ -292,6 +292,8 @@ These pages cover many bugs at once:
 - [H77. A new leader counts a job's standstill afresh (open)](H77-a-new-leader-counts-afresh.md)
 - [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
 - [H85. A client that is very far away takes every node for silent (open)](H85-a-client-that-is-far-away.md)
+- [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
+- [H87. A job that starts again from round 0 does not say so (open)](H87-a-rewound-job-gives-no-reason.md)
 
 ### What earlier pages had admitted
 

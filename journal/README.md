@@ -179,9 +179,14 @@ These pages cover many bugs at once:
 - [A41. A salvage that was cut off after two seconds was not tried again](A41-a-salvage-that-is-cut-off.md)
 - [A42. A stopped job that is not archived yet can lose its result in a merge](A42-a-stopped-job-that-is-not-archived.md)
 - [A52. A round that was never committed lengthened a cancelled job, when no newer log was left](A52-a-round-that-only-the-last-log-has.md)
-- [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
+- [A53. A round that was never committed lengthened a job whose cancel only other nodes remembered](A53-a-cancel-in-another-mirror.md)
 - [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
 - [A55. A recovery lost a cancel, when a node's log of etcd had a second submission of the job](A55-a-cancel-lost-to-a-second-submission.md)
+- [A56. A longer ledger in a node's own log took a stopped job's result away](A56-a-longer-ledger-in-a-log.md)
+- [A57. A recovery lost a cancel that only a losing rival in a log had](A57-a-losing-rival-in-a-log.md)
+- [A58. A recovery dropped a job that only a log had, if other work had its key](A58-other-work-in-a-log.md)
+- [A59. A log could be folded or replaced before its spare had a copy](A59-a-folded-log-before-the-spare.md)
+- [A60. A job that had been displaced stayed, though it had been forgotten](A60-a-mark-that-comes-late.md)
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results

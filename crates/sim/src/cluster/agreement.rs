@@ -1,6 +1,9 @@
 //! What a driver does about etcd and the cluster's identity: creating, joining, recovering, and each operation.
 
-use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd};
+use seamline_protocol::{
+    ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, JobStatus, LEADER_KEY, Meeting, MemoryEtcd, audit_etcd,
+    audit_mirror,
+};
 
 use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
 use crate::agenda::MILLI;
@@ -58,7 +61,7 @@ impl<A> Cluster<A> {
                 let Host { disk, config, .. } = &self.hosts[host];
                 if disk.identity.is_some() && !other.survivors.contains(&config.profile.address) {
                     self.chronicle.reach("a node that a recovery has missed joins");
-                    self.notices.push_back(Notice::Returned(disk.jobs()));
+                    self.notices.push_back(Notice::Returned(self.jobs_on_disk(host)));
                 }
                 self.process(host).member = None;
                 self.hosts[host].disk.directory = Default::default();
@@ -79,6 +82,15 @@ impl<A> Cluster<A> {
             self.give(host, Input::Salvaged { values, cluster, is_outdated });
         }
         self.give(host, Input::Identity(identity));
+    }
+
+    /// The jobs in a host's mirror, and in its logs of etcd.
+    pub fn jobs_on_disk(&self, host: usize) -> Vec<JobStatus> {
+        let disk = &self.hosts[host].disk;
+        let (mut jobs, _) = audit_mirror(disk.durable());
+        let logs = disk.member.iter().chain(&disk.former_members);
+        jobs.extend(logs.flat_map(|data| audit_etcd(&pairs(data.content()))));
+        jobs
     }
 
     /// The members of the cluster's own etcd, if it has one.

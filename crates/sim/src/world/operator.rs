@@ -201,7 +201,8 @@ impl World {
 
     /// An end that a node has brought earlier excuses nothing after this recovery, unless some disk still has it.
     fn drop_returned_ends(&mut self) {
-        let held: Vec<JobStatus> = self.cluster.hosts.iter().flat_map(|host| host.disk.jobs()).collect();
+        let held: Vec<JobStatus> =
+            (0..self.cluster.hosts.len()).flat_map(|host| self.cluster.jobs_on_disk(host)).collect();
         for (job, known) in self.scenario.jobs.iter().zip(&mut self.known) {
             known.returned_ends.retain(|(round, state)| {
                 held.iter().any(|status| (status.job, status.saved_round, &status.state) == (job.id(), *round, state))

@@ -91,8 +91,8 @@ impl Lift {
         }
     }
 
-    /// A labeling's score or the ceiling in the given graph, from that in the lifted one, in units of 2^-`fraction_bits`.
-    /// This never falls as its argument rises, so it also takes a bound to a bound.
+    /// An entry, a labeling's score or the ceiling in the given graph, from that in the lifted one, in units of
+    /// 2^-`fraction_bits`. This never falls as its argument rises, so it also takes a bound to a bound.
     pub fn undo_score(self, units: i128, fraction_bits: u32) -> i128 {
         let Lift::Shrink { from, to, .. } = self else { return units };
         let [from, to] = [from, to.max(1)].map(|huge| i128::from(huge) << fraction_bits);

@@ -142,11 +142,13 @@ impl<'a> Arrays<'a> {
         }
     }
 
-    /// As int16 where that is exact, and else as float64, which always is.
+    /// As int16 where that is exact, and else as float64, which always is. Huge entries get back their given sizes.
     fn add_scores(&mut self, name: &str, shape: &[usize], scores: Vec<Score>) {
-        let bits = self.header.fraction_bits;
-        let float =
-            |&score: &Score| if score == FORBIDDEN { f64::NEG_INFINITY } else { score as f64 / (1u64 << bits) as f64 };
+        let (bits, lift) = (self.header.fraction_bits, self.header.rounding.lift);
+        let float = |&score: &Score| match score {
+            FORBIDDEN => f64::NEG_INFINITY,
+            _ => lift.undo_score(score.into(), bits) as f64 / (1u64 << bits) as f64,
+        };
         match scores.iter().map(|&score| i16::try_from(score).ok().filter(|_| bits == 0)).collect() {
             Some(narrow) => self.add::<i16>(name, shape, narrow),
             None => self.add(name, shape, scores.iter().map(float).collect()),

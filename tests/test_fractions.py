@@ -384,6 +384,14 @@ def test_nor_does_it_for_a_costly_pair_that_the_scores_make_likely(tmp_path, is_
     assert np.abs(job.labels[0] - [[1, 0], [0.5, 0.5]]).max() <= 0.01
 
 
+def test_a_fractional_strength_times_a_penalty_may_reach_the_limit(tmp_path):
+    """M61. The limit on a strength is 104.86 here."""
+    scores, penalty = np.int16([[[900, 0], [0, 500], [0, 300]]]), np.array([[0, 1], [10_000, 0]])
+    model = write_grid(tmp_path, scores, np.array([[104.5, 104.5]]), np.zeros((0, 3)), penalty)
+    assert jobs.label(model, certify=True).done["score"] == 1595.5
+    assert np.abs(jobs.marginals(model, "--temperature", 500).labels[0] - chain_truth(scores[0], [104.5] * 2, penalty, 500)[2]).max() <= 1e-4
+
+
 @pytest.mark.parametrize("least_penalty", [0, 1])
 def test_the_checker_accepts_a_folder_of_tiny_scores(tmp_path, least_penalty):
     """M58."""

@@ -18,7 +18,7 @@ pub struct Survey {
 pub fn survey(arrays: &Arrays) -> Result<Survey, InputError> {
     let penalties = arrays.penalty.as_ref().map_or(Ok([0.0, 1.0]), penalties)?;
     let penalty_max = penalties[1].max(1.0);
-    let strength_limit = (COST_MAX / penalty_max).floor();
+    let strength_limit = COST_MAX / penalty_max;
     let mut fix = format!("make every strength a number from 0 to {strength_limit}");
     if arrays.penalty.is_some() {
         fix += &format!(" (2^20 over {penalty_max}, the greatest entry of penalty.npy)");

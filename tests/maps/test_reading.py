@@ -1,5 +1,6 @@
 """Files that GDAL and xarray wrote. `seamline export` shows the grid that we make of each, value for value."""
 import json
+import os
 import shutil
 
 import numpy as np
@@ -317,11 +318,11 @@ def test_mistakes_are_named(tmp_path):
 
 @pytest.mark.parametrize("kind", ["raw", "deflate", "lzma", "jpeg", "lerc", "vrt", "v2", "v3"])
 def test_damage_is_bad_input_and_never_a_crash(tmp_path, kind):
-    small, seed = SCORES[:3, :40, :40], np.random.SeedSequence().entropy
+    small, seed = SCORES[:3, :40, :40], int(os.environ.get("SEAMLINE_TEST_SEED", 0))
     if kind in ("v2", "v3"):
         model = tmp_path / "a.zarr"
         rasters.as_xarray(small).to_zarr(model, zarr_format=int(kind[1]))
-        victims = [path for path in (model / "logits").rglob("*") if path.is_file()]
+        victims = sorted(path for path in (model / "logits").rglob("*") if path.is_file())
     elif kind == "vrt":
         victims = [model := rasters.write_mosaic(tmp_path / "a.vrt", small, [20], [])]
     else:

@@ -125,3 +125,19 @@ Somebody who did not write them attacked the fixes of M28, M29, M40 and M50 to M
 | The two cases of M29 | Stricter. The old case must pass |
 | "cannot hold pixels" in the fuzzer | No older case has pins, so none is excused. The refusal is as old as pins |
 | The long chains' limit on the bound | Rightly replaced. A unit for each factor is what the guide promised in 0.2.0, and nothing promised the first limit. The new one is half as wide at a temperature of 1, and 1.6 times as wide at 0.3. It takes the coarsest unit for every chain. That the bound is true, and the beliefs, are checked as before |
+
+## The sixth attack
+
+Somebody who did not write them attacked the fixes of M56 to M59, and tried new variants of the first bugs.
+
+| Fix | Verdict |
+|---|---|
+| M56 | Held, on rows and small grids with penalties of up to 2^20. A folder just within the contract's limit [was refused](M61-a-fractional-strength-at-the-limit.md), for an older reason |
+| M57 | A job's scores, bounds and gaps held against exact fractions. But it [broke `export`](M60-an-export-of-a-lifted-graph.md), and it had a sibling [under weights](M62-huge-entries-under-weights.md) |
+| M58 | Held. The checker accepts those folders and their certificates, with scores from 1e-11 up |
+| M59 | Held. Python's arrays of eleven types, as logits and as a `Grid`, have true reports and beliefs for the values that they say they read |
+
+**What was seen and left.** With `--weights`, a graph that has both fractions and an entry of -1e9 is rounded to 2^-14 before it is weighted, and the gap counts only the weighted graph's unit. The bound is true. By reading, the score can be too high by 2^-14 times the strength for each factor, and the gap too low if many labels are that close to a tie.
+
+**Tests that could fail by chance.** The property tests in Rust drew new cases in every run, and so did `test_damage_is_bad_input_and_never_a_crash`. Some of them demand convergence, or a number of refusals, which a rare case could miss. They now have fixed seeds, like the other fuzzers, and their cases are as many and their checks the same.
+[CONTRIBUTING.md](../CONTRIBUTING.md#what-a-change-needs) says how to hunt with other seeds.

@@ -1,4 +1,5 @@
 """What is reported of a region graph is true of it, however many labels, tiles or hard constraints it has."""
+import json
 import math
 
 import numpy as np
@@ -451,3 +452,53 @@ def test_rounding_does_not_add_up_over_the_branches_of_a_tree(tmp_path):
     model = write_chunk(tmp_path / "two", scores=scores, sides_scopes=scopes, sides_cost=0.3)
     refused = jobs.run("marginals", model, "-o", tmp_path / "beliefs.npy", "--temperature", 0.1)
     assert refused.returncode == 2 and "cannot be rounded" in refused.stderr
+
+
+@pytest.mark.parametrize("options", [(), ("--tile", 2)], ids=["in its chunks", "cut anew"])
+def test_an_export_keeps_huge_entries_and_the_fractions_beside_them(tmp_path, options):
+    """M60. Each variable's second label is better by less than 2^-14."""
+    scores = np.tile([0.10001, 0.10002, -1e9], (4, 1))
+    regions = [("potts", (0, 1), 1e9), ("robust", (1, 2, 3), (0.3, 2e9)), ("dense", (2, 3), np.eye(3) * 1e9 + 0.7)]
+    graph, copy = Graph(scores, regions), tmp_path / "copy"
+    jobs.succeed("export", graph.write(tmp_path / "model", [0, 0, 1, 1]), "-o", copy, *options)
+    chunks = [np.load(path) for path in copy.glob("*.npz")]
+    given = {"scores": scores[0], "potts_cost": 1e9, "robust_cost": 0.3, "robust_cap": 2e9, "dense_3_3_tables": regions[2][2]}
+    for name, value in given.items():
+        written = np.concatenate([chunk[name] for chunk in chunks if name in chunk])
+        assert np.abs(written - value).max() <= 2.0**-32, name
+    assert jobs.label(copy).done["score"] == pytest.approx(graph.truth()[0], abs=1e-6, rel=0)
+
+
+def weighted_chain(folder, scores, costs):
+    """The arguments for a chain whose weights add a feature to label 0 and double each cost, and the chain that they make."""
+    features, weights = np.float32(np.random.default_rng(0).normal(size=(len(scores), 1))), folder / "weights.json"
+    classes, terms = [{"bias": 0, "weights": [one]} for one in (1, 0)], [{"kind": "potts", "ramp": None, "unit": 1, "weight": 2}]
+    weights.write_text(json.dumps({"standardise": [[0, 1]], "classes": classes, "region_features": 0, "terms": terms}))
+    model = write_chunk(folder / "model", scores=scores, features=features, sides_scopes=chain_scopes(len(scores)), sides_cost=costs)
+    return (model, "--weights", weights), (np.array(scores, float) + features * [1, 0], 2 * np.array(costs, float))
+
+
+HUGE_UNDER_WEIGHTS = {
+    "control: labels are ruled out": ([[0, -1e9], [0, 0], [-123_456_789, 0]], [1, 1]),
+    "evidence": ([[1e9, 0], [0, 0], [0, 0]], [1, 1]),
+    "unavoidable": ([[-2e9, -1e9], [0, 0], [-1e9, -1e9]], [1, 1]),
+    "conflicting": ([[0, -2e9], [-1e9, 0], [0, 0]], [1.5e9, 1]),
+}
+
+
+@pytest.mark.parametrize("case", HUGE_UNDER_WEIGHTS)
+def test_weights_keep_a_graphs_huge_entries(tmp_path, case):
+    """M62."""
+    arguments, (scores, costs) = weighted_chain(tmp_path, *HUGE_UNDER_WEIGHTS[case])
+    (best, log_z, beliefs), labeling, marginals = chain_truth(scores, costs), jobs.label(*arguments), jobs.marginals(*arguments)
+    assert scores[range(3), labeling.labels].sum() - costs @ (np.diff(labeling.labels) != 0) == pytest.approx(best, abs=1e-4, rel=0)
+    assert best - 1e-6 <= labeling.done["score"] <= labeling.done["bound"] <= best + 1e-4
+    assert log_z <= marginals.done["log_z_bound"] <= log_z + 1e-4 and np.abs(marginals.labels - beliefs).max() <= 1e-4
+
+
+@pytest.mark.parametrize("goal", ["label", "marginals"])
+def test_or_they_refuse_those_that_they_cannot_keep(tmp_path, goal):
+    """M62. These have no common measure."""
+    arguments, _ = weighted_chain(tmp_path, [[0, -987_654_321], [-314_159_265, 0], [0, 0]], [577_215_664, 1])
+    process = jobs.run(goal, *arguments, "-o", tmp_path / "answer.npy")
+    assert process.returncode == 2 and "write -inf" in process.stderr

@@ -106,14 +106,18 @@ impl GraphModel {
             }
         }
         match weights {
-            Some((weights, _)) => GraphModel::weighted(source, weights),
+            Some((weights, _)) => GraphModel::weighted(source, weights, temperature),
             None => Ok(GraphModel { source, role: Role::Given }),
         }
     }
 
-    /// Checks that the weights were learned for graphs like this one.
-    pub fn weighted(source: GraphSource, weights: GraphWeights) -> Result<GraphModel, InputError> {
-        let header = weights.header(&source.name, &source.header)?;
+    /// Checks that the weights were learned for graphs like this one. The temperature is 0 for a labeling.
+    pub fn weighted(source: GraphSource, weights: GraphWeights, temperature: f64) -> Result<GraphModel, InputError> {
+        let lift = match weights.may_clamp(&source.header) {
+            true => weights.lift(source.open()?, temperature, seamline_io::chosen_isa()?)?,
+            false => Lift::Nothing,
+        };
+        let header = weights.header(&source.name, &source.header, lift)?;
         Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header } })
     }
 
@@ -168,7 +172,9 @@ impl GraphModel {
     /// Opens the graph where it was described. Its files must be as they were then.
     pub fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
         match &self.role {
-            Role::Weighted { weights, .. } => weights.graph(self.source.open()?, seamline_io::chosen_isa()?),
+            Role::Weighted { weights, header } => {
+                weights.graph(self.source.open()?, header.rounding.lift, seamline_io::chosen_isa()?)
+            }
             Role::Given | Role::Annotated(_) => self.source.open(),
         }
     }
@@ -211,7 +217,7 @@ mod tests {
                 region_features: source.header.region_features,
                 terms: Vec::new(),
             };
-            let model = Model::Graph(GraphModel::weighted(source, weights).unwrap().into());
+            let model = Model::Graph(GraphModel::weighted(source, weights, 0.0).unwrap().into());
             let spec = Spec::new(Source::Shared(model.into()), Goal::Label, &settings).unwrap();
             spec.program(Arc::new(NoBlobs)).unwrap().needs().open_bytes
         };

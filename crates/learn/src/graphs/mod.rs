@@ -17,7 +17,7 @@ mod weights;
 use std::sync::Arc;
 
 use seamline_model::algorithm::{Algorithm, Step, Turn};
-use seamline_model::graph::{Graph, Score};
+use seamline_model::graph::{Graph, Lift, Score};
 use seamline_model::{InputError, Isa, Needs, TileId};
 use seamline_region_graphs::Border;
 
@@ -48,7 +48,7 @@ impl GraphLearning {
     ) -> Result<GraphLearning, InputError> {
         config.check()?;
         let config = &plan.settled(config);
-        let weighted = plan.form.header(graph.name(), graph.header())?;
+        let weighted = plan.form.header(graph.name(), graph.header(), Lift::Nothing)?;
         if !plan.fits(config) {
             return Err(InputError::Invalid("the graph does not fit its description; submit it again".into()));
         }

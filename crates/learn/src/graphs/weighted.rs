@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use seamline_model::graph::{
-    Couplings, FORBIDDEN, Features, Graph, Header, Piece, Region, Rounding, SCORE_MAX, Score, Table, top,
+    Couplings, FORBIDDEN, Features, Graph, Header, Lift, Piece, Region, Rounding, SCORE_MAX, Score, Table, top,
 };
 use seamline_model::{InputError, Isa, TileId};
 
@@ -19,22 +19,65 @@ pub const NAT: f64 = (1u64 << FRACTION_BITS) as f64;
 /// A standardised feature is held within this many deviations, so that one wild value cannot overflow a score.
 const DEVIATIONS_MAX: f32 = 1e3;
 
+/// Weighted scores are clamped to so many units, which is 2^23 nats.
+const UNITS_MAX: Score = SCORE_MAX / 2;
+/// The same for a graph that is only measured.
+const MEASURED_UNITS_MAX: Score = 1 << 56;
+/// An entry so many temperatures below all the others has no probability, whatever the entropy.
+const OUT_OF_REACH: f64 = 1024.0;
+
 struct Weighted {
     graph: Arc<dyn Graph>,
     weights: GraphWeights,
     header: Header,
     isa: Isa,
+    units_max: Score,
 }
 
 impl GraphWeights {
-    /// The graph with its features turned into scores.
-    pub fn graph(&self, graph: Arc<dyn Graph>, isa: Isa) -> Result<Arc<dyn Graph>, InputError> {
-        let header = self.header(graph.name(), graph.header())?;
-        Ok(Arc::new(Weighted { graph, weights: self.clone(), header, isa }))
+    /// The graph with its features turned into scores. The lift is [that for a job](Self::lift).
+    pub fn graph(&self, graph: Arc<dyn Graph>, lift: Lift, isa: Isa) -> Result<Arc<dyn Graph>, InputError> {
+        let header = self.header(graph.name(), graph.header(), lift)?;
+        Ok(Arc::new(Weighted { graph, weights: self.clone(), header, isa, units_max: UNITS_MAX }))
+    }
+
+    /// Whether a graph's own entries, times their strengths, may be too large for the unit.
+    pub fn may_clamp(&self, given: &Header) -> bool {
+        let strength: f64 = self.terms.iter().map(|term| f64::from(term.weight) * f64::from(term.unit)).sum();
+        let nats = given.largest.magnitude as f64 / (1u64 << given.fraction_bits) as f64;
+        2.0 * nats * strength.max(1.0) * NAT > UNITS_MAX as f64
+    }
+
+    /// What keeps the clamp from changing the answer at a temperature, which is 0 for a labeling. Nothing is needed if
+    /// huge entries only rule out some labels of single variables. This reads every piece, up to three times.
+    pub fn lift(&self, graph: Arc<dyn Graph>, temperature: f64, isa: Isa) -> Result<Lift, InputError> {
+        let header = self.header(graph.name(), graph.header(), Lift::Nothing)?;
+        let mut exact = Weighted { graph, weights: self.clone(), header, isa, units_max: MEASURED_UNITS_MAX };
+        let [magnitude, at_one] = exact.measure()?;
+        let reach = at_one as f64 + OUT_OF_REACH * temperature * NAT;
+        if magnitude < UNITS_MAX as u64 || (exact.header.hard_span.is_none() && 2.0 * reach < UNITS_MAX as f64) {
+            return Ok(Lift::Nothing);
+        }
+        exact.header.largest.magnitude = magnitude;
+        // That rules out a floor, which the clamp already is.
+        exact.header.hard_span = Some(0);
+        if let Some(lift) = Lift::of(&exact, temperature)?.filter(|_| magnitude < MEASURED_UNITS_MAX as u64) {
+            exact.header.rounding.lift = lift;
+            if exact.measure()?[0] < UNITS_MAX as u64 {
+                return Ok(lift);
+            }
+        }
+        Err(InputError::Invalid(format!(
+            "with these weights {} has entries of {:.3e}, and beyond {} they cannot be rounded; write -inf in place \
+             of huge entries",
+            exact.name(),
+            magnitude as f64 / NAT,
+            UNITS_MAX >> FRACTION_BITS
+        )))
     }
 
     /// The header of [that graph](Self::graph). Regions with different strengths can no longer share a dense table.
-    pub fn header(&self, name: &str, given: &Header) -> Result<Header, InputError> {
+    pub fn header(&self, name: &str, given: &Header, lift: Lift) -> Result<Header, InputError> {
         self.check(name, given)?;
         let mut largest = given.largest;
         largest.magnitude = seamline_model::graph::SCORE_MAX as u64;
@@ -43,7 +86,7 @@ impl GraphWeights {
         }
         // The weights' own floats are no finer than the unit, so what ties in units counts as a tie.
         let terms = given.variables.saturating_add(largest.links.saturating_mul(given.tiles.into()));
-        let rounding = Rounding { terms, least_lead: 1, ..Rounding::default() };
+        let rounding = Rounding { terms, least_lead: 1, lift };
         // Strengths are not known until the features are read. The unit has room for a pull of 2^27 nats.
         let couplings = Couplings { degree: given.couplings.degree, ..Couplings::default() };
         Ok(Header {
@@ -81,11 +124,11 @@ impl GraphWeights {
 
     /// Scores a piece whose own scores have `given_bits`, for a round of learning.
     pub(super) fn apply(&self, given: &Piece, given_bits: u32, isa: Isa) -> Piece {
-        self.apply_rounding(given, given_bits, isa, f64::trunc)
+        self.apply_rounding(given, given_bits, isa, |units| (units as Score).clamp(-UNITS_MAX, UNITS_MAX))
     }
 
     /// The same with any rounding of scores. Costs are rounded the other way.
-    fn apply_rounding(&self, given: &Piece, given_bits: u32, isa: Isa, round: impl Fn(f64) -> f64 + Copy) -> Piece {
+    fn apply_rounding(&self, given: &Piece, given_bits: u32, isa: Isa, round: impl Fn(f64) -> Score + Copy) -> Piece {
         let layout = self.layout();
         let unit = NAT / (1u64 << given_bits) as f64;
         let lanes = padded(layout.labels);
@@ -130,9 +173,24 @@ impl GraphWeights {
 }
 
 /// `score * factor` units and `nats` more. What is forbidden stays so, and nothing else becomes so.
-fn scaled(score: Score, factor: f64, nats: f32, round: impl Fn(f64) -> f64) -> Score {
+fn scaled(score: Score, factor: f64, nats: f32, round: impl Fn(f64) -> Score) -> Score {
     let units = score as f64 * factor + f64::from(nats) * NAT;
-    if score == FORBIDDEN { FORBIDDEN } else { (round(units) as Score).clamp(-SCORE_MAX / 2, SCORE_MAX / 2) }
+    if score == FORBIDDEN { FORBIDDEN } else { round(units) }
+}
+
+impl Weighted {
+    /// The largest entry, and the most that a label of one variable can gain by its factors' best entries and its regions.
+    fn measure(&self) -> Result<[u64; 2], InputError> {
+        let (mut magnitude, mut top_max, mut couplings) = (0, 0, Couplings::default());
+        for tile in (0..self.header.tiles).map(TileId) {
+            let piece = self.read(tile)?;
+            let tops = piece.own_scores().chain(piece.tables.iter().map(Vec::as_slice)).map(top);
+            top_max = tops.map(Score::unsigned_abs).fold(top_max, u64::max);
+            magnitude = magnitude.max(piece.extent().magnitude);
+            couplings = couplings.max(piece.couplings());
+        }
+        Ok([magnitude, couplings.degree.saturating_mul(couplings.strongest).saturating_add(top_max)])
+    }
 }
 
 impl Graph for Weighted {
@@ -150,6 +208,8 @@ impl Graph for Weighted {
 
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
         let (given, bits) = (self.graph.read(tile)?, self.graph.header().fraction_bits);
-        Ok(Arc::new(self.weights.apply_rounding(&given, bits, self.isa, f64::ceil)))
+        let (lift, most) = (self.header.rounding.lift, self.units_max);
+        let round = |units: f64| ((lift.apply(units / NAT) * NAT).ceil() as Score).clamp(-most, most);
+        Ok(Arc::new(self.weights.apply_rounding(&given, bits, self.isa, round)))
     }
 }

@@ -444,6 +444,9 @@ These pages cover many bugs at once:
 - [M57. A graph with -1e9 for "forbidden" stalled](M57-a-labeling-beside-a-huge-number.md)
 - [M58. The checker rejected a folder of tiny scores](M58-tiny-scores-in-a-folder.md)
 - [M59. No report said that a raster is read as float32](M59-a-raster-is-read-as-float32.md)
+- [M60. An export turned -1e9 into -7](M60-an-export-of-a-lifted-graph.md)
+- [M61. A fractional strength within the contract's limit was refused](M61-a-fractional-strength-at-the-limit.md)
+- [M62. With weights, a graph's huge entries were clamped](M62-huge-entries-under-weights.md)
 
 ### Learning and Python
 

@@ -401,6 +401,14 @@ def test_the_checker_accepts_a_folder_of_tiny_scores(tmp_path, least_penalty):
     jobs.label(model, certify=True).check(model)
 
 
+def test_and_one_whose_ceiling_is_mostly_what_every_edge_must_pay(tmp_path):
+    """M64."""
+    rng = np.random.default_rng(5)
+    scores, right = 1e-5 * rng.normal(size=(1, 29, 2)), 1e-4 * (1 + rng.random((1, 28)))
+    model = write_grid(tmp_path, scores, right, np.zeros((0, 29)), np.array([[7001, 7000], [7000, 7000]]))
+    jobs.label(model, certify=True).check(model)
+
+
 @pytest.mark.parametrize("goal", [jobs.label, jobs.marginals])
 @pytest.mark.parametrize("kind", ["float64", "int32"])
 def test_the_reports_say_that_a_raster_is_read_as_float32(tmp_path, goal, kind):

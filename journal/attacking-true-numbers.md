@@ -133,11 +133,15 @@ Somebody who did not write them attacked the fixes of M56 to M59, and tried new 
 | Fix | Verdict |
 |---|---|
 | M56 | Held, on rows and small grids with penalties of up to 2^20. A folder just within the contract's limit [was refused](M61-a-fractional-strength-at-the-limit.md), for an older reason |
-| M57 | A job's scores, bounds and gaps held against exact fractions. But it [broke `export`](M60-an-export-of-a-lifted-graph.md), and it had a sibling [under weights](M62-huge-entries-under-weights.md) |
-| M58 | Held. The checker accepts those folders and their certificates, with scores from 1e-11 up |
+| M57 | A job's scores, bounds and gaps held against exact fractions. But it [broke `export`](M60-an-export-of-a-lifted-graph.md), and it had two siblings under weights, [M62](M62-huge-entries-under-weights.md) and [M63](M63-the-gap-of-a-weighted-graph.md) |
+| M58 | Held. The checker [rejected one right certificate](M64-the-checkers-own-rounding.md) for its own rounding |
 | M59 | Held. Python's arrays of eleven types, as logits and as a `Grid`, have true reports and beliefs for the values that they say they read |
 
-**What was seen and left.** With `--weights`, a graph that has both fractions and an entry of -1e9 is rounded to 2^-14 before it is weighted, and the gap counts only the weighted graph's unit. The bound is true. By reading, the score can be too high by 2^-14 times the strength for each factor, and the gap too low if many labels are that close to a tie.
+**What else held.** About 750 trees of up to 900 variables and 30 labels, in chunks, with every kind of region, hard constraints, padding and any scale, have true reports and exact beliefs.
+
+**What was seen and left.** These are refusals with a reason, and no wrong answers.
+- `label` refuses many folders with fractions whose table has penalties of 100,000 or more, and can stall at 10,000. Whole numbers are never refused.
+- With `--weights`, `marginals` refuses a graph that has both huge entries and regions with `-inf`.
 
 **Tests that could fail by chance.** The property tests in Rust drew new cases in every run, and so did `test_damage_is_bad_input_and_never_a_crash`. Some of them demand convergence, or a number of refusals, which a rare case could miss. They now have fixed seeds, like the other fuzzers, and their cases are as many and their checks the same.
 [CONTRIBUTING.md](../CONTRIBUTING.md#what-a-change-needs) says how to hunt with other seeds.

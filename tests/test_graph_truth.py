@@ -469,9 +469,9 @@ def test_an_export_keeps_huge_entries_and_the_fractions_beside_them(tmp_path, op
     assert jobs.label(copy).done["score"] == pytest.approx(graph.truth()[0], abs=1e-6, rel=0)
 
 
-def weighted_chain(folder, scores, costs):
+def weighted_chain(folder, scores, costs, spread=1.0):
     """The arguments for a chain whose weights add a feature to label 0 and double each cost, and the chain that they make."""
-    features, weights = np.float32(np.random.default_rng(0).normal(size=(len(scores), 1))), folder / "weights.json"
+    features, weights = np.float32(spread * np.random.default_rng(0).normal(size=(len(scores), 1))), folder / "weights.json"
     classes, terms = [{"bias": 0, "weights": [one]} for one in (1, 0)], [{"kind": "potts", "ramp": None, "unit": 1, "weight": 2}]
     weights.write_text(json.dumps({"standardise": [[0, 1]], "classes": classes, "region_features": 0, "terms": terms}))
     model = write_chunk(folder / "model", scores=scores, features=features, sides_scopes=chain_scopes(len(scores)), sides_cost=costs)
@@ -502,3 +502,15 @@ def test_or_they_refuse_those_that_they_cannot_keep(tmp_path, goal):
     arguments, _ = weighted_chain(tmp_path, [[0, -987_654_321], [-314_159_265, 0], [0, 0]], [577_215_664, 1])
     process = jobs.run(goal, *arguments, "-o", tmp_path / "answer.npy")
     assert process.returncode == 2 and "write -inf" in process.stderr
+
+
+@pytest.mark.parametrize(("outliers", "status"), [([1e9, 1e9], "converged"), ([987_654_321, 314_159_265], "stalled")])
+def test_an_outlier_does_not_hide_the_gap_of_a_weighted_graph(tmp_path, outliers, status):
+    """M63. Each variable likes its second label better by less than 2^-14. Only the first pair of outliers has a lift."""
+    scores = np.tile([1e-6, 5e-5], (200, 1))
+    scores[[0, 1], [0, 1]] = -np.array(outliers)
+    arguments, (scores, costs) = weighted_chain(tmp_path, scores, np.r_[0.5, np.full(198, 0.001)], spread=0)
+    job, best = jobs.label(*arguments), chain_truth(scores, costs)[0]
+    score = scores[range(200), job.labels].sum() - costs @ (np.diff(job.labels) != 0)
+    assert job.done["status"] == status and best - score <= job.done["gap"] * (scores.max(1).sum() - best)
+    assert best <= job.done["bound"]

@@ -94,11 +94,14 @@ impl GraphModel {
         let mut source = GraphSource::describe(model, options)?;
         let temperature = goal.temperature(settings);
         let wants_finer_unit = |source: &GraphSource| match goal {
-            Goal::Marginals => source.open().map(|graph| !Marginals::has_unit_for(graph, temperature)),
+            Goal::Marginals if weights.is_none() => {
+                source.open().map(|graph| !Marginals::has_unit_for(graph, temperature))
+            }
             _ => Ok(source.header.rounding.terms > 0 && source.header.fraction_bits < LABELING_BITS_WANTED),
         };
-        if weights.is_none() && source.is_in_chunks() && wants_finer_unit(&source)? {
-            let lift = Lift::of(&*source.open()?, temperature)?;
+        if source.is_in_chunks() && wants_finer_unit(&source)? {
+            // Weights undo the lift entry by entry, which they can with that of a labeling.
+            let lift = Lift::of(&*source.open()?, if weights.is_some() { 0.0 } else { temperature })?;
             if let Some(lift) = lift {
                 // It may be held in memory, where only one need fit.
                 drop(source);

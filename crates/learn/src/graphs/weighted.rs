@@ -43,9 +43,14 @@ impl GraphWeights {
 
     /// Whether a graph's own entries, times their strengths, may be too large for the unit.
     pub fn may_clamp(&self, given: &Header) -> bool {
+        let magnitude = given.rounding.lift.undo_score(given.largest.magnitude.into(), given.fraction_bits);
+        2.0 * magnitude as f64 * self.unit_max(given) > UNITS_MAX as f64
+    }
+
+    /// The most weighted units that one unit of a graph can become.
+    fn unit_max(&self, given: &Header) -> f64 {
         let strength: f64 = self.terms.iter().map(|term| f64::from(term.weight) * f64::from(term.unit)).sum();
-        let nats = given.largest.magnitude as f64 / (1u64 << given.fraction_bits) as f64;
-        2.0 * nats * strength.max(1.0) * NAT > UNITS_MAX as f64
+        strength.max(1.0) * NAT / (1u64 << given.fraction_bits) as f64
     }
 
     /// What keeps the clamp from changing the answer at a temperature, which is 0 for a labeling. Nothing is needed if
@@ -86,12 +91,17 @@ impl GraphWeights {
         }
         // The weights' own floats are no finer than the unit, so what ties in units counts as a tie.
         let terms = given.variables.saturating_add(largest.links.saturating_mul(given.tiles.into()));
-        let rounding = Rounding { terms, least_lead: 1, lift };
+        // The reader has rounded the graph's own entries already, and perhaps more coarsely.
+        let terms = terms.saturating_add((given.rounding.terms as f64 * self.unit_max(given)) as u64);
+        let is_coarser = given.rounding.terms > 0 && given.fraction_bits < FRACTION_BITS;
+        let rounding = Rounding { terms, least_lead: (!is_coarser).into(), lift };
+        let growth = if let Lift::Shrink { from, to, .. } = given.rounding.lift { from.div_ceil(to.max(1)) } else { 1 };
         // Strengths are not known until the features are read. The unit has room for a pull of 2^27 nats.
         let couplings = Couplings { degree: given.couplings.degree, ..Couplings::default() };
         Ok(Header {
             fraction_bits: FRACTION_BITS,
             rounding,
+            hard_span: given.hard_span.map(|span| span.saturating_mul(growth)),
             couplings,
             variable_features: 0,
             region_features: 0,
@@ -124,13 +134,30 @@ impl GraphWeights {
 
     /// Scores a piece whose own scores have `given_bits`, for a round of learning.
     pub(super) fn apply(&self, given: &Piece, given_bits: u32, isa: Isa) -> Piece {
-        self.apply_rounding(given, given_bits, isa, |units| (units as Score).clamp(-UNITS_MAX, UNITS_MAX))
+        self.apply_rounding(given, given_bits, Lift::Nothing, isa, |units| {
+            (units as Score).clamp(-UNITS_MAX, UNITS_MAX)
+        })
     }
 
-    /// The same with any rounding of scores. Costs are rounded the other way.
-    fn apply_rounding(&self, given: &Piece, given_bits: u32, isa: Isa, round: impl Fn(f64) -> Score + Copy) -> Piece {
+    /// The same for a piece that its reader may have lifted, with any rounding of scores. Costs are rounded the other way.
+    fn apply_rounding(
+        &self,
+        given: &Piece,
+        given_bits: u32,
+        given_lift: Lift,
+        isa: Isa,
+        round: impl Fn(f64) -> Score,
+    ) -> Piece {
         let layout = self.layout();
         let unit = NAT / (1u64 << given_bits) as f64;
+        // `score * factor` units and `nats` more. What is forbidden stays so, and nothing else becomes so.
+        let scaled = |score: Score, factor: f64, nats: f32| {
+            let unlifted = match given_lift {
+                Lift::Nothing => score as f64,
+                lift => lift.undo_score(score.into(), given_bits) as f64,
+            };
+            if score == FORBIDDEN { FORBIDDEN } else { round(unlifted * factor + f64::from(nats) * NAT) }
+        };
         let lanes = padded(layout.labels);
         let inputs = self.inputs(given);
         let mut learned = vec![0.0; given.own * lanes];
@@ -146,9 +173,7 @@ impl GraphWeights {
             ..Piece::default()
         };
         for (scores, learned) in given.own_scores().zip(learned.chunks_exact(lanes)) {
-            piece
-                .scores
-                .extend(scores.iter().zip(learned).map(|(&score, &learned)| scaled(score, unit, learned, round)));
+            piece.scores.extend(scores.iter().zip(learned).map(|(&score, &learned)| scaled(score, unit, learned)));
         }
         piece.ceiling = piece.own_scores().map(|scores| i128::from(top(scores))).sum();
 
@@ -156,7 +181,7 @@ impl GraphWeights {
         for (place, region) in given.regions.iter().enumerate() {
             let terms = self.factors(given, place).map(|(term, factor)| f64::from(self.terms[term].weight) * factor);
             let strength = terms.reduce(|sum, term| sum + term).unwrap_or(1.0);
-            let times = |score: Score| scaled(score, unit * strength, 0.0, round);
+            let times = |score: Score| scaled(score, unit * strength, 0.0);
             let (table, best) = match region.table {
                 Table::Potts { cost } => (Table::Potts { cost: -times(-cost) }, 0),
                 Table::Robust { cost, cap } => (Table::Robust { cost: -times(-cost), cap: -times(-cap) }, 0),
@@ -170,12 +195,6 @@ impl GraphWeights {
         }
         piece
     }
-}
-
-/// `score * factor` units and `nats` more. What is forbidden stays so, and nothing else becomes so.
-fn scaled(score: Score, factor: f64, nats: f32, round: impl Fn(f64) -> Score) -> Score {
-    let units = score as f64 * factor + f64::from(nats) * NAT;
-    if score == FORBIDDEN { FORBIDDEN } else { round(units) }
 }
 
 impl Weighted {
@@ -207,9 +226,9 @@ impl Graph for Weighted {
     }
 
     fn read(&self, tile: TileId) -> Result<Arc<Piece>, InputError> {
-        let (given, bits) = (self.graph.read(tile)?, self.graph.header().fraction_bits);
+        let (piece, given) = (self.graph.read(tile)?, self.graph.header());
         let (lift, most) = (self.header.rounding.lift, self.units_max);
         let round = |units: f64| ((lift.apply(units / NAT) * NAT).ceil() as Score).clamp(-most, most);
-        Ok(Arc::new(self.weights.apply_rounding(&given, bits, self.isa, round)))
+        Ok(Arc::new(self.weights.apply_rounding(&piece, given.fraction_bits, given.rounding.lift, self.isa, round)))
     }
 }

@@ -459,6 +459,8 @@ These pages cover many bugs at once:
 - [M60. An export turned -1e9 into -7](M60-an-export-of-a-lifted-graph.md)
 - [M61. A fractional strength within the contract's limit was refused](M61-a-fractional-strength-at-the-limit.md)
 - [M62. With weights, a graph's huge entries were clamped](M62-huge-entries-under-weights.md)
+- [M63. With weights, one huge entry hid a graph's gap](M63-the-gap-of-a-weighted-graph.md)
+- [M64. The checker rejected a right certificate for its own rounding](M64-the-checkers-own-rounding.md)
 
 ### Learning and Python
 

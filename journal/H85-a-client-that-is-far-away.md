@@ -1,4 +1,4 @@
-# H85. A client that is very far away takes every node for silent (open)
+# H85. A client that is very far away took every node for silent
 
 **How it showed.** A client that was 0.9 s from the nodes each way could not fetch a confidence, and gave up after a minute with a reason. If it knows no nearer address, every command gives up with "no node answers". Nothing is lost, and jobs go on.
 
@@ -6,9 +6,11 @@
 The tests' relay spares the first of those, and so passes at 0.7 s and fails at 0.9 s. By reading, 80336a2 has the same limit and the same connections.
 The documents promise that [a silent node is left after about 3 s](../docs/http-api.md#how-long-the-program-waits), and name no distance.
 
-**Why it is open.** We weighed two fixes, and built neither.
-A limit that follows the measured round trip has nothing to go by, since no first answer ever arrives, and a near node's says nothing of a far one.
-A limit that grows after each silence would also grow for nodes that are frozen or cut off, and so delay the pauses and the changes of node whose times are promised.
-A proper fix would count each step of the handshake as a sign of life, or keep one connection to each node for this question.
+**The fix.** The program still leaves a node after 3 s, but awaits its answer in the background. If that comes, it times a second question on the same connection.
+The node then has four such round trips, from 3 s to at most 15 s, and any quicker answer lowers that again.
+A node that is frozen or cut off gives no late answer, and one that has thawed answers the second question at once, so both keep their 3 s.
 
-**The test.** `test_waiting.py::test_a_long_round_trip_to_the_client_costs_only_time` is expected to fail.
+**The tests.** `test_a_long_round_trip_to_the_client_costs_only_time` and `test_a_client_that_is_far_away_fetches_a_confidence` in `tests/cluster/test_waiting.py`.
+
+**The cost.** A far client loses a few round trips at each node's first use, and takes longer to leave one that fails. Up to 32 sockets wait for late answers, each for 15 s.
+The promise to give up after 10 s without any answer stands, so a round trip of over about 3 s is still too long.

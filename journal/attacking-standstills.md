@@ -157,3 +157,18 @@ Somebody who wrote none of these changes read them.
 | H38's set-up, moved into `write_two_folders` | As strict: the same inputs, fault and assertion |
 | The fault `blip` in `file_faults.py` | It only adds a fault. When it strikes it lifts all rules, so it suits only a test with one rule, as its one test is |
 | The set-up of `test_a_job_that_was_cancelled_holds_no_thread` | The old test was wrong. We measured 10.3 s of processor time for that submission, so it failed with half a core. No document gives a submission a time, and the 20 s were only the default of `users.submit`. The new one is as strict: the job is the same, it must be accepted and take the threads, and the 20 s and 45 s after its cancellation are unchanged |
+
+## The seventh attack
+
+Somebody who wrote none of these fixes tried them again.
+
+| ID | Verdict |
+|---|---|
+| H67, H78 | They hold. We submitted a detached job over an old map while the input's names gave errors or hung, for one node of three or for all, with and without `--upload`. With one sick node the job was taken within 20 s. With three, the program gave a reason within 16 s, left the old map alone, and submitted once the storage was back. Where the old map was the input, behind a link, no node took the job |
+| H68 | It holds, by reading and by its test |
+| H69 | It holds, by reading and by its test. A read that hangs after the model has been opened is still kept until it returns, as a runner's is, and other nodes paint meanwhile |
+| H72 | It holds for folders of floats, also tiny ones and in several tiles, for rasters and for the mosaic, from 1e97 to 1e100. Region graphs have a lower limit, which their refusal names. The documents promise 1e100 only for grids |
+
+After H78, `--detach` waits for as long as no node can look at the input. That is as [documented](../docs/http-api.md#how-long-the-program-waits): the three jobs wait for as long as it takes, and say why.
+Only a fault of the storage has that effect. A path that is missing, forbidden or outside the roots does not.
+A node that gets errors from the *output's* folder still has the job refused at once, since every node must be able to write there.

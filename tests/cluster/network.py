@@ -188,6 +188,17 @@ class Distant(Relayed):
         await delivering
 
 
+class Remote(Distant):
+    """Only clients are `delay` seconds away. Their connections first take a round trip, as TCP's handshake does."""
+
+    async def relay(self, name, port, reader, writer):
+        with contextlib.suppress(ConnectionError):
+            self.owner(writer.get_extra_info("peername"), (self.outer, port))
+            return await Relayed.relay(self, name, port, reader, writer)
+        await asyncio.sleep(2 * self.delay)
+        await super().relay(name, port, reader, writer)
+
+
 def inode_of(source, target):
     """Asks the kernel for one TCP socket, as sock_diag(7) describes. Reading /proc/net/tcp would stall the relay."""
     sock_diag, by_family, request, any_state, no_cookie = 4, 20, 1, 0xFFFFFFFF, b"\xff" * 8

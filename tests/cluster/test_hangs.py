@@ -209,9 +209,8 @@ def test_a_job_that_is_resumed_in_vain_goes_on_saying_why_it_stands_still(up, tm
     assert client.end()[0] == 0 and client.seen("resumed")
 
 
-@pytest.mark.known_bug("H77", certain=False)
 def test_a_new_leader_goes_on_saying_why_a_job_stands_still(up, tmp_path, monkeypatch):
-    """H77. Its only tile spins. On a very slow machine, the new leader's own 24 s may be over before it is asked."""
+    """H77. Its only tile spins."""
     model = poison.plant(tmp_path, monkeypatch, "if (is_solver()) while (!access(ARMED, F_OK)) usleep(10000);")
     cluster = up(4)
     (tmp_path / "armed").touch()

@@ -111,7 +111,6 @@ def test_a_long_round_trip_between_nodes_costs_only_time(folders, tmp_path, dela
     assert client.job().answer == jobs.label(*arguments).answer
 
 
-@pytest.mark.known_bug("H76", certain=False)
 def test_a_node_that_is_cut_off_does_not_pass_on_a_repeated_forget(folders, tmp_path):
     """H76. If the cut ends in those seconds, the leader says yes, and the client gets 200."""
     cluster = folders(network.Relayed).up("abcd")
@@ -127,13 +126,43 @@ def test_a_node_that_is_cut_off_does_not_pass_on_a_repeated_forget(folders, tmp_
     assert status == 404 or cluster.count_in_logs("asked to forget") == asked, "it tried to pass the repeat on"
 
 
-@pytest.mark.known_bug("H85")
 def test_a_long_round_trip_to_the_client_costs_only_time(folders):
     """H85. Through this relay, a new connection's first answer takes two round trips, and so twice the 3 s allowed."""
     cluster = folders(network.Distant).up("abc")
     cluster.delay = 1.5
     address = f"https://{cluster.outer}:{network.FIRST_PORT}"
     rig.succeed("jobs", "--cluster", address, "--token-file", cluster.credentials / "operator.token")
+
+
+def test_a_client_that_is_far_away_fetches_a_confidence(folders, tmp_path):
+    """H85. Each node paints, and each needs 3.6 s to answer on a new connection."""
+    cluster = folders(network.Remote).up("abc")
+    job = cluster.ask("label", "mosaic:64x64,seed=1", "-o", tmp_path / "labels.npy")[0]["job"]
+    fetch = lambda name, *login: rig.succeed("fetch", job, *login, "-o", tmp_path / "map.npy", "--confidence", tmp_path / name)
+    fetch("near.tif", "--cluster", cluster.folder)
+    cluster.delay = 0.6
+    fetch("far.tif", "--cluster", f"https://{cluster.outer}:{network.FIRST_PORT}", "--token-file", cluster.credentials / "operator.token")
+    assert (tmp_path / "far.tif").read_bytes() == (tmp_path / "near.tif").read_bytes()
+
+
+def test_a_client_that_is_far_away_learns_of_the_other_nodes(folders, tmp_path):
+    """H93. It was given one node, which dies. That node's list of the others takes 0.6 s to come."""
+    cluster = folders(network.Remote).up("abcd")
+    (tmp_path / "model").mkdir()
+    job = cluster.ask("label", rig.write_frustrated(tmp_path / "model", 96, seed=1), "--tile", 16, *ENDLESS, "--detach")[0]["job"]
+    cluster.delay = 0.3
+    login = ("--cluster", f"https://{cluster.outer}:{network.FIRST_PORT}", "--token-file", cluster.credentials / "operator.token")
+    cluster.clients.append(client := rig.Client(None, job, *login, goal="watch"))
+
+    def follows():
+        saved = cluster.status(job)["saved_round"] + rig.BEYOND_THE_WINDOW
+        client.wait_for("round", saved)
+
+    # It asks for the list before it asks for the events, and again while it follows them.
+    for _ in range(3):
+        follows()
+    cluster.kill("n1")
+    follows()
 
 
 @pytest.mark.parametrize("is_known", [True, False], ids=["a running job", "an unknown job"])

@@ -17,6 +17,7 @@ mod replay;
 mod reports;
 mod results;
 mod sick_disks;
+mod standstills;
 mod voters;
 
 use std::sync::Arc;

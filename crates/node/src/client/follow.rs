@@ -30,7 +30,7 @@ struct Follower<'a, Sink> {
     waiting: Option<Value>,
     /// The last `recovered` event, which each new stream repeats too.
     recovered: Option<Value>,
-    /// The most of the next round that any node has said is done. A new leader begins by knowing of none.
+    /// The most of the next round that any node has said is done. A new leader may begin by knowing of none.
     progress: f64,
     /// The same for the job's own output.
     published: Option<f64>,

@@ -2,10 +2,13 @@
 //!
 //! No request has a time limit, since none would suit both a frozen node and a large upload over a slow link. Instead a
 //! request waits for as long as its node answers a second, trivial one.
+//!
+//! A node that misses the limit for that one is left, but its answer is still awaited in the background. If the next answer
+//! is slow too, the node is far away, and gets more time from then on. One that was frozen answers the second at once.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -22,6 +25,13 @@ use crate::{ClusterFile, machine};
 /// How long a node has to say that it is alive.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A node that is far away has so many of its round trips instead, up to a limit. A new connection takes three.
+const ROUND_TRIPS: u32 = 4;
+const PING_TIMEOUT_MAX: Duration = Duration::from_secs(15);
+
+/// The most nodes whose late answers are awaited at a time. Each takes a socket.
+const OVERDUE_MAX: usize = 32;
+
 /// How often a node is asked while a request waits.
 const PING_EVERY: Duration = Duration::from_millis(500);
 
@@ -36,11 +46,12 @@ const LEARN_EVERY: Duration = Duration::from_secs(1);
 const LEARN_PAUSE_PER_NODE: Duration = Duration::from_millis(30);
 
 /// The nodes of one cluster, as far as a client knows them.
+#[derive(Clone)]
 pub(super) struct Nodes {
     /// What the user called the cluster.
     pub name: String,
     http: reqwest::Client,
-    known: Mutex<Known>,
+    known: Arc<Mutex<Known>>,
 }
 
 #[derive(Default)]
@@ -57,6 +68,12 @@ struct Known {
     refusal: Option<Error>,
     /// Why a node that is alive could not even check the token, if none has done better since.
     excuse: Option<String>,
+    /// Whether any node has said that it is alive, however late.
+    has_heard: bool,
+    /// The nodes whose late answers are awaited.
+    overdue: HashSet<String>,
+    /// For each node that has been late, its quickest answer since.
+    round_trips: HashMap<String, Duration>,
 }
 
 impl Nodes {
@@ -67,7 +84,7 @@ impl Nodes {
         known.addresses.rotate_left(machine::random() as usize % known.addresses.len());
         let token = token.map_or_else(|| find_token(cluster), Ok).map_err(Error::Invalid)?;
         let http = token.http().build().map_err(|error| Error::Unavailable(error.to_string()))?;
-        Ok(Nodes { name: cluster.to_owned(), http, known: Mutex::new(known) })
+        Ok(Nodes { name: cluster.to_owned(), http, known: Arc::new(Mutex::new(known)) })
     }
 
     pub fn request(&self, node: &str, method: Method, path: &str) -> RequestBuilder {
@@ -106,7 +123,10 @@ impl Nodes {
         };
         if is_due {
             // A node that fails here will fail in what it is really wanted for, too.
-            let _ = timeout(PING_EVERY, self.members(node)).await;
+            let (nodes, node) = (self.clone(), node.to_owned());
+            let learning = tokio::spawn(async move { timeout(PING_TIMEOUT_MAX, nodes.members(&node)).await });
+            // The answer of one that is far away comes in the background.
+            let _ = timeout(PING_EVERY, learning).await;
         }
     }
 
@@ -167,20 +187,52 @@ impl Nodes {
     }
 
     pub async fn ping(&self, node: &str) -> Option<NodeView> {
-        let ask = async {
-            let response = self.request(node, Method::GET, "node").send().await.ok()?;
-            if response.status().is_success() { response.json().await.map(Ok) } else { response.json().await.map(Err) }
-                .ok()
-        };
-        let answer: Result<NodeView, Error> = timeout(PING_TIMEOUT, ask).await.ok()??;
+        let round_trip = self.known.lock().unwrap().round_trips.get(node).copied().unwrap_or_default();
+        let limit = (ROUND_TRIPS * round_trip).clamp(PING_TIMEOUT, PING_TIMEOUT_MAX);
+        let mut question = Box::pin(self.clone().ask_if_alive(node.to_owned()));
+        if let Ok(answer) = timeout(limit, &mut question).await {
+            return answer;
+        }
         let mut known = self.known.lock().unwrap();
+        if known.overdue.len() < OVERDUE_MAX && known.overdue.insert(node.to_owned()) {
+            tokio::spawn(self.clone().measure(node.to_owned(), question));
+        }
+        None
+    }
+
+    /// Waits for a late answer, and then times another. That needs no new connection, and so takes one round trip.
+    async fn measure(self, node: String, late: impl Future<Output = Option<NodeView>>) {
+        if let Ok(Some(_)) = timeout(PING_TIMEOUT_MAX, late).await {
+            let began = Instant::now();
+            if let Ok(Some(_)) = timeout(PING_TIMEOUT_MAX, self.clone().ask_if_alive(node.clone())).await {
+                self.known.lock().unwrap().round_trips.insert(node.clone(), began.elapsed());
+            }
+        }
+        self.known.lock().unwrap().overdue.remove(&node);
+    }
+
+    /// This has no time limit.
+    async fn ask_if_alive(self, node: String) -> Option<NodeView> {
+        let began = Instant::now();
+        let response = self.request(&node, Method::GET, "node").send().await.ok()?;
+        let answer: Result<NodeView, Error> =
+            if response.status().is_success() { Ok(response.json().await.ok()?) } else { Err(response.json().await.ok()?) };
+        let mut known = self.known.lock().unwrap();
+        if let Some(round_trip) = known.round_trips.get_mut(&node) {
+            *round_trip = began.elapsed().min(*round_trip);
+        }
         match &answer {
-            Ok(_) => known.excuse = None,
+            Ok(_) => (known.excuse, known.has_heard) = (None, true),
             Err(refusal @ Error::Unauthorized(_)) => known.refusal = Some(refusal.clone()),
             Err(Error::Unavailable(why)) if why.starts_with(Error::UNCHECKED_TOKEN) => known.excuse = Some(why.clone()),
             Err(_) => {}
         }
         answer.ok()
+    }
+
+    /// Whether any node has ever said that it is alive.
+    pub fn has_heard(&self) -> bool {
+        self.known.lock().unwrap().has_heard
     }
 
     /// Why the nodes that are alive serve nobody with this token, if that is so.

@@ -67,7 +67,7 @@ impl Remote {
     /// A node to ask, if one answers. It is an error if none ever has, though the client has tried since `start`.
     pub async fn node(&self, start: Instant) -> Result<Option<String>, Error> {
         let node = self.nodes.choose().await?;
-        self.has_reached.set(self.has_reached.get() || node.is_some() || self.nodes.excuse().is_some());
+        self.has_reached.set(self.has_reached.get() || self.nodes.has_heard() || self.nodes.excuse().is_some());
         if !self.has_reached.get() && start.elapsed() > UNREACHED_MAX {
             return Err(Error::Unavailable(format!(
                 "no node of {} answers; is the cluster up, and is the token from this one?",

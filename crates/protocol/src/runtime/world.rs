@@ -5,6 +5,7 @@ use seamline_model::Round;
 
 use crate::api::{BlobId, JobId, Refusal};
 use crate::job::footprint::Footprint;
+use crate::job::headway::Headway;
 use crate::job::ledger::{Ledger, resolve};
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
@@ -14,6 +15,7 @@ use crate::runtime::mirror::Mirror;
 #[derive(Default)]
 pub struct World {
     pub view: View,
+    pub headway: Headway,
     /// This node's place in the view.
     pub me: Option<Place>,
     pub mirror: Mirror,

@@ -8,8 +8,10 @@ use super::sessions::mark_down;
 use crate::api::Address;
 use crate::control::follower::CROWD;
 use crate::control::leadership::Leadership;
+use crate::job::headway::Headway;
 use crate::job::view::{Change, Place, View};
 use crate::runtime::context::Context;
+use crate::runtime::world::World;
 
 pub struct Takeover {
     /// When the leadership was won, and later when etcd had been read.
@@ -18,6 +20,7 @@ pub struct Takeover {
     expected: Option<usize>,
     /// The last leader, which is not waited for.
     predecessor: Address,
+    headway: Headway,
 }
 
 /// How many nodes a new leader should hear from, if anything says so.
@@ -38,8 +41,25 @@ fn expected_nodes(cx: &Context, last: &Leadership, view: &View) -> Option<usize>
 }
 
 impl Takeover {
-    pub fn new(cx: &Context, last: &Leadership, view: &View) -> Takeover {
-        Takeover { began: cx.now, expected: expected_nodes(cx, last, view), predecessor: last.address.clone() }
+    pub fn new(cx: &Context, last: &Leadership, world: &World) -> Takeover {
+        Takeover {
+            began: cx.now,
+            expected: expected_nodes(cx, last, &world.view),
+            predecessor: last.address.clone(),
+            headway: world.headway.clone(),
+        }
+    }
+
+    /// Counts each job's standstill from before the change of leader. A process alone has kept no client waiting.
+    pub fn inherit_standstills(&self, cx: &Context, nodes: &Nodes, jobs: &mut Jobs) {
+        if cx.config.is_alone() {
+            return;
+        }
+        for id in jobs.ids(|job| job.plan().is_some() && !job.committed.has_ended()) {
+            if let Some(job) = jobs.edit(id) {
+                job.inherit_standstill(cx, nodes, self.headway.of(id));
+            }
+        }
     }
 
     /// A node that the last leader counted on has died.

@@ -21,12 +21,17 @@ const TIMEOUTS: u32 = 6;
 /// A reason names no more nodes than this.
 const NAMED_MAX: usize = 3;
 
+/// What a job waits for that is paused, or has just been taken over.
+const RESTART: &str = "its work to start again";
+
 #[derive(Default)]
 pub struct Standstill {
     /// The frontier, and the most tiles that have been seen to have done that round.
     reached: (Round, u64),
     /// Since when it has been running or paused without getting further.
     since: Option<Duration>,
+    /// How long it had done so before that, under earlier leaders or none.
+    inherited: Duration,
     reason: Option<String>,
 }
 
@@ -38,6 +43,34 @@ impl Standstill {
 }
 
 impl Job {
+    /// How many tiles have done the frontier round.
+    pub fn tiles_done(&self, nodes: &Nodes) -> u64 {
+        let loads = nodes.up.values().filter_map(|peer| peer.loads.get(&self.committed.run()));
+        loads.filter(|load| load.frontier == self.frontier).map(|load| u64::from(load.tiles_done)).sum()
+    }
+
+    /// Goes on counting from when this node saw the job get further, or else from its last round or its submission.
+    pub fn inherit_standstill(&mut self, cx: &Context, nodes: &Nodes, seen_at: Option<Duration>) {
+        let standing = nodes.view().standing(self.committed.run());
+        if standing.is_some_and(|standing| matches!(standing.state, JobState::Queued(_))) {
+            return;
+        }
+        let submitted = self.committed.header.as_ref().map_or(cx.wall, |header| header.submitted);
+        let mut moved_at = submitted + self.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed);
+        if let Some(standing) = standing.filter(|standing| standing.frontier == self.frontier) {
+            // If it fell and rose again, the other nodes would take that for a step.
+            self.progress = standing.progress;
+            moved_at = seen_at.unwrap_or(moved_at);
+        }
+        let inherited = cx.wall.saturating_sub(moved_at);
+        self.standstill = Standstill {
+            reached: (self.frontier, self.tiles_done(nodes)),
+            since: Some(cx.now),
+            inherited,
+            reason: (inherited > limit(cx)).then(|| reason(cx, RESTART)),
+        };
+    }
+
     /// Looks whether the job has got further, given how many tiles have done its frontier round.
     pub fn note_standstill(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies, tiles_done: u64) {
         let (frontier, most_done) = self.standstill.reached;
@@ -50,11 +83,9 @@ impl Job {
         if is_paused {
             self.standstill.reached.1 = tiles_done;
         }
-        let limit = TIMEOUTS * cx.config.failure_timeout;
-        if cx.since(*self.standstill.since.get_or_insert(cx.now)) > limit {
-            let awaited = if is_paused { "its work to start again".into() } else { self.awaited(cx, nodes, copies) };
-            self.standstill.reason =
-                Some(format!("it has made no progress for {} s, and waits for {awaited}", limit.as_secs()));
+        if cx.since(*self.standstill.since.get_or_insert(cx.now)) + self.standstill.inherited > limit(cx) {
+            let awaited = if is_paused { RESTART.into() } else { self.awaited(cx, nodes, copies) };
+            self.standstill.reason = Some(reason(cx, &awaited));
         }
     }
 
@@ -93,6 +124,14 @@ impl Job {
         }
         format!("{} to get round {round} and write it to disk", names(nodes, lagging))
     }
+}
+
+fn limit(cx: &Context) -> Duration {
+    TIMEOUTS * cx.config.failure_timeout
+}
+
+fn reason(cx: &Context, awaited: &str) -> String {
+    format!("it has made no progress for {} s, and waits for {awaited}", limit(cx).as_secs())
 }
 
 fn names(nodes: &Nodes, mut places: Vec<Place>) -> String {

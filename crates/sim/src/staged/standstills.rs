@@ -1,0 +1,57 @@
+//! H77. A job that gets no further says so within 30 s, whoever leads.
+
+use super::{config, job};
+use crate::agenda::{MILLI, SECOND};
+use crate::referee::Violation;
+use crate::toy::Toy;
+use crate::world::World;
+
+/// Its only tile takes 100 s for a round.
+fn standing_still() -> World {
+    World::staged(config(3), 5, vec![job("slow", Toy::in_a_row(1, 2), 100 * SECOND)])
+}
+
+fn assert_always_gives_a_reason(world: &mut World, seconds: u64) -> Result<(), Violation> {
+    let (with_reason, without_reason) = (world.known[0].sights_with_reason, world.known[0].sights_without_reason);
+    world.run_for(seconds)?;
+    assert_eq!(world.known[0].sights_without_reason, without_reason);
+    assert!(world.known[0].sights_with_reason > with_reason);
+    Ok(())
+}
+
+#[test]
+fn a_standstill_is_told_in_time_though_the_leader_dies_in_its_middle() -> Result<(), Violation> {
+    for second in [12, 20, 24, 30] {
+        let mut world = standing_still();
+        world.run_until(|world| world.known[0].sights_without_reason > 0)?;
+        world.run_for(second)?;
+        assert!(world.kill(world.leader(), 60 * SECOND)?);
+        world.run_for(30 - second)?;
+        assert_always_gives_a_reason(&mut world, 30)?;
+        world.conclude()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_standstill_is_still_told_after_a_power_cut_of_all_nodes() -> Result<(), Violation> {
+    let mut world = standing_still();
+    world.run_until(|world| world.known[0].sights_with_reason > 0)?;
+    for host in 0..5 {
+        assert!(world.cut_power(host, SECOND)?);
+    }
+    assert_always_gives_a_reason(&mut world, 40)?;
+    world.conclude()
+}
+
+#[test]
+fn a_new_leader_does_not_take_a_long_round_for_a_standstill() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 5, vec![job("long", Toy::in_a_row(2000, 2), 500 * MILLI)]);
+    for _ in 0..3 {
+        world.run_for(40)?;
+        assert!(world.kill(world.leader(), 20 * SECOND)?);
+    }
+    world.run_for(20)?;
+    assert_eq!((world.known[0].round, world.known[0].sights_with_reason), (0, 0));
+    world.conclude()
+}

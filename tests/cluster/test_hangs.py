@@ -217,7 +217,7 @@ def test_a_new_leader_goes_on_saying_why_a_job_stands_still(up, tmp_path, monkey
     client = rig.Client(tmp_path / "labels.npy", model, "--tile", poison.SIDE, "--max-rounds", 1, "--rounds-ahead", 1, "--cluster", cluster.folder)
     cluster.clients.append(client)
     job = client.id()
-    rig.until(lambda: cluster.status(job)["reason"], "a reason")
+    rig.until(lambda: "no progress" in (cluster.status(job)["reason"] or ""), "a reason")
     cluster.kill(leader := cluster.leader())
     rig.until(lambda: cluster.leader() != leader, "another leader")
     status = rig.until(lambda: now if (now := cluster.status(job))["confirmed"] else None, "its word")

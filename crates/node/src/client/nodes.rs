@@ -215,8 +215,11 @@ impl Nodes {
     async fn ask_if_alive(self, node: String) -> Option<NodeView> {
         let began = Instant::now();
         let response = self.request(&node, Method::GET, "node").send().await.ok()?;
-        let answer: Result<NodeView, Error> =
-            if response.status().is_success() { Ok(response.json().await.ok()?) } else { Err(response.json().await.ok()?) };
+        let answer: Result<NodeView, Error> = if response.status().is_success() {
+            Ok(response.json().await.ok()?)
+        } else {
+            Err(response.json().await.ok()?)
+        };
         let mut known = self.known.lock().unwrap();
         if let Some(round_trip) = known.round_trips.get_mut(&node) {
             *round_trip = began.elapsed().min(*round_trip);

@@ -61,13 +61,17 @@ impl Job {
             // If it fell and rose again, the other nodes would take that for a step.
             self.progress = standing.progress;
             moved_at = seen_at.unwrap_or(moved_at);
+            // This node saw that step a moment later than the last leader did, and must not take back its word.
+            if standing.waits_for.is_some() {
+                moved_at = moved_at.min(cx.wall.saturating_sub(limit(cx)));
+            }
         }
         let inherited = cx.wall.saturating_sub(moved_at);
         self.standstill = Standstill {
             reached: (self.frontier, self.tiles_done(nodes)),
             since: Some(cx.now),
             inherited,
-            reason: (inherited > limit(cx)).then(|| reason(cx, RESTART)),
+            reason: (inherited >= limit(cx)).then(|| reason(cx, RESTART)),
         };
     }
 

@@ -79,6 +79,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - If that search gives up, a small graph [is also labeled](M54-a-code-without-marginals.md), in up to 128 MiB. A folder of floats [is screened twice](M51-float-folders-that-stalled.md). A graph with huge entries [is read up to three times](M57-a-labeling-beside-a-huge-number.md) for a labeling too.
 - A folder of scenes with [a link that cannot be followed](H50-a-scene-out-of-sight.md) is refused, even if that was no scene.
 - An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
+- An xarray that was [masked in single bands](N44-a-mask-on-each-band.md) can be refused, and so can [a legend for weights that have none](N46-a-legend-for-weights-without-one.md).
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 
 ## Accuracy
@@ -100,4 +101,4 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
 - To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).
-- Archiving [waits for a shard's own replicas](R52-archived-on-discarded-results.md), even if other nodes have its result. A read of a log that fails in part [is tried again](R53-a-log-on-a-flaky-disk.md).
+- Archiving [waits for a shard's own replicas](R52-archived-on-discarded-results.md), even if other nodes have its result, and [until they have heard of their slots](R57-a-new-replica-with-an-old-order.md). A read of a log that fails in part [is tried again](R53-a-log-on-a-flaky-disk.md).

@@ -288,12 +288,13 @@ These pages cover many bugs at once:
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
 - [H74, H75. Two more false alarms](H74-H75-two-more-false-alarms.md)
-- [H76. A repeated forget got 200 from a node that had been cut off (open)](H76-a-repeated-forget-after-a-cut.md)
-- [H77. A new leader counts a job's standstill afresh (open)](H77-a-new-leader-counts-afresh.md)
+- [H76. A repeated forget got 200 from a node that had been cut off](H76-a-repeated-forget-after-a-cut.md)
+- [H77. A new leader counted a job's standstill afresh](H77-a-new-leader-counts-afresh.md)
 - [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
-- [H85. A client that is very far away takes every node for silent (open)](H85-a-client-that-is-far-away.md)
+- [H85. A client that is very far away took every node for silent](H85-a-client-that-is-far-away.md)
 - [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
 - [H87. A job that starts again from round 0 does not say so (open)](H87-a-rewound-job-gives-no-reason.md)
+- [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 
 ### What earlier pages had admitted
 

@@ -26,6 +26,7 @@ from users import (MIB, ONE_PIXEL, MemoryLimit, add, ask, begin, memory_of, put_
                    uploaded_grid, within)
 
 REFUSED = 507
+LEADS = "this node leads"
 
 
 @pytest.fixture
@@ -499,6 +500,74 @@ def test_a_viewer_who_asks_for_all_jobs_and_hangs_up_fills_no_node(start):
                     held.enter_context(begin(leader, viewer, "GET", "jobs"))
                 time.sleep(0.1)
     limit.check()
+
+
+def ask_all_at_once(address, token, method, path, body=b"", times=400):
+    """The statuses of so many requests, which are all sent before any answer is read."""
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    statuses = []
+    with contextlib.ExitStack() as held:
+        connections = [held.enter_context(begin(address, token, method, path, len(body), body)) for _ in range(times)]
+        for connection in connections:
+            with contextlib.suppress(OSError), connection:
+                statuses += map(int, connection.recv(12, socket.MSG_WAITALL).split()[1:])
+    return statuses
+
+
+def test_requests_that_wait_for_pictures_of_a_job_with_a_large_description_fill_no_node(start):
+    """K42. A node decodes for two of a user's requests at a time."""
+    cluster = start(1, "--memory", "256MiB")
+    operator, viewer = cluster.token(), add(cluster, "viewer", "--role", "viewer")
+    model = uploaded_grid("blank", [put_blob(cluster, operator, bytes(2 * 2 * 32 * 32 + 4 * (2 * 32 * 32 + 64)))], 1024)
+    model["pieces"] *= 32 * 32
+    model["about"]["map"] = {"reading": {"note": "x" * 850_000}}
+    (job,), _ = fill(cluster, operator, model, 1)
+    rig.until(lambda: state(cluster, job) == "done", "the job to end")
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        for picture in "labels", "map", "rounds/1/sketch?layer=labels&top=0&left=0&step=4":
+            if not limit.killed:
+                ask_all_at_once(cluster.addresses()[0], viewer, "GET", f"jobs/{job}/{picture}")
+            assert limit.killed or answer(cluster, viewer, "GET", f"jobs/{job}/{picture}")[0] == 200
+    limit.check()
+
+
+@pytest.mark.parametrize("body_bytes, times", [(16_000, 400), (1_000_000, 2)], ids=["many small", "two large"])
+def test_settings_that_grow_when_they_are_parsed_fill_no_node(start, body_bytes, times):
+    """K43. Each of these objects has 7 bytes in the request, and 400 in each copy of it."""
+    cluster = start(1, "--memory", "256MiB")
+    user = add(cluster, "ordinary")
+    request = {"key": "k", "model": "mosaic:4x4", "config": {"tile": [{"": 0}] * (body_bytes // 7)}}
+    body = json.dumps(request, separators=(",", ":")).encode()
+    with MemoryLimit(cluster, 256 * MIB) as limit:
+        ask_all_at_once(cluster.addresses()[0], user, "POST", "check", body, times)
+        assert limit.killed or answer(cluster, user, "POST", "check", body)[0] == 400
+    limit.check()
+
+
+def test_one_users_renewals_leave_room_for_anothers_requests(their_etcd, start):
+    """S45. With two nodes of three dead, each renewal waits for 24 s, and the protocol holds 4,096 requests."""
+    cluster = start(3, "--etcd", ",".join(their_etcd.urls))
+    hog, address = add(cluster, "hog"), cluster.nodes()[cluster.leader()]["address"]
+    blobs = json.dumps([answer(cluster, hog, "POST", "blobs", os.urandom(8))[1].decode().strip('"') for _ in range(8)]).encode()
+    cluster.kill(*cluster.workers())
+    for _ in range(5):
+        with contextlib.ExitStack() as held:
+            for _ in range(200):
+                held.enter_context(begin(address, hog, "POST", "blobs/renew", len(blobs), blobs))
+            time.sleep(0.5)
+            assert b"too many requests" not in ask(address, cluster.token(), "GET", "jobs")[1]
+
+
+def test_a_burst_of_dry_runs_deposes_no_leader(start):
+    """S44. For each, the leader finds out that this job needs over 3,000 such nodes."""
+    cluster = start(3, "--memory", "256MiB")
+    user, request = add(cluster, "ordinary"), json.dumps({"key": "k", "model": "mosaic:200000x200000"}).encode()
+    cluster.voters()
+    address, terms = cluster.nodes()[cluster.workers()[0]]["address"], cluster.count_in_logs(LEADS)
+    assert 200 in ask_all_at_once(address, user, "POST", "estimate", request)
+    assert small_job_ends(cluster, cluster.token(), 60)
+    assert cluster.count_in_logs(LEADS) == terms > 0
 
 
 def test_one_users_open_mosaics_leave_room_to_open_anothers(start, tmp_path):

@@ -17,6 +17,7 @@
 //! | `upload` | A model in pieces, for nodes that cannot read its files |
 //! | `sourced` | Reports in the user's own units, with the engine that made them |
 //! | `contained` | A panic that ends its job and not the node |
+//! | `untyped` | Limits on the parts of a request that may be any JSON |
 //! | `masked` | Outputs that say which pixels have no data |
 //! | `output` | From the tiles' outputs to a file |
 //! | `evaluate` | How well a finished map matches its annotations |
@@ -38,6 +39,7 @@ mod sketch;
 mod sourced;
 mod spec;
 mod task;
+mod untyped;
 mod upload;
 
 pub use backdrop::{BACKDROP_STEP_MAX, Backdrop};
@@ -57,4 +59,5 @@ pub use seamline_raster::{Proof, is_blank, is_part_of_a_map, is_raster, real_nam
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::Task;
+pub use untyped::read_settings;
 pub use upload::{BLOB_BYTES_MAX, Blobs, Upload};

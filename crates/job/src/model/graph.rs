@@ -45,6 +45,7 @@ pub struct GraphSurvey {
     pub(crate) header: Header,
     pub(crate) plan: Packed<GraphPlan>,
     /// What the weights file says of its data.
+    #[serde(deserialize_with = "crate::untyped::read_record")]
     pub(crate) record: Value,
 }
 

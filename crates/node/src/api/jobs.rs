@@ -37,7 +37,7 @@ pub struct JobRequest {
     #[schema(value_type = Object)]
     pub reading: Reading,
     /// With the model, all that decides the answer.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "seamline_job::read_settings")]
     #[schema(value_type = Object)]
     pub config: Settings,
     /// How many shards carry the tiles.

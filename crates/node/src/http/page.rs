@@ -18,9 +18,8 @@ use super::extract::Job;
 use super::openapi::Binary;
 use super::results::{Decoder, garbled};
 use crate::activity::{ProgressView, ResourcesView};
-use crate::api::{Error, JobId};
+use crate::api::Error;
 use crate::quarantine::Subject;
-use crate::service::Service;
 
 /// The page shows names that users chose, so nothing may run but its own files.
 const POLICY: &str = "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'";
@@ -95,7 +94,7 @@ struct ClassView {
 /// The size and the classes of the best result so far, and the round that it belongs to.
 #[utoipa::path(get, path = "/v1/jobs/{job}/map", responses((status = OK, body = MapView)))]
 pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json<MapView>, Error> {
-    let best = service.best(job).await?;
+    let (best, source) = service.best_with_source(job).await?;
     let shape = best.model.shape().ok_or_else(|| Error::Invalid(format!("the result of job {job} is not a grid")))?;
     let legend = &best.model.map.legend;
     let names = legend.names().map(str::to_owned).chain((legend.names().len()..).map(|class| format!("class {class}")));
@@ -106,15 +105,15 @@ pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json
         height: shape.height,
         width: shape.width,
         classes: classes.map(|(class, name)| ClassView { name, colour: legend.colour(class) }).collect(),
-        guide_step_max: backdrop(&service, job).await?.map(|_| BACKDROP_STEP_MAX),
+        guide_step_max: backdrop(source).map(|_| BACKDROP_STEP_MAX),
     }))
 }
 
 /// An uploaded model has none: only the strengths of its edges were sent.
-async fn backdrop(service: &Service, job: JobId) -> Result<Option<Backdrop>, Error> {
-    match Spec::decode(&service.best_as_saved(job).await?.spec)?.source {
-        Source::Shared(model) => Ok(model.backdrop()),
-        Source::Uploaded(_) => Ok(None),
+fn backdrop(source: Source) -> Option<Backdrop> {
+    match source {
+        Source::Shared(model) => model.backdrop(),
+        Source::Uploaded(_) => None,
     }
 }
 
@@ -139,12 +138,12 @@ pub(super) async fn guide(
     Job(job): Job,
     Query(WantedOfGuide { top, left, step }): Query<WantedOfGuide>,
 ) -> Result<impl IntoResponse, Error> {
-    let best = service.best(job).await?;
-    if backdrop(&service, job).await?.is_none() {
+    let (decoder, _) = Decoder::wait(&service, job, None).await?;
+    let spec = service.best_as_saved(job).await?.spec;
+    if backdrop(Spec::decode(&spec)?.source).is_none() {
         return Err(Error::NotFound(format!("job {job} has no guide that the nodes read")));
     }
-    let subject = Subject::new(service.best_as_saved(job).await?.spec, Arc::new(service.driver.clone()));
-    let decoder = Decoder::wait(&service, job, best.round, &best).await;
+    let subject = Subject::new(spec, Arc::new(service.driver.clone()));
     let turn = decoder.clone();
     let paint = move |subject: &Arc<Subject>| {
         let _turn = turn;
@@ -178,10 +177,9 @@ pub(super) async fn sketch(
     Path((_, round)): Path<(String, Round)>,
     Query(Wanted { layer, top, left, step }): Query<Wanted>,
 ) -> Result<impl IntoResponse, Error> {
-    let best = service.best(job).await?;
-    let sketch = Sketch::new(&best.task, best.model.clone(), layer, [top, left], step.get());
+    let (decoder, best) = Decoder::wait(&service, job, Some(round)).await?;
+    let sketch = Sketch::new(&best.task, best.model, layer, [top, left], step.get());
     let mut sketch = sketch.ok_or_else(|| Error::Invalid(format!("the result of job {job} has no such layer")))?;
-    let decoder = Decoder::wait(&service, job, round, &best).await;
     let paint = move |decoder: &Decoder| {
         decoder.read(&sketch.tiles(), |tile, output| sketch.paint(tile, output).ok_or_else(garbled))?;
         Ok(sketch.finish())

@@ -59,9 +59,12 @@ pub(super) struct Decoder {
 }
 
 impl Decoder {
-    pub async fn wait(service: &Service, job: JobId, round: Round, best: &BestView) -> Decoder {
+    /// A turn for some round, or else for the best. The job is looked up only then, since many requests may wait.
+    pub async fn wait(service: &Service, job: JobId, round: Option<Round>) -> Result<(Decoder, BestView), Error> {
         let _turn = Arc::new(service.quotas.decoders.take(&service.user.name, 1).await);
-        Decoder { service: service.clone(), job, round, output_bytes: best.output_bytes, _turn }
+        let best = service.best(job).await?;
+        let round = round.unwrap_or(best.round);
+        Ok((Decoder { service: service.clone(), job, round, output_bytes: best.output_bytes, _turn }, best))
     }
 
     /// Does some work on a thread of its own, where it may call [`Decoder::read`].
@@ -131,7 +134,7 @@ pub(super) async fn labels(
     Query(wanted): Query<Wanted>,
 ) -> Result<impl IntoResponse, Error> {
     let window = wanted.window.as_deref().map(str::parse).transpose()?;
-    let best = service.best(job).await?;
+    let (decoder, best) = Decoder::wait(&service, job, None).await?;
     let (Task::LabelGrid(config), Some(shape)) = (&best.task, best.model.shape()) else {
         return Err(Error::Invalid(format!("job {job} does not label a grid; use seamline fetch")));
     };
@@ -147,7 +150,6 @@ pub(super) async fn labels(
         ("seamline-shape", format!("{}x{}", window.height, window.width)),
         ("seamline-dtype", if codes.is_wide() { "uint16" } else { "uint8" }.to_owned()),
     ];
-    let decoder = Decoder::wait(&service, job, best.round, &best).await;
     let decode = move |decoder: &Decoder| {
         let mut labels = vec![0; window.area()];
         decoder.read(&tiling.covering(window).collect::<Vec<_>>(), |tile, output| {

@@ -107,9 +107,13 @@ impl Inputs {
             Some(output) => Err(output.may_be_input(&format!("{} cannot be looked at: {fault}", name.display()))),
             None => compare(name),
         };
-        let check = |name: &Path| match real_name(name) {
-            Ok(input) => compare(&input),
-            Err(fault) => after_a_fault(name, fault),
+        let check = |name: &Path| {
+            // No storage is asked about a URL, so a long list of them would show no other sign of life.
+            pulse::beat();
+            match real_name(name) {
+                Ok(input) => compare(&input),
+                Err(fault) => after_a_fault(name, fault),
+            }
         };
         for name in self.names.iter().map(Path::new) {
             check(name)?;
@@ -223,4 +227,19 @@ pub fn real_name(name: &Path) -> io::Result<PathBuf> {
         }
     }
     Ok(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// F73.
+    #[test]
+    fn comparing_the_urls_of_a_mosaic_shows_signs_of_life() {
+        let inputs = Inputs::of_mosaic([Place::parse("s3://bucket/a.tif").unwrap()].iter());
+        let output = Guarded::new(Path::new("s3://bucket/map.tif")).unwrap();
+        let pulse = pulse::Pulse::default();
+        pulse.during(|| inputs.compare_real_names(&[output], |_| true)).unwrap();
+        assert!(pulse.take());
+    }
 }

@@ -324,6 +324,9 @@ These pages cover many bugs at once:
 - [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
 - [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 - [K37. A data folder stayed locked after its user had let go of it](K37-a-lock-that-a-child-kept.md)
+- [K41. Blobs that were read at once took a node past its memory](K41-many-blobs-read-at-once.md)
+- [K42. Each request that waited for a picture held its job's description](K42-a-description-for-each-waiting-request.md)
+- [K43. JSON that grew when it was parsed took a node past its memory](K43-json-that-grew-when-it-was-parsed.md)
 
 ### Access
 
@@ -357,6 +360,8 @@ These pages cover many bugs at once:
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 - [S37. Two users could keep the operator from revoking them](S37-two-users-kept-the-operator-out.md)
 - [S38. A user's file was cleared away with a stopped writer's leftovers](S38-a-file-under-a-hidden-name.md)
+- [S44. A burst of dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md)
+- [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
 
 ### Files and maps
 
@@ -398,6 +403,7 @@ These pages cover many bugs at once:
 - [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
 - [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 - [F64. The output was looked at once for every URL of a mosaic](F64-a-look-at-the-output-for-every-url.md)
+- [F73. Comparing a mosaic's URLs with the output was taken for a hang](F73-a-busy-look-taken-for-a-hang.md)
 
 ### Bounds, labels and marginals
 

@@ -109,7 +109,8 @@ mod tests {
     /// K43.
     #[test]
     fn a_mebibyte_of_files_is_read_as_it_is_and_one_of_empty_objects_is_refused() {
-        let file = json!({"name": "a.tif", "version": {"size": 1, "time": -1, "tag": null, "ratio": 0.1, "whole": true}});
+        let file =
+            json!({"name": "a.tif", "version": {"size": 1, "time": -1, "tag": null, "ratio": 0.1, "whole": true}});
         let files = Value::from(vec![file.clone(); (1 << 20) / file.to_string().len()]);
         let read = |text: &str| read_record(&mut serde_json::Deserializer::from_str(text));
         assert_eq!(read(&files.to_string()).unwrap(), files);

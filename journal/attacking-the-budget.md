@@ -110,3 +110,27 @@ Nothing was found in K25 to K28. `test_budget.py`, `test_keeping.py`, `test_limi
 | Test that changed | Verdict |
 |---|---|
 | K15's and K25's tests, which are now one | Stricter than K15's, which waited for room: it has the same 400 jobs and allows no refusal. It does not depend on the machine's speed, since the leader counts again before it refuses, and packs at each commit. On a busy machine it passes without the fix of K25, so that is guarded by its test in the simulator |
+
+## A sixth attack: requests that wait
+
+Somebody who wrote none of the fixes sent 400 requests at once to each of fifteen routes of a node of 256 MiB. One client waited without reading, and another hung up. The jobs had large descriptions, 1,200 rounds, or a large result in one shard.
+
+**What broke.** [Blobs that were read at once](K41-many-blobs-read-at-once.md), [requests for pictures](K42-a-description-for-each-waiting-request.md) and [JSON that grows](K43-json-that-grew-when-it-was-parsed.md) each took a node past its memory.
+[Dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md), and [renewals kept the operator out](S45-renewals-that-kept-everybody-out.md). All are fixed, and no node then held over 62 MiB in the same floods.
+
+**What held.** Event streams, logs, progress, tiles, usage, small uploads and submissions, and refused submissions beside 3,000 jobs. So did five users who uploaded blobs of 8 MiB through five nodes. The highest peak was 105 MiB.
+
+**Not tried.** Floods of pieces of a raster, and floods through many nodes at once.
+
+**The cases that first showed the bugs of 0.2.0** were run again at d0e64602, at a load of about 300. Of 342, 337 passed.
+
+| Case | Why it failed as written |
+|---|---|
+| M12 | It is [open](M12-a-proof-that-tiles-cost.md) |
+| R14 | Its 20 MiB are less than the process itself takes, so [K12's fix](K12-what-one-process-needs.md) refuses the job. It passes with 58 MiB |
+| H5, on input | Its bystander converges in round 4, and the silence after that is counted. It passes with a bystander that has no end |
+| M11 in tiles of 2, and N4 | They ran out of time on that machine. M11 takes 19 s of a processor, and passed unchanged in a second run. N4 passed with a longer limit |
+
+| Test that changed | How |
+|---|---|
+| `test_a_job_whose_rounds_would_fill_etcd_pauses_alone_and_goes_on_after_a_forget` | It asked for the job's state twice in each look, and took no answer and then `running` for a stop. It now asks once, and demands the same. That was found by reading |

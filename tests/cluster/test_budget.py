@@ -346,7 +346,7 @@ def test_a_job_whose_rounds_would_fill_etcd_pauses_alone_and_goes_on_after_a_for
     (tmp_path / "model").mkdir()
     config = {"tile": 16, "tolerance": 0, "max_rounds": 10**6, "patience": 10**6}
     job = submit(cluster, user, {"key": "long", "model": str(rig.write_frustrated(tmp_path / "model", 128, seed=1)), "config": config})
-    rig.until(lambda: state(cluster, job) != "running" and state(cluster, job), "the job to stop")
+    rig.until(lambda: state(cluster, job) not in ("running", None), "the job to stop")
     paused = cluster.status(job)
     assert paused["state"] == "paused" and "no room to remember further rounds" in paused["reason"]
     assert small_job_ends(cluster, cluster.token(), 60)

@@ -182,6 +182,7 @@ These pages cover many bugs at once:
 - [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
 - [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
 - [A55. A recovery lost a cancel, when a node's log of etcd had a second submission of the job](A55-a-cancel-lost-to-a-second-submission.md)
+- [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -227,6 +228,9 @@ These pages cover many bugs at once:
 - [R52. A job was archived on results that were being discarded](R52-archived-on-discarded-results.md)
 - [R53. A log on a disk that fails now and then could never be read](R53-a-log-on-a-flaky-disk.md)
 - [R55. A read that had hung brought back entries that were never synced](R55-a-hung-read-brought-back-unsynced-entries.md)
+- [R56. Entries that a disk had failed to write passed for saved](R56-a-second-sync-that-succeeds.md)
+- [R57. A job was archived on a new replica that had yet to obey an order to discard](R57-a-new-replica-with-an-old-order.md)
+- [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
 
 ### Promises under faults
 
@@ -288,6 +292,8 @@ These pages cover many bugs at once:
 - [H77. A new leader counts a job's standstill afresh (open)](H77-a-new-leader-counts-afresh.md)
 - [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
 - [H85. A client that is very far away takes every node for silent (open)](H85-a-client-that-is-far-away.md)
+- [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
+- [H87. A job that starts again from round 0 does not say so (open)](H87-a-rewound-job-gives-no-reason.md)
 
 ### What earlier pages had admitted
 
@@ -327,6 +333,8 @@ These pages cover many bugs at once:
 - [K41. Blobs that were read at once took a node past its memory](K41-many-blobs-read-at-once.md)
 - [K42. Each request that waited for a picture held its job's description](K42-a-description-for-each-waiting-request.md)
 - [K43. JSON that grew when it was parsed took a node past its memory](K43-json-that-grew-when-it-was-parsed.md)
+- [K38. A forked worker kept a killed program's state folder locked](K38-a-lock-that-a-worker-kept.md)
+- [K47. A long list of inputs passed for a hang, and a busy node refused it for good](K47-a-long-list-of-inputs.md)
 
 ### Access
 
@@ -362,6 +370,9 @@ These pages cover many bugs at once:
 - [S38. A user's file was cleared away with a stopped writer's leftovers](S38-a-file-under-a-hidden-name.md)
 - [S44. A burst of dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md)
 - [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
+- [S39, S40. A changed `.zarr` was still cleared away with a stopped writer's leftovers](S39-S40-a-zarr-under-a-hidden-name.md)
+- [S41. Two users' long checks kept everybody else from submitting](S41-long-checks-kept-quick-ones-out.md)
+- [S42. A user named `.` or `..` could not be revoked](S42-a-user-who-could-not-be-revoked.md)
 
 ### Files and maps
 
@@ -404,6 +415,7 @@ These pages cover many bugs at once:
 - [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 - [F64. The output was looked at once for every URL of a mosaic](F64-a-look-at-the-output-for-every-url.md)
 - [F73. Comparing a mosaic's URLs with the output was taken for a hang](F73-a-busy-look-taken-for-a-hang.md)
+- [F65. A job replaced a `.zarr` or a `.vrt` whose pixels had been corrected by hand](F65-a-map-corrected-by-hand.md)
 
 ### Bounds, labels and marginals
 
@@ -484,3 +496,8 @@ These pages cover many bugs at once:
 - [N41. Weights were kept as converged although the objective had changed](N41-converged-for-another-objective.md)
 - [N42. `learn` set the given weights aside in silence](N42-set-aside-in-silence.md)
 - [N43. Fetched weights never said that they had converged](N43-fetched-weights-never-converged.md)
+- [N44. A mask on each band made holes that the file does not have](N44-a-mask-on-each-band.md)
+- [N45. A network's output lost its holes when GDAL opened it](N45-a-networks-output-through-gdal.md)
+- [N46. A legend swapped the classes of weights that had none](N46-a-legend-for-weights-without-one.md)
+- [N47. Every night failed once the last published one had been removed](N47-a-night-that-was-removed.md)
+- [N48. An undeclared code for missing data made learning lose its bands](N48-a-code-that-was-not-declared.md)

@@ -330,10 +330,10 @@ These pages cover many bugs at once:
 - [K35. A mirror made a mark for a job that nobody had forgotten](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md)
 - [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 - [K37. A data folder stayed locked after its user had let go of it](K37-a-lock-that-a-child-kept.md)
+- [K38. A forked worker kept a killed program's state folder locked](K38-a-lock-that-a-worker-kept.md)
 - [K41. Blobs that were read at once took a node past its memory](K41-many-blobs-read-at-once.md)
 - [K42. Each request that waited for a picture held its job's description](K42-a-description-for-each-waiting-request.md)
 - [K43. JSON that grew when it was parsed took a node past its memory](K43-json-that-grew-when-it-was-parsed.md)
-- [K38. A forked worker kept a killed program's state folder locked](K38-a-lock-that-a-worker-kept.md)
 - [K47. A long list of inputs passed for a hang, and a busy node refused it for good](K47-a-long-list-of-inputs.md)
 
 ### Access
@@ -368,11 +368,11 @@ These pages cover many bugs at once:
 - [S36. Connections that were slow to close](S36-connections-that-were-slow-to-close.md)
 - [S37. Two users could keep the operator from revoking them](S37-two-users-kept-the-operator-out.md)
 - [S38. A user's file was cleared away with a stopped writer's leftovers](S38-a-file-under-a-hidden-name.md)
-- [S44. A burst of dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md)
-- [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
 - [S39, S40. A changed `.zarr` was still cleared away with a stopped writer's leftovers](S39-S40-a-zarr-under-a-hidden-name.md)
 - [S41. Two users' long checks kept everybody else from submitting](S41-long-checks-kept-quick-ones-out.md)
 - [S42. A user named `.` or `..` could not be revoked](S42-a-user-who-could-not-be-revoked.md)
+- [S44. A burst of dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md)
+- [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
 
 ### Files and maps
 
@@ -414,7 +414,6 @@ These pages cover many bugs at once:
 - [F60. A `.vrt` of an odd name could not be read](F60-a-vrt-of-an-odd-name.md)
 - [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 - [F64. The output was looked at once for every URL of a mosaic](F64-a-look-at-the-output-for-every-url.md)
-- [F73. Comparing a mosaic's URLs with the output was taken for a hang](F73-a-busy-look-taken-for-a-hang.md)
 - [F65. A job replaced a `.zarr` or a `.vrt` whose pixels had been corrected by hand](F65-a-map-corrected-by-hand.md)
 
 ### Bounds, labels and marginals

@@ -167,3 +167,8 @@ It takes only a recovery and a disk that returns. The old quorum need not have l
 - **A42** keeps no logs in a cluster that was never recovered, except until a node that did not know its identity has heard from the leader.
   But the copy of a log for a spare did not ask for room, so in seed 20270703219 a node went beyond its `--disk`. That was the only failure in 3,400 seeds from 20270700000.
   That is [A54](A54-a-copy-that-did-not-ask-for-room.md), and it is fixed.
+
+## A38 to A41, attacked in turn
+
+Nothing was found in A38, A40 and A41, by reading. The tests of A40 and A41 were run with their fixes taken out, and both failed.
+A39 had left out [the check of a user's output](A63-a-repeat-with-an-edited-output.md), which is fixed. A repeat whose upload is on no node that is up still gets the refusal that names both jobs, and not its own job.

@@ -80,3 +80,13 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 |---|---|
 | `a_node_frees_its_memory_after_lossy_links` | Stricter: the same two seeds, which must now pass |
 | The set-up in `staged/results.rs` | As strict: the same steps, in more helpers |
+
+## R50 to R55, attacked in turn
+
+| Fix | Verdict |
+|---|---|
+| R50 | Nothing was found in `LogCopy::covers`. But its test mends a hole as soon as the node has started. With random jobs and longer holes, records and logs were lost: [R58 and R59](R58-R59-records-apart-from-their-header.md), [R60 and R61](R60-R61-a-job-that-fails-at-a-hole.md). All are fixed |
+| R51 | Nothing was found, by reading |
+| R52 | It left out [a node that becomes a replica again](R57-a-new-replica-with-an-old-order.md) with the order still on its way. That is fixed |
+| R53 | Nothing was found, by reading, or with flaky disks in those random cases |
+| R55 | It holds in the protocol. On a real disk, [the sync on which it relies could succeed in vain](R56-a-second-sync-that-succeeds.md). That is fixed |

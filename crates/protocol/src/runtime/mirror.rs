@@ -8,12 +8,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_model::Round;
-
 use crate::api::{ClusterIdentity, JobId, Users};
 use crate::codec::{decode, encode};
 use crate::job::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version, displaced_id};
 use crate::runtime::storage::{Key, Storage};
+
+type Parts = BTreeMap<PartName, Part>;
 
 #[derive(Default)]
 pub struct Mirror {
@@ -34,7 +34,7 @@ pub struct Mirror {
     /// Ledgers of which the leader has to be told.
     pub changed: BTreeSet<JobId>,
     /// What has been found on disk and is in no ledger yet. It may follow on from a segment that cannot be read now.
-    found: BTreeMap<(JobId, u32), BTreeMap<PartName, Part>>,
+    found: BTreeMap<(JobId, u32), Parts>,
 }
 
 impl Mirror {
@@ -55,7 +55,9 @@ impl Mirror {
             let mut ledger = known.cloned().unwrap_or_else(|| Ledger::new(job, nonce));
             ledger.apply(&Delta { job, nonce, parts: parts.values().cloned().collect() });
             grown.extend(ledger.version().adds_to(&self.version(job)).then_some(job));
+            let rival = self.ledgers.get(&job).filter(|known| known.nonce != nonce).cloned();
             self.merge(storage, &ledger);
+            losers.extend(rival.filter(|rival| self.is_unseen_rival(storage, rival)));
             if self.is_unseen_rival(storage, &ledger) {
                 losers.push(ledger);
                 self.found.insert((job, nonce), parts);
@@ -82,16 +84,21 @@ impl Mirror {
                 self.found.insert((job, nonce), parts);
             }
         }
-        for displaced in losers.iter().filter_map(Ledger::displaced) {
-            grown.extend(displaced.version().adds_to(&self.version(displaced.job)).then_some(displaced.job));
+        for loser in losers {
+            let Some(displaced) = loser.displaced() else { continue };
+            let adds = displaced.version().adds_to(&self.version(displaced.job));
             self.merge(storage, &displaced);
+            // What lies beyond a hole may follow on from what the displaced job has already.
+            let parts = self.found.get(&(loser.job, loser.nonce)).cloned().unwrap_or_default();
+            if self.give_to_displaced(storage, loser.job, loser.nonce, &parts) || adds {
+                grown.push(displaced.job);
+            }
         }
         // Their header may be in a segment that cannot be read yet, or their job may have been displaced without them.
         for (job, nonce, parts) in headless_rivals {
-            let delta = Delta { job: displaced_id(job, nonce), nonce, parts: parts.values().cloned().collect() };
-            let has_grown = self.extend(storage, &delta);
+            let has_grown = self.give_to_displaced(storage, job, nonce, &parts);
             if has_grown {
-                grown.push(delta.job);
+                grown.push(displaced_id(job, nonce));
             }
             if has_grown || storage.is_incomplete() {
                 self.found.insert((job, nonce), parts);
@@ -102,12 +109,13 @@ impl Mirror {
         grown
     }
 
-    /// Gives some parts to a ledger, if that is here. Says whether they add to it.
-    fn extend(&mut self, storage: &mut Storage, delta: &Delta) -> bool {
-        let Some(mut ledger) = self.ledgers.get(&delta.job).cloned() else { return false };
-        ledger.apply(delta);
-        let adds = ledger.version().adds_to(&self.version(delta.job));
-        self.merge(storage, &ledger);
+    /// Gives a submission's parts to the job that it has become, if it was displaced. Says whether they add to that.
+    fn give_to_displaced(&mut self, storage: &mut Storage, job: JobId, nonce: u32, parts: &Parts) -> bool {
+        let Some(mut displaced) = self.ledgers.get(&displaced_id(job, nonce)).cloned() else { return false };
+        let parts = parts.values().filter(|part| part.name() != PartName::Header).cloned().collect();
+        displaced.apply(&Delta { job: displaced.job, nonce, parts });
+        let adds = displaced.version().adds_to(&self.version(displaced.job));
+        self.merge(storage, &displaced);
         adds
     }
 
@@ -128,7 +136,9 @@ impl Mirror {
         let version = self.version(job);
         match part {
             _ if version.is_forgotten() => part != PartName::Fate(version.fate),
-            PartName::Round(_) => self.saved_version(job).is_archived() && version.is_archived(),
+            PartName::Round(round) => {
+                round < version.rounds && self.saved_version(job).is_archived() && version.is_archived()
+            }
             PartName::Header | PartName::Fate(_) => false,
         }
     }
@@ -242,7 +252,11 @@ impl Mirror {
         let after = ledger.version();
         let new_page = (ledger.is_page() && self.pages.insert(job)).then(|| ledger.fate.marks.clone());
         if after.nonce != before.nonce || after.is_forgotten() != before.is_forgotten() {
-            remove_parts(storage, job, before.nonce);
+            // The job that a rival displaces has yet to get the parts that wait for a segment to return.
+            let has_waiting_parts = after.nonce != before.nonce && self.found.contains_key(&(job, before.nonce));
+            if !has_waiting_parts {
+                remove_parts(storage, job, before.nonce);
+            }
             self.durable.remove(&job);
         }
         // Even with nothing new, the leader evidently does not know what we have.
@@ -307,7 +321,10 @@ impl Mirror {
         }
         if ledger.is_archived() && durable.fate == ledger.version().fate && durable.fate != before.fate {
             let key = |round| Key::Ledger { job, nonce: ledger.nonce, part: PartName::Round(round) };
-            storage.remove_all(key(0), key(Round::MAX));
+            // Later rounds can only be some that wait for a segment to return.
+            if let Some(last) = ledger.len().checked_sub(1) {
+                storage.remove_all(key(0), key(last));
+            }
             (durable.rounds, durable.refilled) = (ledger.len(), 0);
         }
         if unbroken {

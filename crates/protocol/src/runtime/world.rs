@@ -8,8 +8,10 @@ use crate::job::footprint::Footprint;
 use crate::job::ledger::{Ledger, resolve};
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
+use crate::runtime::context::Context;
 use crate::runtime::decisions::Decisions;
 use crate::runtime::mirror::Mirror;
+use crate::runtime::storage::Storage;
 
 #[derive(Default)]
 pub struct World {
@@ -39,6 +41,12 @@ impl World {
     pub fn is_known_to_be_forgotten(&self, run: RunId) -> bool {
         let Some(ledger) = self.ledger(run.job).filter(|ledger| ledger.fate.forgotten) else { return false };
         run.attempt == ledger.mark_of(run.job).map_or(ledger.nonce, |mark| mark.nonce)
+    }
+
+    /// Whether a job has failed, and a segment that cannot be read since a recovery may show that it had got further.
+    pub fn may_have_failed_early(&self, cx: &Context, storage: &Storage, job: JobId) -> bool {
+        let is_in_doubt = |it: &Ledger| it.fate.failure.is_some() && it.recoveries_before() < cx.recoveries();
+        self.mirror.may_lack_a_job(storage, cx.identity.as_ref()) && self.ledger(job).is_some_and(is_in_doubt)
     }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {

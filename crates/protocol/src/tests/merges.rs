@@ -198,3 +198,33 @@ fn no_piece_of_a_ledger_is_shown_under_an_id_that_two_jobs_have_had() {
     }
     assert_eq!(copy.version(), winner.version());
 }
+
+/// R60. The segment that returns has the header too, but not the rounds with which the job was displaced.
+#[test]
+fn a_displaced_job_gets_the_rounds_beyond_a_hole() {
+    let (mut mirror, mut storage) = (Mirror::default(), Storage::default());
+    let (winner, whole) = (ledger(2, "one", 2), ledger(1, "another", 3));
+    let displaced = ledger(1, "another", 2).displaced().unwrap();
+    mirror.merge(&mut storage, &winner);
+    mirror.merge(&mut storage, &displaced);
+    let parts = whole.since(&Version::default()).parts;
+    for header_or_round_2 in [&parts[0], &parts[3]] {
+        mirror.found(whole.job, whole.nonce, &encode(header_or_round_2));
+    }
+    assert_eq!(mirror.assemble(&mut storage), [displaced.job]);
+    assert_eq!(mirror.version(displaced.job).rounds, 3);
+}
+
+/// R60. It is the winner's segment that returns, before any leader has had the loser.
+#[test]
+fn a_rival_that_returns_from_the_disk_displaces_the_job_in_the_mirror() {
+    let (mut mirror, mut storage) = (Mirror::default(), Storage::default());
+    let (winner, loser) = (ledger(2, "one", 2), ledger(1, "another", 3));
+    mirror.merge(&mut storage, &loser);
+    for part in winner.since(&Version::default()).parts {
+        mirror.found(winner.job, winner.nonce, &encode(&part));
+    }
+    mirror.assemble(&mut storage);
+    assert_eq!(mirror.version(winner.job), winner.version());
+    assert_eq!(mirror.version(loser.displaced().unwrap().job).rounds, 3);
+}

@@ -627,6 +627,49 @@ fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> R
     Ok(())
 }
 
+/// R60, R61. A recovery misses n0, the only node with a job that has just ended, and whose input is gone. N0 returns unable
+/// to read one of its segments for two minutes, in which the job fails at an early round.
+#[test]
+fn a_job_that_fails_beside_an_unreadable_segment_is_done_once_that_returns() -> Result<(), Violation> {
+    for (rounds, is_displaced, is_restarted) in [(1, false, false), (1, true, false), (6, false, true), (6, true, true)]
+    {
+        for segment in 0.. {
+            let config = Config { segment_bytes: 1, ..config(3) };
+            let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(2, rounds), MILLI)]);
+            world.run_until(|world| world.known[0].ending.is_some())?;
+            world.run_for(1)?;
+            world.kill(0, FOR_GOOD)?;
+            let disk = &mut world.cluster.hosts[0].disk;
+            let file =
+                disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log")).nth(segment);
+            let Some(file) = file else { break };
+            disk.unreadable = vec![file];
+            recover_without_n0(&mut world)?;
+            if is_displaced {
+                submit_other_work(&mut world, MILLI)?;
+            } else {
+                world.scenario.jobs[0].source.change();
+                world.known[0] = Default::default();
+            }
+            world.cluster.start(0);
+            world.run_for(120)?;
+            if is_restarted {
+                world.kill(0, SECOND)?;
+            }
+            world.cluster.hosts[0].disk.unreadable.clear();
+            world.run_for(60)?;
+
+            let case = format!("segment {segment} of {rounds} rounds, displaced: {is_displaced}");
+            let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
+            let done = jobs.iter().find(|job| job.saved_round == rounds).expect(&case);
+            let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.durable()));
+            let results = holdings.filter(|held| held.job == done.job && held.has_result && held.through == rounds);
+            assert_eq!(results.map(|held| held.shard).collect::<BTreeSet<_>>().len(), 2, "{case}");
+        }
+    }
+    Ok(())
+}
+
 /// The leader holds copies too, as one of three nodes. Before jobs were archived it kept 2 KB for each shard.
 #[test]
 fn ended_jobs_cost_little_memory_and_a_new_leader_reads_none_of_their_rounds() -> Result<(), Violation> {

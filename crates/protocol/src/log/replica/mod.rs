@@ -473,8 +473,10 @@ impl Replica {
         let standing = world.view.standing(of.run)?;
         let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
         let best = world.ledger(of.run.job)?.best_at(round)?;
+        // A result keeps no later round.
+        let may_go_further = world.may_have_failed_early(cx, storage, of.run.job);
         let is_checked = standing.verified && copy.is_checked(round + 1);
-        if kind == Kind::Results && (!is_checked || storage.is_known(&Key::Result(of))) {
+        if kind == Kind::Results && (!is_checked || may_go_further || storage.is_known(&Key::Result(of))) {
             return None;
         }
         let keys = copy.keys_through(of, round);

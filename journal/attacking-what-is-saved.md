@@ -85,7 +85,7 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 
 | Fix | Verdict |
 |---|---|
-| R50 | Nothing was found in `LogCopy::covers`. But its test mends a hole as soon as the node has started. With random jobs and longer holes, records and logs were lost: [R58 and R59](R58-R59-records-apart-from-their-header.md), [R60 and R61](R60-R61-a-job-that-fails-at-a-hole.md). All are fixed |
+| R50 | Nothing was found in `LogCopy::covers`. But its test mends a hole as soon as the node has started. With random jobs and longer holes, records and logs were lost: [R58 and R59](R58-R59-records-apart-from-their-header.md), [R60 and R61](R60-R61-a-job-that-fails-at-a-hole.md). Those are fixed, and [R62](R62-a-hole-on-a-full-disk.md) is open |
 | R51 | Nothing was found, by reading |
 | R52 | It left out [a node that becomes a replica again](R57-a-new-replica-with-an-old-order.md) with the order still on its way. That is fixed |
 | R53 | Nothing was found, by reading, or with flaky disks in those random cases |

@@ -631,6 +631,18 @@ fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> R
 /// to read one of its segments for two minutes, in which the job fails at an early round.
 #[test]
 fn a_job_that_fails_beside_an_unreadable_segment_is_done_once_that_returns() -> Result<(), Violation> {
+    is_done_once_any_segment_returns(None)
+}
+
+/// R62. The same, but n0's disk is also full just after it has joined, so other nodes take its place as a replica.
+// known_bug(R62)
+#[test]
+#[should_panic(expected = "rounds, displaced")]
+fn a_job_that_fails_beside_an_unreadable_segment_of_a_full_disk_is_done_once_that_returns() {
+    is_done_once_any_segment_returns(Some(Ailment::Full)).unwrap();
+}
+
+fn is_done_once_any_segment_returns(ailment: Option<Ailment>) -> Result<(), Violation> {
     for (rounds, is_displaced, is_restarted) in [(1, false, false), (1, true, false), (6, false, true), (6, true, true)]
     {
         for segment in 0.. {
@@ -652,7 +664,10 @@ fn a_job_that_fails_beside_an_unreadable_segment_is_done_once_that_returns() -> 
                 world.known[0] = Default::default();
             }
             world.cluster.start(0);
-            world.run_for(120)?;
+            world.run_for(24)?;
+            world.cluster.hosts[0].disk.ailment = ailment;
+            world.run_for(96)?;
+            world.cluster.hosts[0].disk.ailment = None;
             if is_restarted {
                 world.kill(0, SECOND)?;
             }

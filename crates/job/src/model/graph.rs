@@ -45,6 +45,7 @@ pub struct GraphSurvey {
     pub(crate) header: Header,
     pub(crate) plan: Packed<GraphPlan>,
     /// What the weights file says of its data.
+    #[serde(deserialize_with = "crate::untyped::read_record")]
     pub(crate) record: Value,
 }
 
@@ -94,11 +95,14 @@ impl GraphModel {
         let mut source = GraphSource::describe(model, options)?;
         let temperature = goal.temperature(settings);
         let wants_finer_unit = |source: &GraphSource| match goal {
-            Goal::Marginals => source.open().map(|graph| !Marginals::has_unit_for(graph, temperature)),
+            Goal::Marginals if weights.is_none() => {
+                source.open().map(|graph| !Marginals::has_unit_for(graph, temperature))
+            }
             _ => Ok(source.header.rounding.terms > 0 && source.header.fraction_bits < LABELING_BITS_WANTED),
         };
-        if weights.is_none() && source.is_in_chunks() && wants_finer_unit(&source)? {
-            let lift = Lift::of(&*source.open()?, temperature)?;
+        if source.is_in_chunks() && wants_finer_unit(&source)? {
+            // Weights undo the lift entry by entry, which they can with that of a labeling.
+            let lift = Lift::of(&*source.open()?, if weights.is_some() { 0.0 } else { temperature })?;
             if let Some(lift) = lift {
                 // It may be held in memory, where only one need fit.
                 drop(source);
@@ -106,14 +110,18 @@ impl GraphModel {
             }
         }
         match weights {
-            Some((weights, _)) => GraphModel::weighted(source, weights),
+            Some((weights, _)) => GraphModel::weighted(source, weights, temperature),
             None => Ok(GraphModel { source, role: Role::Given }),
         }
     }
 
-    /// Checks that the weights were learned for graphs like this one.
-    pub fn weighted(source: GraphSource, weights: GraphWeights) -> Result<GraphModel, InputError> {
-        let header = weights.header(&source.name, &source.header)?;
+    /// Checks that the weights were learned for graphs like this one. The temperature is 0 for a labeling.
+    pub fn weighted(source: GraphSource, weights: GraphWeights, temperature: f64) -> Result<GraphModel, InputError> {
+        let lift = match weights.may_clamp(&source.header) {
+            true => weights.lift(source.open()?, temperature, seamline_io::chosen_isa()?)?,
+            false => Lift::Nothing,
+        };
+        let header = weights.header(&source.name, &source.header, lift)?;
         Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header } })
     }
 
@@ -168,7 +176,9 @@ impl GraphModel {
     /// Opens the graph where it was described. Its files must be as they were then.
     pub fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
         match &self.role {
-            Role::Weighted { weights, .. } => weights.graph(self.source.open()?, seamline_io::chosen_isa()?),
+            Role::Weighted { weights, header } => {
+                weights.graph(self.source.open()?, header.rounding.lift, seamline_io::chosen_isa()?)
+            }
             Role::Given | Role::Annotated(_) => self.source.open(),
         }
     }
@@ -211,7 +221,7 @@ mod tests {
                 region_features: source.header.region_features,
                 terms: Vec::new(),
             };
-            let model = Model::Graph(GraphModel::weighted(source, weights).unwrap().into());
+            let model = Model::Graph(GraphModel::weighted(source, weights, 0.0).unwrap().into());
             let spec = Spec::new(Source::Shared(model.into()), Goal::Label, &settings).unwrap();
             spec.program(Arc::new(NoBlobs)).unwrap().needs().open_bytes
         };

@@ -5,6 +5,7 @@ use seamline_model::Round;
 
 use crate::api::{BlobId, JobId, Refusal};
 use crate::job::footprint::Footprint;
+use crate::job::headway::Headway;
 use crate::job::ledger::{Ledger, resolve};
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
@@ -16,6 +17,7 @@ use crate::runtime::storage::Storage;
 #[derive(Default)]
 pub struct World {
     pub view: View,
+    pub headway: Headway,
     /// This node's place in the view.
     pub me: Option<Place>,
     pub mirror: Mirror,

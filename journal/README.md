@@ -231,6 +231,8 @@ These pages cover many bugs at once:
 - [R56. Entries that a disk had failed to write passed for saved](R56-a-second-sync-that-succeeds.md)
 - [R57. A job was archived on a new replica that had yet to obey an order to discard](R57-a-new-replica-with-an-old-order.md)
 - [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
+- [R60, R61. A job that failed at a hole in its records lost what lay beyond the hole](R60-R61-a-job-that-fails-at-a-hole.md)
+- [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 
 ### Promises under faults
 

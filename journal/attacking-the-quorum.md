@@ -179,3 +179,8 @@ It takes only a recovery and a disk that returns. The old quorum need not have l
 
 The forgotten job that stayed under its new id, which the fifth attack had left, is [A60](A60-a-mark-that-comes-late.md).
 The referee's `returned_ends` (A51) no longer outlive an operator's recovery, unless some disk still has that end. Within one recovery an end cannot be used twice, since ends change in only one direction.
+
+## A38 to A41, attacked in turn
+
+Nothing was found in A38, A40 and A41, by reading. The tests of A40 and A41 were run with their fixes taken out, and both failed.
+A39 had left out [the check of a user's output](A63-a-repeat-with-an-edited-output.md), which is fixed. A repeat whose upload is on no node that is up still gets the refusal that names both jobs, and not its own job.

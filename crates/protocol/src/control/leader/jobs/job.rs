@@ -297,7 +297,7 @@ impl Job {
         if self.committed.has_ended() {
             self.publisher_waits_for.as_ref().filter(|_| self.committed.is_publishing())
         } else {
-            self.standstill.reason(self.frontier).filter(|_| self.state == JobState::Running)
+            self.standstill.reason(self.next_new_round()).filter(|_| self.state == JobState::Running)
         }
     }
 }

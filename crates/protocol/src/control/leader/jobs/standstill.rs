@@ -40,9 +40,10 @@ impl Standstill {
 impl Job {
     /// Looks whether the job has got further, given how many tiles have done its frontier round.
     pub fn note_standstill(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies, tiles_done: u64) {
-        let (frontier, most_done) = self.standstill.reached;
-        if self.frontier != frontier || tiles_done > most_done || matches!(self.state, JobState::Queued(_)) {
-            self.standstill = Standstill { reached: (self.frontier, tiles_done), ..Standstill::default() };
+        let (round, most_done) = self.standstill.reached;
+        let tiles_done = if self.is_catching_up() { 0 } else { tiles_done };
+        if self.next_new_round() != round || tiles_done > most_done || matches!(self.state, JobState::Queued(_)) {
+            self.standstill = Standstill { reached: (self.next_new_round(), tiles_done), ..Standstill::default() };
             return;
         }
         // A pause has a reason of its own. But the job may be resumed in vain, over and over, so its time counts.
@@ -58,7 +59,19 @@ impl Job {
         }
     }
 
+    /// The round that clients wait for. A rewound job gets no further, for them, until it has caught up.
+    pub fn next_new_round(&self) -> Round {
+        self.frontier.max(self.committed.len())
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.frontier < self.committed.len()
+    }
+
     fn awaited(&self, cx: &Context, nodes: &Nodes, copies: &Copies) -> String {
+        if self.is_catching_up() {
+            return format!("its first {} rounds to be recomputed", self.committed.len());
+        }
         let (run, round) = (self.committed.run(), self.frontier);
         let slots = nodes.view().slots(run);
         let lost = (0..).zip(slots).filter(|&(shard, _)| copies.reach(shard) < round).count();

@@ -288,12 +288,13 @@ These pages cover many bugs at once:
 - [H72. A grid with fractions refused the highest temperatures](H72-the-highest-temperature.md)
 - [H73. A false alarm at the end of a recovery](H73-a-false-alarm-after-a-recovery.md)
 - [H74, H75. Two more false alarms](H74-H75-two-more-false-alarms.md)
-- [H76. A repeated forget got 200 from a node that had been cut off (open)](H76-a-repeated-forget-after-a-cut.md)
-- [H77. A new leader counts a job's standstill afresh (open)](H77-a-new-leader-counts-afresh.md)
+- [H76. A repeated forget got 200 from a node that had been cut off](H76-a-repeated-forget-after-a-cut.md)
+- [H77. A new leader counted a job's standstill afresh](H77-a-new-leader-counts-afresh.md)
 - [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
-- [H85. A client that is very far away takes every node for silent (open)](H85-a-client-that-is-far-away.md)
+- [H85. A client that is very far away took every node for silent](H85-a-client-that-is-far-away.md)
 - [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
 - [H87. A job that starts again from round 0 does not say so (open)](H87-a-rewound-job-gives-no-reason.md)
+- [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 
 ### What earlier pages had admitted
 
@@ -331,6 +332,9 @@ These pages cover many bugs at once:
 - [K36. A leader that stepped down dropped a job from its own mirror](K36-a-leader-that-stepped-down-dropped-a-rival.md)
 - [K37. A data folder stayed locked after its user had let go of it](K37-a-lock-that-a-child-kept.md)
 - [K38. A forked worker kept a killed program's state folder locked](K38-a-lock-that-a-worker-kept.md)
+- [K41. Blobs that were read at once took a node past its memory](K41-many-blobs-read-at-once.md)
+- [K42. Each request that waited for a picture held its job's description](K42-a-description-for-each-waiting-request.md)
+- [K43. JSON that grew when it was parsed took a node past its memory](K43-json-that-grew-when-it-was-parsed.md)
 - [K47. A long list of inputs passed for a hang, and a busy node refused it for good](K47-a-long-list-of-inputs.md)
 
 ### Access
@@ -368,6 +372,8 @@ These pages cover many bugs at once:
 - [S39, S40. A changed `.zarr` was still cleared away with a stopped writer's leftovers](S39-S40-a-zarr-under-a-hidden-name.md)
 - [S41. Two users' long checks kept everybody else from submitting](S41-long-checks-kept-quick-ones-out.md)
 - [S42. A user named `.` or `..` could not be revoked](S42-a-user-who-could-not-be-revoked.md)
+- [S44. A burst of dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md)
+- [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
 
 ### Files and maps
 

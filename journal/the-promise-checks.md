@@ -72,6 +72,8 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | d0e64602 | 169770 | 7 | All five of `merges` and `greed` | 1,468 | 5 | 1,536 | 42,968 | H77, and then H87: two jobs |
 | d0e64602 | 734792 | 7 | The ten kinds of crash, cut and damage that those six had not drawn | 677 | 19 | 852 | 37,934 | None |
 | d0e64602 | 874226 | 5 | The other four: `hung_disk`, `hung_disk_and_power_cut`, `hung_input`, `half_frozen` | 665 | 12 | 762 | 33,523 | None |
+| d0e64602 | 651819 | 7 | `recovery_beside_a_quorum`, `troubled_merge`, after H89's correction | 429 | 2 | 866 | 35,961 | None |
+| d0e64602 | 893488 | 5 | `quorum_gone_for_good`, `amnesia`, `old_disk`, `rolling_power_cut` | 467 | 8 | 723 | 26,622 | None |
 
 ## The breaches at d0e64602
 
@@ -80,7 +82,7 @@ No confirmed job, round or result was lost, no answer or map was wrong, no round
 
 - **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command. `cluster recover` took 20 s, and lost nothing.
 - **[H77](H77-a-new-leader-counts-afresh.md):** a partition took every copy of some shards of two jobs, and 20 s later the lead changed. The new leader counted afresh, so they had no reason after 30 s.
-- **[H87](H87-a-rewound-job-gives-no-reason.md), which is new:** that leader then rewound both jobs, and they had no reason while they caught up either.
+- **[H87](H87-a-rewound-job-gives-no-reason.md), which is new:** that leader then rewound both jobs, and they had no reason while they caught up either. Both bugs have since been fixed.
 - **[H86, H88 and H89](H86-H88-H89-three-faults-of-the-check.md)** were the check's own. With its correction, the record of H86 shows no breach.
 
 ## The breaches at 23772af8

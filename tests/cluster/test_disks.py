@@ -2,12 +2,10 @@
 import json
 import random
 import shutil
-import time
 
 import pytest
 
 import rig
-from staging import ENDLESS, PAUSE_SECONDS
 
 
 def record_files(cluster, name):
@@ -98,26 +96,6 @@ def test_when_every_copy_is_gone_the_records_are_made_again_and_the_report_says_
     cluster.start(*cluster.pids)
     cluster.finish(client, work.expected)
     assert max(event["through_round"] for event in client.seen("recomputed")) >= reported
-
-
-@pytest.mark.known_bug("H87", certain=False)
-def test_a_job_says_why_it_saves_no_round_while_it_is_recomputed(up, tmp_path):
-    """H87. Recomputing takes about as long as the job has run. If the machine has become much quieter since, it is over in time."""
-    (model := tmp_path / "model").mkdir()
-    cluster = up(4)
-    client = cluster.follow(rig.write_frustrated(model, 768, seed=1), "--tile", 128, *ENDLESS)
-    client.advance(1)
-    time.sleep(1.5 * PAUSE_SECONDS)
-    cluster.kill(*cluster.pids)
-    for name in list(cluster.pids)[1:]:
-        shutil.rmtree(cluster.disk(name) / "files")
-    cluster.start(*cluster.pids)
-    rig.until(lambda: cluster.count_in_logs("rewinding") or client.seen("recomputed"), "the job to be rewound")
-    assert cluster.count_in_logs("rewinding"), "no log had been folded"
-    since = time.time()
-    rig.until(lambda: client.seen("recomputed") or time.time() > since + PAUSE_SECONDS, "the rounds to be recomputed")
-    status = cluster.status(client.id())
-    assert client.seen("recomputed") or status["reason"] or status["progress"], (status, client.events[-2:])
 
 
 def test_an_archived_job_outlasts_an_old_disk_then_each_disk_in_turn_and_then_all_of_them(up, work, tmp_path):

@@ -1,7 +1,10 @@
 //! H77. A job that gets no further says so within 30 s, whoever leads.
 
-use super::{config, job};
+use seamline_protocol::Config;
+
+use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, SECOND};
+use crate::copies::present;
 use crate::referee::Violation;
 use crate::toy::Toy;
 use crate::world::World;
@@ -53,5 +56,30 @@ fn a_new_leader_does_not_take_a_long_round_for_a_standstill() -> Result<(), Viol
     }
     world.run_for(20)?;
     assert_eq!((world.known[0].round, world.known[0].sights_with_reason), (0, 0));
+    world.conclude()
+}
+
+/// H87. Every copy of a shard is lost after a long run, and the other logs have been folded.
+#[test]
+fn a_rewound_job_gives_a_reason_until_it_has_caught_up() -> Result<(), Violation> {
+    let config = Config { replay_rounds: 2, ..config(3) };
+    let mut world = World::staged(config, 7, vec![job("toy", Toy::in_a_row(14, 70), 500 * MILLI)]);
+    world.run_until(|world| world.known[0].round >= 60)?;
+    let (id, shards) = (world.scenario.jobs[0].id(), world.known[0].shards.unwrap());
+    let machines = present(&world.cluster.hosts, id, shards, 59).swap_remove(0);
+    let keepers: Vec<usize> = (0..7).filter(|&host| machines.contains(world.cluster.hosts[host].machine())).collect();
+    for host in keepers {
+        world.kill(host, FOR_GOOD)?;
+    }
+    world.run_for(30)?;
+    assert!(world.has_reached("a job is rewound"));
+    let round = world.known[0].round;
+    assert_always_gives_a_reason(&mut world, 15)?;
+    assert_eq!(world.known[0].round, round);
+
+    world.run_until(|world| world.known[0].round > round + 1)?;
+    let sights_with_reason = world.known[0].sights_with_reason;
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    assert_eq!(world.known[0].sights_with_reason, sights_with_reason);
     world.conclude()
 }

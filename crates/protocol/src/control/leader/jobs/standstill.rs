@@ -26,7 +26,7 @@ const RESTART: &str = "its work to start again";
 
 #[derive(Default)]
 pub struct Standstill {
-    /// The frontier, and the most tiles that have been seen to have done that round.
+    /// The next new round, and the most tiles that have been seen to have done that round.
     reached: (Round, u64),
     /// Since when it has been running or paused without getting further.
     since: Option<Duration>,
@@ -36,9 +36,9 @@ pub struct Standstill {
 }
 
 impl Standstill {
-    /// Why the job stands still, unless it has got past that frontier since it was last looked at.
-    pub fn reason(&self, frontier: Round) -> Option<&String> {
-        self.reason.as_ref().filter(|_| self.reached.0 == frontier)
+    /// Why the job stands still, unless it has got past that round since it was last looked at.
+    pub fn reason(&self, round: Round) -> Option<&String> {
+        self.reason.as_ref().filter(|_| self.reached.0 == round)
     }
 }
 
@@ -68,7 +68,7 @@ impl Job {
         }
         let inherited = cx.wall.saturating_sub(moved_at);
         self.standstill = Standstill {
-            reached: (self.frontier, self.tiles_done(nodes)),
+            reached: (self.next_new_round(), if self.is_catching_up() { 0 } else { self.tiles_done(nodes) }),
             since: Some(cx.now),
             inherited,
             reason: (inherited >= limit(cx)).then(|| reason(cx, RESTART)),
@@ -105,7 +105,7 @@ impl Job {
 
     fn awaited(&self, cx: &Context, nodes: &Nodes, copies: &Copies) -> String {
         if self.is_catching_up() {
-            return format!("its first {} rounds to be recomputed", self.committed.len());
+            return "its lost rounds to be recomputed".into();
         }
         let (run, round) = (self.committed.run(), self.frontier);
         let slots = nodes.view().slots(run);

@@ -293,7 +293,7 @@ These pages cover many bugs at once:
 - [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
 - [H85. A client that is very far away took every node for silent](H85-a-client-that-is-far-away.md)
 - [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
-- [H87. A job that starts again from round 0 does not say so (open)](H87-a-rewound-job-gives-no-reason.md)
+- [H87. A job that starts again from round 0 did not say so](H87-a-rewound-job-gives-no-reason.md)
 - [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 
 ### What earlier pages had admitted

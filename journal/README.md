@@ -231,6 +231,8 @@ These pages cover many bugs at once:
 - [R56. Entries that a disk had failed to write passed for saved](R56-a-second-sync-that-succeeds.md)
 - [R57. A job was archived on a new replica that had yet to obey an order to discard](R57-a-new-replica-with-an-old-order.md)
 - [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
+- [R60, R61. A job that failed at a hole in its records lost what lay beyond the hole](R60-R61-a-job-that-fails-at-a-hole.md)
+- [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 
 ### Promises under faults
 
@@ -293,7 +295,7 @@ These pages cover many bugs at once:
 - [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
 - [H85. A client that is very far away took every node for silent](H85-a-client-that-is-far-away.md)
 - [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
-- [H87. A job that starts again from round 0 does not say so (open)](H87-a-rewound-job-gives-no-reason.md)
+- [H87. A job that starts again from round 0 did not say so](H87-a-rewound-job-gives-no-reason.md)
 - [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 
 ### What earlier pages had admitted

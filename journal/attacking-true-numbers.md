@@ -143,6 +143,6 @@ Somebody who did not write them attacked the fixes of M56 to M59, and tried new 
 - `label` refuses many folders with fractions whose table has penalties of 100,000 or more, and can stall at 10,000. Whole numbers are never refused.
 - With `--weights`, `marginals` refuses a graph that has both huge entries and regions with `-inf`.
 
-**Tests that could fail by chance.** The property tests in Rust drew new cases in every run, and so did `test_damage_is_bad_input_and_never_a_crash`. Some of them demand convergence, or a number of refusals, which a rare case could miss. They now have fixed seeds, like the other fuzzers, and their cases are as many and their checks the same.
-[CONTRIBUTING.md](../CONTRIBUTING.md#what-a-change-needs) says how to hunt with other seeds.
-The property tests of `region-graphs` passed with 14 other seeds, and those of `grid-labeling` with 3. Over 350 batches of `test_random_fractions.py` and `test_random_maps.py`, with seed 60607, found nothing.
+**Tests that could fail by chance.** The property tests in Rust drew new cases in every run, and so did `test_damage_is_bad_input_and_never_a_crash`. Some of them demand convergence, or a number of refusals, which a rare case could miss. Their seeds were fixed for a while. That was less strict, and none of them had failed, so they draw new cases again.
+[CONTRIBUTING.md](../CONTRIBUTING.md#what-a-change-needs) says how to repeat a case.
+The property tests of `region-graphs` passed with 14 seeds, and those of `grid-labeling` with 3. Over 350 batches of `test_random_fractions.py` and `test_random_maps.py`, with seed 60607, found nothing.

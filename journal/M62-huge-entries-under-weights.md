@@ -8,8 +8,8 @@
 
 - If huge entries only rule out some labels of single variables, and no region forbids anything, the clamp changes nothing, and stays.
 - Otherwise the weighted entries are lifted, and the reports undo that as they do for any graph.
-- If no lift brings them within the clamp, the job is refused with the advice to write `-inf`.
+- If no lift brings them within the clamp, the job was refused with the advice to write `-inf`. [M65](M65-masks-under-learned-strengths.md) narrows that.
 
 **The tests.** `test_graph_truth.py`: weights keep a graph's huge entries; or they refuse those that they cannot keep.
 
-**The cost.** Such a graph is read up to three more times when it is submitted. The refusal takes huge entries without a common measure, or about a million factors. Some of those graphs got the right labels before, since their huge entries could be avoided. `learn` still clamps the entries that it learns beside.
+**The cost.** Such a graph is read up to three more times when it is submitted. `learn` still clamps the entries that it learns beside.

@@ -146,3 +146,15 @@ Somebody who did not write them attacked the fixes of M56 to M59, and tried new 
 **Tests that could fail by chance.** The property tests in Rust drew new cases in every run, and so did `test_damage_is_bad_input_and_never_a_crash`. Some of them demand convergence, or a number of refusals, which a rare case could miss. Their seeds were fixed for a while. That was less strict, and none of them had failed, so they draw new cases again.
 [CONTRIBUTING.md](../CONTRIBUTING.md#what-a-change-needs) says how to repeat a case.
 The property tests of `region-graphs` passed with 14 seeds, and those of `grid-labeling` with 3. Over 350 batches of `test_random_fractions.py` and `test_random_maps.py`, with seed 60607, found nothing.
+
+## The seventh attack
+
+Somebody who did not write them attacked the fixes of M60 to M63, above all for ordinary use that they broke.
+
+| Fix | Verdict |
+|---|---|
+| M60 | Held |
+| M61 | Held |
+| M62 | It [refused masks under learned strengths](M65-masks-under-learned-strengths.md), which had worked |
+| M63 | Held |
+| M64 | The old check was wrong. The new one was looser than it had to be, and [has been tightened](M64-the-checkers-own-rounding.md) |

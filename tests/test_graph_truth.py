@@ -514,3 +514,37 @@ def test_an_outlier_does_not_hide_the_gap_of_a_weighted_graph(tmp_path, outliers
     score = scores[range(200), job.labels].sum() - costs @ (np.diff(job.labels) != 0)
     assert job.done["status"] == status and best - score <= job.done["gap"] * (scores.max(1).sum() - best)
     assert best <= job.done["bound"]
+
+
+def masked_chain(folder, scores, table):
+    """The arguments for a chain with one table, whose strength follows a feature, and the graph that the weights make."""
+    rng, weights = np.random.default_rng(0), folder / "weights.json"
+    ramps, scopes = rng.integers(1024, size=len(scores) - 1) / 1024, chain_scopes(len(scores))
+    terms = [{"kind": "dense", "ramp": ramp, "unit": 1, "weight": 0.8125} for ramp in (None, {"feature": 0, "from": 0, "to": 1})]
+    classes = [{"bias": 0, "weights": [0]}] * len(table)
+    weights.write_text(json.dumps({"standardise": [[0, 1]], "classes": classes, "region_features": 1, "terms": terms}))
+    arrays = {"sides_scopes": scopes, "sides_tables": [table] * len(scopes), "sides_features": np.float32(ramps[:, None])}
+    model = write_chunk(folder / "model", scores=scores, features=np.zeros((len(scores), 1), np.float32), **arrays)
+    return (model, "--weights", weights), (np.array(scores, float), 0.8125 * (1 + ramps), -np.array(table))
+
+
+@pytest.mark.parametrize("tile", [1000, 16])
+def test_learned_strengths_may_multiply_masks(tmp_path, tile):
+    """M65. The weighted masks have no common measure, but a labeling can avoid them all."""
+    scores = np.random.default_rng(1).normal(size=(100, 3))
+    scores[::7, 1] = -1e9
+    arguments, (scores, strengths, penalty) = masked_chain(tmp_path, scores, [[0.5, 0, -1e9], [0, 0.5, 0.25], [0, -0.5, 0.5]])
+    best, log_z, beliefs = chain_truth(scores, strengths, penalty)
+    labeling, marginals = jobs.label(*arguments, "--tile", tile, "--tolerance", 1e-4), jobs.marginals(*arguments, "--tile", tile)
+    score = scores[range(100), labeling.labels].sum() - strengths @ penalty[labeling.labels[:-1], labeling.labels[1:]]
+    assert labeling.done["status"] == marginals.done["status"] == "converged"
+    assert best - 0.01 <= score <= labeling.done["score"] <= score + 1e-3 and best <= labeling.done["bound"]
+    assert log_z <= marginals.done["log_z_bound"] <= log_z + 0.01 and np.abs(marginals.labels - beliefs).max() <= 1e-3
+
+
+@pytest.mark.parametrize("goal", ["label", "marginals"])
+def test_but_no_answer_rests_on_masks_that_cannot_be_avoided(tmp_path, goal):
+    """M62 and M65. The ends differ, so some pair must. Once clamped, all pairs would cost the same."""
+    arguments, _ = masked_chain(tmp_path, [[0, -1e9]] + [[0, 0]] * 8 + [[-1e9, 0]], [[0, -1e9], [-1e9, 0]])
+    process = jobs.run(goal, *arguments, "-o", tmp_path / "answer.npy")
+    assert process.returncode == 1 and "write -inf" in process.stderr and not (tmp_path / "answer.npy").exists()

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use seamline_model::graph::{Coarser, FORBIDDEN, Graph, Header, SPAN_MAX, Score};
 use seamline_model::math::{exp, ln};
+use seamline_model::report::Failure;
 
 /// A term this many temperatures below the largest is left out of the sum.
 const REACH: f64 = 30.0;
@@ -57,6 +58,13 @@ pub(crate) fn with_room(graph: Arc<dyn Graph>, temperature: f64) -> Arc<dyn Grap
         0 => graph,
         bits => Arc::new(Coarser::new(graph, bits)),
     }
+}
+
+/// How a job ends whose answer would rest on [clamped](seamline_model::graph::Lift::Clamp) entries.
+pub(crate) fn clamped() -> Failure {
+    let reason = "every labeling scores so low that it may pay some of the graph's huge entries, which cannot be rounded \
+                  with these weights; write -inf for what is forbidden, and smaller numbers for what is not";
+    Failure { status: "no_labeling", reason: reason.into() }
 }
 
 /// A model's score in the solver's units.

@@ -54,7 +54,7 @@ impl GraphWeights {
     }
 
     /// What keeps the clamp from changing the answer at a temperature, which is 0 for a labeling. Nothing is needed if
-    /// huge entries only rule out some labels of single variables. This reads every piece, up to three times.
+    /// huge entries only rule out some labels of single variables. This reads every piece, up to four times.
     pub fn lift(&self, graph: Arc<dyn Graph>, temperature: f64, isa: Isa) -> Result<Lift, InputError> {
         let header = self.header(graph.name(), graph.header(), Lift::Nothing)?;
         let mut exact = Weighted { graph, weights: self.clone(), header, isa, units_max: MEASURED_UNITS_MAX };
@@ -71,6 +71,10 @@ impl GraphWeights {
             if exact.measure()?[0] < UNITS_MAX as u64 {
                 return Ok(lift);
             }
+        }
+        exact.header.rounding.lift = Lift::Nothing;
+        if let Some(clamp) = Lift::clamp(&exact, UNITS_MAX, temperature)? {
+            return Ok(clamp);
         }
         Err(InputError::Invalid(format!(
             "with these weights {} has entries of {:.3e}, and beyond {} they cannot be rounded; write -inf in place \

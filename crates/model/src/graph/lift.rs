@@ -7,6 +7,9 @@
 //!
 //! If huge entries only rule out some of each variable's labels, their sizes do not matter at all. They need exceed no
 //! more than what acts on one variable.
+//!
+//! Other huge losses can be clamped. That only raises scores, so bounds stay true. Whether it changed the answer is
+//! known only afterwards: a labeling that pays a clamped entry lies far below the ceiling.
 
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +37,12 @@ pub enum Lift {
         /// Whether some huge entry is above 0.
         has_gains: bool,
     },
+    /// The graph itself clamps huge losses, which may or may not be avoidable.
+    Clamp {
+        /// A labeling that scores more pays no clamped entry. If the temperature times log Z is more, such labelings
+        /// have no probability.
+        trusted_above: i64,
+    },
 }
 
 impl Lift {
@@ -55,13 +64,11 @@ impl Lift {
             for entries in piece.own_scores().chain(piece.tables.iter().map(Vec::as_slice)) {
                 (highest_top, lowest_top) = (top(entries).max(highest_top), top(entries).min(lowest_top));
             }
-            entropy += piece.own_variables().iter().map(|variable| ln(variable.labels.into())).sum::<f64>();
-            let counts = piece.variables.iter().map(|it| it.count).chain(piece.regions.iter().map(|it| it.count));
-            count_max = counts.flatten().fold(count_max, f32::max);
+            entropy += entropy_max(&piece);
+            count_max = greatest_count(&piece).max(count_max);
         }
         let Couplings { degree, strongest, .. } = header.couplings;
-        // Counting numbers multiply the entropy.
-        let heat = temperature * (1.0 + f64::from(count_max) * (degree as f64 + 1.0));
+        let heat = heat(temperature, count_max, degree);
         // A labeling's `k` is read off its score, which the solver may round once more, though never beyond 2^-12.
         let margin = 1.0 + if temperature == 0.0 { header.rounding.terms as f64 / 2048.0 } else { 0.0 };
         let beyond = |rest: u128, entropy: f64| {
@@ -78,6 +85,31 @@ impl Lift {
         let may_floor = header.hard_span.is_none() && temperature != 0.0;
         let lifts = shrinks.chain(may_floor.then_some((floor, Lift::Floor(floor))));
         Ok(lifts.filter(|&(left, _)| left < largest / 2).min_by_key(|&(left, _)| left).map(|(_, lift)| lift))
+    }
+
+    /// What it means to clamp a graph's entries to `most` units either way, if that could leave the answer as it is. It
+    /// cannot if some factor's best entry is huge. This reads every piece.
+    pub fn clamp(graph: &dyn Graph, most: Score, temperature: f64) -> Result<Option<Lift>, InputError> {
+        let header = graph.header();
+        let (mut ceiling, mut top_max, mut entropy, mut count_max) = (0, 0, 0.0, 0.0);
+        for tile in (0..header.tiles).map(TileId) {
+            let piece = graph.read(tile)?;
+            let tops = piece.own_scores().chain(piece.tables.iter().map(Vec::as_slice)).map(top);
+            top_max = tops.map(Score::unsigned_abs).fold(top_max, u64::max);
+            ceiling += piece.ceiling;
+            entropy += entropy_max(&piece);
+            count_max = greatest_count(&piece).max(count_max);
+        }
+        let unit = (1u64 << header.fraction_bits) as f64;
+        let least_loss = (most as f64 - top_max as f64) / unit;
+        let margin = 1.0 + heat(temperature, count_max, header.couplings.degree) * (entropy + MARGIN_NATS);
+        let trusted_above = (ceiling as f64 / unit - least_loss + margin).ceil() as i64;
+        Ok((least_loss > margin).then_some(Lift::Clamp { trusted_above }))
+    }
+
+    /// Whether a labeling's score, or the temperature times log Z, is so low that clamped entries may have made it.
+    pub fn may_have_changed(self, score: f64) -> bool {
+        matches!(self, Lift::Clamp { trusted_above } if score <= trusted_above as f64)
     }
 
     /// A score as the lifted graph has it.
@@ -107,6 +139,21 @@ impl Lift {
         let raised = if has_gains { count } else { count.max(0.0) } * (from as f64 - to as f64) / temperature;
         log_z_bound - raised + 8.0 * f64::EPSILON * raised.abs()
     }
+}
+
+/// The logarithm of the number of labelings of a piece's own variables.
+fn entropy_max(piece: &Piece) -> f64 {
+    piece.own_variables().iter().map(|variable| ln(variable.labels.into())).sum()
+}
+
+fn greatest_count(piece: &Piece) -> f32 {
+    let counts = piece.variables.iter().map(|it| it.count).chain(piece.regions.iter().map(|it| it.count));
+    counts.flatten().fold(0.0, f32::max)
+}
+
+/// The most that a nat of entropy is worth. Counting numbers multiply it.
+fn heat(temperature: f64, count_max: f32, degree: u64) -> f64 {
+    temperature * (1.0 + f64::from(count_max) * (degree as f64 + 1.0))
 }
 
 /// The most by which a labeling's score in a piece's own factors differs from its multiple of `huge`.

@@ -11,7 +11,7 @@ use seamline_model::report::{Digest, Failure, Status};
 use serde::{Deserialize, Serialize};
 
 use super::MarginalsConfig;
-use crate::scores::{ERROR, is_forbidden};
+use crate::scores::{ERROR, clamped, is_forbidden};
 
 /// A job has stalled when the disagreement has not fallen by a tenth in so many rounds.
 const PATIENCE: Round = 200;
@@ -131,6 +131,9 @@ impl Policy for MarginalsPolicy {
         if sums.may_be_infeasible {
             let failure = Failure { status: "no_labeling", reason: NO_LABELING.into() };
             return Assessment { standing: Standing::Failed(failure), ..Assessment::default() };
+        }
+        if self.lift.may_have_changed(bound * self.config.temperature) {
+            return Assessment { standing: Standing::Failed(clamped()), ..Assessment::default() };
         }
         if round == 1 || sums.disagreement < 0.9 * state.disagreement_mark {
             state.disagreement_mark = sums.disagreement;

@@ -497,11 +497,12 @@ def test_weights_keep_a_graphs_huge_entries(tmp_path, case):
 
 
 @pytest.mark.parametrize("goal", ["label", "marginals"])
-def test_or_they_refuse_those_that_they_cannot_keep(tmp_path, goal):
-    """M62. These have no common measure."""
-    arguments, _ = weighted_chain(tmp_path, [[0, -987_654_321], [-314_159_265, 0], [0, 0]], [577_215_664, 1])
+@pytest.mark.parametrize(("first", "exit_code"), [([0, -987_654_321], 1), ([987_654_321, 0], 2), ([-2e9, -987_654_321], 2)])
+def test_or_they_refuse_those_that_they_cannot_keep(tmp_path, goal, first, exit_code):
+    """M62. These have no common measure. A huge best entry is seen at once, but a conflict only by solving (M65)."""
+    arguments, _ = weighted_chain(tmp_path, [first, [-314_159_265, 0], [0, 0]], [577_215_664, 1])
     process = jobs.run(goal, *arguments, "-o", tmp_path / "answer.npy")
-    assert process.returncode == 2 and "write -inf" in process.stderr
+    assert process.returncode == exit_code and "write -inf" in process.stderr and not (tmp_path / "answer.npy").exists()
 
 
 @pytest.mark.parametrize(("outliers", "status"), [([1e9, 1e9], "converged"), ([987_654_321, 314_159_265], "stalled")])

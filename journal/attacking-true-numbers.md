@@ -153,8 +153,8 @@ Somebody who did not write them attacked the fixes of M60 to M63, above all for 
 
 | Fix | Verdict |
 |---|---|
-| M60 | Held |
+| M60 | Held, on over 100 chains with huge entries of several sizes |
 | M61 | Held |
 | M62 | It [refused masks under learned strengths](M65-masks-under-learned-strengths.md), which had worked |
-| M63 | Held |
+| M63 | Held. It has one more cost. A weighted graph of 810,000 variables, with `-inf` in its regions *and* -1e9 in its scores, is read at a coarse unit, and stalls at a gap of 0.8%. That gap counts the rounding, as it must |
 | M64 | The old check was wrong. The new one was looser than it had to be, and [has been tightened](M64-the-checkers-own-rounding.md) |

@@ -5,9 +5,9 @@ On probabilities, a third of the map was lost. The same happened with the nodata
 
 **The cause.** In a file, such a value means no data only if it is in every band. Those libraries mask each band by itself, and we took a mask or NaN in any band for a hole.
 
-**The fix.** A masked array still has its values, and its `fill_value` says why they are masked, so it now gives its file's answer. An xarray has lost them. It is refused if its `encoding` has such a fill value, and a pixel has NaN in only some bands.
-To put the value back would be a guess, since `concat` keeps the first array's `encoding` beside another's own NaN. A masked array is refused too if minus infinity is masked in only some bands, since rasterio does not state that value.
+**A fix was tried, and undone.** It read what lay under such a mask, and refused such an xarray. That gave [wrong classes](N49-values-under-a-mask.md) and [refused ordinary images](N50-ordinary-masked-images.md), which is worse than holes.
 
-**The test.** `python/test_coded_arrays.py`: masking each band by itself makes no new holes, nor does masking minus infinity.
+**The verdict.** This is no bug. The Python guide has always said that a pixel with NaN or a mask has no data, and these arrays have them. Nor can an array tell a file's mask from its user's own, or show that the values under it are still the file's.
+The guide now says how `masked=True` makes more holes, and how to avoid that. Its sentence that an array gives its file's answer, which came with N8, now excepts these holes.
 
-**The cost.** Those refusals. The message says how to get either meaning. An array that no longer says where its NaN came from, as after arithmetic, is read as it stands.
+**The test.** `python/test_coded_arrays.py::test_an_image_that_is_masked_band_by_band_has_no_data_where_any_band_is_masked` also checks that the arrays without a mask give their file's answer.

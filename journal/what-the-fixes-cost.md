@@ -79,7 +79,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - If that search gives up, a small graph [is also labeled](M54-a-code-without-marginals.md), in up to 128 MiB. A folder of floats [is screened twice](M51-float-folders-that-stalled.md). A graph with huge entries [is read up to three times](M57-a-labeling-beside-a-huge-number.md) for a labeling too.
 - A folder of scenes with [a link that cannot be followed](H50-a-scene-out-of-sight.md) is refused, even if that was no scene.
 - An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
-- An xarray that was [masked in single bands](N44-a-mask-on-each-band.md) can be refused, and so can [a legend for weights that have none](N46-a-legend-for-weights-without-one.md).
+- [A legend for weights that have none](N46-a-legend-for-weights-without-one.md) can be refused.
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 
 ## Accuracy

@@ -213,44 +213,45 @@ def test_every_value_for_no_data_counts():
         seamline.label(named.assign_attrs(scale_factor=0.5), **READ)
 
 
-@pytest.mark.parametrize("kind, nodata", [(np.uint8, 255), (np.uint16, 0), (np.float32, 0)])
-def test_masking_each_band_by_itself_makes_no_new_holes(kind, nodata):
-    """N44. In a file such a value means no data only in all bands, and here it is also in single ones."""
-    stored = np.clip(20 * fields()[0] + 100, 1, 254).astype(kind)
-    stored[:, :5] = nodata
-    whole_pixels = tif("whole.tif", stored, nodata=nodata)
-    stored[1, 20:30] = nodata
-    name = tif("image.tif", stored, nodata=nodata)
-    expected = seamline.label(name, **READ)
-    assert (np.asarray(expected) == 255).sum() == 5 * 64
-
-    masked = rasterio.open(name).read(masked=True)
-    for array in [masked, *([dask.array.from_array(masked, 20, asarray=False)] if kind is np.float32 else [])]:
+def test_what_lies_under_a_mask_in_one_band_is_never_read():
+    """N49. Arithmetic leaves a masked 0 as it is, and as a logit that would be the likeliest class."""
+    probabilities = np.exp(fields()[0])
+    probabilities[1, 20:30] = 0
+    probabilities /= probabilities.sum(axis=0)
+    logits = np.ma.log(rasterio.open(tif("image.tif", probabilities, nodata=0)).read(masked=True))
+    expected = seamline.label(logits.filled(np.nan), **READ)
+    assert (np.asarray(expected) == 255).sum() == 10 * 64
+    for array in [logits, dask.array.from_array(logits, 20, asarray=False)]:
         assert seamline.label(array, **READ).digest == expected.digest
-    masked[0, 40, 40] = np.ma.masked
-    assert (np.asarray(seamline.label(masked, **READ)) == 255).sum() == 5 * 64 + 1
-
-    for opened in [KINDS["masked xarray"], KINDS["decoded xarray"], lambda name: xarray.open_dataset(name, engine="rasterio", chunks=20)]:
-        assert seamline.label(opened(whole_pixels), **READ).digest == seamline.label(whole_pixels, **READ).digest
-        for call in [
-            lambda array: seamline.label(array, **READ),
-            lambda array: seamline.label(name, guide=array, **READ),
-            lambda array: seamline.learn([seamline.Scene(array, fields()[1])], **LEARN),
-            lambda array: seamline.predict(np.copy, array, "out.zarr"),
-        ]:
-            with pytest.raises(seamline.BadInput, match="NaN in some bands"):
-                call(opened(name))
-        assert (np.asarray(seamline.label(opened(name).drop_encoding(), **READ)) == 255).sum() == 15 * 64
 
 
-def test_nor_does_masking_minus_infinity():
-    """N44. It is the logit of a class that has probability 0."""
+@pytest.mark.parametrize("kind, nodata", [(np.uint8, 0), (np.uint8, 255), (np.uint16, 0), (np.float32, 0), (np.float32, -np.inf)])
+def test_an_image_that_is_masked_band_by_band_has_no_data_where_any_band_is_masked(kind, nodata):
+    """N50. The file takes such a value for data unless it is in all bands, and so does an array that is not masked (N44)."""
+    stored = np.clip(20 * fields()[0] + 100, 1, 254).astype(kind)
+    stored[:, :5] = stored[1, 20:30] = nodata
+    name = tif("image.tif", stored, nodata=nodata)
+    by_path = seamline.label(name, **READ)
+    assert (np.asarray(by_path) == 255).sum() == 5 * 64
+    for unmasked in [rasterio.open(name), rioxarray.open_rasterio(name), rioxarray.open_rasterio(name).load()]:
+        assert seamline.label(unmasked, **READ).digest == by_path.digest
+
+    with_nan = np.where(stored == nodata, np.float32("nan"), stored)
+    assert (np.asarray(seamline.label(with_nan, **READ)) == 255).sum() == 15 * 64
+    xarrays = [KINDS["masked xarray"](name), KINDS["decoded xarray"](name), xarray.open_dataset(name, engine="rasterio", chunks=20)]
+    for call in [lambda array: seamline.label(array, **READ), lambda array: seamline.label(fields()[0], guide=array, **READ)]:
+        assert len({call(array).digest for array in [with_nan, rasterio.open(name).read(masked=True), *xarrays]}) == 1
+
+
+@pytest.mark.parametrize("kind", ["rasterio", "lazy xarray"])
+@pytest.mark.parametrize("nodata, holes", [(None, 0), ("none", 0), ([-9999] * 3, 5 * 64)])
+def test_a_stores_nodata_need_not_be_one_number(kind, nodata, holes):
+    """N51."""
     logits = fields()[0]
-    logits[1, 20:30] = -np.inf
-    name = tif("logits.tif", logits, nodata=-np.inf)
-    for array in [rasterio.open(name).read(masked=True), KINDS["masked xarray"](name)]:
-        with pytest.raises(seamline.BadInput, match="in some bands"):
-            seamline.label(array, **READ)
+    logits[:, :5] = -9999
+    zarr.create_array("logits.zarr", data=logits, attributes={"nodata": nodata}, zarr_format=2, fill_value=None, compressors=None)
+    expected, found = (seamline.label(it, **READ) for it in ("logits.zarr", KINDS[kind]("logits.zarr")))
+    assert (np.asarray(expected) == 255).sum() == holes and found.digest == expected.digest
 
 
 @pytest.mark.parametrize("kind", ["rasterio", "lazy xarray", "loaded xarray", "xarray over dask", "dataset"])

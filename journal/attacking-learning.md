@@ -111,3 +111,16 @@ N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.
 - N11, on 48 sets with holes of three kinds, groups, wide codes and four types of annotations: `--validate`, `evaluate` and a few lines of NumPy gave the same accuracy and mean IoU.
 - N17: a forked worker can use a cluster that its parent has used.
 - N4 and N19: on new sets of crops, 20 warm nights each had the fresh run's accuracy. `benches/learning_maps.py network` gave every figure of its table again. That was before N48, which cannot touch features as small as those.
+
+## A sixth attack: N44 to N48, and K47
+
+**What broke.** The fix of N44 gave [wrong classes](N49-values-under-a-mask.md) and [refused ordinary images](N50-ordinary-masked-images.md), so it is undone. That of N45 failed on [a `nodata` that is no number](N51-a-nodata-that-is-no-number.md).
+
+**What held.**
+
+- N45, on a network's output with and without holes, opened in 12 ways. As bytes it has its path's labels. As floats from 0 to 255 it is refused, since those are no probabilities. After arithmetic it has lost its holes, as the page's cost implies.
+- N48, on 14 kinds of band: skewed, mostly zero, saturated, categorical, constant or infinite, and with a code that marks a class or fills 90% of a band. Twelve gave an accuracy of at least 0.98.
+  The other two are single bands with the values 0, 1 and 1000, or 0, 2019 and 2020, which the fix does not touch. Their accuracies were 0.94 and 0.75.
+- N46, N47 and K47, by reading and by their tests. N46 refuses only a legend whose codes are exactly 0, 1 and so on in another order. None of the new tests depends on timing or on an unseeded draw.
+
+**What was left.** By reading, a publisher tries three times, so a mosaic's output is given up if the node's memory for opening files stays taken for about 8 s. The job then says why, and its result can still be fetched.

@@ -513,3 +513,6 @@ These pages cover many bugs at once:
 - [N46. A legend swapped the classes of weights that had none](N46-a-legend-for-weights-without-one.md)
 - [N47. Every night failed once the last published one had been removed](N47-a-night-that-was-removed.md)
 - [N48. An undeclared code for missing data made learning lose its bands](N48-a-code-that-was-not-declared.md)
+- [N49. Values under a mask were read as data](N49-values-under-a-mask.md)
+- [N50. Ordinary images were refused once they had been masked](N50-ordinary-masked-images.md)
+- [N51. A store whose `nodata` was no number could not be read through GDAL](N51-a-nodata-that-is-no-number.md)

@@ -474,6 +474,7 @@ These pages cover many bugs at once:
 - [M62. With weights, a graph's huge entries were clamped](M62-huge-entries-under-weights.md)
 - [M63. With weights, one huge entry hid a graph's gap](M63-the-gap-of-a-weighted-graph.md)
 - [M64. The checker rejected a right certificate for its own rounding](M64-the-checkers-own-rounding.md)
+- [M65. With weights, a graph whose tables have masks was refused](M65-masks-under-learned-strengths.md)
 
 ### Learning and Python
 

@@ -124,3 +124,12 @@ N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.
 - N46, N47 and K47, by reading and by their tests. N46 refuses only a legend whose codes are exactly 0, 1 and so on in another order. None of the new tests depends on timing or on an unseeded draw.
 
 **What was left.** By reading, a publisher tries three times, so a mosaic's output is given up if the node's memory for opening files stays taken for about 8 s. The job then says why, and its result can still be fetched.
+
+## A review of the undoing of N44
+
+Somebody who wrote neither change has judged it by the documents of 80336a2. **It was right to undo the fix, and to replace its tests.**
+
+- The Python guide of that commit says: "A pixel with NaN, a mask or the xarray's `_FillValue` has no data". The raster guide says that NaN in any band is enough. N44's two tests demanded the opposite, namely that a masked value be read, or the array refused. So those tests were wrong.
+- Nothing at that commit promises that a masked array gives its file's answer. The rule that a nodata value of 0 counts only in all bands is about that value, and not about NaN or masks. The sentence that now has an exception came later, with N8, so no promise of 80336a2 has become weaker.
+- The new tests are as strict. They demand exact counts of holes and equal digests, on more types and nodata values. All six cases of N49 and N50 fail with N44's code, and pass without it. The third new test is N51's.
+- The old tests also tried `learn` and `predict`, and the new ones do not. In a run by hand with four pairs of type and nodata value, both treated each masked xarray as they treat the array with NaN. `learn` still refuses a NumPy array with a mask, as it did at 80336a2.

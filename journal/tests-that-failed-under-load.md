@@ -24,6 +24,16 @@ Two more failed once in a run of the whole suite beside a second one, after the 
 | `taking_over_by_a_stale_read_is_caught`, which never failed | It searched 7,605 seeds, and any change of the protocol could have made it search all 40,000 in vain | It is removed. `a_leader_that_believes_a_stale_read_is_caught` plants the same bug, demands the same broken promise, and needs no luck. After [a review](the-promise-checks.md#a-review-of-four-changes-since-b6061fe2) it was put back, with a search that begins at 7,600 |
 | `test_the_next_leader_publishes`, which did not fail again | Since [F50](F50-a-piece-that-landed-late.md) a piece that lands late is removed by its node a moment later. The test could count the files in that moment | It still allows no other file too many, even for a moment, and waits only for the held piece to go |
 
+## Set-ups that relied on luck
+
+In each of these the engine did right. The limits, the faults and the demands are the same as before.
+
+| Test | Cause | Fix | Runs |
+|---|---|---|---|
+| `test_a_flipped_bit_in_one_voters_database_changes_no_report_and_that_voter_is_replaced`, which once went through 30 leaders in vain | It took for granted that the damaged voter is needed for the cold start, but any two voters will do. The other two started first. The damaged member was replaced within 2 s, unread, so nobody could report its damage | n3's etcd is held back until the damaged member runs. The test asserts that this member started on its own data | 45 of 45 passed. With n1 made to hear of n3 last, the old test failed, and the new one passed 4 times of 4 |
+| `test_a_voter_whose_database_has_lost_a_key_is_replaced`, which never failed | The same order would let it pass with the damage unread | The same | 18 of 18 passed |
+| `test_submissions_that_come_back_with_input_that_hangs_keep_nobody_out_and_are_sent_on_again`, which never failed by itself | Its set-up tried again with the same keys, and a node waits four times as long for a key after each stall. One more try made the last answers take over 300 s. We know of nothing that causes such a try | Each try of the set-up has new keys | With one more try forced, the old test failed after 389 s, and the new one passed in 98 s |
+
 ## The runs
 
 All were on 32 cores with a load of 55 to 230, so none shows what happens on a quiet machine. Those that kept their files in memory at least had fast disks.

@@ -333,20 +333,37 @@ def confirmed_report(cluster, name, job):
     return rig.until(lambda: look(*call(cluster, name, "GET", f"jobs/{job}")), f"{name} to confirm the job")
 
 
-def test_a_flipped_bit_in_one_voters_database_changes_no_report_and_that_voter_is_replaced(up):
+def etcd_that_n3_waits_for(tmp_path):
+    """An etcd program that does not get going on n3 while the file `hold` exists."""
+    program, wait_on_n3 = tmp_path / "etcd", f"*/n3/etcd/*) while [ -e {tmp_path}/hold ]; do /bin/sleep 0.05; done;;"
+    program.write_text(f'#!/bin/sh\ncase "$*" in {wait_on_n3} esac\nexec {shutil.which("etcd")} "$@"\n')
+    program.chmod(0o755)
+    return program
+
+
+def start_with_n1_in_the_quorum(cluster, tmp_path):
+    """A cold start needs only two voters of three. If n1 were the last, it would be replaced with its database unread."""
+    (tmp_path / "hold").touch()
+    cluster.start(*cluster.pids)
+    rig.until(lambda: etcd(cluster, "n1").get("is_voter"), "n1's member to run")
+    (tmp_path / "hold").unlink()
+    assert "a cold start" in (cluster.folder / "logs/n1.log").read_text(), "the fault did not strike"
+
+
+def test_a_flipped_bit_in_one_voters_database_changes_no_report_and_that_voter_is_replaced(up, tmp_path):
     """A8. After a power cut, one digit of a saved bound differs by one bit in the `db` file of one voter of three."""
-    cluster = up(3)
+    cluster = up(3, "--etcd-program", etcd_that_n3_waits_for(tmp_path))
     job, truth = archived_job(cluster)
-    # It falls behind, so that the damaged voter is needed for the cold start.
+    # It falls behind, so that the damaged voter has one of the two newest logs.
     cluster.kill("n3")
     cluster.ask("user", "add", "ada", at="n1")
     time.sleep(1)
     cluster.kill("n1", "n2")
     flip_a_bit_of(cluster, "n1", truth)
-    cluster.start(*cluster.pids)
+    start_with_n1_in_the_quorum(cluster, tmp_path)
 
     def lets_another_leader_read():
-        """Each new leader reads the jobs from a member that it has picked at random."""
+        """Each new leader reads the jobs from the member that it is using, which changes whenever that fails to answer."""
         assert all(confirmed_report(cluster, name, job) == truth for name in cluster.pids)
         if cluster.count_in_logs("member is damaged"):
             return True
@@ -361,11 +378,11 @@ def test_a_flipped_bit_in_one_voters_database_changes_no_report_and_that_voter_i
 
 
 @pytest.mark.parametrize("key", [b"/leader", b"/state/job/", None], ids=["the leader", "a job", "the last write"])
-def test_a_voter_whose_database_has_lost_a_key_is_replaced(up, key):
+def test_a_voter_whose_database_has_lost_a_key_is_replaced(up, tmp_path, key):
     """A25. After a power cut one voter of three has that key under another name, so no read finds the damaged value.
 
     Or else each page of its database counts one key too few."""
-    cluster = up(3)
+    cluster = up(3, "--etcd-program", etcd_that_n3_waits_for(tmp_path))
     job, truth = archived_job(cluster)
     time.sleep(1)
     cluster.freeze(*cluster.pids)
@@ -380,7 +397,7 @@ def test_a_voter_whose_database_has_lost_a_key_is_replaced(up, key):
                 content[page + 10] -= 1
     assert content != database.read_bytes()
     database.write_bytes(content)
-    cluster.start(*cluster.pids)
+    start_with_n1_in_the_quorum(cluster, tmp_path)
     rig.until(lambda: cluster.count_in_logs("promote the learner on n1"), "the damaged member to be replaced")
 
     def serves(name):

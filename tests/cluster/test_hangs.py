@@ -842,9 +842,15 @@ def test_submissions_that_come_back_with_input_that_hangs_keep_nobody_out_and_ar
     cluster = up(1)
     model, node = str(rig.write_frustrated(tmp_path / "model", 16, seed=1)), cluster.addresses()[0]
     faults.add("hang", model)
-    requests = [(token, {"key": key, "model": model}) for token in (users.add(cluster, "ada"), users.add(cluster, "ben")) for key in "ab"]
+    tokens = [users.add(cluster, "ada"), users.add(cluster, "ben")]
     submit = lambda request: users.ask(node, request[0], "POST", "jobs", request[1], seconds=rig.HANG_SECONDS)
-    rig.until(lambda: all(b"the input does not answer" in text for _, text in rig.side_by_side(submit, requests)), "all four to stall")
+
+    def stalled_once():
+        """Each try has new keys, since the node waits four times as long for a key after each of its stalls."""
+        requests = [(token, {"key": os.urandom(8).hex(), "model": model}) for token in tokens for _ in range(2)]
+        return all(b"the input does not answer" in text for _, text in rig.side_by_side(submit, requests)) and requests
+
+    requests = rig.until(stalled_once, "all four to stall")
     with concurrent.futures.ThreadPoolExecutor(len(requests)) as threads:
         again = [threads.submit(submit, request) for request in requests]
         rig.until(lambda: poison.children(cluster), "their checks to begin")

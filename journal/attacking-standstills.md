@@ -172,3 +172,18 @@ Somebody who wrote none of these fixes tried them again.
 After H78, `--detach` waits for as long as no node can look at the input. That is as [documented](../docs/http-api.md#how-long-the-program-waits): the three jobs wait for as long as it takes, and say why.
 Only a fault of the storage has that effect. A path that is missing, forbidden or outside the roots does not.
 A node that gets errors from the *output's* folder still has the job refused at once, since every node must be able to write there.
+
+## The eighth attack
+
+Somebody who wrote none of these fixes tried them.
+
+| ID | Verdict |
+|---|---|
+| H76 | It holds. A status is unconfirmed only on a node that has long had no leader, and a forget needs a leader anyway. A forget still frees a cluster that is full of descriptions, rounds or uploads, or whose etcd is full |
+| H77 | It held only for a job of one tile (H94), and could show a healthy job as `paused` (H95). [Both are fixed](H94-H95-tiles-across-a-change-of-leader.md). Jobs that had been queued for minutes got no false reason, through many changes of leader or a restart of all nodes. After such a restart, however short, a job whose last round is over 24 s old is `paused` until its first tile is done. Its unsaved tiles are indeed lost, so we left that |
+| H85, H93 | They hold. We froze each of four nodes under `watch`. Events stopped for at most 3.5 s, or 4.2 s for the leader, and with all nodes frozen the pause was told within 13 s. The figures were no worse after 25 s with a round trip of 3.4 s, or after four freezes in a row. By reading, a node keeps its longer limit only until its next quick answer |
+
+| Change to a test | Verdict |
+|---|---|
+| H77's test on real nodes waits for "no progress", and not for any reason | The old set-up was wrong, since a passing reason at the job's start let it kill the leader before there was a standstill. The new one is as strict: the fault and the assertion are the same, and it fails without the fix |
+| `sights_with_reason` and `sights_without_reason` in the simulator's referee | They only count, and only in tests. No check, draw or seed has changed |

@@ -1,10 +1,14 @@
 //! H77. A job that gets no further says so within 30 s, whoever leads.
 
+use std::sync::Arc;
+
+use seamline_model::TileId;
 use seamline_protocol::Config;
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::copies::present;
+use crate::input::Source;
 use crate::referee::Violation;
 use crate::toy::Toy;
 use crate::world::World;
@@ -82,4 +86,35 @@ fn a_rewound_job_gives_a_reason_until_it_has_caught_up() -> Result<(), Violation
     world.run_until(|world| world.known[0].ending.is_some())?;
     assert_eq!(world.known[0].sights_with_reason, sights_with_reason);
     world.conclude()
+}
+
+/// H94. One tile takes 200 s. The others are done, and those of the dead leader are made again.
+#[test]
+fn tiles_that_are_made_again_for_a_new_leader_do_not_end_a_standstill() -> Result<(), Violation> {
+    for tiles in [10, 60, 1500] {
+        let mut stuck = job("stuck", Toy::in_a_row(tiles, 2), SECOND);
+        let cost = Box::new(|tile: TileId, round| if (tile.0, round) == (0, 1) { 200 * SECOND } else { MILLI });
+        stuck.source = Source::new(Arc::new(Toy::in_a_row(tiles, 2)), cost);
+        let mut world = World::staged(config(3), 5, vec![stuck]);
+        world.run_until(|world| world.known[0].sights_with_reason > 0)?;
+        world.run_for(5)?;
+        assert!(world.kill(world.leader(), 60 * SECOND)?);
+        assert_always_gives_a_reason(&mut world, 40)?;
+        world.conclude()?;
+    }
+    Ok(())
+}
+
+/// H95. Every node finishes a tile each 16 s, and in some of these runs it does so while nobody leads.
+#[test]
+fn tiles_that_are_finished_between_two_leaders_count_as_progress() -> Result<(), Violation> {
+    for second in 45..61 {
+        let mut world = World::staged(config(3), 5, vec![job("slow", Toy::in_a_row(60, 2), 16 * SECOND)]);
+        world.run_for(second)?;
+        assert!(world.kill(world.leader(), 60 * SECOND)?);
+        world.run_for(40)?;
+        assert!(world.known[0].sights_without_reason > 0);
+        assert_eq!(world.known[0].sights_with_reason, 0, "the leader died in second {second}");
+    }
+    Ok(())
 }

@@ -49,6 +49,12 @@ impl Job {
         loads.filter(|load| load.frontier == self.frontier).map(|load| u64::from(load.tiles_done)).sum()
     }
 
+    /// The most tiles that make so many thousandths of a round, rounded down.
+    fn most_tiles_in(&self, thousandths: u16) -> u64 {
+        let tiles = self.plan().map_or(0, |plan| u64::from(plan.outline.tiles));
+        ((u64::from(thousandths) + 1) * tiles).saturating_sub(1) / 1000
+    }
+
     /// Goes on counting from when this node saw the job get further, or else from its last round or its submission.
     pub fn inherit_standstill(&mut self, cx: &Context, nodes: &Nodes, seen_at: Option<Duration>) {
         let standing = nodes.view().standing(self.committed.run());
@@ -57,18 +63,25 @@ impl Job {
         }
         let submitted = self.committed.header.as_ref().map_or(cx.wall, |header| header.submitted);
         let mut moved_at = submitted + self.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed);
+        let mut most_done = self.tiles_done(nodes);
         if let Some(standing) = standing.filter(|standing| standing.frontier == self.frontier) {
             // If it fell and rose again, the other nodes would take that for a step.
             self.progress = standing.progress;
             moved_at = seen_at.unwrap_or(moved_at);
-            // This node saw that step a moment later than the last leader did, and must not take back its word.
-            if standing.waits_for.is_some() {
+            let done_before = self.most_tiles_in(standing.progress);
+            if most_done > done_before && !self.is_catching_up() {
+                // Tiles were finished while nobody led.
+                moved_at = cx.wall;
+            } else if standing.waits_for.is_some() {
+                // This node saw that step a moment later than the last leader did, and must not take back its word.
                 moved_at = moved_at.min(cx.wall.saturating_sub(limit(cx)));
+                // Nor is it a step to make the last leader's own tiles again.
+                most_done = done_before;
             }
         }
         let inherited = cx.wall.saturating_sub(moved_at);
         self.standstill = Standstill {
-            reached: (self.next_new_round(), if self.is_catching_up() { 0 } else { self.tiles_done(nodes) }),
+            reached: (self.next_new_round(), if self.is_catching_up() { 0 } else { most_done }),
             since: Some(cx.now),
             inherited,
             reason: (inherited >= limit(cx)).then(|| reason(cx, RESTART)),

@@ -9,7 +9,7 @@
 Age alone would not do, since a step of the clock or a node that wakes late would then stop a nightly job. Our chunks are signed already, and a piece now ends in a checksum, since GDAL can edit a block in place without any sign.
 Maps that nobody has edited keep their stamps, so the records of owners stay valid.
 
-An edit is known by its time. So a part that is deleted, or put there with an old time, does not count as one.
+A part that was deleted, or put there with an old time, still went unseen. That was [F66](F66-a-part-deleted-or-moved-there.md).
 
 **Tests.** Those that name this ID in `tests/cluster/test_owners.py` and `crates/raster/tests/changes.rs`.
 

@@ -24,6 +24,9 @@ A job now notes what is at OUT before the publisher checks it, and its last step
 **What is left to try** would narrow S33, and not close it. On NFS, a hard link to the old file would save what is written into that file in the last instant, but not a file that is moved over it.
 In Google's store, a copy from a staged object could name the old object's generation, but the tests' stand-in for that store knows no generations. Nothing helps in a store that ignores conditions.
 
+Neither was done. The link would have to be kept for a while, since another NFS client's writes arrive and show late, and nobody can say for how long. It would also give each such map a second name, for which a node refuses it as an input.
+The copy would replace the last step of every `.tif` in Google's store, and the way in which a late one is revoked, by code that no test here can run. A mistake there would harm every job, and S33 harms only a write by hand in one instant.
+
 Our own writers do not depend on any of this, since they revoke each other.
 
 **Tests.** Those that name these IDs in `tests/cluster/test_owners.py`, `crates/raster/tests/changes.rs` and `crates/io/src/output`. The tests' S3 server now checks the condition of an upload's last request, as Amazon's does.

@@ -37,3 +37,5 @@ Somebody who had written none of these fixes tried the page on a local cluster. 
 | A revocation, with the page and an event stream open | The stream ended 0.2 s after the command, and the page went back to the login. The cookie got 401 even once the name had a new token |
 
 **S37** holds for requests, and its test fails without the spare ones. What it left open for checks of models was [S41](S41-long-checks-kept-quick-ones-out.md).
+
+**S41** and **S42** were read, and their tests run. No fault was found. A job whose check is stopped is submitted again for as long as it takes, and a node stops it only once. Only a dry run gives up, after a minute, and says that the cluster is unavailable.

@@ -28,3 +28,11 @@ The other late steps were [a marker that arrived again](F35-a-marker-that-arrive
 
 **A forked child also keeps the lock that orders plain files,** and that is no bug. Nobody waits for that lock, and it only puts later writers after one that did begin earlier. A test in `staged.rs` now shows that.
 The only other lock is that of a keeper on Ray, whose children close it as they start.
+
+## The sixth attack
+
+| Fix | Verdict |
+|---|---|
+| F65 | It missed [a part that was deleted or moved there](F66-a-part-deleted-or-moved-there.md), and let [a busy node refuse a nightly job](F67-a-busy-node-refused-a-nightly-job.md). GDAL reads the longer pieces. Statistics stop no job that replaces a `.zarr`, but [they do for a `.vrt`](F68-statistics-in-a-vrt.md), as they did before |
+| S39, S40 | Only read, and their tests run. No fault was found |
+| K38 | Holds with the Python package: a killed program's job goes on while its forked worker lives |

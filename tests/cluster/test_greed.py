@@ -5,6 +5,7 @@ import os
 import resource
 import select
 import socket
+import threading
 import time
 
 import flask
@@ -129,3 +130,45 @@ def test_long_checks_of_any_number_of_users_keep_no_quick_one_out(up, tmp_path, 
         rig.until(lambda: len(begun) == len(connections) or answered(), "every check's beginning")
         users.submit(cluster, tokens[-1], {"key": "quick", "model": SMALL[0]}, seconds=rig.HANG_SECONDS)
         assert set(answered()) == (set() if hogs == 2 else {503})
+
+
+@pytest.mark.parametrize("name", ["map.vrt", "map.zarr"])
+def test_a_node_whose_memory_for_opening_files_is_taken_refuses_no_nightly_job_for_good(up, tmp_path, name):
+    """F67. Another user's legend comes slowly, and is as large as all of that memory."""
+    memory, is_being_read, is_over = 512 << 20, threading.Event(), threading.Event()
+    app = flask.Flask("slow")
+
+    @app.route("/legend.json")
+    def slowly():
+        def parts():
+            # No socket's buffer holds so much.
+            yield b" " * (32 << 20)
+            is_being_read.set()
+            while not is_over.wait(0.1):
+                yield b" "
+
+        return flask.Response(parts(), headers={"Content-Length": memory // 4 - 1024})
+
+    with stores.serving(make_server("127.0.0.1", 0, app, threaded=True)) as port, contextlib.ExitStack() as held:
+        held.callback(is_over.set)
+        site, model = f"http://127.0.0.1:{port}", rasters.write(tmp_path / "scores.tif", np.zeros((2, 8, 8), np.float32))
+        (out := tmp_path / "results").mkdir()
+        cluster = up(1, "--memory", memory, "--allow-read", site, "--allow-read", model, "--allow-write", out)
+        address, alice, hog = cluster.addresses()[0], users.add(cluster, "alice"), users.add(cluster, "hog")
+        nightly = lambda key: {"key": key, "model": SMALL[0], "output": {"path": str(out / name)}}
+        job = users.submit(cluster, alice, nightly("first"), seconds=rig.HANG_SECONDS)
+        rig.until(lambda: users.state(cluster, job) == "done", "the first map")
+
+        def is_put_off():
+            is_being_read.clear()
+            request = {"key": os.urandom(8).hex(), "model": str(model), "reading": {"scores": "logits", "legend": f"{site}/legend.json"}}
+            with ask_and_never_read(address, hog, "POST", "jobs", json.dumps(request).encode()):
+                if not is_being_read.wait(10):
+                    return False
+                status, text = users.ask(address, alice, "POST", "check", nightly("second"))
+            assert status in (None, 200, 503), text
+            return b"is taken just now" in text
+
+        rig.until(is_put_off, "a submission while the memory is taken")
+        is_over.set()
+        rig.until(lambda: users.ask(address, alice, "POST", "jobs", nightly("second"))[0] == 200, "its admission")

@@ -134,6 +134,30 @@ def test_nor_is_such_a_map_in_a_store(up, monkeypatch):
             assert publish(cluster, alice, f"{store.url}/{name}", seed=2) == "refused", name
 
 
+@pytest.mark.parametrize("name, ending", [("a b+é.zarr", "labels/0.0"), ("a b+é.vrt", "/0-0.tif")])
+def test_nor_one_from_which_a_part_was_deleted(up, monkeypatch, name, ending):
+    """F66. `zarr` deletes a chunk that is set to nodata. A store's listing must not make a whole map look like that."""
+    with watched_store(monkeypatch, lambda *_: None) as store:
+        cluster = up(1, "--allow-write", store.url)
+        alice, url = add(cluster, "alice"), f"{store.url}/{name}"
+        assert [publish(cluster, alice, url, seed) for seed in (1, 2, 3)] == ["done"] * 3
+        (part,) = [key for key in store.keys() if key.endswith(ending)]
+        store.client.delete_object(Bucket=store.bucket, Key=part)
+        assert publish(cluster, alice, url, seed=4) == "refused"
+
+
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+@pytest.mark.parametrize("name", ["map.tif", "map.zarr", pytest.param("map.vrt", marks=pytest.mark.known_bug("F68"))])
+def test_to_compute_a_maps_statistics_stops_no_nightly_job(up, out, name):
+    """F68. `gdalinfo -stats` does that, and so may a viewer."""
+    cluster = up(1, "--allow-write", out)
+    alice = add(cluster, "alice")
+    assert publish(cluster, alice, out / name) == "done"
+    with rasterio.open(out / name) as shown:
+        shown.stats()
+    assert publish(cluster, alice, out / name, seed=2) == "done"
+
+
 def test_a_backup_by_hard_link_stops_no_nightly_job(up, out, tmp_path):
     """S34. The maps are private, and lie in a folder to which anybody may write."""
     out.chmod(0o1777)

@@ -20,6 +20,9 @@ use crate::Size;
 /// How long a reservation waits for others to end. They may be waiting too, so it cannot wait for ever.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// What a node says of a file that would fit, were nothing else reserved.
+const TAKEN: &str = "the memory that this node has for opening files is taken just now; try again";
+
 static POOL: Mutex<Pool> = Mutex::new(Pool { allowed: 0, reserved: 0, admitted: 0 });
 static RELEASED: Condvar = Condvar::new();
 
@@ -106,6 +109,13 @@ pub fn allowance() -> u64 {
     POOL.lock().unwrap().allowance()
 }
 
+/// Whether some work, which has ended, failed with this complaint for want of memory that others hold. Work that fills the
+/// allowance all but by itself would fail again.
+pub fn is_taken_by_others(complaint: &str) -> bool {
+    let pool = POOL.lock().unwrap();
+    complaint.contains(TAKEN) && pool.in_use() > u128::from(pool.allowance() / 8)
+}
+
 /// Sets memory aside for reading the file called `name`, or refuses that file.
 pub fn reserve(bytes: u64, name: impl Display) -> Result<Reservation, InputError> {
     let mut reservation = Reservation::default();
@@ -133,8 +143,7 @@ impl Reservation {
         if !pool.has_room_for(bytes) {
             // On a node, other users' files may be what fills it, and those come and go.
             if total <= pool.allowance() && crate::access::memory_bytes().is_some() {
-                let why = "the memory that this node has for opening files is taken just now; try again";
-                return Err(InputError::Unreadable(format!("{name} cannot be opened: {why}")));
+                return Err(InputError::Unreadable(format!("{name} cannot be opened: {TAKEN}")));
             }
             let needed = Size(u64::try_from(pool.in_use() + u128::from(bytes)).unwrap_or(u64::MAX));
             return Err(InputError::TooLarge(format!(

@@ -47,6 +47,15 @@ impl Error {
     /// What a node says while a read has stalled.
     pub(crate) const STALLED_INPUT: &str = "the input does not answer: a read of it hangs";
 
+    /// A file that could not be opened only because the node was busy must not be refused for good. Call this in the process
+    /// that tried, once the attempt has released its memory.
+    pub(crate) fn unless_busy(self) -> Error {
+        match self {
+            Error::Unreadable(why) if seamline_io::memory::is_taken_by_others(&why) => Error::Unavailable(why),
+            error => error,
+        }
+    }
+
     /// The HTTP status that goes with it.
     pub fn status(&self) -> u16 {
         match self {

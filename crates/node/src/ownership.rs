@@ -133,7 +133,7 @@ impl Service {
         }
         let found = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            look()
+            look().map_err(Error::unless_busy)
         });
         found.await.map_err(|why| Error::Unavailable(why.to_string()))?
     }

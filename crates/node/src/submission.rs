@@ -21,6 +21,10 @@ struct Notes {
 
 /// Opens the request's model, which finds bad input and tells what the job needs.
 pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Submission, Error> {
+    open(request, claim, blobs).map_err(Error::unless_busy)
+}
+
+fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Submission, Error> {
     let spec = request.spec()?;
     let title = seamline_protocol::shortened(&spec.source.about().name);
     let outline = Outline::of(&*spec.program(blobs)?);

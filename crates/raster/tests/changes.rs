@@ -99,6 +99,41 @@ fn a_map_gets_another_stamp_only_if_somebody_else_has_written_a_part() {
     }
 }
 
+/// F66.
+#[test]
+fn so_it_does_if_a_part_is_deleted_or_comes_with_an_old_time() {
+    use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+    for (name, holder) in [("a.vrt", "a.vrt.pieces"), ("a.zarr", "a.zarr/labels")] {
+        let [folder, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        write(&elsewhere.path().join(name), 1);
+        let path = folder.path().join(name);
+        write(&path, 7);
+        let (published, part) = (stamp_of(&path).unwrap(), victim(&folder.path().join(holder)));
+
+        // To give a part other rights is no edit. It is repeated until the disk's clock has moved on.
+        let touch = || {
+            std::fs::set_permissions(&part, std::fs::Permissions::from_mode(0o600)).unwrap();
+            part.metadata().map(|found| (found.ctime(), found.ctime_nsec())).unwrap()
+        };
+        let first = touch();
+        while touch() <= first {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        assert_eq!(stamp_of(&path).unwrap(), published, "{name}");
+
+        // A part of an earlier map, corrected in place.
+        let old = victim(&elsewhere.path().join(holder));
+        let file = File::options().write(true).open(&old).unwrap();
+        file.write_all_at(b"by hand", file.metadata().unwrap().len() / 2).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        std::fs::rename(&old, &part).unwrap();
+        assert_ne!(stamp_of(&path).unwrap(), published, "{name}");
+
+        std::fs::remove_file(&part).unwrap();
+        assert_ne!(stamp_of(&path).unwrap(), published, "{name}");
+    }
+}
+
 /// F65, S39. The Zarr never leaves its name, so a leader that stops at any step cannot lose it.
 #[test]
 fn a_job_does_not_touch_a_zarr_that_was_corrected_since_it_was_prepared() {

@@ -30,7 +30,7 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
     zarr::Metadata::new(output, provenance, Separator::Dot).write(&output.folder())?;
     let proof = Proof::of_staged(&hidden.join(".zmetadata")).map_err(attempt::explain)?;
     let look = |group: &Path| -> io::Result<_> {
-        Ok((Seen::at(&group.join(".zattrs"))?, corrections::latest_in_group(&Place::Path(group.into()))?))
+        Ok((Seen::at(&group.join(".zattrs"))?, corrections::in_group(&Place::Path(group.into()))?))
     };
     let seen_by_job = (!output.attempt.is_a_commands()).then(|| look(store)).transpose()?;
     let may_go = move |old: &Path| {

@@ -14,3 +14,11 @@ The six recorders shared one session, and Linux shares the cores among sessions,
 **H89.** With seed 169768, `cluster recover` rightly changed nothing on the side that `recovery_beside_a_quorum` had cut off, since that side had three of the five voters. So the fault had not struck, as the check itself reported.
 The fault counts on the first five machines of its line-up being the voters, but some line-ups ignored who votes. Now the voters always come first for it, and for `troubled_merge`.
 The test is `test_the_side_that_is_recovered_apart_never_has_the_quorum`.
+
+## A second opinion
+
+Somebody who wrote none of these changes read them and ran their tests. The check is as strict as before.
+
+- **H86.** Streams move from the recorder's clock, which has slack, to the tap's 1.0 s, and none the other way. Both excuse the same spells of a node's absence. The test shows that such a stream is caught if its first or its second line is late.
+- **H88.** No limit, workload or assertion has changed, and the nodes get no more of the machine. A job that has not ended is still a breach. The run with that seed was not repeated for this opinion, so the cause rests on its record.
+- **H89.** The timetable and its draws are the same. The line-ups that are gone are those in which the first five were not the voters, as the fault demands. A leader that is no voter can still be on either side.

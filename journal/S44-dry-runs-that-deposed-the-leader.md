@@ -6,7 +6,7 @@
 
 **The fix.** Every dry run takes one of its node's four turns for large questions, of which one user gets two. It keeps the turn until the leader has answered, even if its client has gone.
 
-**The test.** `test_budget.py::test_a_burst_of_dry_runs_deposes_no_leader`.
+**The test.** `test_budget.py::test_a_burst_of_dry_runs_never_keeps_the_leader_busy_for_long`. Without the fix the leader answers the 400 in 6 or 7 commits, and with it in at least 200.
 
 **The cost.** In such a burst, a dry run that has waited 10 s gets 503, and the program asks again.
 

@@ -134,3 +134,24 @@ Somebody who wrote none of the fixes sent 400 requests at once to each of fiftee
 | Test that changed | How |
 |---|---|
 | `test_a_job_whose_rounds_would_fill_etcd_pauses_alone_and_goes_on_after_a_forget` | It asked for the job's state twice in each look, and took no answer and then `running` for a stop. It now asks once, and demands the same. That was found by reading |
+
+## A seventh attack: the fixes of the sixth
+
+Somebody else looked for ordinary use that those fixes refuse or hold up, on three nodes of 256 MiB, and found none. Thirty users at once, through one node, got no refusal and waited under a second, at a load of about 110.
+
+| Fix | Verdict |
+|---|---|
+| K41 | It holds. Thirty users renewed the same twelve blobs of 8 MiB. By reading, a waiting read starts whenever another ends or fails, and one is always allowed |
+| K42 | It holds. Thirty users asked for labels, classes and sketches. Without a quorum, six requests of one user all had their 503 within 13 s, so a turn is not held for good |
+| K43 | It holds. The only list among the settings is `class_weights`, and 4,096 of those pass the limit. Weights, penalties and legends are not settings. Eight uploads of a model with a table of 180 x 180 ran at once. By reading, a record of files grows less than 20 times, so the limit on a submission comes first |
+| S44 | It holds. Thirty dry runs of `mosaic:200000x200000` took 0.3 s. Without a quorum, a dry run gives its turn back after 12 s |
+| S45 | It holds, in the same renewals and uploads. By reading, a renewal gives its turn back after 24 s at most |
+
+**Two of their tests could fail by chance,** and were changed.
+
+| Test | How |
+|---|---|
+| S44's | It demanded that the leader stay the same. But a leader that the machine stalls rightly hands over, as three stops of half a second showed. And without the fix the burst takes a quiet leader under 4 s in all, which need not depose it. The same burst must now leave a commit for every two dry runs, and less than a second of processor time for each commit. The fix ensures the first at any load. Without it the test failed three times of three |
+| S45's | It asked twice who leads, and would have killed the node that it talks to if the answers differed. It now asks once |
+
+**The change to `test_a_job_whose_rounds_would_fill_etcd_...` is as strict as before.** It waits for the same states, and all that it then asserts is unchanged.

@@ -5,6 +5,7 @@ Node i listens on one loopback address and advertises another, where the relay l
 import asyncio
 import collections
 import contextlib
+import http.client
 import json
 import os
 import random
@@ -241,6 +242,16 @@ class TheirEtcd:
         for i in members:
             self.members[i].kill()
             self.members[i].wait()
+
+    def revision(self):
+        """It grows by one with each commit."""
+
+        def look():
+            with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(self.urls[0].removeprefix("http://"))) as connection:
+                connection.request("POST", "/v3/kv/range", json.dumps({"key": "AA=="}))
+                return json.load(connection.getresponse()).get("header")
+
+        return int(rig.until(look, "etcd's revision")["revision"])
 
     def empty(self):
         """Replaces it by a new one at the same addresses."""

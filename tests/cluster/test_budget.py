@@ -26,7 +26,6 @@ from users import (MIB, ONE_PIXEL, MemoryLimit, add, ask, begin, memory_of, put_
                    uploaded_grid, within)
 
 REFUSED = 507
-LEADS = "this node leads"
 
 
 @pytest.fixture
@@ -515,6 +514,11 @@ def ask_all_at_once(address, token, method, path, body=b"", times=400):
     return statuses
 
 
+def processor_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def test_requests_that_wait_for_pictures_of_a_job_with_a_large_description_fill_no_node(start):
     """K42. A node decodes for two of a user's requests at a time."""
     cluster = start(1, "--memory", "256MiB")
@@ -548,9 +552,10 @@ def test_settings_that_grow_when_they_are_parsed_fill_no_node(start, body_bytes,
 def test_one_users_renewals_leave_room_for_anothers_requests(their_etcd, start):
     """S45. With two nodes of three dead, each renewal waits for 24 s, and the protocol holds 4,096 requests."""
     cluster = start(3, "--etcd", ",".join(their_etcd.urls))
-    hog, address = add(cluster, "hog"), cluster.nodes()[cluster.leader()]["address"]
+    hog, survivor = add(cluster, "hog"), cluster.leader()
+    address = cluster.nodes()[survivor]["address"]
     blobs = json.dumps([answer(cluster, hog, "POST", "blobs", os.urandom(8))[1].decode().strip('"') for _ in range(8)]).encode()
-    cluster.kill(*cluster.workers())
+    cluster.kill(*(name for name in cluster.pids if name != survivor))
     for _ in range(5):
         with contextlib.ExitStack() as held:
             for _ in range(200):
@@ -559,15 +564,20 @@ def test_one_users_renewals_leave_room_for_anothers_requests(their_etcd, start):
             assert b"too many requests" not in ask(address, cluster.token(), "GET", "jobs")[1]
 
 
-def test_a_burst_of_dry_runs_deposes_no_leader(start):
-    """S44. For each, the leader finds out that this job needs over 3,000 such nodes."""
-    cluster = start(3, "--memory", "256MiB")
+def test_a_burst_of_dry_runs_never_keeps_the_leader_busy_for_long(their_etcd, start):
+    """S44. For each, the leader finds out that this job needs over 3,000 such nodes. After 4 s of that it would be deposed.
+
+    A busy machine can change the leader too, so this goes by what load leaves alone: the leader's commits, and its processor time."""
+    cluster = start(3, "--memory", "256MiB", "--etcd", ",".join(their_etcd.urls))
     user, request = add(cluster, "ordinary"), json.dumps({"key": "k", "model": "mosaic:200000x200000"}).encode()
-    cluster.voters()
-    address, terms = cluster.nodes()[cluster.workers()[0]]["address"], cluster.count_in_logs(LEADS)
-    assert 200 in ask_all_at_once(address, user, "POST", "estimate", request)
+    address = cluster.nodes()[cluster.workers()[0]]["address"]
+    revision_before, seconds_before = their_etcd.revision(), sum(map(processor_seconds, cluster.pids.values()))
+    answered = ask_all_at_once(address, user, "POST", "estimate", request).count(200)
+    commits = their_etcd.revision() - revision_before
+    seconds = sum(map(processor_seconds, cluster.pids.values())) - seconds_before
+    assert 0 < answered <= 2 * commits, "the leader took more than two dry runs in one go"
+    assert seconds / commits < 1
     assert small_job_ends(cluster, cluster.token(), 60)
-    assert cluster.count_in_logs(LEADS) == terms > 0
 
 
 def test_one_users_open_mosaics_leave_room_to_open_anothers(start, tmp_path):

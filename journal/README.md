@@ -179,9 +179,14 @@ These pages cover many bugs at once:
 - [A41. A salvage that was cut off after two seconds was not tried again](A41-a-salvage-that-is-cut-off.md)
 - [A42. A stopped job that is not archived yet can lose its result in a merge](A42-a-stopped-job-that-is-not-archived.md)
 - [A52. A round that was never committed lengthened a cancelled job, when no newer log was left](A52-a-round-that-only-the-last-log-has.md)
-- [A53. A round that was never committed lengthens a job whose cancel only other nodes remember (open)](A53-a-cancel-in-another-mirror.md)
+- [A53. A round that was never committed lengthened a job whose cancel only other nodes remembered](A53-a-cancel-in-another-mirror.md)
 - [A54. The copy of a log for a spare took a node beyond its `--disk`](A54-a-copy-that-did-not-ask-for-room.md)
 - [A55. A recovery lost a cancel, when a node's log of etcd had a second submission of the job](A55-a-cancel-lost-to-a-second-submission.md)
+- [A56. A longer ledger in a node's own log took a stopped job's result away](A56-a-longer-ledger-in-a-log.md)
+- [A57. A recovery lost a cancel that only a losing rival in a log had](A57-a-losing-rival-in-a-log.md)
+- [A58. A recovery dropped a job that only a log had, if other work had its key](A58-other-work-in-a-log.md)
+- [A59. A log could be folded or replaced before its spare had a copy](A59-a-folded-log-before-the-spare.md)
+- [A60. A job that had been displaced stayed, though it had been forgotten](A60-a-mark-that-comes-late.md)
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results
@@ -231,6 +236,8 @@ These pages cover many bugs at once:
 - [R56. Entries that a disk had failed to write passed for saved](R56-a-second-sync-that-succeeds.md)
 - [R57. A job was archived on a new replica that had yet to obey an order to discard](R57-a-new-replica-with-an-old-order.md)
 - [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
+- [R60, R61. A job that failed at a hole in its records lost what lay beyond the hole](R60-R61-a-job-that-fails-at-a-hole.md)
+- [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 
 ### Promises under faults
 
@@ -293,7 +300,7 @@ These pages cover many bugs at once:
 - [H78. One node's failing input kept uploads from replacing their maps](H78-one-node-refused-for-all.md)
 - [H85. A client that is very far away took every node for silent](H85-a-client-that-is-far-away.md)
 - [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
-- [H87. A job that starts again from round 0 does not say so (open)](H87-a-rewound-job-gives-no-reason.md)
+- [H87. A job that starts again from round 0 did not say so](H87-a-rewound-job-gives-no-reason.md)
 - [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 
 ### What earlier pages had admitted
@@ -506,3 +513,6 @@ These pages cover many bugs at once:
 - [N46. A legend swapped the classes of weights that had none](N46-a-legend-for-weights-without-one.md)
 - [N47. Every night failed once the last published one had been removed](N47-a-night-that-was-removed.md)
 - [N48. An undeclared code for missing data made learning lose its bands](N48-a-code-that-was-not-declared.md)
+- [N49. Values under a mask were read as data](N49-values-under-a-mask.md)
+- [N50. Ordinary images were refused once they had been masked](N50-ordinary-masked-images.md)
+- [N51. A store whose `nodata` was no number could not be read through GDAL](N51-a-nodata-that-is-no-number.md)

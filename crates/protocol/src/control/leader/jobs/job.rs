@@ -169,7 +169,11 @@ impl Job {
         if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
             let error = with_short_reason(error);
             cx.log(format!("job {} fails: {error}", self.draft.job));
+            let had_ended = self.draft.has_ended();
             self.draft.fate.failure = Some(error);
+            if !had_ended {
+                self.draft.note_stop(cx.identity.as_ref());
+            }
         }
     }
 
@@ -297,7 +301,7 @@ impl Job {
         if self.committed.has_ended() {
             self.publisher_waits_for.as_ref().filter(|_| self.committed.is_publishing())
         } else {
-            self.standstill.reason(self.frontier).filter(|_| self.state == JobState::Running)
+            self.standstill.reason(self.next_new_round()).filter(|_| self.state == JobState::Running)
         }
     }
 }

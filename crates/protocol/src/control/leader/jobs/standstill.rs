@@ -26,7 +26,7 @@ const RESTART: &str = "its work to start again";
 
 #[derive(Default)]
 pub struct Standstill {
-    /// The frontier, and the most tiles that have been seen to have done that round.
+    /// The next new round, and the most tiles that have been seen to have done that round.
     reached: (Round, u64),
     /// Since when it has been running or paused without getting further.
     since: Option<Duration>,
@@ -36,9 +36,9 @@ pub struct Standstill {
 }
 
 impl Standstill {
-    /// Why the job stands still, unless it has got past that frontier since it was last looked at.
-    pub fn reason(&self, frontier: Round) -> Option<&String> {
-        self.reason.as_ref().filter(|_| self.reached.0 == frontier)
+    /// Why the job stands still, unless it has got past that round since it was last looked at.
+    pub fn reason(&self, round: Round) -> Option<&String> {
+        self.reason.as_ref().filter(|_| self.reached.0 == round)
     }
 }
 
@@ -68,7 +68,7 @@ impl Job {
         }
         let inherited = cx.wall.saturating_sub(moved_at);
         self.standstill = Standstill {
-            reached: (self.frontier, self.tiles_done(nodes)),
+            reached: (self.next_new_round(), if self.is_catching_up() { 0 } else { self.tiles_done(nodes) }),
             since: Some(cx.now),
             inherited,
             reason: (inherited >= limit(cx)).then(|| reason(cx, RESTART)),
@@ -77,9 +77,10 @@ impl Job {
 
     /// Looks whether the job has got further, given how many tiles have done its frontier round.
     pub fn note_standstill(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies, tiles_done: u64) {
-        let (frontier, most_done) = self.standstill.reached;
-        if self.frontier != frontier || tiles_done > most_done || matches!(self.state, JobState::Queued(_)) {
-            self.standstill = Standstill { reached: (self.frontier, tiles_done), ..Standstill::default() };
+        let (round, most_done) = self.standstill.reached;
+        let tiles_done = if self.is_catching_up() { 0 } else { tiles_done };
+        if self.next_new_round() != round || tiles_done > most_done || matches!(self.state, JobState::Queued(_)) {
+            self.standstill = Standstill { reached: (self.next_new_round(), tiles_done), ..Standstill::default() };
             return;
         }
         // A pause has a reason of its own. But the job may be resumed in vain, over and over, so its time counts.
@@ -93,7 +94,19 @@ impl Job {
         }
     }
 
+    /// The round that clients wait for. A rewound job gets no further, for them, until it has caught up.
+    pub fn next_new_round(&self) -> Round {
+        self.frontier.max(self.committed.len())
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.frontier < self.committed.len()
+    }
+
     fn awaited(&self, cx: &Context, nodes: &Nodes, copies: &Copies) -> String {
+        if self.is_catching_up() {
+            return "its lost rounds to be recomputed".into();
+        }
         let (run, round) = (self.committed.run(), self.frontier);
         let slots = nodes.view().slots(run);
         let lost = (0..).zip(slots).filter(|&(shard, _)| copies.reach(shard) < round).count();

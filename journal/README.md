@@ -423,6 +423,9 @@ These pages cover many bugs at once:
 - [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 - [F64. The output was looked at once for every URL of a mosaic](F64-a-look-at-the-output-for-every-url.md)
 - [F65. A job replaced a `.zarr` or a `.vrt` whose pixels had been corrected by hand](F65-a-map-corrected-by-hand.md)
+- [F66. A job replaced a map from which a part had been deleted, or into which one had been moved](F66-a-part-deleted-or-moved-there.md)
+- [F67. A node whose memory for opening files was taken refused a job for good](F67-a-busy-node-refused-a-nightly-job.md)
+- [F68. A user's job may not replace a `.vrt` whose statistics GDAL has computed](F68-statistics-in-a-vrt.md)
 
 ### Bounds, labels and marginals
 

@@ -302,6 +302,7 @@ These pages cover many bugs at once:
 - [H86, H88, H89. Three faults of the check](H86-H88-H89-three-faults-of-the-check.md)
 - [H87. A job that starts again from round 0 did not say so](H87-a-rewound-job-gives-no-reason.md)
 - [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
+- [H94. A new leader miscounted the tiles of a round (with H95)](H94-H95-tiles-across-a-change-of-leader.md)
 
 ### What earlier pages had admitted
 
@@ -423,6 +424,9 @@ These pages cover many bugs at once:
 - [F61, F62, F63. A mounted file, an edited sidecar, and links that fan out](F61-F62-F63-mounts-sidecars-and-links.md)
 - [F64. The output was looked at once for every URL of a mosaic](F64-a-look-at-the-output-for-every-url.md)
 - [F65. A job replaced a `.zarr` or a `.vrt` whose pixels had been corrected by hand](F65-a-map-corrected-by-hand.md)
+- [F66. A job replaced a map from which a part had been deleted, or into which one had been moved](F66-a-part-deleted-or-moved-there.md)
+- [F67. A node whose memory for opening files was taken refused a job for good](F67-a-busy-node-refused-a-nightly-job.md)
+- [F68. A user's job may not replace a `.vrt` whose statistics GDAL has computed](F68-statistics-in-a-vrt.md)
 
 ### Bounds, labels and marginals
 

@@ -346,4 +346,4 @@ def test_damage_is_bad_input_and_never_a_crash(tmp_path, kind):
         assert process.returncode in (0, 2, 3) and "panicked" not in process.stderr, f"seed {seed}, trial {trial}: {process.stderr}"
         refused += process.returncode == 2
         victim.write_bytes(whole)
-    assert refused >= 4
+    assert refused >= 4, f"seed {seed}"

@@ -181,6 +181,7 @@ Somebody who wrote none of these fixes tried them.
 |---|---|
 | H76 | It holds. A status is unconfirmed only on a node that has long had no leader, and a forget needs a leader anyway. A forget still frees a cluster that is full of descriptions, rounds or uploads, or whose etcd is full |
 | H77 | It held only for a job of one tile (H94), and could show a healthy job as `paused` (H95). [Both are fixed](H94-H95-tiles-across-a-change-of-leader.md). Jobs that had been queued for minutes got no false reason, through many changes of leader or a restart of all nodes. After such a restart, however short, a job whose last round is over 24 s old is `paused` until its first tile is done. Its unsaved tiles are indeed lost, so we left that |
+| H87 | It holds, by reading, by its test, and by the tests of hangs and of lost copies on real nodes |
 | H85, H93 | They hold. We froze each of four nodes under `watch`. Events stopped for at most 3.5 s, or 4.2 s for the leader, and with all nodes frozen the pause was told within 13 s. The figures were no worse after 25 s with a round trip of 3.4 s, or after four freezes in a row. By reading, a node keeps its longer limit only until its next quick answer |
 
 | Change to a test | Verdict |

@@ -175,6 +175,15 @@ fn seeds_that_once_found_a_wrong_check_or_a_node_that_never_left_pass() {
     }
 }
 
+/// H96. One process gets some of its logs back while it recomputes them. If a change to the protocol gives this seed
+/// another course, the bug has not gone with it.
+// known_bug(H96)
+#[test]
+#[should_panic(expected = "clients wait in vain")]
+fn one_process_gives_its_results_once_its_disk_and_its_input_are_back() {
+    run(940_950_793, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 /// R30. A large message is crawling over a long link when its job is forgotten.
 #[test]
 fn no_link_keeps_a_message_of_a_forgotten_job() {

@@ -8,6 +8,6 @@
 
 **The test.** `a_job_that_was_displaced_is_forgotten_when_its_mark_comes_late` in the simulator, with the other work forgotten too or not.
 
-**Its limit.** By reading, a mark that comes in a page is not heeded if the other work's mark is in a page already. The job then stays listed, and can be forgotten again.
+**Its limit.** It missed the case in which both marks are in pages. That is [A61](A61-a-late-mark-in-a-page.md).
 
 **The cost.** None.

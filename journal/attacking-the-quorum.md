@@ -184,3 +184,25 @@ The referee's `returned_ends` (A51) no longer outlive an operator's recovery, un
 
 Nothing was found in A38, A40 and A41, by reading. The tests of A40 and A41 were run with their fixes taken out, and both failed.
 A39 had left out [the check of a user's output](A63-a-repeat-with-an-edited-output.md), which is fixed. A repeat whose upload is on no node that is up still gets the refusal that names both jobs, and not its own job.
+
+## An attack on A53 and A56 to A60
+
+| Fix | Verdict |
+|---|---|
+| A53, A56, A57 | They held, by reading and in 15,000 fresh seeds. The tests of recoveries pass on real nodes with a release build. A ledger that is held back still has its reports rescued, which now has a test |
+| A53's limit | By reading, a round that was never committed still counts if no mirror has the cancel, and the mirror beside the older log lacks the job altogether. It did so before the fix too. It adds a correct round to a cancelled job, and loses nothing |
+| A58 | It held, by reading. It refuses an id only if two different jobs were submitted under its key. A repeated submission of the same work never makes an id contested |
+| A59 | It held, by reading and in those seeds |
+| A60 | It missed a mark in a page: [A61](A61-a-late-mark-in-a-page.md) |
+
+These changes to tests were checked by somebody who had not made them.
+
+| Change | Verdict |
+|---|---|
+| A53's test no longer expects a panic | It is stricter. It demands the same round and end, and adds a node that comes late |
+| A37's unit test archives its confirmed job | It is as strict. A log is only its way to fill the mirror, and the rival still outranks that job. It passes no longer because the job is displaced, but because the rival is held back. A58's test shows that the leader keeps both |
+| The simulator keeps old logs until they are merged | It is right. The real driver does so, by the same `has_merged_into`, and reads them before each identity |
+| `returned_ends` is pruned at each recovery | It is stricter, since it only takes excuses away |
+
+`test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again` had failed once on an overloaded machine, and its traceback was lost. It then passed 30 times of 30, five at once, so the cause is not known.
+By reading, one request in it was not repeated: `rivals` asked once for the list of jobs, which is rightly refused while the leader changes. It now waits for that answer.

@@ -292,7 +292,8 @@ def finish_rivals(cluster, tmp_path, sides):
 def rivals(cluster, count):
     """The ids of the jobs under the key, by their names, once every node lists so many beside the one from before."""
     rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == count + 1 for name in cluster.pids), f"{count} rivals")
-    return {it["name"]: it["job"] for it in cluster.get("jobs") if it["key"] == "one key"}
+    _, listed = rig.until(lambda: (it := call(cluster, "n1", "GET", "jobs"))[0] == 200 and it, "the list of jobs")
+    return {it["name"]: it["job"] for it in listed if it["key"] == "one key"}
 
 
 def forget(cluster, name, job):

@@ -14,6 +14,7 @@ use crate::fault::Fault;
 use crate::member::{Data, Entry};
 use crate::referee::{Known, Referee, Violation};
 use crate::scenario::EtcdKind;
+use crate::store::pairs;
 use crate::toy::Toy;
 use crate::world::{Alarm, Remedy, World};
 
@@ -487,6 +488,61 @@ fn a_job_that_was_displaced_is_forgotten_when_its_mark_comes_late() -> Result<()
         world.run_for(60)?;
         assert_eq!(world.sizes_of_jobs(), sizes);
     }
+    Ok(())
+}
+
+/// A61. The same, but the marks of both jobs are in pages.
+#[test]
+fn a_job_that_was_displaced_is_forgotten_when_its_mark_comes_in_a_page() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    let id = world.scenario.jobs[0].id();
+    let forget_and_pack = |world: &mut World| {
+        world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
+        world.run_for(30)?;
+        let keys = pairs(&world.cluster.store.content);
+        assert!(keys.iter().all(|(key, _)| !key.contains(&id.to_string())), "the mark is loose");
+        Ok::<_, Violation>(())
+    };
+    for host in 0..5 {
+        world.cluster.hosts[host].config.loose_marks_max = 1;
+        world.kill(host, SECOND)?;
+    }
+    let with_job = world.stop_at(2)?.remove(0);
+    forget_and_pack(&mut world)?;
+    let with_page = world.disks().remove(1);
+    world.recover_from(None)?;
+    submit_other_work(&mut world, MILLI)?;
+    forget_and_pack(&mut world)?;
+    world.known[0] = Known { has_rival: true, ..Known::default() };
+    world.replace_disk(Fault::OldDisk, 0, with_job, 0)?;
+    world.run_for(60)?;
+    assert_eq!(world.sizes_of_jobs(), [5].into());
+    world.replace_disk(Fault::OldDisk, 1, with_page, 0)?;
+    world.run_for(60)?;
+    assert_eq!(world.sizes_of_jobs(), [].into());
+    Ok(())
+}
+
+/// A53. One survivor has only a mirror, in which the job is archived. Another has only a log from just before that.
+#[test]
+fn the_reports_in_a_ledger_that_is_held_back_outlast_the_news_of_its_archiving() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 5, vec![job("toy", Toy::in_a_row(1, 4), SECOND)]);
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    assert!(!world.has_reached("a job is archived"));
+    let (log, reports) = (world.log(), world.reports_in_etcd(0));
+    assert!(reports > 0);
+    world.run_for(60)?;
+    assert!(world.has_reached("a job is archived"));
+    world.scenario.jobs[0].source.change();
+
+    let with_mirror = world.disks().into_iter().find(|disk| audit(disk.durable()).is_empty()).unwrap();
+    let mut disks = vec![Disk::default(); 5];
+    disks[1].identity = with_mirror.identity.clone();
+    disks[1].former_members.push(log);
+    disks[0] = with_mirror;
+    world.recover_with(disks)?;
+    world.run_for(60)?;
+    assert_eq!(world.reports_in_etcd(0), reports);
     Ok(())
 }
 

@@ -21,7 +21,7 @@ use seamline_model::Round;
 use super::budget::Budget;
 use super::nodes::Nodes;
 use crate::api::{JobId, JobState, Refusal, Users};
-use crate::job::ledger::{Delta, Ledger, Version, displaced_id, resolve};
+use crate::job::ledger::{Delta, Ledger, PackedMark, Version, displaced_id, resolve};
 use crate::job::plan::{RunId, SHARDS_MAX};
 use crate::job::view::{Place, View};
 use crate::runtime::context::Context;
@@ -174,10 +174,8 @@ impl Jobs {
         let ours = self.version(id);
         let was_displaced = self.get(displaced_id(id, rival.nonce)).is_some();
         let is_same_work = theirs.fingerprint == ours.fingerprint;
-        // The word that a job was forgotten may come only after it has been displaced.
-        let displaced = displaced_id(id, theirs.nonce);
-        if theirs.is_forgotten() && self.version(displaced).fingerprint == theirs.fingerprint {
-            self.edit(displaced).into_iter().for_each(|job| job.draft.forget());
+        if theirs.is_forgotten() {
+            self.forget_displaced(PackedMark { job: id, nonce: theirs.nonce, fingerprint: theirs.fingerprint });
         }
         if !is_same_work && theirs.is_forgotten() && ours.is_forgotten() {
             // Only one mark can stay under the id. The other keeps an old disk from bringing its job back as displaced.
@@ -208,6 +206,14 @@ impl Jobs {
             }
         }
         has_won
+    }
+
+    /// The word that a job was forgotten may come only after it has been displaced.
+    fn forget_displaced(&mut self, mark: PackedMark) {
+        let displaced = displaced_id(mark.job, mark.nonce);
+        if self.jobs.get(&displaced).is_some_and(|job| job.draft.version().fingerprint == mark.fingerprint) {
+            self.edit(displaced).expect("it was there just now").draft.forget();
+        }
     }
 
     /// The id of the [spare](Ledger::spare) that a node's version of a job needs, unless that is drafted already.

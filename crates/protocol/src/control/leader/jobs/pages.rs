@@ -51,6 +51,9 @@ impl Jobs {
     pub fn note_page(&mut self, cx: &Context, page: JobId) {
         self.pages.insert(page);
         for &mark in self.jobs[&page].committed.fate.marks.clone().iter() {
+            if cx.recoveries() > 0 {
+                self.forget_displaced(mark);
+            }
             let Some(ours) = self.jobs.get(&mark.job).map(|job| job.draft.version()) else { continue };
             let loose = Ledger::of_mark(mark);
             if loose.version().is_rival_of(&ours) {

@@ -187,6 +187,7 @@ These pages cover many bugs at once:
 - [A58. A recovery dropped a job that only a log had, if other work had its key](A58-other-work-in-a-log.md)
 - [A59. A log could be folded or replaced before its spare had a copy](A59-a-folded-log-before-the-spare.md)
 - [A60. A job that had been displaced stayed, though it had been forgotten](A60-a-mark-that-comes-late.md)
+- [A61. A displaced job stayed if its mark came in a page](A61-a-late-mark-in-a-page.md)
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results

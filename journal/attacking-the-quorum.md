@@ -206,3 +206,7 @@ These changes to tests were checked by somebody who had not made them.
 
 `test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again` had failed once on an overloaded machine, and its traceback was lost. It then passed 30 times of 30, five at once, so the cause is not known.
 By reading, one request in it was not repeated: `rivals` asked once for the list of jobs, which is rightly refused while the leader changes. It now waits for that answer.
+
+A sweep of 40,000 further seeds had two failures, and neither is caused by how logs are salvaged. Seed 20280232753 is [A62](A62-a-pause-for-disk-that-outlasts-a-partition.md).
+In seed 20280233046, which failed before A53 too, the referee appears to be wrong. A recovery has one survivor, whose disk is then replaced by an older one, so that no node has the newest identity. The three nodes of the identity before it regain their quorum, and rightly run the job.
+The referee counts only the newest identity's etcd as usable, and demands a pause. It was left as it is.

@@ -188,6 +188,7 @@ These pages cover many bugs at once:
 - [A59. A log could be folded or replaced before its spare had a copy](A59-a-folded-log-before-the-spare.md)
 - [A60. A job that had been displaced stayed, though it had been forgotten](A60-a-mark-that-comes-late.md)
 - [A61. A displaced job stayed if its mark came in a page](A61-a-late-mark-in-a-page.md)
+- [A62. A job that has filled the disks during a partition stays paused afterwards](A62-a-pause-for-disk-that-outlasts-a-partition.md)
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results

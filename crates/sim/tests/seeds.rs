@@ -175,11 +175,8 @@ fn seeds_that_once_found_a_wrong_check_or_a_node_that_never_left_pass() {
     }
 }
 
-/// H96. One process gets some of its logs back while it recomputes them. If a change to the protocol gives this seed
-/// another course, the bug has not gone with it.
-// known_bug(H96)
+/// H96. One process gets some of its logs back after they were marked as lost, and before their runners start.
 #[test]
-#[should_panic(expected = "clients wait in vain")]
 fn one_process_gives_its_results_once_its_disk_and_its_input_are_back() {
     run(940_950_793, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
 }

@@ -253,9 +253,13 @@ impl Replica {
 
     /// Where no states are logged, a log cannot restore its shard. Without the log the shard counts as lost, and is made
     /// again from round 0.
-    pub fn discard_stateless_log(&mut self, storage: &mut Storage, of: ShardId) {
+    pub fn discard_stateless_log(&mut self, world: &World, storage: &mut Storage, of: ShardId) {
         if self.copies.contains_key(&of) && !self.results.holds(of) {
             self.discard_log(storage, of);
+            // The duty ended if the log was whole. If the shard is marked as lost already, no new view will renew it.
+            if world.view.slot(of).is_some_and(|slot| world.is_replica(slot)) {
+                self.duties.entry(of).or_default();
+            }
         }
     }
 

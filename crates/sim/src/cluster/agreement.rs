@@ -173,9 +173,24 @@ impl<A> Cluster<A> {
 
     /// Whether some node of the latest identity could reach its etcd, but for the weather.
     pub fn has_quorum(&mut self) -> bool {
+        self.has_quorum_under(self.identity.clone().as_ref())
+    }
+
+    fn has_quorum_under(&mut self, identity: Option<&ClusterIdentity>) -> bool {
         let current: Vec<usize> =
-            (0..self.hosts.len()).filter(|&it| self.hosts[it].disk.identity == self.identity).collect();
+            (0..self.hosts.len()).filter(|&it| self.hosts[it].disk.identity.as_ref() == identity).collect();
         self.etcd().is_none_or(|etcd| current.into_iter().any(|host| etcd.leader_for(host).is_some()))
+    }
+
+    /// If no disk has the latest identity any more, no node can know of it. This says whether the nodes then have a
+    /// usable etcd of their own, under the latest identity that is left.
+    pub fn has_fallen_back(&mut self) -> bool {
+        let identities = self.hosts.iter().filter_map(|host| host.disk.identity.as_ref());
+        let left = identities.max_by_key(|identity| identity.recoveries).cloned();
+        let Some(left) = left.filter(|left| Some(left) != self.identity.as_ref()) else { return false };
+        let Some(content) = self.store.members.as_ref().and_then(|it| it.content(left.nonce)) else { return false };
+        let health = EtcdHealth::of(value_of(content, LEADER_KEY).as_deref(), Some(&left));
+        matches!(health, EtcdHealth::Serving | EtcdHealth::Recovering) && self.has_quorum_under(Some(&left))
     }
 
     pub(super) fn use_etcd(&mut self, host: usize, number: u64, op: EtcdOp) {

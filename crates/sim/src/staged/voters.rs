@@ -178,3 +178,29 @@ fn a_removed_voter_makes_no_quorum_with_an_old_disk_and_an_empty_one() -> Result
     assert_eq!(world.log_of(restored).map(|log| log.voters.len()), Some(3));
     Ok(())
 }
+
+/// A74, and seed 20280233046. The only survivor of a recovery goes back to a disk from before it, so no node can know
+/// of that recovery. The job owes a pause while the earlier etcd has no quorum, and runs once it has one.
+#[test]
+fn a_job_runs_again_when_no_disk_remembers_the_last_recovery() -> Result<(), Violation> {
+    let job = job("toy", Toy::in_a_row(3, 200), SECOND);
+    let mut world = World::staged_with(EtcdKind::Ours, config(3), 3, vec![job]);
+    world.run_until(|world| world.known[0].round >= 1)?;
+    world.black_out(0, FOR_GOOD)?;
+    let old_disk = world.cluster.hosts[0].disk.clone();
+    world.apply(Remedy::Start(0));
+    world.storming = false;
+    assert!(world.recover());
+    world.replace_disk(Fault::OldDisk, 0, old_disk, SECOND)?;
+    assert!(world.cluster.hosts.iter().all(|host| host.disk.identity != world.cluster.identity));
+
+    let last_usable = world.operator.last_usable;
+    world.run_for(3)?;
+    assert_eq!(world.operator.last_usable, last_usable);
+
+    world.apply(Remedy::Start(1));
+    world.apply(Remedy::Start(2));
+    world.pester(35)?;
+    assert!(world.cluster.hosts.iter().any(|host| host.leads() && host.disk.identity != world.cluster.identity));
+    world.conclude()
+}

@@ -75,7 +75,8 @@ impl World {
     pub(crate) fn note_service(&mut self) {
         let is_alone = !matches!(self.scenario.config.mode, Mode::Cluster { .. });
         let health = if self.cluster.has_quorum() { self.cluster.etcd_health() } else { EtcdHealth::Empty };
-        if is_alone || matches!(health, EtcdHealth::Serving | EtcdHealth::Recovering) {
+        if is_alone || matches!(health, EtcdHealth::Serving | EtcdHealth::Recovering) || self.cluster.has_fallen_back()
+        {
             self.operator.last_usable = self.cluster.now();
         }
         if is_alone || health == EtcdHealth::Serving {

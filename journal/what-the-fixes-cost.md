@@ -54,7 +54,8 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 ## Availability
 - **A second `cluster recover` lists older cancelled and failed jobs as uncertain** ([A31](A31-a-stopped-job-that-had-been-further.md)).
 - **If the sides of a recovery had different jobs under one key, the clients of both have to ask again by a new id** ([A19](A19-two-sides-of-a-recovery.md)). Before, those of one could go on. While one of the jobs lives, that id is refused [even if the other is forgotten](A38-A40-an-id-that-two-jobs-have-had.md). Large data of etcd that is damaged [is tried twice](A41-a-salvage-that-is-cut-off.md) in a recovery. A stopped job can take the disk of two results for a while after a merge ([A32](A32-a-longer-ledger-without-its-outputs.md)), or that of two logs if it was not archived yet ([A42](A42-a-stopped-job-that-is-not-archived.md)). For that, a ledger on disk and on the wire also says with how many rounds its job ended.
-- **A recovery leaves out rounds that only an old log has, if the same node knows that the job was stopped before them** ([A52](A52-a-round-that-only-the-last-log-has.md)). They can have been confirmed only by an etcd that had gone back in time.
+- **A recovery leaves out rounds that only an old log has, if any survivor knows that the job was stopped before them** ([A52](A52-a-round-that-only-the-last-log-has.md), [A53](A53-a-cancel-in-another-mirror.md)). They can have been confirmed only by an etcd that had gone back in time.
+  It can take one more exchange of messages. A different job that was logged under the same key, and never committed, [can get a confirmed job's id refused](A58-other-work-in-a-log.md).
 - **Lifetimes start again after a recovery or a merge** ([A24](A24-lifetimes-after-a-merge.md)), and after a cold start each voter lists the keys of all the others once ([A25](A25-a-voter-that-lost-a-key.md)).
 - **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job. That pause is [H36](H36-a-pause-with-every-machine-back.md).
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
@@ -71,7 +72,13 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - While a finished job's input hangs, [its output comes 5 s later, and `fetch` replaces no file](H67-an-output-that-waited-for-its-input.md).
 - After a change of leader, an output [shows a reason sooner](H62-a-reason-that-began-again.md), and [is handed on later](H64-a-slow-step-and-endless-handovers.md). A submission with a very slow read [can need a third try](H66-a-check-that-came-back.md).
 - After a disk has hung, a file of its logs [counts again about a second later](R55-a-hung-read-brought-back-unsynced-entries.md). On a full disk, [a spare's logs wait for room](A54-a-copy-that-did-not-ask-for-room.md).
-- An operator's `forget` [asks the leader twice](H70-H71-forgetting-twice.md), as a user's always did.
+- An operator's `forget` [asks the leader twice](H70-H71-forgetting-twice.md), as a user's always did. A node that is cut off [puts any `forget` off with 503](H76-a-repeated-forget-after-a-cut.md).
+- More jobs are shown as `paused` while they compute: [after an outage of over 24 s](H77-a-new-leader-counts-afresh.md), [while a rewound job catches up](H87-a-rewound-job-gives-no-reason.md), and [while a dead leader's tiles are made again](H94-H95-tiles-across-a-change-of-leader.md).
+- A far client [takes up to 15 s to leave a node that fails](H85-a-client-that-is-far-away.md), in place of 3.
+- More requests take turns: [dry runs](S44-dry-runs-that-deposed-the-leader.md), [renewals of uploads](S45-renewals-that-kept-everybody-out.md), [reads of large blobs](K41-many-blobs-read-at-once.md) and [submissions of a few kilobytes](K43-json-that-grew-when-it-was-parsed.md). A dry run or a submission can get 503 for that, and the program asks again.
+  On a busy node, a long check [may have to begin again, once](S41-long-checks-kept-quick-ones-out.md), and an input that is too large [is refused only later](F67-a-busy-node-refused-a-nightly-job.md).
+- A user's job does not replace a `.zarr` or a `.vrt` that [has lost a part, even by accident](F66-a-part-deleted-or-moved-there.md). To tell, it [lists all the parts](F65-a-map-corrected-by-hand.md), and opens them after a `chmod` or a backup by hard links.
+- In a cluster that has been recovered, a node without room for a spare's copy [does not catch up with that job's folded log](A59-a-folded-log-before-the-spare.md). A rival's records without a header [keep their room](R58-R59-records-apart-from-their-header.md) while any file of the logs is unreadable.
 - After a recovery a node [answers only once the leader has checked it](H42-a-job-denied-during-a-merge.md).
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
@@ -79,7 +86,8 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - If that search gives up, a small graph [is also labeled](M54-a-code-without-marginals.md), in up to 128 MiB. A folder of floats [is screened twice](M51-float-folders-that-stalled.md). A graph with huge entries [is read up to three times](M57-a-labeling-beside-a-huge-number.md) for a labeling too.
 - A folder of scenes with [a link that cannot be followed](H50-a-scene-out-of-sight.md) is refused, even if that was no scene.
 - An xarray whose values [could be either stored or scaled ones](N34-values-that-look-stored.md) is refused unless its file can decide. A network that keeps timers or statistics [resumes only after all stored windows are made again](N31-what-a-network-refers-to.md).
-- [A legend for weights that have none](N46-a-legend-for-weights-without-one.md) can be refused.
+- [A legend for weights that have none](N46-a-legend-for-weights-without-one.md) can be refused. So are [settings with over 10,000 values](K43-json-that-grew-when-it-was-parsed.md), and [the user names `.` and `..`](S42-a-user-who-could-not-be-revoked.md).
+- With `--weights`, a graph with huge entries [is read several more times](M62-huge-entries-under-weights.md). If they cannot be kept and the answer rests on them, [it is refused or ends as `no_labeling`](M65-masks-under-learned-strengths.md). With many millions of variables, masks in regions must be `-inf`.
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 
 ## Accuracy
@@ -88,17 +96,17 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
   Measured again after the last change to the rounding, those three figures are the same. That was the third scoring of the test scenes since the method was chosen on them, and nothing was tuned on it.
 - A raster, or a map from learned weights, [cannot reach a tolerance below about 0.02%](M27-rounding-took-the-whole-tolerance.md), and ends as `stalled` if its scores differ by less than about a thousandth of its smoothing.
 - Under a learned table with cheap borders, [rounding takes more of the gap at the other borders](M29-cheap-borders-of-a-learned-table.md).
-- A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph whose fractions were rounded [seldom reaches a gap of 0](M34-rounding-at-any-unit.md).
+- A folder of floats [cannot reach a tolerance below about 0.03%](M1-M2-rounding-a-float-grid.md), since its gap now counts the rounding. A graph whose fractions were rounded [seldom reaches a gap of 0](M34-rounding-at-any-unit.md). Under weights [its bound is slightly higher](M63-the-gap-of-a-weighted-graph.md).
 
 ## Formats and protocols
 - **The wire format went from 4 to 5, and the disk format from 3 to 4.** Nodes of 0.2.0 cannot join, and their data folders are refused and left untouched. Fetch what matters, and create a new cluster.
-  Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md), and [the Raft term that it names](A29-a-round-that-was-never-committed.md).
+  Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md), [the Raft term that it names](A29-a-round-that-was-never-committed.md), and [where each job was stopped](A53-a-cancel-in-another-mirror.md).
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
 - Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md), [that of logs too](R50-the-logs-of-a-displaced-job.md). A node that [has been unable to read a file ever since](R49-the-upload-of-an-unreadable-job.md) frees no uploads.
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
-- To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
+- To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md), and for a `.zarr` [a look at every chunk](S39-S40-a-zarr-under-a-hidden-name.md). Each piece of a `.vrt` [ends in a checksum of 8 bytes](F65-a-map-corrected-by-hand.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).
 - Archiving [waits for a shard's own replicas](R52-archived-on-discarded-results.md), even if other nodes have its result, and [until they have heard of their slots](R57-a-new-replica-with-an-old-order.md). A failed job [keeps its logs](R60-R61-a-job-that-fails-at-a-hole.md) beside a file that has been unreadable ever since a recovery. A read of a log that fails in part [is tried again](R53-a-log-on-a-flaky-disk.md).

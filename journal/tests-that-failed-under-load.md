@@ -34,6 +34,18 @@ In each of these the engine did right. The limits, the faults and the demands ar
 | `test_a_voter_whose_database_has_lost_a_key_is_replaced`, which never failed | The same order would let it pass with the damage unread | The same | 18 of 18 passed |
 | `test_submissions_that_come_back_with_input_that_hangs_keep_nobody_out_and_are_sent_on_again`, which never failed by itself | Its set-up tried again with the same keys, and a node waits four times as long for a key after each stall. One more try made the last answers take over 300 s. We know of nothing that causes such a try | Each try of the set-up has new keys | With one more try forced, the old test failed after 389 s, and the new one passed in 98 s |
 
+### A second opinion
+
+Somebody who wrote none of them compared these three, and two more in `test_budget.py`, with what they replaced. The machine was busy, so what follows about quiet ones comes from reading.
+
+| Test | Is it as strict? | Can it fail by chance? |
+|---|---|---|
+| The flipped bit | Stricter. The fault and the demands are the same, and the damaged member must now have run | We found no way. n3's log is the oldest, so n1 always starts, and nobody has a quorum without it |
+| The lost key | Stricter, in the same way | Very rarely, by reading. If only n2 or only n3 has etcd's last entry, n1 may rightly sit out the cold start, and the set-up then fails. That needs a commit in the instant in which the nodes are frozen |
+| Submissions that come back | Yes. Each key has stalled exactly once, as was meant, and the demands are the same | **Yes, through the engine and not the change.** With an earlier build, one of the four got 422 in place of 503. By reading, they stall together, the first to be answered ends the child that they share, and `Subject::explain` then no longer finds another's call stalled. The test is right to demand 503 |
+| S44's burst of dry runs | For that bug it is stricter: a build without the fix answered 400 in 6 commits, and failed. It no longer demands that the leader stay, and its two limits are averages, so it would miss a single long stall with another cause | We found no way. Each answer waits for a commit that begins after its question, and only two are asked at once, at any speed |
+| S45's renewals | Yes. It only asks once who leads. A build without the fix failed it | We found no way. On a very slow machine it could pass without having filled the queue |
+
 ## The runs
 
 All were on 32 cores with a load of 55 to 230, so none shows what happens on a quiet machine. Those that kept their files in memory at least had fast disks.

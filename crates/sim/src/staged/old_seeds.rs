@@ -138,3 +138,23 @@ fn a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_
         panic!("{violation}");
     }
 }
+
+/// A70. Likewise.
+// known_bug(A70)
+#[test]
+#[should_panic(expected = "never leaves")]
+fn a_node_that_brings_the_result_of_a_failed_rival_can_leave() {
+    if let Err(violation) = crate::run(20280243731, crate::Detail::Silent, None) {
+        panic!("{violation}");
+    }
+}
+
+/// A71. Likewise.
+// known_bug(A71)
+#[test]
+#[should_panic(expected = "clients wait in vain")]
+fn a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end() {
+    if let Err(violation) = crate::run(20280245096, crate::Detail::Silent, None) {
+        panic!("{violation}");
+    }
+}

@@ -190,6 +190,8 @@ These pages cover many bugs at once:
 - [A61. A displaced job stayed if its mark came in a page](A61-a-late-mark-in-a-page.md)
 - [A62. A job that has filled the disks during a partition stays paused afterwards](A62-a-pause-for-disk-that-outlasts-a-partition.md)
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
+- [A70. A node that a recovery has missed never finishes leaving](A70-a-latecomer-that-never-leaves.md)
+- [A71. A fetch is told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
 
 ### Rounds, replicas, uploads and results
 

@@ -242,6 +242,7 @@ These pages cover many bugs at once:
 - [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
 - [R60, R61. A job that failed at a hole in its records lost what lay beyond the hole](R60-R61-a-job-that-fails-at-a-hole.md)
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
+- [R70. After a merge, a finished job's result can stay on one node, which then cannot leave](R70-a-result-stays-on-one-node-after-a-merge.md)
 
 ### Promises under faults
 

@@ -192,6 +192,7 @@ These pages cover many bugs at once:
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 - [A70. A node that a recovery has missed never finishes leaving](A70-a-latecomer-that-never-leaves.md)
 - [A71. A fetch is told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
+- [A74. The simulator demanded a pause after a recovery that no disk remembered](A74-a-recovery-that-no-disk-remembers.md)
 
 ### Rounds, replicas, uploads and results
 

@@ -75,11 +75,13 @@ impl Mirror {
                 remove_parts(storage, job, nonce);
                 continue;
             }
-            for &part in parts.keys().filter(|&&part| self.has_replaced(job, part)) {
+            let keeps_rounds = kept.is_some_and(|kept| may_go_further(storage, kept));
+            for &part in parts.keys().filter(|&&part| !keeps_rounds && self.has_replaced(job, part)) {
                 storage.remove(&Key::Ledger { job, nonce, part });
             }
             // Without a header the mirror has taken nothing, not even a summary.
-            parts.retain(|&part, _| kept.is_none() || !ledger.has(part));
+            let is_needed_again = |part| keeps_rounds && matches!(part, PartName::Round(_));
+            parts.retain(|&part, _| kept.is_none() || !ledger.has(part) || is_needed_again(part));
             if !parts.is_empty() && storage.is_incomplete() {
                 self.found.insert((job, nonce), parts);
             }
@@ -328,7 +330,7 @@ impl Mirror {
         if ledger.is_archived() && durable.fate == ledger.version().fate && durable.fate != before.fate {
             let key = |round| Key::Ledger { job, nonce: ledger.nonce, part: PartName::Round(round) };
             // Later rounds can only be some that wait for a segment to return.
-            if let Some(last) = ledger.len().checked_sub(1) {
+            if let Some(last) = ledger.len().checked_sub(1).filter(|_| !may_go_further(storage, ledger)) {
                 storage.remove_all(key(0), key(last));
             }
             (durable.rounds, durable.refilled) = (ledger.len(), 0);
@@ -353,6 +355,13 @@ impl Mirror {
             self.drop_packed_marks(storage);
         }
     }
+}
+
+/// Whether a segment that has not been read may have later rounds of a job, which has perhaps failed for want of them.
+/// They can only follow on from the earlier rounds, so no summary replaces those until the segment returns.
+fn may_go_further(storage: &Storage, ledger: &Ledger) -> bool {
+    let is_open = ledger.fate.failure.is_some() || !ledger.has_ended();
+    is_open && storage.has_unread_segment()
 }
 
 fn remove_parts(storage: &mut Storage, job: JobId, nonce: u32) {

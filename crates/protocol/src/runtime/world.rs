@@ -53,8 +53,12 @@ impl World {
 
     /// Whether a job has failed, and a segment that cannot be read since a recovery may show that it had got further.
     pub fn may_have_failed_early(&self, cx: &Context, storage: &Storage, job: JobId) -> bool {
-        let is_in_doubt = |it: &Ledger| it.fate.failure.is_some() && it.recoveries_before() < cx.recoveries();
-        self.mirror.may_lack_a_job(storage, cx.identity.as_ref()) && self.ledger(job).is_some_and(is_in_doubt)
+        self.mirror.may_lack_a_job(storage, cx.identity.as_ref()) && self.is_recovered_and_failed(cx, job)
+    }
+
+    /// Whether a job is from before the last recovery, and has failed.
+    pub fn is_recovered_and_failed(&self, cx: &Context, job: JobId) -> bool {
+        self.ledger(job).is_some_and(|it| it.fate.failure.is_some() && it.recoveries_before() < cx.recoveries())
     }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {

@@ -631,18 +631,51 @@ fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> R
 /// to read one of its segments for two minutes, in which the job fails at an early round.
 #[test]
 fn a_job_that_fails_beside_an_unreadable_segment_is_done_once_that_returns() -> Result<(), Violation> {
-    is_done_once_any_segment_returns(None)
+    is_done_once_any_segment_returns(|world| world.run_for(120))
 }
 
 /// R62. The same, but n0's disk is also full just after it has joined, so other nodes take its place as a replica.
-// known_bug(R62)
 #[test]
-#[should_panic(expected = "rounds, displaced")]
-fn a_job_that_fails_beside_an_unreadable_segment_of_a_full_disk_is_done_once_that_returns() {
-    is_done_once_any_segment_returns(Some(Ailment::Full)).unwrap();
+fn a_job_that_fails_beside_an_unreadable_segment_of_a_full_disk_is_done_once_that_returns() -> Result<(), Violation> {
+    is_done_once_any_segment_returns(|world| fill_the_disk_after(world, 24))
 }
 
-fn is_done_once_any_segment_returns(ailment: Option<Ailment>) -> Result<(), Violation> {
+/// R62. The disk is full before n0 joins. Later another node is lost, so n0 is given the results of the early round.
+#[test]
+fn the_result_of_an_early_round_takes_no_longer_log_with_it() -> Result<(), Violation> {
+    is_done_once_any_segment_returns(|world| {
+        fill_the_disk_after(world, 12)?;
+        world.kill(3, FOR_GOOD)?;
+        world.run_for(90)
+    })
+}
+
+/// R62. N0 is asked to leave as soon as it has joined. It is started again once its disk is mended.
+#[test]
+fn a_node_that_leaves_keeps_the_logs_beyond_an_unreadable_segment() -> Result<(), Violation> {
+    let left = std::cell::Cell::new(0);
+    is_done_once_any_segment_returns(|world| {
+        world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
+        world.cluster.ask_to_leave(0);
+        world.run_for(120)?;
+        left.set(left.get() + u32::from(world.cluster.hosts[0].process.as_ref().unwrap().node.has_left()));
+        world.kill(0, SECOND)?;
+        world.cluster.hosts[0].leaving = false;
+        Ok(())
+    })?;
+    assert!(left.get() > 50, "it has left in only {} cases", left.get());
+    Ok(())
+}
+
+fn fill_the_disk_after(world: &mut World, seconds: u64) -> Result<(), Violation> {
+    world.run_for(seconds)?;
+    world.cluster.hosts[0].disk.ailment = Some(Ailment::Full);
+    world.run_for(96)?;
+    world.cluster.hosts[0].disk.ailment = None;
+    Ok(())
+}
+
+fn is_done_once_any_segment_returns(meanwhile: impl Fn(&mut World) -> Result<(), Violation>) -> Result<(), Violation> {
     for (rounds, is_displaced, is_restarted) in [(1, false, false), (1, true, false), (6, false, true), (6, true, true)]
     {
         for segment in 0.. {
@@ -664,10 +697,7 @@ fn is_done_once_any_segment_returns(ailment: Option<Ailment>) -> Result<(), Viol
                 world.known[0] = Default::default();
             }
             world.cluster.start(0);
-            world.run_for(24)?;
-            world.cluster.hosts[0].disk.ailment = ailment;
-            world.run_for(96)?;
-            world.cluster.hosts[0].disk.ailment = None;
+            meanwhile(&mut world)?;
             if is_restarted {
                 world.kill(0, SECOND)?;
             }

@@ -62,6 +62,8 @@ pub struct Replica {
     forgotten: BTreeSet<JobId>,
     /// The copies that are [orphans].
     orphans: BTreeSet<ShardId>,
+    /// The logs that were kept against an order to discard them, since a segment may yet show that they go further.
+    surplus: BTreeSet<ShardId>,
     /// The logs that a [spare](Ledger::spare) has been given, and that spare.
     given_to_spares: BTreeSet<(ShardId, JobId)>,
     /// Whether a merge may have made a spare that the node has not heard of, and the last session in which that ended.
@@ -83,7 +85,7 @@ impl Replica {
             let is_ownerless = || self.forgotten.contains(&run.job) && !self.is_inherited(world, run);
             storage.has_unreadable_copies() && (self.has_lost(world, run) || is_ownerless())
         };
-        let is_left = |of| storage.has_unreadable_copies() && self.orphans.contains(of);
+        let is_left = |of| storage.has_unreadable_copies() && (self.orphans.contains(of) || self.surplus.contains(of));
         self.copies.iter().all(|(of, copy)| copy.next == 0 || is_left(of)) && self.results.has_only(stays)
     }
 
@@ -143,6 +145,7 @@ impl Replica {
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
         let slots = if has_logs { world.view.slots(run) } else { &[] };
         for id in (0..).zip(slots).filter(|(_, slot)| world.is_replica(slot)).map(|(shard, _)| run.shard(shard)) {
+            self.surplus.remove(&id);
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
         }
@@ -160,8 +163,13 @@ impl Replica {
         let held = self.results.rounds(run);
         if held < rounds {
             for shard in self.results.of_run(run).iter() {
-                self.results.outgrown.insert(run.shard(shard), held);
-                self.discard(storage, run.shard(shard));
+                let of = run.shard(shard);
+                self.results.outgrown.insert(of, held);
+                // The result may have been copied here beside a log that goes further.
+                if self.copies.get(&of).is_none_or(LogCopy::is_result) {
+                    self.discard_log(storage, of);
+                }
+                self.results.remove(storage, of);
             }
         }
     }
@@ -246,6 +254,13 @@ impl Replica {
         })
     }
 
+    /// The leader has no use for this log, so a node that leaves need not wait to hand it over.
+    pub fn note_surplus(&mut self, of: ShardId) {
+        if self.copies.contains_key(&of) {
+            self.surplus.insert(of);
+        }
+    }
+
     pub fn discard(&mut self, storage: &mut Storage, of: ShardId) {
         self.discard_log(storage, of);
         self.results.remove(storage, of);
@@ -264,6 +279,7 @@ impl Replica {
         storage.remove_all(first, Key::Entry { of, round: Round::MAX, form: Form::Base });
         self.copies.remove(&of);
         self.orphans.remove(&of);
+        self.surplus.remove(&of);
         self.changed.insert(of);
     }
 

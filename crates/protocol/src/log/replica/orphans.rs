@@ -66,6 +66,11 @@ impl Replica {
         due
     }
 
+    /// Whether an orphan has yet to be copied to this log.
+    pub fn awaits_an_orphan(&self, world: &World, of: ShardId) -> bool {
+        self.logs_to_copy(world).iter().any(|(old, heir)| RunId { job: heir.job, ..old.run }.shard(old.shard) == of)
+    }
+
     /// A spare is made before its leader leads, but its ledger may come after the view and after the longer ledger.
     pub fn note_news(&mut self, cx: &Context, ticket: u64, knows_every_job: bool) {
         if knows_every_job {

@@ -203,6 +203,10 @@ impl Job {
         if self.verified || (rewound && self.frontier < self.draft.len()) {
             return;
         }
+        // With no round to reach, it would take the place of the run before it though it cannot even read the input.
+        if rewound && self.draft.len() == 0 && !self.draft.has_ended() && !self.has_begun(copies) {
+            return;
+        }
         if let Some(round) = self.draft.len().checked_sub(1) {
             if !self.all(shards, |shard| copies.of(shard).iter().any(|copy| copy.vouches_for(round))) {
                 return;
@@ -228,6 +232,11 @@ impl Job {
             self.draft.fate.caught_up = self.draft.fate.rewinds;
         }
         self.verified = true;
+    }
+
+    /// Whether every shard has its first round on some disk.
+    fn has_begun(&self, copies: &Copies) -> bool {
+        self.plan().is_some_and(|plan| (0..plan.shards).all(|shard| copies.reach(shard) > 0))
     }
 
     /// Whether a quorum of every shard's replicas have a copy that passes a test.

@@ -85,8 +85,18 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 
 | Fix | Verdict |
 |---|---|
-| R50 | Nothing was found in `LogCopy::covers`. But its test mends a hole as soon as the node has started. With random jobs and longer holes, records and logs were lost: [R58 and R59](R58-R59-records-apart-from-their-header.md), [R60 and R61](R60-R61-a-job-that-fails-at-a-hole.md). Those are fixed, and [R62](R62-a-hole-on-a-full-disk.md) is open |
+| R50 | Nothing was found in `LogCopy::covers`. But its test mends a hole as soon as the node has started. With random jobs and longer holes, records and logs were lost: [R58 and R59](R58-R59-records-apart-from-their-header.md), [R60 and R61](R60-R61-a-job-that-fails-at-a-hole.md). Those are fixed, and so by now is [R62](R62-a-hole-on-a-full-disk.md) |
 | R51 | Nothing was found, by reading |
 | R52 | It left out [a node that becomes a replica again](R57-a-new-replica-with-an-old-order.md) with the order still on its way. That is fixed |
 | R53 | Nothing was found, by reading, or with flaky disks in those random cases |
 | R55 | It holds in the protocol. On a real disk, [the sync on which it relies could succeed in vain](R56-a-second-sync-that-succeeds.md). That is fixed |
+
+## R56 to R61 and A63, attacked in turn
+
+| Fix | Verdict |
+|---|---|
+| R56 | Nothing was found, by reading. The cut goes back to the file's length at its last good sync, or to its length before this process first appended. Segments and blobs count only after a sync, and a file that this process has not appended to is never cut |
+| R57 | Nothing was found, by reading. Every report carries its node's view, and a new leader starts both numbers afresh, so the wait ends a heartbeat after the slots last changed |
+| R58, R59 | Nothing was found. What they keep is looked at again when a segment with records returns, and at each start. A file that never returns keeps those records for good, but they are no more than the disk held at the start |
+| R60, R61 | They held only while the node stayed a replica ([R62](R62-a-hole-on-a-full-disk.md)), and not if the hole was at round 0 ([R63](R63-a-rewind-with-nothing-to-reach.md)). Both are fixed. Each segment was tried with a disk that is full, a node that is down, restarts or leaves, the loss of another node, and an input that is still there. Forgetting the job frees the logs that they keep, by reading |
+| A63 | Nothing was found, by reading. The excuse holds only for the user's own key, and the owner is checked again when the output is published |

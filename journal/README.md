@@ -187,6 +187,8 @@ These pages cover many bugs at once:
 - [A58. A recovery dropped a job that only a log had, if other work had its key](A58-other-work-in-a-log.md)
 - [A59. A log could be folded or replaced before its spare had a copy](A59-a-folded-log-before-the-spare.md)
 - [A60. A job that had been displaced stayed, though it had been forgotten](A60-a-mark-that-comes-late.md)
+- [A61. A displaced job stayed if its mark came in a page](A61-a-late-mark-in-a-page.md)
+- [A62. A job that has filled the disks during a partition stays paused afterwards](A62-a-pause-for-disk-that-outlasts-a-partition.md)
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 
 ### Rounds, replicas, uploads and results
@@ -303,6 +305,7 @@ These pages cover many bugs at once:
 - [H87. A job that starts again from round 0 did not say so](H87-a-rewound-job-gives-no-reason.md)
 - [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 - [H94. A new leader miscounted the tiles of a round (with H95)](H94-H95-tiles-across-a-change-of-leader.md)
+- [H96. One process never finishes recomputing a result](H96-one-process-recomputes-for-ever.md)
 
 ### What earlier pages had admitted
 
@@ -478,6 +481,7 @@ These pages cover many bugs at once:
 - [M62. With weights, a graph's huge entries were clamped](M62-huge-entries-under-weights.md)
 - [M63. With weights, one huge entry hid a graph's gap](M63-the-gap-of-a-weighted-graph.md)
 - [M64. The checker rejected a right certificate for its own rounding](M64-the-checkers-own-rounding.md)
+- [M65. With weights, a graph whose tables have masks was refused](M65-masks-under-learned-strengths.md)
 
 ### Learning and Python
 

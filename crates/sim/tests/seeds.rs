@@ -184,6 +184,12 @@ fn one_process_gives_its_results_once_its_disk_and_its_input_are_back() {
     run(940_950_793, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
 }
 
+/// R64. One process starts again on a dead disk.
+#[test]
+fn one_process_that_cannot_list_its_disk_says_so() {
+    run(7_362_001_497, Detail::Silent, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 /// R30. A large message is crawling over a long link when its job is forgotten.
 #[test]
 fn no_link_keeps_a_message_of_a_forgotten_job() {

@@ -242,6 +242,8 @@ These pages cover many bugs at once:
 - [R58, R59. Records of a job were dropped if they were read apart from its header](R58-R59-records-apart-from-their-header.md)
 - [R60, R61. A job that failed at a hole in its records lost what lay beyond the hole](R60-R61-a-job-that-fails-at-a-hole.md)
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
+- [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
+- [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
 - [R70. After a merge, a finished job's result can stay on one node, which then cannot leave](R70-a-result-stays-on-one-node-after-a-merge.md)
 
 ### Promises under faults

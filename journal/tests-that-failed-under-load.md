@@ -42,7 +42,7 @@ Somebody who wrote none of them compared these three, and two more in `test_budg
 |---|---|---|
 | The flipped bit | Stricter. The fault and the demands are the same, and the damaged member must now have run | We found no way. n3's log is the oldest, so n1 always starts, and nobody has a quorum without it |
 | The lost key | Stricter, in the same way | Very rarely, by reading. If only n2 or only n3 has etcd's last entry, n1 may rightly sit out the cold start, and the set-up then fails. That needs a commit in the instant in which the nodes are frozen |
-| Submissions that come back | Yes. Each key has stalled exactly once, as was meant, and the demands are the same | **Yes, through the engine and not the change.** With an earlier build, one of the four got 422 in place of 503. By reading, they stall together, the first to be answered ends the child that they share, and `Subject::explain` then no longer finds another's call stalled. The test is right to demand 503 |
+| Submissions that come back | Yes. Each key has stalled exactly once, as was meant, and the demands are the same | **Yes, through the engine and not the change.** With an earlier build, one of the four got 422 in place of 503. By reading, they stall together, the first to be answered ends the child that they share, and `Subject::explain` then no longer finds another's call stalled. The test is right to demand 503. That is fixed as [H97](H97-a-stall-that-had-ended.md) |
 | S44's burst of dry runs | For that bug it is stricter: a build without the fix answered 400 in 6 commits, and failed. It no longer demands that the leader stay, and its two limits are averages, so it would miss a single long stall with another cause | We found no way. Each answer waits for a commit that begins after its question, and only two are asked at once, at any speed |
 | S45's renewals | Yes. It only asks once who leads. A build without the fix failed it | We found no way. On a very slow machine it could pass without having filled the queue |
 

@@ -133,8 +133,10 @@ impl Subject {
     /// What a client is to make of an error. While this node's input hangs, or it can start no child, the client should try
     /// another node, or later.
     pub fn explain(&self, error: Error) -> Error {
+        // A call that has stalled may have ended since, with the child that it shared.
+        let hangs = |why: &str| why.contains(Error::STALLED_INPUT) || self.is_stalled();
         match error {
-            Error::Unreadable(why) if self.is_stalled() || self.lacks_child() => Error::Unavailable(why),
+            Error::Unreadable(why) if hangs(&why) || self.lacks_child() => Error::Unavailable(why),
             error => error,
         }
     }
@@ -203,5 +205,27 @@ impl Confidence for IsolatedConfidence {
             Ok(_) => unreachable!("each request has one kind of answer"),
             Err(setback) => Err(setback.of(&format!("the confidence from row {}, column {}", rect.top, rect.left))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct NoBlobs;
+
+    impl seamline_job::Blobs for NoBlobs {
+        fn get(&self, name: &str) -> Result<Bytes, String> {
+            Err(format!("there is no {name}"))
+        }
+    }
+
+    /// H97.
+    #[test]
+    fn a_stall_is_no_final_refusal_even_if_its_call_has_ended_since() {
+        let subject = Subject::new(Bytes::new(), Arc::new(NoBlobs));
+        let explain = |setback: Setback| subject.explain(setback.of("opening the input").into());
+        assert!(matches!(explain(Setback::Stall), Error::Unavailable(_)));
+        assert!(matches!(explain(Setback::Input(InputError::Unreadable("no file".into()))), Error::Unreadable(_)));
     }
 }

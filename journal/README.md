@@ -312,7 +312,6 @@ These pages cover many bugs at once:
 - [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 - [H94. A new leader miscounted the tiles of a round (with H95)](H94-H95-tiles-across-a-change-of-leader.md)
 - [H96. One process never finished recomputing a result](H96-one-process-recomputes-for-ever.md)
-- [H96. One process never finishes recomputing a result](H96-one-process-recomputes-for-ever.md)
 - [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
 
 ### What earlier pages had admitted

@@ -437,6 +437,7 @@ These pages cover many bugs at once:
 - [F66. A job replaced a map from which a part had been deleted, or into which one had been moved](F66-a-part-deleted-or-moved-there.md)
 - [F67. A node whose memory for opening files was taken refused a job for good](F67-a-busy-node-refused-a-nightly-job.md)
 - [F68. A user's job may not replace a `.vrt` whose statistics GDAL has computed](F68-statistics-in-a-vrt.md)
+- [F69. Some edits of a `.zarr` or a `.vrt` are not seen, so the user's next job replaces the map](F69-edits-that-look-like-our-own-work.md)
 
 ### Bounds, labels and marginals
 
@@ -489,6 +490,7 @@ These pages cover many bugs at once:
 - [M63. With weights, one huge entry hid a graph's gap](M63-the-gap-of-a-weighted-graph.md)
 - [M64. The checker rejected a right certificate for its own rounding](M64-the-checkers-own-rounding.md)
 - [M65. With weights, a graph whose tables have masks was refused](M65-masks-under-learned-strengths.md)
+- [M66. With weights, marginals refuse a graph that has both `-inf` in a region and a huge mask](M66-a-mask-beside-a-forbidden-pair.md)
 
 ### Learning and Python
 
@@ -531,3 +533,4 @@ These pages cover many bugs at once:
 - [N49. Values under a mask were read as data](N49-values-under-a-mask.md)
 - [N50. Ordinary images were refused once they had been masked](N50-ordinary-masked-images.md)
 - [N51. A store whose `nodata` was no number could not be read through GDAL](N51-a-nodata-that-is-no-number.md)
+- [N52. Through GDAL, a store's `nodata` can be missed if it is a list with a null](N52-a-list-of-nodata-with-a-null.md)

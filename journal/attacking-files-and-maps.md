@@ -82,3 +82,10 @@ libjpeg 9, which rasterio's wheels bring, differs from both by up to 147, so GDA
 | S33's | Stricter. The old case must now pass, and asserts that its fault struck. The case of a `.vrt` passes without the fix too, since that copy had its condition already |
 | `tools/stores.py` | It refuses more, as S3 does. A store without conditions is the expected failure |
 | F48's and F49's | As strict. Without the lock, F48's tests the attribute alone, and F49's stands for two machines |
+
+## An attack on N49 to N51
+
+| Fix | Verdict |
+|---|---|
+| N49, N50 | They hold. Masked arrays gave the answer of NaN, whatever lay under the mask and whatever the fill value was, in memory, in Dask and in xarray |
+| N51 | It holds for numbers, texts and lists in four types of array, but not for [a list with a null](N52-a-list-of-nodata-with-a-null.md) |

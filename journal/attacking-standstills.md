@@ -188,3 +188,10 @@ Somebody who wrote none of these fixes tried them.
 |---|---|
 | H77's test on real nodes waits for "no progress", and not for any reason | The old set-up was wrong, since a passing reason at the job's start let it kill the leader before there was a standstill. The new one is as strict: the fault and the assertion are the same, and it fails without the fix |
 | `sights_with_reason` and `sights_without_reason` in the simulator's referee | They only count, and only in tests. No check, draw or seed has changed |
+
+## The ninth attack
+
+| Fix | Verdict |
+|---|---|
+| H94, H95 | Nothing was found, by reading. They change only when a job is said to stand still, and nothing that is saved or discarded |
+| H97 | Nothing was found, by reading. It only turns a 422 into a 503, for the one error that a stall causes |

@@ -210,3 +210,9 @@ By reading, one request in it was not repeated: `rivals` asked once for the list
 A sweep of 40,000 further seeds had two failures, and neither is caused by how logs are salvaged. Seed 20280232753 is [A62](A62-a-pause-for-disk-that-outlasts-a-partition.md).
 In seed 20280233046, which failed before A53 too, the referee appears to be wrong. A recovery has one survivor, whose disk is then replaced by an older one, so that no node has the newest identity. The three nodes of the identity before it regain their quorum, and rightly run the job.
 The referee counts only the newest identity's etcd as usable, and demands a pause. It was left as it is.
+
+## A reading of A61
+
+Nothing was found. A displaced job is forgotten only for a mark with its own former id, nonce and fingerprint. A mark always wins over a living rival, so no job that is merely displaced leaves such a mark.
+
+The change to `rivals` in `test_recoveries.py` is as strict. It asks the same node, and repeats only a request that got no list. The first list that comes is judged as before.

@@ -36,3 +36,10 @@ The only other lock is that of a keeper on Ray, whose children close it as they 
 | F65 | It missed [a part that was deleted or moved there](F66-a-part-deleted-or-moved-there.md), and let [a busy node refuse a nightly job](F67-a-busy-node-refused-a-nightly-job.md). GDAL reads the longer pieces. Statistics stop no job that replaces a `.zarr`, but [they do for a `.vrt`](F68-statistics-in-a-vrt.md), as they did before |
 | S39, S40 | Only read, and their tests run. No fault was found |
 | K38 | Holds with the Python package: a killed program's job goes on while its forked worker lives |
+
+## The seventh attack
+
+| Fix | Verdict |
+|---|---|
+| F66 | It holds for what it claims, and its test in a store fails without it. A part that was deleted, replaced by a link, or corrected and touched is seen. No map was refused after a `chmod`, a `touch` or a restore of its parts, nor for empty chunks, marginals or a confidence map. [Three kinds of edit are not seen](F69-edits-that-look-like-our-own-work.md) |
+| F67 | It holds, and its test fails without it. By reading, the answer is still 422 if the others release their memory in the instant between the end of the 2 s of waiting and the look at who holds it. We did not meet that |

@@ -549,3 +549,12 @@ def test_but_no_answer_rests_on_masks_that_cannot_be_avoided(tmp_path, goal):
     arguments, _ = masked_chain(tmp_path, [[0, -1e9]] + [[0, 0]] * 8 + [[-1e9, 0]], [[0, -1e9], [-1e9, 0]])
     process = jobs.run(goal, *arguments, "-o", tmp_path / "answer.npy")
     assert process.returncode == 1 and "write -inf" in process.stderr and not (tmp_path / "answer.npy").exists()
+
+
+@pytest.mark.known_bug("M66")
+def test_marginals_with_weights_take_a_mask_beside_a_forbidden_pair(tmp_path):
+    """M66."""
+    scores = np.random.default_rng(1).normal(size=(10, 3))
+    scores[::7, 1] = -1e9
+    arguments, chain = masked_chain(tmp_path, scores, [[0.5, 0, 0], [0, 0.5, -np.inf], [0, -0.5, 0.5]])
+    assert np.abs(jobs.marginals(*arguments).labels - chain_truth(*chain)[2]).max() <= 1e-3

@@ -120,6 +120,44 @@ def test_a_map_whose_chunk_or_piece_was_corrected_by_hand_is_not_replaced(up, ou
         assert publish(cluster, cluster.token(), out / name, seed=2) == "done"
 
 
+def copy_chunk_over_another(path):
+    shutil.copyfile(path / "labels/0.0", path / "labels/0.1")
+
+
+def correct_piece_and_keep_its_time(path):
+    piece = next(path.parent.glob(f"{path.name}.pieces/*/0-0.tif"))
+    before = piece.stat()
+    correct_piece(path)
+    os.utime(piece, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def add_attribute(path):
+    zarr.open_group(path, mode="r+", use_consolidated=False).attrs["note"] = "checked in the field"
+
+
+@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
+@pytest.mark.parametrize(
+    "name, edit",
+    [
+        pytest.param("a.zarr", copy_chunk_over_another, marks=pytest.mark.known_bug("F69")),
+        pytest.param("a.zarr", add_attribute, marks=pytest.mark.known_bug("F69")),
+        # This is seen on a file system that does not tell when a folder was made.
+        pytest.param("a.vrt", correct_piece_and_keep_its_time, marks=pytest.mark.known_bug("F69", certain=False)),
+    ],
+)
+def test_nor_is_one_whose_edit_looks_like_our_own_work(up, out, name, edit):
+    """F69."""
+    cluster = up(1, "--allow-write", out)
+    alice = add(cluster, "alice")
+    job = submit(cluster, alice, request_for(out / name) | {"model": "mosaic:64x1024"}, seconds=rig.HANG_SECONDS)
+    assert ending(cluster, job) == "done"
+    published = contents(out)
+    wait_for_the_clock_of(out)
+    edit(out / name)
+    assert contents(out) != published
+    assert publish(cluster, alice, out / name, seed=2) == "refused"
+
+
 def test_nor_is_such_a_map_in_a_store(up, monkeypatch):
     """F65."""
     with watched_store(monkeypatch, lambda *_: None) as store:

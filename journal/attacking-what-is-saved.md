@@ -100,3 +100,12 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 | R58, R59 | Nothing was found. What they keep is looked at again when a segment with records returns, and at each start. A file that never returns keeps those records for good, but they are no more than the disk held at the start |
 | R60, R61 | They held only while the node stayed a replica ([R62](R62-a-hole-on-a-full-disk.md)), and not if the hole was at round 0 ([R63](R63-a-rewind-with-nothing-to-reach.md)). Both are fixed. Each segment was tried with a disk that is full, a node that is down, restarts or leaves, the loss of another node, and an input that is still there. Forgetting the job frees the logs that they keep, by reading |
 | A63 | Nothing was found, by reading. The excuse holds only for the user's own key, and the owner is checked again when the output is published |
+
+## R62 to R64, attacked in turn
+
+| Fix | Verdict |
+|---|---|
+| R62 | What its page admits is real, and open as [R65](R65-a-segment-that-returns-as-its-node-leaves.md). Nothing else was found, by reading |
+| R63 | Nothing was found, by reading. It only puts off the dropping of the earlier run's logs |
+| R64 | Nothing was found, by reading. The error is cleared by the next listing that succeeds, and only a process without a cluster looks at it |
+| The change to `is_done_once_any_segment_returns` | As strict. Both older tests keep their 120 s, the full disk still lasts from second 24 to 120, and the cases and assertions are the same |

@@ -667,6 +667,34 @@ fn a_node_that_leaves_keeps_the_logs_beyond_an_unreadable_segment() -> Result<()
     Ok(())
 }
 
+/// R65. The same over slow links, and the segment returns while n0 is leaving. As a real node does, it stops once it has left.
+// known_bug(R65)
+#[test]
+#[should_panic(expected = "rounds, displaced")]
+fn a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves() {
+    let has_left = |world: &World| world.cluster.hosts[0].process.as_ref().is_none_or(|it| it.node.has_left());
+    for (latency, seconds) in [(200, 1), (200, 2), (300, 1), (300, 2), (300, 3)] {
+        is_done_once_any_segment_returns(|world| {
+            world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
+            world.run_for(60)?;
+            let usual = std::mem::replace(&mut world.cluster.network.weather.latency, latency * MILLI);
+            world.cluster.ask_to_leave(0);
+            world.run_for(seconds)?;
+            world.cluster.hosts[0].disk.unreadable.clear();
+            for _ in 0..20 {
+                if !has_left(world) {
+                    world.run_for(1)?;
+                }
+            }
+            world.cluster.network.weather.latency = usual;
+            world.kill(0, SECOND)?;
+            world.cluster.hosts[0].leaving = false;
+            Ok(())
+        })
+        .unwrap();
+    }
+}
+
 fn fill_the_disk_after(world: &mut World, seconds: u64) -> Result<(), Violation> {
     world.run_for(seconds)?;
     world.cluster.hosts[0].disk.ailment = Some(Ailment::Full);

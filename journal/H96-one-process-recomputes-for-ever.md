@@ -8,6 +8,7 @@ The replica counted on the next view to make it take entries again. But the shar
 
 **The fix.** A replica that discards such a log takes that shard's entries again at once.
 
-**The test.** `one_process_gives_its_results_once_its_disk_and_its_input_are_back` in the simulator's `tests/seeds.rs` replays the seed.
+**The tests.** `one_process_without_states_makes_a_lost_log_a_second_time` stages it. Without the fix that job stands still until it is rewound, which the seed's jobs never were, as none of their logs was folded.
+`one_process_gives_its_results_once_its_disk_and_its_input_are_back` in the simulator's `tests/seeds.rs` replays the seed.
 
 **The cost.** None.

@@ -11,6 +11,7 @@ use crate::client::{Client, Role};
 use crate::cluster::Tamper;
 use crate::disk::{Ailment, Disk};
 use crate::hardship::Hardship;
+use crate::input::Source;
 use crate::real::fifty_rounds_of_labeling;
 use crate::referee::{Promise, Violation};
 use crate::store::Health;
@@ -184,6 +185,32 @@ fn one_process_without_states_gives_the_same_bits_after_a_fault() {
         world.cluster.hosts[0].mount.set_broken(true);
         world.run_for(3)
     });
+}
+
+/// H96. All logs are lost. Most have been made again when the input fails, so that their runners start once more.
+/// If the new entries were ignored, only a rewind could end the wait.
+#[test]
+fn one_process_without_states_makes_a_lost_log_a_second_time() -> Result<(), Violation> {
+    for delay in (2..40).step_by(3) {
+        let mut slow = job("toy", Toy::in_a_row(9, 2), SECOND);
+        let cost = Box::new(|tile: TileId, round| if (tile.0, round) == (0, 1) { 8 * SECOND } else { MILLI });
+        slow.source = Source::new(Arc::new(Toy::in_a_row(9, 2)), cost);
+        let mut config = Config { mode: Mode::Scratch, ..config(1) };
+        config.profile.threads = 2;
+        let mut world = World::staged(config, 1, vec![slow]);
+        world.run_until(|world| world.known[0].ending.is_some())?;
+        let disk = &mut world.cluster.hosts[0].disk;
+        disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect();
+        world.run_for(delay)?;
+        world.cluster.hosts[0].mount.set_broken(true);
+        world.run_for(30)?;
+        world.apply(Remedy::MendMount(0));
+        world.run_for(60)?;
+        assert!(world.has_reached("a job is archived") && !world.has_reached("a job is rewound"), "after {delay} s");
+        world.cluster.hosts[0].disk.unreadable.clear();
+        world.conclude()?;
+    }
+    Ok(())
 }
 
 /// Two nodes with one replica, a job of one shard that has just ended, and the host with its log. The input is gone.

@@ -150,6 +150,26 @@ fn a_result_that_was_rightly_removed_may_be_called_lost() -> Result<(), Violatio
     world.conclude()
 }
 
+/// R71. A job fails on a changed input, and loses every copy of a shard before it is archived. Its leader stays.
+#[test]
+fn outputs_that_a_failed_job_loses_before_it_is_archived_are_called_lost() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 7, vec![job("toy", Toy::in_a_row(14, 30), 500 * MILLI)]);
+    world.run_until(|world| world.known[0].round >= 5)?;
+    world.scenario.jobs[0].source.change();
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    let (id, shards, leader) = (world.scenario.jobs[0].id(), world.known[0].shards.unwrap(), world.leader());
+    let mut copies = present(&world.cluster.hosts, id, shards, 0).into_iter();
+    let machines = copies.find(|machines| !machines.contains(world.cluster.hosts[leader].machine())).unwrap();
+    let keepers: Vec<usize> = (0..7).filter(|&host| machines.contains(world.cluster.hosts[host].machine())).collect();
+    for host in keepers {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    world.employ(0, Client { job: 0, request: Request::Fetch(id), role: Role::Owner });
+    world.run_until(|world| world.has_reached("a client is told that outputs are lost"))?;
+    assert!(world.leader() == leader && !world.has_reached("a job is archived"));
+    world.conclude()
+}
+
 /// R24. All disks go back to an early round, and the input has changed, so no copy of any shard is ever complete again.
 #[test]
 fn a_node_with_the_remains_of_a_failed_job_can_leave() -> Result<(), Violation> {

@@ -149,10 +149,8 @@ fn a_node_that_brings_the_result_of_a_failed_rival_can_leave() {
     }
 }
 
-/// A71. Likewise.
-// known_bug(A71)
+/// R71, first recorded as A71.
 #[test]
-#[should_panic(expected = "clients wait in vain")]
 fn a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end() {
     if let Err(violation) = crate::run(20280245096, crate::Detail::Silent, None) {
         panic!("{violation}");

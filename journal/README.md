@@ -245,7 +245,6 @@ These pages cover many bugs at once:
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 - [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
 - [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
-- [R70. After a merge, a finished job's result can stay on one node, which then cannot leave](R70-a-result-stays-on-one-node-after-a-merge.md)
 
 ### Promises under faults
 

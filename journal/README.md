@@ -191,6 +191,8 @@ These pages cover many bugs at once:
 - [A62. A job that has filled the disks during a partition stays paused afterwards](A62-a-pause-for-disk-that-outlasts-a-partition.md)
 - [A63. A repeated submission was refused for its output, once two jobs had had its key](A63-a-repeat-with-an-edited-output.md)
 - [A70. A node that a recovery has missed never finishes leaving](A70-a-latecomer-that-never-leaves.md)
+- [A71. A fetch is told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
+- [A74. The simulator demanded a pause after a recovery that no disk remembered](A74-a-recovery-that-no-disk-remembers.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -242,6 +244,8 @@ These pages cover many bugs at once:
 - [R60, R61. A job that failed at a hole in its records lost what lay beyond the hole](R60-R61-a-job-that-fails-at-a-hole.md)
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 - [R71. A fetch was told for good that outputs are out of reach](R71-outputs-that-stay-out-of-reach.md)
+- [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
+- [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
 
 ### Promises under faults
 
@@ -307,7 +311,8 @@ These pages cover many bugs at once:
 - [H87. A job that starts again from round 0 did not say so](H87-a-rewound-job-gives-no-reason.md)
 - [H93. A client that was far away never learned of the other nodes](H93-a-far-client-knew-one-node.md)
 - [H94. A new leader miscounted the tiles of a round (with H95)](H94-H95-tiles-across-a-change-of-leader.md)
-- [H96. One process never finishes recomputing a result](H96-one-process-recomputes-for-ever.md)
+- [H96. One process never finished recomputing a result](H96-one-process-recomputes-for-ever.md)
+- [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
 
 ### What earlier pages had admitted
 

@@ -244,7 +244,7 @@ These pages cover many bugs at once:
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 - [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
 - [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
-- [R71. A fetch was told for good that outputs are out of reach](R71-outputs-that-stay-out-of-reach.md)
+- [A71. A fetch was told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
 
 ### Promises under faults
 

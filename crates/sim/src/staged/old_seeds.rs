@@ -149,7 +149,7 @@ fn a_node_that_brings_the_result_of_a_failed_rival_can_leave() {
     }
 }
 
-/// R71, first recorded as A71.
+/// A71.
 #[test]
 fn a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end() {
     if let Err(violation) = crate::run(20280245096, crate::Detail::Silent, None) {

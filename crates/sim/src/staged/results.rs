@@ -150,7 +150,7 @@ fn a_result_that_was_rightly_removed_may_be_called_lost() -> Result<(), Violatio
     world.conclude()
 }
 
-/// R71. A job fails on a changed input, and loses every copy of a shard before it is archived. Its leader stays.
+/// A71. A job fails on a changed input, and loses every copy of a shard before it is archived. Its leader stays.
 #[test]
 fn outputs_that_a_failed_job_loses_before_it_is_archived_are_called_lost() -> Result<(), Violation> {
     let mut world = World::staged(config(3), 7, vec![job("toy", Toy::in_a_row(14, 30), 500 * MILLI)]);

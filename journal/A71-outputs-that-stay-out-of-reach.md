@@ -1,6 +1,6 @@
-# R71. A fetch was told for good that outputs are out of reach
+# A71. A fetch was told for good that outputs are out of reach
 
-**How it showed.** In seed 20280245096, first recorded as A71. Disks were lost and damaged, the input changed, and a finished job failed when it had to recompute a shard.
+**How it showed.** In seed 20280245096. Disks were lost and damaged, the input changed, and a finished job failed when it had to recompute a shard.
 One more copy of that shard turned up, so the leader verified the job. Then that copy's last round proved to be damaged. From then on a client got neither the outputs nor the word that they are lost.
 
 **The cause.** The leader never called outputs lost while their job was verified and not archived, since its logs could serve. A job that loses a shard is no longer verified, unless it has failed.

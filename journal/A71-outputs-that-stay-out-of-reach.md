@@ -1,10 +1,16 @@
-# A71. A fetch is told for good that outputs are out of reach
+# A71. A fetch was told for good that outputs are out of reach
 
-**This is open.**
+**How it showed.** In seed 20280245096. Disks were lost and damaged, the input changed, and a finished job failed when it had to recompute a shard.
+One more copy of that shard turned up, so the leader verified the job. Then that copy's last round proved to be damaged. From then on a client got neither the outputs nor the word that they are lost.
 
-**How it showed.** In seed 20280245096, one of 55,000, with no recovery. Disks are lost and damaged, the input changes, and the job fails when it has to recompute a shard.
-Four minutes after the last fault, a client is still told that some outputs of round 4 are out of reach and cannot be recomputed. It gets neither the outputs nor the word that they are lost. Whether any disk still has them was not examined.
+**The cause.** The leader never called outputs lost while their job was verified and not archived, since its logs could serve. A job that loses a shard is no longer verified, unless it has failed.
+And without that shard it is never archived. So only a new leader ended the wait. The seed fails in the same way before [A53](A53-a-cancel-in-another-mirror.md).
 
-**The cause** is not known. The seed fails in the same way before [A53](A53-a-cancel-in-another-mirror.md). It was found too late for an attempt at a fix.
+**The fix.** If such a job lacks a whole copy of a shard, the leader names the nodes with whole logs beside those with results, and its word is final once it awaits no node.
+A client is told of a loss only if it wants a shard that none of them has.
 
-**The test.** `a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end` runs that seed, and is expected to fail.
+**What stays.** A log that stops short of the job's last round is not served, even if it has the best round, as it did in this seed. Only the last round's digest is checked.
+
+**The tests.** `outputs_that_a_failed_job_loses_before_it_is_archived_are_called_lost`, in the simulator. `a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end` runs the seed.
+
+**The cost.** None. Nothing is deleted, and no format changes.

@@ -246,7 +246,6 @@ These pages cover many bugs at once:
 - [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
 - [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
 - [R65. A result is lost if an unreadable segment returns just as its node leaves](R65-a-segment-that-returns-as-its-node-leaves.md)
-- [R70. After a merge, a finished job's result can stay on one node, which then cannot leave](R70-a-result-stays-on-one-node-after-a-merge.md)
 
 ### Promises under faults
 

@@ -243,13 +243,10 @@ def test_an_image_that_is_masked_band_by_band_has_no_data_where_any_band_is_mask
         assert len({call(array).digest for array in [with_nan, rasterio.open(name).read(masked=True), *xarrays]}) == 1
 
 
-WITH_A_NULL = pytest.param([-9999, None, None], 5 * 64, marks=pytest.mark.known_bug("N52"))
-
-
 @pytest.mark.parametrize("kind", ["rasterio", "lazy xarray"])
-@pytest.mark.parametrize("nodata, holes", [(None, 0), ("none", 0), ([-9999] * 3, 5 * 64), WITH_A_NULL])
+@pytest.mark.parametrize("nodata, holes", [(None, 0), ("none", 0), ([-9999] * 3, 5 * 64), ([-9999, None, None], 5 * 64)])
 def test_a_stores_nodata_need_not_be_one_number(kind, nodata, holes):
-    """N51."""
+    """N51, N52."""
     logits = fields()[0]
     logits[:, :5] = -9999
     zarr.create_array("logits.zarr", data=logits, attributes={"nodata": nodata}, zarr_format=2, fill_value=None, compressors=None)

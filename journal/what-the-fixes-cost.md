@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Version 0.3.0 only fixes bugs, and a fix was kept even if it had a price. **Labeling the mosaic takes a fifth to a third longer, a raster about three times as long, and a folder of floats nearly five times.**
+Version 0.3.0 only fixes bugs, and a fix was kept even if it had a price. **Labeling the mosaic takes about a quarter to a third longer, a raster about three times as long, and a folder of floats nearly five times.**
 More faults need the operator, the README's learned map is a little worse, and a cluster of 0.2.0 cannot be upgraded in place. Each bug's page has its smaller costs.
 
 ## Speed
@@ -15,6 +15,9 @@ More faults need the operator, the README's learned map is a little worse, and a
 | 5. 500 small rounds, on those nodes | 5.01 (4.82 to 5.19) | 5.38 (5.21 to 6.00) | **1.08** |
 | 6. Twenty rounds of learning, on four threads | 12.12 (11.46 to 12.20) | 12.51 (12.05 to 13.19) | 1.03; the ranges overlap |
 | 7. Labeling a GeoTIFF of logits, on one thread | 0.83 (0.67 to 0.83) | 2.64 (2.54 to 2.66) | **3.2** |
+
+Four of the jobs were timed again in the same way at e2307ebf, after nearly all fixes. Jobs 2, 3, 4 and 6 took 6.83, 7.74, 10.20 and 12.97 s, against 5.41, 5.68, 8.14 and 11.65 s for 0.2.0 in that run.
+That is 1.26, 1.36, 1.25 and 1.11 times as long. The ranges overlap for jobs 4 and 6.
 
 The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md), and [screened twice](M51-float-folders-that-stalled.md) (job 1, which took 2.6 s before the second of these). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
 which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.

@@ -1,7 +1,5 @@
 # A70. A node that a recovery has missed never finishes leaving
 
-**This is open.**
-
 **How it showed.** In seed 20280243731, one of 55,000. After several recoveries a job fails on its changed input. A node that is asked to leave then returns with another submission of that job, which is done.
 The two are merged, and clients fetch the result. But the node has not left seven minutes later.
 
@@ -13,6 +11,9 @@ The seed fails in the same way before [A53](A53-a-cancel-in-another-mirror.md). 
 3. For a job that is not archived, the leader counts only the copies on that list. So the node is no replica, and the three new replicas ask each other for the shard for ever.
 4. The merged job has the other submission's failure, so the shard is not recomputed. Without full replicas it is never archived, and only an archived job's results are copied as such.
 
-**A fix to try.** When a ledger needs logs again, `reconcile` should list each result of its run as a copy, as a node does when it starts. For that reason a restart of the node should mend it. The seed was found too late to try either.
+**The fix.** When a ledger needs logs, `reconcile` reads each result of its run that goes further than the node's listed copy, and lists it again, as a node does when it starts.
+The leader then counts that copy, and the replicas get the shard from it.
 
-**The test.** `a_node_that_brings_the_result_of_a_failed_rival_can_leave` runs that seed, and is expected to fail.
+**The cost.** One read of each such result, after a merge has undone a job's archiving. No format changes.
+
+**The test.** `a_node_that_brings_the_result_of_a_failed_rival_can_leave` runs that seed. No staged test shows the bug, so a change of the protocol that takes the seed another way would leave the fix untested.

@@ -210,3 +210,6 @@ By reading, one request in it was not repeated: `rivals` asked once for the list
 A sweep of 40,000 further seeds had two failures, and neither is caused by how logs are salvaged. Seed 20280232753 is [A62](A62-a-pause-for-disk-that-outlasts-a-partition.md).
 In seed 20280233046, which failed before A53 too, the referee appears to be wrong. A recovery has one survivor, whose disk is then replaced by an older one, so that no node has the newest identity. The three nodes of the identity before it regain their quorum, and rightly run the job.
 The referee counts only the newest identity's etcd as usable, and demands a pause. It was left as it is.
+That check has since been changed ([A74](A74-a-recovery-that-no-disk-remembers.md)), and the change was reviewed, by reading, by someone who did not write it.
+It is right. It excuses a pause only if no disk at all has the newest identity, and the newest that is left has a leader and is not halted. No node could tell that from a cluster that was never recovered.
+Each recovery has a number of its own, so there is no tie. The new code draws no random numbers, and sets only `last_usable`, on which only the demand for a pause depends. The checks of answers, durability and progress are as they were.

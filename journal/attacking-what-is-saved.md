@@ -100,3 +100,11 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 | R58, R59 | Nothing was found. What they keep is looked at again when a segment with records returns, and at each start. A file that never returns keeps those records for good, but they are no more than the disk held at the start |
 | R60, R61 | They held only while the node stayed a replica ([R62](R62-a-hole-on-a-full-disk.md)), and not if the hole was at round 0 ([R63](R63-a-rewind-with-nothing-to-reach.md)). Both are fixed. Each segment was tried with a disk that is full, a node that is down, restarts or leaves, the loss of another node, and an input that is still there. Forgetting the job frees the logs that they keep, by reading |
 | A63 | Nothing was found, by reading. The excuse holds only for the user's own key, and the owner is checked again when the output is published |
+
+## A71 and H96, attacked by reading
+
+| Fix | Verdict |
+|---|---|
+| A71 | Nothing was found. A client is told `Lost` only if the job has failed, no node has come or gone for three failure timeouts, and no node that is up has a result or a whole log of a shard that it still wants. So a longer partition can bring that answer, as it already could for an archived job. That is what `Lost` is documented to mean. Nothing is deleted, and a later fetch is served if the copy returns. The simulator's `check_lost` looks only at results, so it would not notice a whole log that was called lost |
+| H96 | Nothing was found. The renewed duty is the one that the next view would give |
+| `Replica::discard`, a suspected sibling of H96 | It cannot stall a recomputation in that way. An order to discard is obeyed only by a node that is no replica, and a renamed result belongs to a former id. The leader rejects a copy only while its job is verified, which it is not while a shard is being recomputed. A narrow case is left, and was not reproduced: a replica whose whole log is rejected after its duty has ended asks for the right one only when that job's view next changes. Until then the shard is a copy short and the job is not archived, but the other copies serve it |

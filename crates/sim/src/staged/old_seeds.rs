@@ -139,10 +139,8 @@ fn a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_
     }
 }
 
-/// A70. Likewise.
-// known_bug(A70)
+/// A70. A merge undoes the archiving of a job, and the only copy of a result is on a node that is leaving.
 #[test]
-#[should_panic(expected = "never leaves")]
 fn a_node_that_brings_the_result_of_a_failed_rival_can_leave() {
     if let Err(violation) = crate::run(20280243731, crate::Detail::Silent, None) {
         panic!("{violation}");

@@ -141,6 +141,14 @@ impl Replica {
             let entry = |of, round, form| Key::Entry { of, round, form };
             storage.remove_all(entry(first, 0, Form::Single), entry(last, Round::MAX, Form::Base));
         }
+        if has_logs {
+            // A merge may have undone the job's archiving, and then its results count only as copies.
+            for of in self.results.of_run(run).iter().map(|shard| run.shard(shard)) {
+                if self.is_unlisted(of) {
+                    self.read(cx, storage, vec![Key::Result(of)], Purpose::Relist(of));
+                }
+            }
+        }
         let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_replica(slot));
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
         let slots = if has_logs { world.view.slots(run) } else { &[] };
@@ -149,6 +157,11 @@ impl Replica {
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
         }
+    }
+
+    /// Whether a shard's result is on disk, and goes further than its copy.
+    fn is_unlisted(&self, of: ShardId) -> bool {
+        of.shard != RESCUED_SHARD && self.results.holds(of) && self.reach(of) < self.results.rounds(of.run)
     }
 
     fn remove_replaced_results(&mut self, world: &World, storage: &mut Storage, job: JobId) {

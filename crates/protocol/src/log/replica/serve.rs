@@ -40,6 +40,8 @@ pub enum Purpose {
     },
     /// The new name of an [orphan](super::orphans).
     RenameLog(ShardId),
+    /// A result that has to count as a copy again.
+    Relist(ShardId),
     Check(Address, ShardId),
     Fold {
         of: ShardId,
@@ -188,6 +190,12 @@ impl Replica {
                     }
                 }
                 self.rename_next_log(cx, world, storage);
+            }
+            Purpose::Relist(of) => {
+                let Entry { head, bytes } = &log[0];
+                if self.is_unlisted(of) && head.round.saturating_add(1) == self.results.rounds(of.run) {
+                    self.add(cx, world, storage, of, head.clone(), bytes.len() as u64);
+                }
             }
             Purpose::Check(leader, of) => {
                 let result = log.first().filter(|entry| entry.head.kind == Kind::Results);

@@ -193,6 +193,7 @@ These pages cover many bugs at once:
 - [A70. A node that a recovery has missed never finishes leaving](A70-a-latecomer-that-never-leaves.md)
 - [A71. A fetch was told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
 - [A74. The simulator demanded a pause after a recovery that no disk remembered](A74-a-recovery-that-no-disk-remembers.md)
+- [A75. The simulator's check of lost reports counts a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
 
 ### Rounds, replicas, uploads and results
 

@@ -154,3 +154,14 @@ fn a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end() {
         panic!("{violation}");
     }
 }
+
+/// A75. The check counts results on a disk that can no longer be read. A change of the protocol may take the seed
+/// another way without fixing anything.
+// known_bug(A75)
+#[test]
+#[should_panic(expected = "reports are said to be lost, and a node has them")]
+fn reports_that_are_left_only_on_a_dead_disk_may_be_called_lost() {
+    if let Err(violation) = crate::run(20280328287, crate::Detail::Silent, None) {
+        panic!("{violation}");
+    }
+}

@@ -139,10 +139,8 @@ fn a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_
     }
 }
 
-/// A70. Likewise.
-// known_bug(A70)
+/// A70. A merge undoes the archiving of a job, and the only copy of a result is on a node that is leaving.
 #[test]
-#[should_panic(expected = "never leaves")]
 fn a_node_that_brings_the_result_of_a_failed_rival_can_leave() {
     if let Err(violation) = crate::run(20280243731, crate::Detail::Silent, None) {
         panic!("{violation}");
@@ -153,6 +151,17 @@ fn a_node_that_brings_the_result_of_a_failed_rival_can_leave() {
 #[test]
 fn a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end() {
     if let Err(violation) = crate::run(20280245096, crate::Detail::Silent, None) {
+        panic!("{violation}");
+    }
+}
+
+/// A75. The check counts results on a disk that can no longer be read. A change of the protocol may take the seed
+/// another way without fixing anything.
+// known_bug(A75)
+#[test]
+#[should_panic(expected = "reports are said to be lost, and a node has them")]
+fn reports_that_are_left_only_on_a_dead_disk_may_be_called_lost() {
+    if let Err(violation) = crate::run(20280328287, crate::Detail::Silent, None) {
         panic!("{violation}");
     }
 }

@@ -74,6 +74,29 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | d0e64602 | 874226 | 5 | The other four: `hung_disk`, `hung_disk_and_power_cut`, `hung_input`, `half_frozen` | 665 | 12 | 762 | 33,523 | None |
 | d0e64602 | 651819 | 7 | `recovery_beside_a_quorum`, `troubled_merge`, after H89's correction | 429 | 2 | 866 | 35,961 | None |
 | d0e64602 | 893488 | 5 | `quorum_gone_for_good`, `amnesia`, `old_disk`, `rolling_power_cut` | 467 | 8 | 723 | 26,622 | None |
+| e2307ebf | 717908 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 816 | 27 | 928 | 50,071 | None |
+| e2307ebf | 717909 | 5 | 15 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 846 | 15 | 1,079 | 44,934 | Two late first lines after a thaw |
+| e2307ebf | 717910 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 849 | 18 | 1,103 | 55,160 | H36: two pauses |
+| e2307ebf | 717911 | 7 | All seven of `storage` and `authority` | 924 | 14 | 1,465 | 66,806 | A19: 100 sights and three streams. One late reason |
+| e2307ebf | 717912 | 5 | The three kinds of power cut | 782 | 40 | 795 | 36,083 | None |
+| e2307ebf | 717913 | 7 | All five of `merges` and `greed` | 922 | 7 | 1,412 | 69,802 | A19: 61 sights and two streams |
+| e2307ebf | 717921 | 7 | Ten kinds out of `voters`, `uploads`, `crashes` and `cuts` | 855 | 28 | 1,092 | 56,161 | None |
+| e2307ebf | 717922 | 5 | `dead_disk`, `long_absence`, `half_frozen`, `long_cut`, `unreadable_files`, `thin_link` | 840 | 14 | 1,098 | 46,226 | None |
+| e2307ebf | 717923 | 7 | `quorum_gone_for_good`, `clock_jump`, `troubled_drain`, `blackout_with_an_old_disk`, `amnesia`, `empty_disk` | 819 | 15 | 983 | 49,260 | H36, without a power cut: one pause |
+
+## The breaches at e2307ebf
+
+These are 127 minutes of record, with 178 faults of all 71 kinds, 9,955 jobs and 474,503 requests, beside the full test suite and at a load of up to 400 on 32 cores.
+No confirmed job, round or result was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. No breach was the check's own.
+
+- **[A19](A19-two-sides-of-a-recovery.md):** three jobs were cancelled on the quorum's side of a recovery, and were done after the merge.
+- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and after a blackout in which a voter got a copy from before it voted. It named the machine and the command. `cluster recover` took 17 and 32 s, and lost nothing.
+- **H36 needs no power cut of the whole cluster.** Under `amnesia`, three voters of five were killed and one of them lost its disk. The other two had been frozen for 6 s, but never stopped.
+  With all seven machines back, the cluster stayed paused for the minute that it was given. That follows from [the same rule](A3-A4-every-voters-log.md). `cluster recover` took 15 s, and lost nothing.
+- **Two late first lines, which are new,** break promise 30. Of the 40,633 streams that the tap timed, two waited 1.36 and 1.25 s for their first line. They were asked for 0.35 and 0.02 s after their node was thawed from a freeze of 42 s.
+  The node was answering over a hundred other connections meanwhile, and both streams then went on. The likely cause is that this backlog delays a request before the 0.5 s of [H60](H60-a-late-line-from-a-new-leader.md) begin to count, or delays their timer.
+- **One late reason, which is new,** breaks promise 17. A partition took the leader and every copy of two shards of a job, which the next leader rewound. The job was `running` without a reason until 33 s after the cut, where 30 s are allowed.
+  So its 24 s were counted from 9 s after the cut, in spite of [H77's fix](H77-a-new-leader-counts-afresh.md). The likely cause is that `Job::note_standstill` took tiles of the unfinished round for progress, which no client was shown.
 
 ## The breaches at d0e64602
 

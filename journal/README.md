@@ -274,7 +274,7 @@ These pages cover many bugs at once:
 - [H31. Most commands could wait in silence](H31-commands-that-waited-in-silence.md)
 - [H32. A job waited for one node to replay all of a dead one's shards](H32-the-stall-of-the-full-survey.md)
 - [H35. A request's token was looked at twice, and each look could wait](H35-two-looks-at-one-token.md)
-- [H36. After a power cut that takes one voter's disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
+- [H36. After a majority of the voters stop and one loses its disk, the cluster waits for the operator (open)](H36-a-pause-with-every-machine-back.md)
 - [H37. Both sides of a recovery published one job, and its user's next job failed](H37-a-map-published-by-both-sides.md)
 - [H38. A folder that gave errors was taken for a file, or left out](H38-an-error-taken-for-a-file.md)
 - [H39. When the leader's input hung, new jobs waited for over 30 s](H39-a-slow-way-out-of-a-hung-input.md)

@@ -279,7 +279,7 @@ These promises are narrower than they were. Each is the price of a fix, without 
 
 | Promise | What is narrower | Why |
 |---|---|---|
-| 10, 50 | After a power cut every voter must be back with its disk, or the operator must recover | [H36](H36-a-pause-with-every-machine-back.md) |
+| 10, 50 | After a majority of the voters have stopped at once, as in a power cut, every voter must be back with its disk, or the operator must recover | [H36](H36-a-pause-with-every-machine-back.md) |
 | 22 | If the two sides of a recovery took different jobs under one key, both get new ids when they meet. A request by the old id is refused, and the refusal names both. Before, one job kept the id, and the other's clients were given its answers | [A19](A19-two-sides-of-a-recovery.md) |
 | 23 | A node that has restarted gives no unconfirmed status until it has caught up | [A17](A17-an-old-disk-answers.md) |
 | 41, 46 | Jobs are also refused when the room for records is full, and a node that is too small for the records ends | [K2](K2-A16-R21-S3-one-budget-for-records.md), [K19](K19-a-node-too-small-for-the-records.md) |

@@ -38,6 +38,9 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 | 23772af8 | 30,000 from 20270600000 | 4: [R52](R52-archived-on-discarded-results.md), [R53](R53-a-log-on-a-flaky-disk.md), and two in which the referee was wrong (A50 and A51, below) |
 | 757c30de | 100,000 from 20270800000 | 2: [R55](R55-a-hung-read-brought-back-unsynced-entries.md) and [A55](A55-a-cancel-lost-to-a-second-submission.md) |
 | 45c45c7c | 50,000 from 20270900000 | None |
+| d0e64602 | 10,000 from 20280100000 | None |
+| de7594ff | 75,000 from 20280200000 | 4: A62, A70, A71, and one in which the referee was wrong (A74) |
+| e2307ebf | 55,000 from 20280300000 | 4: seeds 20280305627, 20280328287, 20280339810 and 20280343517. Each has a page, and none gave a wrong bit |
 
 Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.
 

@@ -245,6 +245,7 @@ These pages cover many bugs at once:
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 - [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
 - [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
+- [R72. A node kept its part of a message of a job that it had forgotten](R72-a-forgotten-message-that-had-half-arrived.md)
 
 ### Promises under faults
 

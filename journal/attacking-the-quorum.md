@@ -213,3 +213,5 @@ The referee counts only the newest identity's etcd as usable, and demands a paus
 That check has since been changed ([A74](A74-a-recovery-that-no-disk-remembers.md)), and the change was reviewed, by reading, by someone who did not write it.
 It is right. It excuses a pause only if no disk at all has the newest identity, and the newest that is left has a leader and is not halted. No node could tell that from a cluster that was never recovered.
 Each recovery has a number of its own, so there is no tie. The new code draws no random numbers, and sets only `last_usable`, on which only the demand for a pause depends. The checks of answers, durability and progress are as they were.
+
+[A70](A70-a-latecomer-that-never-leaves.md) held, by reading: a result is listed only if it is still held and goes further than the copy once it is read, so none is deleted or brought back. A read beyond the 4,096 that may be out at once is only started at the job's next change.

@@ -154,3 +154,11 @@ fn a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end() {
         panic!("{violation}");
     }
 }
+
+/// R72. A job is forgotten while most of one of its logs has come over a long link.
+#[test]
+fn a_node_keeps_no_part_of_a_message_of_a_job_that_it_has_forgotten() {
+    if let Err(violation) = crate::run(20280305627, crate::Detail::Silent, None) {
+        panic!("{violation}");
+    }
+}

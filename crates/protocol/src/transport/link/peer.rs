@@ -9,7 +9,7 @@ use super::packet::{Ack, Fragment, Packet, Tail};
 use super::route::Route;
 use super::window::{RoundTrip, Window};
 use crate::api::JobId;
-use crate::codec::{decode, encode_part};
+use crate::codec::{decode, decode_prefix, encode_part};
 use crate::transport::message::{Message, Subject};
 
 pub const FRAGMENT_BYTES: usize = 128 << 10;
@@ -39,6 +39,7 @@ pub struct Link {
     pub ack: Ack,
     pub heard_at: Duration,
     /// The number of the first. A message that began before it went to an earlier life of this node, and has no use.
+    /// It is moved past a message that is [abandoned](Link::abandon).
     pub first_heard: u64,
     /// When a packet last came, or the link last had nothing to wait for.
     pub last_heard: Duration,
@@ -181,6 +182,19 @@ impl Link {
             let patience = if partial.is_overtaken { late } else { silent };
             now <= partial.last_heard + patience
         });
+    }
+
+    /// Drops what has come of a job's borders, entries, logs and results, and ignores the rest of those messages.
+    ///
+    /// Each begins with its kind and its job. Another message that began alike by chance would be lost like any other.
+    pub fn abandon(&mut self, job: JobId) {
+        let is_meant = |_: &u64, partial: &mut Partial| {
+            let start = partial.pieces.get(&0).and_then(|first| decode_prefix::<(u32, JobId)>(first));
+            start.is_some_and(|((_kind, of), _)| of == job)
+        };
+        for (number, _) in self.partial.extract_if(.., is_meant) {
+            self.first_heard = self.first_heard.max(number.saturating_add(1));
+        }
     }
 
     /// The peer has sent all that it will of the messages that it began before the packet with this number.

@@ -219,6 +219,28 @@ fn the_messages_of_a_forgotten_job_are_dropped_at_both_ends_and_no_others() {
     assert!(a.links.values().chain(b.links.values()).all(Link::is_idle));
 }
 
+/// R72. The sender has yet to hear that the job is forgotten.
+#[test]
+fn a_receiver_drops_its_part_of_a_forgotten_jobs_message_at_once_and_no_other() {
+    for (forgotten, expected) in [(JobId(1), vec![JobId(2)]), (JobId(3), vec![JobId(1), JobId(2)])] {
+        let (mut a, mut b) = (links("a", 1), links("b", 2));
+        for job in [JobId(1), JobId(2)] {
+            assert!(a.send(NOW, &"b".into(), entry(job, 0, 300_000)) > 0);
+        }
+        let mut arrived = Vec::new();
+        while let flight @ [_, ..] = &packets(&mut a)[..] {
+            for packet in flight {
+                arrived.extend(b.receive(NOW, Packet::decode(packet.clone()).unwrap()));
+                b.give_up_for(NOW, forgotten);
+            }
+            b.tick(NOW, |_| None);
+            deliver(&mut a, packets(&mut b));
+        }
+        assert_eq!(arrived.iter().filter_map(Message::job).collect::<Vec<_>>(), expected);
+        assert!(b.links.values().all(Link::is_idle));
+    }
+}
+
 /// How many round trips of 300 ms it takes to send 2 MiB over a link of any width, whose first was as long as `earlier`.
 fn round_trips_after(earlier: Duration) -> usize {
     let (mut a, mut b, mut now) = (links("a", 1), links("b", 2), NOW);

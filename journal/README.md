@@ -247,6 +247,7 @@ These pages cover many bugs at once:
 - [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
 - [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
 - [R65. A result is lost if an unreadable segment returns just as its node leaves](R65-a-segment-that-returns-as-its-node-leaves.md)
+- [R72. A node kept its part of a message of a job that it had forgotten](R72-a-forgotten-message-that-had-half-arrived.md)
 
 ### Promises under faults
 

@@ -214,6 +214,8 @@ That check has since been changed ([A74](A74-a-recovery-that-no-disk-remembers.m
 It is right. It excuses a pause only if no disk at all has the newest identity, and the newest that is left has a leader and is not halted. No node could tell that from a cluster that was never recovered.
 Each recovery has a number of its own, so there is no tie. The new code draws no random numbers, and sets only `last_usable`, on which only the demand for a pause depends. The checks of answers, durability and progress are as they were.
 
+[A70](A70-a-latecomer-that-never-leaves.md) held, by reading: a result is listed only if it is still held and goes further than the copy once it is read, so none is deleted or brought back. A read beyond the 4,096 that may be out at once is only started at the job's next change.
+
 ## A reading of A61
 
 Nothing was found. A displaced job is forgotten only for a mark with its own former id, nonce and fingerprint. A mark always wins over a living rival, so no job that is merely displaced leaves such a mark.

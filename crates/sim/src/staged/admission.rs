@@ -59,6 +59,47 @@ fn a_job_that_outgrows_its_disk_stays_paused_says_how_much_and_resumes() -> Resu
     world.conclude()
 }
 
+/// Seven nodes with so much disk each, and a job for which 1,400 KiB are enough.
+fn cramped_for_disk(disk: u64) -> World {
+    let mut job = job("toy", Toy::in_a_row(200, 40).with_outputs_of(2_000).understated(), 20 * MILLI);
+    job.submission.shards = Some(20);
+    World::staged(Config { segment_bytes: 50_000, ..nodes_with(1 << 30, disk) }, 7, vec![job])
+}
+
+/// A62. Three nodes are away, and the others fill their disks with copies in their stead. Then the three return, and do
+/// the same. With no three nodes that had room, none of those copies could go.
+#[test]
+fn a_job_whose_surplus_copies_fill_every_disk_goes_on() -> Result<(), Violation> {
+    for kibibytes in [1_400, 1_600, 1_800] {
+        let mut world = cramped_for_disk(kibibytes << 10);
+        world.run_until(|world| world.known[0].round >= 10)?;
+        assert_eq!(world.known[0].pauses, [""; 0]);
+        let leader = world.leader();
+        for host in (0..7).filter(|&host| host != leader).take(3) {
+            world.kill(host, 60 * SECOND)?;
+        }
+        world.run_for(59)?;
+        assert!(world.known[0].pauses.iter().any(|why| why.contains("more bytes of disk")));
+        world.run_until(|world| world.known[0].ending.is_some())?;
+        assert!(matches!(world.known[0].ending, Some(JobState::Done(_))));
+        world.conclude()?;
+    }
+    Ok(())
+}
+
+/// A62. Room that is made by dropping surplus copies is soon filled with new ones. That must not go on for ever.
+#[test]
+fn a_job_that_is_too_large_for_the_disks_comes_to_rest() -> Result<(), Violation> {
+    let mut world = cramped_for_disk(1_000 << 10);
+    world.run_for(300)?;
+    let changes = |world: &World| (world.known[0].resumptions, world.known[0].pauses.len());
+    let before = changes(&world);
+    world.run_for(100)?;
+    assert_eq!(changes(&world), before);
+    assert!(matches!(world.known[0].pauses.last(), Some(why) if why.contains("more bytes of disk")));
+    Ok(())
+}
+
 /// Seeds 4001005788 and 4001011215. One process that saves no states outgrows its disk for a while. The entries that
 /// it had no room for were dropped, and their shards could not be restored to make them again.
 #[test]

@@ -129,10 +129,8 @@ fn a_message_that_was_begun_for_a_dead_node_is_given_up() -> Result<(), Violatio
     world.clean_up()
 }
 
-/// A62. Only this seed shows it. A change of the protocol may take the seed another way without fixing anything.
-// known_bug(A62)
+/// A62, in the seed that first showed it. A change of the protocol may take the seed another way.
 #[test]
-#[should_panic(expected = "clients wait in vain")]
 fn a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_heals() {
     if let Err(violation) = crate::run(20280232753, crate::Detail::Silent, None) {
         panic!("{violation}");

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use seamline_model::{Decision, InputError, Round};
 
+use super::clearing::Clearing;
 use super::copies::{Copies, KnownCopy};
 use super::standstill::Standstill;
 use super::sums::Totals;
@@ -75,6 +76,7 @@ pub struct Job {
     /// The leader's own node gets no time for it.
     pub spares_leader: bool,
     pub hold: Hold,
+    pub clearing: Clearing,
     /// The job for which it was paused.
     pub yielded_to: Option<JobId>,
     pub progress: u16,
@@ -106,6 +108,7 @@ impl Job {
             running_since: cx.now,
             spares_leader: false,
             hold: Hold::None,
+            clearing: Clearing::default(),
             yielded_to: None,
             progress: 0,
             standstill: Standstill::default(),

@@ -3,6 +3,7 @@
 //! A job can only be changed through [`Jobs::edit`], which puts it in two queues: to be advanced, and to be committed.
 //! So whoever changes a job need not know what follows from the change.
 
+mod clearing;
 mod copies;
 mod deciding;
 mod job;
@@ -14,7 +15,8 @@ mod sums;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 
-pub use copies::Copies;
+pub use clearing::Impasse;
+pub use copies::{Copies, KnownCopy};
 pub use job::{Hold, Job};
 use seamline_model::Round;
 

@@ -1,21 +1,27 @@
 # A62. A job that has filled the disks during a partition stays paused afterwards
 
-**This is open.**
-
 **How it showed.** In seed 20280232753, one of 40,000. Eleven nodes have 4.6 MiB of disk each, and a job's estimate is about two thirds of all that. Two partitions each leave about half of the nodes with the job, which is rewound once.
 Node after node runs out of disk. When all are back, only one has room, and the job stays paused until the run ends, 22 minutes later. It says how much disk is missing. Nothing is lost, and no recovery is involved.
+No partition is needed. On seven nodes with little disk to spare, it is enough that three are away for a minute.
 
-**The likely cause.** This is by reading, and was not confirmed: nobody has listed the copies that the disks hold at the end. Three rules wait for each other.
+**The cause.** At the end of that seed, each of the 19 shards had between four and nine copies, and one replica. Three rules waited for each other.
 
 1. A node that has run out is unfit for the job until it has room for all that it refused (`review_overflows`).
 2. `keep_replicas` keeps an unfit node only if it has the shard's best copy. With one fit node, a shard thus has two replicas at most.
-3. `order_discards` lets a copy go only once its shard has three complete replicas. So no copy goes, however many there are, and no node gets room.
+3. `order_discards` lets a copy go only once its shard has three complete replicas, and never while it is ahead of the job's frontier. So no copy went, and no node got room.
 
-The job is stuck before the second partition, which only prolongs this. The first one heals at 36.6 s, the job runs again at 40.8 s, and by 43.9 s all eleven nodes are up and none has room.
+**The fix.** A job that has been paused for want of disk for four failure timeouts, 16 s, and has a shard with more copies than it needs, gets a *clearing* of three more. It stays paused meanwhile.
+A shard's replicas are then the three complete copies on different machines that reach furthest, whether or not their nodes have room. Nodes that are leaving or have a failing disk are not chosen.
+Another copy goes only if all three reach at least as far. If it is complete, they must also have just read theirs, as before. A leader makes one clearing for each run, frontier and number of nodes that are up.
 
-**Why it is not fixed.** It was found too late to test a fix, and none has been run. A fix drops copies, so a wrong one risks more than a pause. The pause names the remedies, more machines or a larger `--disk`, which were not tried on this seed.
+**What failed first.** Simply counting full nodes as replicas whenever too few are fit cured the seed, but not the case of seven nodes. The first nodes to get room were given every shard, and filled up again.
+A job that is really too large then had its copies moved round for as long as it was watched. That is why a clearing keeps the job paused, and is not repeated without progress.
 
-**What to try.** While too few nodes are fit, let `keep_replicas` fill a shard's replicas with unfit nodes that have a complete copy. `order_discards` could then stay as it is, and would drop only copies beyond three complete ones.
-It asks the replicas to read theirs only before a complete copy goes. This may not free enough: a shard with fewer than three complete copies gives up nothing, and a node still waits for room for entries of shards that are no longer its own.
+**What was compared.** Forty staged cases, on five and seven nodes with 1,000 to 1,800 KiB each, with and without an outage. Without the fix the job ended in 13, and with it in those and eight more.
+Those include all five in which the job fitted without the outage, and was stuck after it. Of the other 19, two were still advancing after five minutes, and 17 had come to rest with their reason. Their jobs do not end without an outage or the fix either.
 
-**The test.** `a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_heals` runs that seed, and is expected to fail.
+**The cost.** Room that an operator makes during a clearing is used up to 12 s later, and the copies of a node that dies during one are made again that much later. No format changes.
+A job that barely fits still pauses and resumes many times. A node also still waits for room for entries of shards that are no longer its own, so it is not proven that one clearing is always enough.
+
+**The tests.** `a_job_whose_surplus_copies_fill_every_disk_goes_on` stages the seven nodes, and `a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_heals` runs the seed. Both fail without the fix.
+`a_job_that_is_too_large_for_the_disks_comes_to_rest` checks that the clearings end.

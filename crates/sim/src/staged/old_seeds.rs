@@ -137,7 +137,7 @@ fn a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_
     }
 }
 
-/// A70. Likewise.
+/// A70. Only this seed shows it. A change of the protocol may take the seed another way without fixing anything.
 // known_bug(A70)
 #[test]
 #[should_panic(expected = "never leaves")]

@@ -18,7 +18,7 @@ Another copy goes only if all three reach at least as far. If it is complete, th
 A job that is really too large then had its copies moved round for as long as it was watched. That is why a clearing keeps the job paused, and is not repeated without progress.
 
 **What was compared.** Forty staged cases, on five and seven nodes with 1,000 to 1,800 KiB each, with and without an outage. Without the fix the job ended in 13, and with it in those and eight more.
-Those include all five in which the job fitted without the outage, and was stuck after it. Of the other 19, two were still advancing after five minutes, and 17 had come to rest with their reason. Their jobs do not end without an outage or the fix either.
+Those include all five in which the job fitted without the outage, and was stuck after it. Of the other 19, two were still pausing and resuming after five minutes, at rounds 31 and 38 of 40, and 17 had come to rest. Their jobs do not end without an outage or the fix either.
 
 **The cost.** Room that an operator makes during a clearing is used up to 12 s later, and the copies of a node that dies during one are made again that much later. No format changes.
 A job that barely fits still pauses and resumes many times. A node also still waits for room for entries of shards that are no longer its own, so it is not proven that one clearing is always enough.

@@ -25,3 +25,11 @@ A job that barely fits still pauses and resumes many times. A node also still wa
 
 **The tests.** `a_job_whose_surplus_copies_fill_every_disk_goes_on` stages the seven nodes, and `a_job_that_has_filled_the_disks_of_one_side_of_a_partition_goes_on_once_that_heals` runs the seed. Both fail without the fix.
 `a_job_that_is_too_large_for_the_disks_comes_to_rest` checks that the clearings end.
+
+**The attack.** The fix lost nothing, but it cures only most cases. The seven nodes ran with 56 seeds, and a fault struck between 5 s before and 12 s after copies began to go.
+The faults were kills, a leader's power cut or freeze, partitions, blackouts, and one or two disks wiped or damaged. In 646 runs the referee found nothing, and 526 jobs ended rightly.
+No shard fell below three copies, or as many as it had, by more than the number of disks harmed. In 37 runs a shard that was left with three or fewer lost a further copy after the harm, or one with more ended below three.
+These were not traced. Nearly all fit a disk that is harmed just after it has read its copy, since a read counts for 8 s, as for any discard. Without a clearing the surplus would have stayed.
+
+**What is still open.** In the other 120 runs the job was still paused for disk over seven minutes later. So it was with 11 of the 56 seeds without any further fault.
+In the one that was traced, the job ran again after its clearing, and filled the disks within 0.1 s without saving a round. It thus got no second clearing, though 14 of its 20 shards had four or five copies. Without the outage it never pauses.

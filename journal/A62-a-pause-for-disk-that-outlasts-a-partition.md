@@ -1,5 +1,7 @@
 # A62. A job that has filled the disks during a partition stays paused afterwards
 
+**This is partly open.** The last paragraph says what is left.
+
 **How it showed.** In seed 20280232753, one of 40,000. Eleven nodes have 4.6 MiB of disk each, and a job's estimate is about two thirds of all that. Two partitions each leave about half of the nodes with the job, which is rewound once.
 Node after node runs out of disk. When all are back, only one has room, and the job stays paused until the run ends, 22 minutes later. It says how much disk is missing. Nothing is lost, and no recovery is involved.
 No partition is needed. On seven nodes with little disk to spare, it is enough that three are away for a minute.
@@ -33,3 +35,4 @@ These were not traced. Nearly all fit a disk that is harmed just after it has re
 
 **What is still open.** In the other 120 runs the job was still paused for disk over seven minutes later. So it was with 11 of the 56 seeds without any further fault.
 In the one that was traced, the job ran again after its clearing, and filled the disks within 0.1 s without saving a round. It thus got no second clearing, though 14 of its 20 shards had four or five copies. Without the outage it never pauses.
+`a_job_that_fills_the_disks_again_after_a_clearing_goes_on` stages a job that stays paused, and is expected to fail.

@@ -87,6 +87,23 @@ fn a_job_whose_surplus_copies_fill_every_disk_goes_on() -> Result<(), Violation>
     Ok(())
 }
 
+/// A62. The same outage two rounds later, which clearings do not cure. A change of the protocol may take this another
+/// way without fixing anything.
+// known_bug(A62)
+#[test]
+#[should_panic(expected = "the job stays paused")]
+fn a_job_that_fills_the_disks_again_after_a_clearing_goes_on() {
+    let mut world = cramped_for_disk(1_400 << 10);
+    world.run_until(|world| world.known[0].round >= 12).unwrap();
+    assert_eq!(world.known[0].pauses, [""; 0]);
+    let leader = world.leader();
+    for host in (0..7).filter(|&host| host != leader).take(3) {
+        world.kill(host, 60 * SECOND).unwrap();
+    }
+    world.run_for(600).unwrap();
+    assert!(world.known[0].ending.is_some(), "the job stays paused: {:?}", world.known[0].pauses.last());
+}
+
 /// A62. Room that is made by dropping surplus copies is soon filled with new ones. That must not go on for ever.
 #[test]
 fn a_job_that_is_too_large_for_the_disks_comes_to_rest() -> Result<(), Violation> {

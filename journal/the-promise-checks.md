@@ -77,7 +77,7 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | e2307ebf | 717908 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 816 | 27 | 928 | 50,071 | None |
 | e2307ebf | 717909 | 5 | 15 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 846 | 15 | 1,079 | 44,934 | Two late first lines after a thaw |
 | e2307ebf | 717910 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 849 | 18 | 1,103 | 55,160 | H36: two pauses |
-| e2307ebf | 717911 | 7 | All seven of `storage` and `authority` | 924 | 14 | 1,465 | 66,806 | A19: 100 sights and three streams. One late reason |
+| e2307ebf | 717911 | 7 | All seven of `storage` and `authority` | 924 | 14 | 1,465 | 66,806 | A19: 100 sights and three streams. H98: one late reason |
 | e2307ebf | 717912 | 5 | The three kinds of power cut | 782 | 40 | 795 | 36,083 | None |
 | e2307ebf | 717913 | 7 | All five of `merges` and `greed` | 922 | 7 | 1,412 | 69,802 | A19: 61 sights and two streams |
 | e2307ebf | 717921 | 7 | Ten kinds out of `voters`, `uploads`, `crashes` and `cuts` | 855 | 28 | 1,092 | 56,161 | None |
@@ -95,7 +95,7 @@ No confirmed job, round or result was lost, no answer or map was wrong, no round
   With all seven machines back, the cluster stayed paused for the minute that it was given. That follows from [the same rule](A3-A4-every-voters-log.md). `cluster recover` took 15 s, and lost nothing.
 - **Two late first lines, which are new,** break promise 30. Of the 40,633 streams that the tap timed, two waited 1.36 and 1.25 s for their first line. They were asked for 0.35 and 0.02 s after their node was thawed from a freeze of 42 s.
   The node was answering over a hundred other connections meanwhile, and both streams then went on. The likely cause is that this backlog delays a request before the 0.5 s of [H60](H60-a-late-line-from-a-new-leader.md) begin to count, or delays their timer.
-- **One late reason, which is new,** breaks promise 17. A partition took the leader and every copy of two shards of a job, which the next leader rewound. The job was `running` without a reason until 33 s after the cut, where 30 s are allowed.
+- **[H98](H98-tiles-that-put-off-a-reason.md), which is new:** one late reason breaks promise 17. A partition took the leader and every copy of two shards of a job, which the next leader rewound. The job was `running` without a reason until 33 s after the cut, where 30 s are allowed.
   So its 24 s were counted from 9 s after the cut, in spite of [H77's fix](H77-a-new-leader-counts-afresh.md). The likely cause is that `Job::note_standstill` took tiles of the unfinished round for progress, which no client was shown.
 
 ## The breaches at d0e64602

@@ -224,6 +224,31 @@ def test_a_new_leader_goes_on_saying_why_a_job_stands_still(up, tmp_path, monkey
     assert status["reason"], "the reason is gone"
 
 
+@pytest.mark.known_bug("H98", certain=False)
+def test_tiles_that_are_made_again_do_not_put_off_the_reason_for_a_standstill(folders, tmp_path, monkeypatch):
+    """H98. One tile spins, and the leader dies before the job has said so. It passes if that lets the job get further."""
+    model = poison.plant(tmp_path, monkeypatch, "if (is_solver()) while (!access(ARMED, F_OK));")
+    cluster = folders().up("--nodes", 4, "--threads", 2)
+    (tmp_path / "armed").touch()
+    client = rig.Client(tmp_path / "labels.npy", model, "--tile", poison.TILE, "--max-rounds", 1, "--rounds-ahead", 1, "--cluster", cluster.folder)
+    cluster.clients.append(client)
+    job, began = client.id(), time.monotonic()
+    progress, moved_at, has_killed = 0, began, False
+    while True:
+        asked_at = time.monotonic()
+        status = cluster.status(job)
+        if (status["progress"] or 0) > progress:
+            progress, moved_at = status["progress"], time.monotonic()
+        if has_killed and "no progress" in (status["reason"] or ""):
+            break
+        assert status["reason"] or asked_at - moved_at <= PAUSE_SECONDS, f"the job stands still in silence: {status}"
+        assert asked_at - began < 45, "the standstill was not staged"
+        if not has_killed and asked_at - moved_at > PAUSE_SECONDS / 2:
+            cluster.kill(cluster.leader())
+            has_killed = True
+        time.sleep(0.5)
+
+
 def test_a_command_says_what_it_waits_for_while_its_own_input_hangs(faults, work, tmp_path):
     faults.add("hang", work.arguments[0])
     command = jobs.command("label", *work.arguments, "-o", tmp_path / "labels.npy")

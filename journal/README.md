@@ -312,6 +312,7 @@ These pages cover many bugs at once:
 - [H94. A new leader miscounted the tiles of a round (with H95)](H94-H95-tiles-across-a-change-of-leader.md)
 - [H96. One process never finished recomputing a result](H96-one-process-recomputes-for-ever.md)
 - [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
+- [H99. A stream's first line waits behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
 
 ### What earlier pages had admitted
 

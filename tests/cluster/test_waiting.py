@@ -3,9 +3,12 @@ import contextlib
 import http.client
 import itertools
 import json
+import os
 import select
 import shutil
+import socket
 import subprocess
+import sys
 import threading
 import time
 
@@ -326,3 +329,42 @@ def test_a_streams_first_line_leaves_time_for_a_node_that_is_held_up(up, token):
     waits = (first_line() for _ in range(40))
     has_waited = b"has not answered" if token == "unknown" else b"waiting"
     assert any(seconds < 0.66 for seconds, line in waits if has_waited in line)
+
+
+@pytest.mark.known_bug("H99", certain=False)
+def test_a_streams_first_line_does_not_wait_for_the_backlog_of_a_thawed_node(up):
+    """H99. The node shares one core with eight busy processes, and is asked for a stream once it answers again.
+
+    A fast core may clear the backlog in time."""
+    cluster = up(3)
+    node = cluster.addresses()[0]
+    host, port = node.rsplit(":", 1)
+    secret = cluster.token()
+    request = f"GET /v1/session HTTP/1.1\r\nHost: {node}\r\nAuthorization: Bearer {secret}\r\n\r\n".encode()
+    core = max(os.sched_getaffinity(0))
+    for thread in os.listdir(f"/proc/{cluster.pids['n1']}/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), {core})
+    spin = f"import os, time\nos.sched_setaffinity(0, [{core}])\nprint(flush=True)\nwhile time.process_time() < 2: pass"
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            rival = stack.enter_context(subprocess.Popen([sys.executable, "-Sc", spin], stdout=subprocess.PIPE, start_new_session=True))
+            stack.callback(rival.kill)
+            rival.stdout.readline()
+        cluster.kill("n2", "n3")
+        cluster.freeze("n1")
+        try:
+            backlog = [stack.enter_context(socket.create_connection((host, port), timeout=10)) for _ in range(600)]
+            for waiting in backlog:
+                waiting.sendall(request * 100)
+        finally:
+            cluster.thaw("n1")
+        assert backlog[0].recv(12) == b"HTTP/1.1 200", "the node does not answer its backlog"
+
+        connection = stack.enter_context(contextlib.closing(http.client.HTTPConnection(node, timeout=10)))
+        connection.request("GET", f"/v1/jobs/{'0' * 16}/events", headers={"Authorization": f"Bearer {secret}"})
+        began = time.monotonic()
+        line = connection.getresponse().readline()
+        seconds = time.monotonic() - began
+    assert seconds <= 1, f"{line} took {seconds:.2f} s"

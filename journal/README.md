@@ -316,6 +316,7 @@ These pages cover many bugs at once:
 - [H96. One process never finished recomputing a result](H96-one-process-recomputes-for-ever.md)
 - [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
 - [H98. Tiles that are made again can put off the reason for a standstill (open)](H98-tiles-that-put-off-a-reason.md)
+- [H99. A stream's first line waits behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
 
 ### What earlier pages had admitted
 

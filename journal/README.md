@@ -194,6 +194,8 @@ These pages cover many bugs at once:
 - [A71. A fetch was told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
 - [A74. The simulator demanded a pause after a recovery that no disk remembered](A74-a-recovery-that-no-disk-remembers.md)
 - [A75. The simulator's check of lost reports counts a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
+- [A76. The simulator's check of a recovery overlooks an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
+- [A77. The simulator's check demands an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
 
 ### Rounds, replicas, uploads and results
 

@@ -165,3 +165,25 @@ fn reports_that_are_left_only_on_a_dead_disk_may_be_called_lost() {
         panic!("{violation}");
     }
 }
+
+/// A76. The check overlooks that a survivor's log of etcd has the job as done. A change of the protocol may take the
+/// seed another way without fixing anything.
+// known_bug(A76)
+#[test]
+#[should_panic(expected = "has changed since the job began\")) became Done")]
+fn an_end_in_a_survivors_log_may_replace_a_failure() {
+    if let Err(violation) = crate::run(20280339810, crate::Detail::Silent, None) {
+        panic!("{violation}");
+    }
+}
+
+/// A77. As A76, with a cancel that an old disk brings. A change of the protocol may take the seed another way
+/// without fixing anything.
+// known_bug(A77)
+#[test]
+#[should_panic(expected = "Cancelled became Done")]
+fn an_end_in_a_survivors_log_may_replace_an_old_cancel() {
+    if let Err(violation) = crate::run(20280343517, crate::Detail::Silent, None) {
+        panic!("{violation}");
+    }
+}

@@ -75,7 +75,7 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | d0e64602 | 651819 | 7 | `recovery_beside_a_quorum`, `troubled_merge`, after H89's correction | 429 | 2 | 866 | 35,961 | None |
 | d0e64602 | 893488 | 5 | `quorum_gone_for_good`, `amnesia`, `old_disk`, `rolling_power_cut` | 467 | 8 | 723 | 26,622 | None |
 | e2307ebf | 717908 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 816 | 27 | 928 | 50,071 | None |
-| e2307ebf | 717909 | 5 | 15 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 846 | 15 | 1,079 | 44,934 | Two late first lines after a thaw |
+| e2307ebf | 717909 | 5 | 15 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 846 | 15 | 1,079 | 44,934 | [H99](H99-a-first-line-behind-a-backlog.md): two late first lines after a thaw |
 | e2307ebf | 717910 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 849 | 18 | 1,103 | 55,160 | H36: two pauses |
 | e2307ebf | 717911 | 7 | All seven of `storage` and `authority` | 924 | 14 | 1,465 | 66,806 | A19: 100 sights and three streams. H98: one late reason |
 | e2307ebf | 717912 | 5 | The three kinds of power cut | 782 | 40 | 795 | 36,083 | None |

@@ -7,6 +7,9 @@ The node was asked to leave, over links with a delay of 200 ms, and the segment 
 
 **The cause,** by reading. Once the segment has returned, `may_lack_a_job` is false. So `take_news` lets a leaving node obey an order to discard that the leader gave before it heard of the returned entries.
 
-**What is left to try.** Obey no such order until the leader has answered a report that has those entries, or end the session whenever entries return, as is done for a ledger that grows.
+**What was tried.** A leaving node obeyed such an order only if the log was unchanged since its last report, and the news acknowledged the last report that had carried a copy. After a recovery, the leader also dropped an unsent order when a report on that copy came.
+The test still failed, at `segment 12 of 6 rounds, displaced: true`, where no confirmed job had all six rounds. So the change was taken out. We did not trace that case, nor see whether the test fails at the same one without the change. The cause above may be only a part of the whole.
+
+**What is left to try.** Trace that case: what is missing there is a ledger's rounds, so look at what the node does with a ledger that returns as it leaves. Or end the session whenever entries return, as is done for a ledger that grows.
 
 **The test.** `a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves` in the simulator, which is expected to fail.

@@ -69,3 +69,9 @@ All were on 32 cores with a load of 55 to 230, so none shows what happens on a q
 |---|---|---|
 | `test_a_description_that_names_millions_of_inputs_fills_no_node` | The engine had become fourteen times slower at it. That is [F64](F64-a-look-at-the-output-for-every-url.md) | In the engine. The test is unchanged |
 | `test_a_damaged_state_of_a_job_that_has_ended_costs_only_time` | Its set-up was wrong. It damaged the first shard that it found, and demanded that its log be folded. Logs are folded in the background, and the process had ended with eight of nine done | It damages the first shard whose log is folded. The job, the damage and the demands are the same. Somebody else has read it, and agrees |
+
+## A dead node's process id
+
+At e2307ebf, beside a compiler and a sweep of the simulator, `test_a_node_and_its_children_keep_to_its_memory_after_another_dies` saw 1,902 MiB on a node of 256.
+It went on measuring the node that it had killed, by its process id. That machine has 32,768 ids for all processes and threads, so a stranger can get one within seconds.
+The failure did not say whose id it was, so this cause is inferred. The test now measures the three survivors, with the same limit, time and work. `MemoryLimit` had the same fault, and now leaves an id alone once its process has gone.

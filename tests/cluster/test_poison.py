@@ -260,10 +260,12 @@ def test_a_node_and_its_children_keep_to_its_memory_after_another_dies(up):
     arguments = ("--labels", 180, "--tile", 64, "--tolerance", 0, "--max-rounds", 1000)
     clients = [cluster.follow(f"scenes:4x64x64,seed={seed}", *arguments, goal="learn") for seed in range(14)]
     rig.until(lambda: all(client.round() or client.seen("queued") for client in clients), "the jobs to start")
-    cluster.kill(cluster.workers()[0])
+    cluster.kill(victim := cluster.workers()[0])
+    # The victim's process id may soon be a stranger's.
+    survivors = [pid for name, pid in cluster.pids.items() if name != victim]
     most, deadline = 0, time.monotonic() + 25
     while time.monotonic() < deadline:
-        most = max(most, *map(users.held_by, cluster.pids.values()))
+        most = max(most, *map(users.held_by, survivors))
         time.sleep(0.05)
     assert most <= limit, f"a node and its children hold {most // users.MIB} MiB"
     assert not any(client.seen("failed") for client in clients)

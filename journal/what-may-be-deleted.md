@@ -36,7 +36,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | A decision's body | `runtime/decisions.rs` | The frontier has passed it. It can also be decided again |
 | A blob that no job names | `Blobs::tick` | Nobody has put or renewed it for an hour of this node's waking time, and after that the present leader has said that this node knows every job. After a recovery, [no file that cannot be read](R49-the-upload-of-an-unreadable-job.md) may hold another |
 | A blob's owner | `Blobs::save_owners` | The blob is gone |
-| A blob that was handed over | `Blobs::flush` | A majority of its replicas, on other machines, have written it or read it [for this very request](R41-a-late-confirmation.md) |
+| A blob that was handed over | `Blobs::flush` | At least a majority of its replicas, on other machines, have written it or read it [for this very request](R41-a-late-confirmation.md). It waits 20 s for [the rest](R80-an-upload-and-a-node-without-room.md) |
 | A damaged blob | `Blobs::was_read` | A read succeeded, and gave bytes with another hash |
 | A blob that is overwritten, or whose write failed | `Blobs::keep` | The node has the content in hand. The old file is missing, or has failed for 20 s on a disk that takes writes |
 | Spills and the probe | `worker/tiles.rs`, `node/routing.rs` | They are of no use to another life of the node, and this one has dropped them |

@@ -61,6 +61,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
   It can take one more exchange of messages. A different job that was logged under the same key, and never committed, [can get a confirmed job's id refused](A58-other-work-in-a-log.md).
 - **Lifetimes start again after a recovery or a merge** ([A24](A24-lifetimes-after-a-merge.md)), and after a cold start each voter lists the keys of all the others once ([A25](A25-a-voter-that-lost-a-key.md)).
 - **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job. That pause is [H36](H36-a-pause-with-every-machine-back.md).
+- A node that leaves [waits for every copy of its uploads](R80-an-upload-and-a-node-without-room.md). After a rise of `--replicas`, running jobs [need more disk than they were admitted with](R81-another-number-of-replicas.md). A job whose whole Zarr is deleted [pauses, and no longer fails](H108-a-zarr-out-of-sight.md).
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
 - Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).
   For the worst data, a graph of 100,000 regions [reserves 884 MiB in place of 332](M3-forgotten-messages.md). One process [needs about 55 MiB](K12-what-one-process-needs.md).
@@ -108,6 +109,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
   Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md), [the Raft term that it names](A29-a-round-that-was-never-committed.md), and [where each job was stopped](A53-a-cancel-in-another-mirror.md).
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
 - Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md), [that of logs too](R50-the-logs-of-a-displaced-job.md). A node that [has been unable to read a file ever since](R49-the-upload-of-an-unreadable-job.md) frees no uploads.
+- An offer of an upload to another node [names its length, and can be declined](R80-an-upload-and-a-node-without-room.md).
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).

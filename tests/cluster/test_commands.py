@@ -1,4 +1,6 @@
 """The commands about jobs, on a cluster to which nothing happens."""
+import contextlib
+import http.client
 import http.server
 import json
 import shutil
@@ -50,6 +52,20 @@ def test_a_detached_job_is_watched_listed_fetched_and_forgotten(calm, expected, 
 
     calm.ask("forget", job)
     assert on(calm, "status", job).returncode == 2
+
+
+def test_a_stream_from_a_round_that_is_yet_to_come_tells_of_progress(start, endless):
+    """H109. A client takes refusals for a pause."""
+    cluster = start(3, roots=[endless[0]])
+    job = cluster.ask("label", *endless, "--detach")[0]["job"]
+
+    def tells_of_progress():
+        with contextlib.closing(http.client.HTTPConnection(cluster.addresses()[0])) as connection:
+            connection.request("GET", f"/v1/jobs/{job}/events?from=1000000", headers={"Authorization": f"Bearer {cluster.token()}"})
+            events = map(json.loads, connection.getresponse())
+            return any(event.get("event") == "progress" and event["saved_round"] > 0 for event in events)
+
+    rig.until(tells_of_progress, "the stream to tell of progress")
 
 
 def test_an_operators_repeated_forget_gets_404(calm, tmp_path):

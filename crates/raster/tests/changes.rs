@@ -52,6 +52,41 @@ fn a_file_that_is_written_to_is_noticed_before_its_values_are_used() {
     }
 }
 
+/// H108. One machine's mount is gone, and later back. Other machines can go on meanwhile, unless the input has changed.
+#[test]
+fn a_raster_that_is_out_of_sight_has_not_changed() {
+    for name in ["a.tif", "a.vrt", "a.zarr"] {
+        let folder = tempfile::tempdir().unwrap();
+        let [mount, aside] = ["mount", "aside"].map(|name| folder.path().join(name));
+        std::fs::create_dir(&mount).unwrap();
+        write(&mount.join(name), 7);
+        let raster = Raster::describe(mount.join(name).to_str().unwrap()).unwrap();
+        let (image, mut pixels) = (raster.open().unwrap(), Pixels::default());
+
+        std::fs::rename(&mount, &aside).unwrap();
+        std::fs::create_dir(&mount).unwrap();
+        let reopened = raster.open().and_then(|image| image.read(ALL, &mut pixels));
+        assert!(matches!(reopened, Err(InputError::Unreadable(_))), "{name}: {reopened:?}");
+        let read = image.read(ALL, &mut pixels);
+        assert!(matches!(read, Ok(()) | Err(InputError::Unreadable(_))), "{name}: {read:?}");
+
+        std::fs::rename(&aside, &mount).unwrap();
+        image.read(ALL, &mut pixels).unwrap();
+        assert!(pixels.values.iter().all(|&value| value == 7.0));
+    }
+}
+
+/// F1.
+#[test]
+fn a_zarr_that_has_lost_only_a_chunk_has_changed() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.zarr");
+    write(&path, 7);
+    let image = Raster::describe(path.to_str().unwrap()).unwrap().open().unwrap();
+    std::fs::remove_file(victim(&path.join("labels"))).unwrap();
+    assert!(matches!(image.read(ALL, &mut Pixels::default()), Err(InputError::Changed(_))));
+}
+
 /// S33. The leader's last look at OUT comes between these two steps.
 #[test]
 fn a_job_replaces_nothing_that_has_come_since_it_was_prepared() {

@@ -105,10 +105,12 @@ pub enum Message {
     LacksBlob(BlobId),
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
     NoRoomForBlob(BlobId, u64),
-    /// You should have these blobs.
-    OfferBlobs(Vec<(BlobId, Uploader)>),
+    /// You should have these blobs, of these lengths.
+    OfferBlobs(Vec<(BlobId, Uploader, u64)>),
     WantBlob(BlobId),
     Blob(BlobId, Option<Bytes>),
+    /// There is no room for these blobs that were offered, so another node should have them.
+    DeclineBlobs(Vec<BlobId>),
 }
 
 /// A term of the leader and a life of a node: what a session is between.
@@ -406,6 +408,7 @@ pub enum Subject {
     Result(ShardId),
     KeepBlob(BlobId),
     Blob(BlobId),
+    DeclineBlobs,
     Other,
 }
 
@@ -464,6 +467,7 @@ impl Message {
             Message::Result(of, _) => Subject::Result(*of),
             Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
+            Message::DeclineBlobs(_) => Subject::DeclineBlobs,
             _ => Subject::Other,
         }
     }

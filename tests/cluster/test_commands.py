@@ -7,6 +7,7 @@ import shutil
 import ssl
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -104,6 +105,41 @@ def test_forget_succeeds_though_its_first_answer_is_lost(calm, tmp_path):
         relay.shutdown()
     assert "DELETE" in lost
     assert (done.returncode, done.stdout.strip()) == (0, f"forgot {job}"), done.stderr
+
+
+def test_a_command_gives_up_after_a_minute_though_its_last_request_is_being_held(calm):
+    """H110. The program knows only a relay, which refuses for 50 s, and from then on answers nothing but pings."""
+    refusals, has_ended = [], threading.Event()
+
+    class Relay(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            status, body = 503, b'{"error": "unavailable", "message": "it is out of reach"}'
+            if self.path == "/v1/node":
+                status, body = 200, calm.call(calm.addresses()[0], "GET", self.path)[1]
+            elif not self.path.startswith("/v1/jobs"):
+                return
+            elif len(refusals) >= 3 and time.monotonic() > refusals[0] + 50:
+                has_ended.wait()
+                return
+            else:
+                refusals.append(time.monotonic())
+            self.send_response(status)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(calm.identity()[1])
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as relay:
+        relay.socket = tls.wrap_socket(relay.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        try:
+            address, login = f"https://127.0.0.1:{relay.server_port}", {"SEAMLINE_TOKEN": calm.token()}
+            done = jobs.run("status", "0123456789abcdef", "--cluster", address, env=login, timeout=rig.HANG_SECONDS)
+        finally:
+            has_ended.set()
+            relay.shutdown()
+    assert refusals and done.returncode != 0 and "is unavailable" in done.stderr, done.stderr
 
 
 def test_a_window(calm, expected, tmp_path):

@@ -29,6 +29,13 @@ const UNREACHED_MAX: Duration = Duration::from_secs(10);
 /// How long a command waits for a cluster that is alive but cannot serve it, unless it has a job to see through.
 pub(super) const UNAVAILABLE_MAX: Duration = Duration::from_secs(60);
 
+/// A node holds a request for 12 s before it refuses it. So an attempt that begins this near the end of that wait is cut
+/// off there, if several have failed before it. Any other runs its course, since it may be a long transfer.
+const LAST_ATTEMPTS: Duration = Duration::from_secs(15);
+const FAILURES_BEFORE_CUTOFF: u32 = 3;
+/// What the very last attempt is allowed beyond the wait.
+const CUTOFF_GRACE: Duration = Duration::from_secs(1);
+
 /// How long to look for a status that etcd vouches for, before making do with one node's. It outlasts a change of
 /// leader.
 const UNCONFIRMED_MAX: Duration = Duration::from_secs(12);
@@ -79,11 +86,21 @@ impl Remote {
 
     pub(super) async fn persist<T>(&self, attempt: impl AsyncFn(&str) -> Result<T, Error>) -> Result<T, Error> {
         let (start, mut wait) = (Instant::now(), RETRY_AFTER);
+        let mut failures = 0;
+        let mut last_refusal = String::new();
         loop {
             let mut why = self.nodes.excuse().unwrap_or_else(|| "no node answers".into());
             if let Some(node) = self.node(start).await? {
-                match self.nodes.while_alive(&node, self.aloud(&node, attempt(&node))).await {
-                    Err(Error::Unavailable(reason)) => why = reason,
+                let answer = self.nodes.while_alive(&node, self.aloud(&node, attempt(&node)));
+                let left = UNAVAILABLE_MAX.saturating_sub(start.elapsed());
+                let is_cut_off = !self.is_patient && failures >= FAILURES_BEFORE_CUTOFF && left < LAST_ATTEMPTS;
+                let limit = if is_cut_off { left + CUTOFF_GRACE } else { Duration::MAX };
+                match timeout(limit, answer).await.unwrap_or(Err(Error::Unavailable(last_refusal))) {
+                    Err(Error::Unavailable(reason)) => {
+                        failures += 1;
+                        last_refusal = reason.clone();
+                        why = reason;
+                    }
                     verdict => {
                         self.explained.take();
                         return verdict;

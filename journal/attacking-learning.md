@@ -123,7 +123,7 @@ N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.
   The other two are single bands with the values 0, 1 and 1000, or 0, 2019 and 2020, which the fix does not touch. Their accuracies were 0.94 and 0.75.
 - N46, N47 and K47, by reading and by their tests. N46 refuses only a legend whose codes are exactly 0, 1 and so on in another order. None of the new tests depends on timing or on an unseeded draw.
 
-**What was left.** By reading, a publisher tries three times, so a mosaic's output is given up if the node's memory for opening files stays taken for about 8 s. The job then says why, and its result can still be fetched.
+**What was left.** By reading, a publisher tries three times, so a mosaic's output is given up if the node's memory for opening files stays taken for about 8 s. The job then says why, and its result can still be fetched. That became [F79](F79-a-busy-node-gave-up-an-output.md).
 
 ## A review of the undoing of N44
 

@@ -42,4 +42,4 @@ The only other lock is that of a keeper on Ray, whose children close it as they 
 | Fix | Verdict |
 |---|---|
 | F66 | It holds for what it claims, and its test in a store fails without it. A part that was deleted, replaced by a link, or corrected and touched is seen. No map was refused after a `chmod`, a `touch` or a restore of its parts, nor for empty chunks, marginals or a confidence map. [Three kinds of edit are not seen](F69-edits-that-look-like-our-own-work.md) |
-| F67 | It holds, and its test fails without it. By reading, the answer is still 422 if the others release their memory in the instant between the end of the 2 s of waiting and the look at who holds it. We did not meet that |
+| F67 | It holds, and its test fails without it. By reading, the answer is still 422 if the others release their memory in the instant between the end of the 2 s of waiting and the look at who holds it. That became [F80](F80-a-refusal-in-one-instant.md) |

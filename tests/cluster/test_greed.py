@@ -172,3 +172,81 @@ def test_a_node_whose_memory_for_opening_files_is_taken_refuses_no_nightly_job_f
         rig.until(is_put_off, "a submission while the memory is taken")
         is_over.set()
         rig.until(lambda: users.ask(address, alice, "POST", "jobs", nightly("second"))[0] == 200, "its admission")
+
+
+def slow_parts(is_being_read, is_over):
+    # No socket's buffer holds so much.
+    yield b" " * (32 << 20)
+    is_being_read.set()
+    while not is_over.wait(0.1):
+        yield b" "
+
+
+def test_nor_does_it_give_up_a_jobs_output(up, tmp_path, monkeypatch):
+    """F79. The index of the map that another job is to replace comes slowly, and is as large as all of that memory."""
+    memory, has_pieces, is_being_read, is_over = 512 << 20, threading.Event(), threading.Event(), threading.Event()
+
+    class SlowIndex(stores.Relay):
+        def do_GET(self):
+            if not self.path.endswith("/hog.vrt") or "Range" in self.headers or not has_pieces.is_set() or is_over.is_set():
+                return self.relay()
+            self.send_response(200)
+            for header in [("Content-Length", memory // 4 - 1024), ("ETag", '"1"'), ("Last-Modified", self.date_time_string())]:
+                self.send_header(*header)
+            self.end_headers()
+            for part in slow_parts(is_being_read, is_over):
+                self.wfile.write(part)
+
+    with stores.s3("slow-index") as store, contextlib.ExitStack() as held:
+        # The publisher looks at the old map again once it has written the pieces.
+        proxy = stores.Proxy(store.port, lambda method, path: has_pieces.set() if path.endswith("/0-0.tif") else None)
+        proxy.RequestHandlerClass = SlowIndex
+        port = held.enter_context(stores.serving(proxy))
+        held.callback(is_over.set)
+        for variable, value in store.env(port).items():
+            monkeypatch.setenv(variable, value)
+        store.client.put_object(Bucket=store.bucket, Key="hog.vrt", Body=b"<VRTDataset/>")
+        jobs.succeed("label", SMALL[0], "-o", tmp_path / "map.vrt")
+        cluster = up(1, "--memory", memory, "--allow-write", store.url, "--allow-write", tmp_path)
+        submit = lambda key, path: users.submit(cluster, cluster.token(), {"key": key, "model": SMALL[0], "output": {"path": path}}, seconds=rig.HANG_SECONDS)
+        submit("hog", f"{store.url}/hog.vrt")
+        assert is_being_read.wait(rig.HANG_SECONDS)
+        job = submit("nightly", f"{tmp_path}/map.vrt")
+        rig.until(lambda: cluster.count_in_logs("is taken just now") > 4 or users.state(cluster, job) == "failed", "five tries")
+        is_over.set()
+        rig.until(lambda: users.state(cluster, job) in ("done", "failed"), "the job's end")
+        assert users.state(cluster, job) == "done"
+
+
+def test_nor_a_jobs_confidence(up, tmp_path, monkeypatch):
+    """F79. To paint it, the model is opened again. By then another user's legend comes slowly."""
+    memory, is_being_read, is_over = 512 << 20, threading.Event(), threading.Event()
+    is_publishing, may_publish = threading.Event(), threading.Event()
+    app = flask.Flask("slow")
+    app.add_url_rule("/legend.json", "legend", lambda: flask.Response(slow_parts(is_being_read, is_over), headers={"Content-Length": memory // 4 - 16}))
+
+    def mischief(method, path):
+        if method == "PUT" and path.endswith("/unfinished") and cluster.count_in_logs("this node is publishing"):
+            is_publishing.set()
+            return may_publish
+
+    with stores.s3("confidence") as store, contextlib.ExitStack() as held:
+        port = held.enter_context(stores.serving(make_server("127.0.0.1", 0, app, threaded=True)))
+        for variable, value in store.env(held.enter_context(stores.serving(stores.Proxy(store.port, mischief)))).items():
+            monkeypatch.setenv(variable, value)
+        held.callback(is_over.set)
+        held.callback(may_publish.set)
+        site, model = f"http://127.0.0.1:{port}", rasters.write(tmp_path / "scores.tif", np.zeros((2, 8, 8), np.float32))
+        cluster = up(1, "--memory", memory, "--allow-read", site, "--allow-read", model, "--allow-write", store.url)
+        request = {"key": "nightly", "model": str(model), "reading": {"scores": "logits"}}
+        output = {"path": f"{store.url}/map.tif", "confidence": f"{store.url}/sure.tif"}
+        job = users.submit(cluster, cluster.token(), request | {"output": output}, seconds=rig.HANG_SECONDS)
+        assert is_publishing.wait(rig.HANG_SECONDS)
+        request = request | {"key": "hog", "reading": {"scores": "logits", "legend": f"{site}/legend.json"}}
+        held.enter_context(ask_and_never_read(cluster.addresses()[0], cluster.token(), "POST", "jobs", json.dumps(request).encode()))
+        assert is_being_read.wait(rig.HANG_SECONDS)
+        may_publish.set()
+        rig.until(lambda: "is taken just now" in json.dumps(cluster.status(job)) or users.state(cluster, job) in ("done", "failed"), "its reason")
+        is_over.set()
+        rig.until(lambda: users.state(cluster, job) in ("done", "failed"), "the job's end")
+        assert users.state(cluster, job) == "done"

@@ -10,12 +10,13 @@
 
 use std::cell::Cell;
 use std::fmt::Display;
-use std::sync::{Condvar, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use seamline_model::InputError;
 
-use crate::Size;
+use crate::{Size, pulse};
 
 /// How long a reservation waits for others to end. They may be waiting too, so it cannot wait for ever.
 const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -44,7 +45,19 @@ pub struct Limit(u64);
 
 /// A part of the allowance, until it is dropped.
 #[derive(Debug, Default)]
-pub struct Reservation(u64);
+pub struct Reservation {
+    bytes: u64,
+    /// That of the work which has made it.
+    account: Option<Arc<Account>>,
+}
+
+/// What one piece of work has of the allowance, on all threads that share its [pulse](pulse::Pulse).
+#[derive(Debug, Default)]
+pub(crate) struct Account {
+    reserved: AtomicU64,
+    /// Whether a reservation has failed while others held much.
+    was_kept_out: AtomicBool,
+}
 
 /// So many reserved bytes count as a job's, and not against the allowance, until this is dropped.
 pub struct Admitted(u64);
@@ -60,6 +73,11 @@ impl Pool {
 
     fn in_use(&self) -> u128 {
         self.reserved.saturating_sub(self.admitted)
+    }
+
+    /// Work that fills the allowance all but by itself would fail again, so a few bytes of others' do not count.
+    fn has_much_beside(&self, own: u64) -> bool {
+        self.in_use().saturating_sub(own.into()) > u128::from(self.allowance() / 8)
     }
 
     fn has_room_for(&self, bytes: u64) -> bool {
@@ -109,11 +127,11 @@ pub fn allowance() -> u64 {
     POOL.lock().unwrap().allowance()
 }
 
-/// Whether some work, which has ended, failed with this complaint for want of memory that others hold. Work that fills the
-/// allowance all but by itself would fail again.
+/// Whether the work on this thread, which has ended, failed with this complaint for want of memory that others hold, or
+/// held at the time.
 pub fn is_taken_by_others(complaint: &str) -> bool {
-    let pool = POOL.lock().unwrap();
-    complaint.contains(TAKEN) && pool.in_use() > u128::from(pool.allowance() / 8)
+    let was_kept_out = pulse::account().is_some_and(|account| account.was_kept_out.load(Relaxed));
+    complaint.contains(TAKEN) && (was_kept_out || POOL.lock().unwrap().has_much_beside(0))
 }
 
 /// Sets memory aside for reading the file called `name`, or refuses that file.
@@ -137,12 +155,15 @@ pub fn parsed_bytes(text: &[u8]) -> u64 {
 impl Reservation {
     /// Adds to it, as [`reserve`] would.
     pub fn grow(&mut self, bytes: u64, name: impl Display) -> Result<(), InputError> {
-        let total = self.0.saturating_add(bytes);
+        let total = self.bytes.saturating_add(bytes);
         let should_wait = |pool: &mut Pool| total <= pool.allowance() && !pool.has_room_for(bytes);
         let (mut pool, _) = RELEASED.wait_timeout_while(POOL.lock().unwrap(), WAIT_MAX, should_wait).unwrap();
         if !pool.has_room_for(bytes) {
             // On a node, other users' files may be what fills it, and those come and go.
             if total <= pool.allowance() && crate::access::memory_bytes().is_some() {
+                if let Some(account) = pulse::account().filter(|it| pool.has_much_beside(it.reserved.load(Relaxed))) {
+                    account.was_kept_out.store(true, Relaxed);
+                }
                 return Err(InputError::Unreadable(format!("{name} cannot be opened: {TAKEN}")));
             }
             let needed = Size(u64::try_from(pool.in_use() + u128::from(bytes)).unwrap_or(u64::MAX));
@@ -154,20 +175,37 @@ impl Reservation {
         }
         pool.reserved += u128::from(bytes);
         BALANCE.set(BALANCE.get() + i128::from(bytes));
-        self.0 = total;
+        self.set_bytes(total);
         Ok(())
+    }
+
+    /// It then counts as that of the work on this thread.
+    fn set_bytes(&mut self, bytes: u64) {
+        if let Some(account) = self.account.take() {
+            account.reserved.fetch_sub(self.bytes, Relaxed);
+        }
+        self.bytes = bytes;
+        if bytes > 0 {
+            self.account = pulse::account();
+        }
+        if let Some(account) = &self.account {
+            account.reserved.fetch_add(bytes, Relaxed);
+        }
     }
 
     /// Makes one of two.
     pub fn absorb(&mut self, mut other: Reservation) {
-        self.0 += std::mem::take(&mut other.0);
+        self.set_bytes(self.bytes + other.bytes);
+        other.set_bytes(0);
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        POOL.lock().unwrap().reserved -= u128::from(self.0);
-        BALANCE.set(BALANCE.get() - i128::from(self.0));
+        let mut pool = POOL.lock().unwrap();
+        pool.reserved -= u128::from(self.bytes);
+        BALANCE.set(BALANCE.get() - i128::from(self.bytes));
+        self.set_bytes(0);
         RELEASED.notify_all();
     }
 }

@@ -8,6 +8,8 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
+use crate::memory::Account;
+
 /// A watcher counts such waits and reads no clock, so that time in which the whole machine was frozen does not count.
 const WAIT: Duration = Duration::from_millis(250);
 
@@ -23,6 +25,7 @@ pub struct Pulse(Arc<Signs>);
 struct Signs {
     has_beaten: AtomicBool,
     excused_threads: AtomicUsize,
+    account: Arc<Account>,
 }
 
 impl Pulse {
@@ -45,6 +48,11 @@ impl Pulse {
     }
 }
 
+/// That of the work on this thread, if it has a pulse.
+pub(crate) fn account() -> Option<Arc<Account>> {
+    CURRENT.with_borrow(|pulse| Some(pulse.as_ref()?.0.account.clone()))
+}
+
 /// Says that this thread is about to ask a disk or a server for something, and so has had what it last asked for.
 pub fn beat() {
     CURRENT.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.0.has_beaten.store(true, Ordering::Relaxed)));
@@ -64,7 +72,7 @@ pub fn unless_it_hangs<T: Send + 'static>(
     work: impl FnOnce() -> T + Clone + Send + 'static,
     is_wanted: impl Fn(Duration) -> bool,
 ) -> Option<T> {
-    let pulse = Pulse::default();
+    let pulse = Pulse(Arc::new(Signs { account: account().unwrap_or_default(), ..Signs::default() }));
     let (under_way, end) = mpsc::channel::<()>();
     let (its_pulse, its_work) = (pulse.clone(), work.clone());
     let spawned = thread::Builder::new().name("look".into()).spawn(move || {

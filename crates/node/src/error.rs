@@ -47,8 +47,11 @@ impl Error {
     /// What a node says while a read has stalled.
     pub(crate) const STALLED_INPUT: &str = "the input does not answer: a read of it hangs";
 
-    /// A file that could not be opened only because the node was busy must not be refused for good. Call this in the process
-    /// that tried, once the attempt has released its memory.
+    /// What a node's child adds to a complaint that others' files have caused.
+    pub(crate) const BUSY: &str = "once other files have been opened";
+
+    /// A file that could not be opened only because the node was busy must not be refused for good. Call this under the pulse
+    /// of the attempt, once that has released its memory.
     pub(crate) fn unless_busy(self) -> Error {
         match self {
             Error::Unreadable(why) if seamline_io::memory::is_taken_by_others(&why) => Error::Unavailable(why),

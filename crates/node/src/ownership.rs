@@ -3,6 +3,7 @@
 //! A file is a user's if the cluster has published it for them, and nobody has changed it since. An operator's job may
 //! replace any file that was there when it was submitted, or that the cluster has published since.
 
+use seamline_io::pulse::Pulse;
 use seamline_job::{Destination, Proof};
 use seamline_protocol::{Deed, JobId, JobState, Ownership, Publication};
 
@@ -133,7 +134,7 @@ impl Service {
         }
         let found = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            look().map_err(Error::unless_busy)
+            Pulse::default().during(|| look().map_err(Error::unless_busy))
         });
         found.await.map_err(|why| Error::Unavailable(why.to_string()))?
     }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use seamline_io::pulse::{self, Pulse};
 use seamline_io::{OutputError, access, memory};
 use seamline_raster::Inputs;
 
@@ -21,4 +22,20 @@ fn a_node_that_is_busy_refuses_no_output_for_good() {
     assert!(matches!(check(), Err(OutputError::MayBeInput(_))));
     drop(taken);
     check().unwrap();
+
+    work_that_was_kept_out_is_to_be_repeated_and_work_that_fills_the_memory_is_not();
+}
+
+/// F80. The others release their memory just after the work has given up.
+fn work_that_was_kept_out_is_to_be_repeated_and_work_that_fills_the_memory_is_not() {
+    let fails_beside = |held: memory::Reservation| {
+        let complaint = memory::reserve(memory::allowance() / 2, "a file").unwrap_err().to_string();
+        drop(held);
+        memory::is_taken_by_others(&complaint)
+    };
+    let most = || memory::reserve(memory::allowance() * 3 / 4, "another file").unwrap();
+    let of_others = most();
+    assert!(Pulse::default().during(|| fails_beside(of_others)));
+    assert!(!Pulse::default().during(|| fails_beside(most())));
+    assert!(!Pulse::default().during(|| fails_beside(pulse::unless_it_hangs(most, |_| true).unwrap())));
 }

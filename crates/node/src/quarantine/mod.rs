@@ -130,13 +130,14 @@ impl Subject {
         outcome.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
     }
 
-    /// What a client is to make of an error. While this node's input hangs, or it can start no child, the client should try
-    /// another node, or later.
+    /// What a client is to make of an error. While this node's input hangs, it can start no child, or its child's memory is taken,
+    /// the client should try another node, or later.
     pub fn explain(&self, error: Error) -> Error {
         // A call that has stalled may have ended since, with the child that it shared.
         let hangs = |why: &str| why.contains(Error::STALLED_INPUT) || self.is_stalled();
         match error {
             Error::Unreadable(why) if hangs(&why) || self.lacks_child() => Error::Unavailable(why),
+            Error::Unreadable(why) if why.contains(Error::BUSY) => Error::Unavailable(why),
             error => error,
         }
     }

@@ -10,13 +10,14 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_io::access;
 use seamline_io::pulse::{self, Pulse};
+use seamline_io::{access, memory};
 use seamline_job::{Blobs, Conditionals, Confidence, Source, Spec};
 use seamline_model::{InputError, Program};
 use seamline_protocol::panic_message;
 
 use super::messages::{Answer, Json, News, Request, ToChild, ToNode, inbox, outbox, write};
+use crate::api::Error;
 use crate::machine::{self, Activity};
 use crate::pool::Pool;
 use crate::submission::submission;
@@ -148,6 +149,16 @@ impl Input {
     }
 }
 
+/// Only this process can tell whether it was others that held its memory for opening files.
+fn note_if_busy(error: InputError) -> InputError {
+    match error {
+        InputError::Unreadable(why) if memory::is_taken_by_others(&why) => {
+            InputError::Unreadable(format!("{why} {}", Error::BUSY))
+        }
+        error => error,
+    }
+}
+
 /// What is in a place, or else what `open` gives.
 fn opened<T: Clone>(place: &Mutex<Option<T>>, open: impl FnOnce() -> Result<T, InputError>) -> Result<T, InputError> {
     let mut place = place.lock().unwrap_or_else(PoisonError::into_inner);
@@ -212,7 +223,7 @@ impl Calls {
         let thread = format!("self/task/{}", rustix::thread::gettid().as_raw_nonzero());
         let pulse = Pulse::default();
         self.served.lock().unwrap().insert(number, Progress { thread, pulse: pulse.clone(), looks: VecDeque::new() });
-        let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(work)));
+        let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(|| work().map_err(note_if_busy))));
         self.served.lock().unwrap().remove(&number);
         self.unanswered.fetch_sub(1, Ordering::SeqCst);
         outcome.map_or_else(|panic| News::Panicked(panic_message(panic)), News::Answered)

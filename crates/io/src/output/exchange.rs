@@ -24,6 +24,9 @@ use crate::access::{look_at_name, to_write, unless_absent};
 /// What the name of a note adds to the name that is being exchanged.
 const NOTE: &str = "-exchange";
 
+/// That of a file which is being replaced, in its replacer's folder.
+const SECOND_NAME: &str = ".seamline-replaced";
+
 /// A group holds arrays, and an array holds chunks.
 const ZARR_DEPTH: usize = 2;
 
@@ -67,7 +70,9 @@ impl Seen {
             Some(_) => exchange_if(&new, &old, self, |found| self.is_at(found)),
         };
         match replaced {
-            Err(error) if error.kind() == ErrorKind::Unsupported && self.is_at(&old) => fs::rename(&*new, &*old)?,
+            Err(error) if error.kind() == ErrorKind::Unsupported && self.is_at(&old) => {
+                self.replace_without_exchange(&new, &old, || fs::rename(&*new, &*old))?;
+            }
             Err(error) if matches!(error.kind(), ErrorKind::Unsupported | ErrorKind::AlreadyExists) => {
                 return Err(written_meanwhile());
             }
@@ -77,6 +82,31 @@ impl Seen {
         // It costs only room.
         let _ = fs::remove_file(&*new);
         Ok(())
+    }
+
+    /// The nearest that NFS comes to an exchange. The old file has a second name while the `rename` replaces it, so what is
+    /// written into it until then is found, and put back. Another file that is moved over it in that instant is lost.
+    fn replace_without_exchange(
+        self,
+        new: &Path,
+        old: &Path,
+        rename: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let second_name = new.with_file_name(SECOND_NAME);
+        if fs::hard_link(old, &second_name).is_err() {
+            return if self.is_at(old) { rename() } else { Err(written_meanwhile()) };
+        }
+        let own = Seen::at(new)?;
+        let renamed = if self.is_at(&second_name) && self.is_at(old) { rename() } else { Err(written_meanwhile()) };
+        // To open it makes an NFS client ask the server.
+        let was_written = renamed.is_ok() && File::open(&second_name).is_ok() && !self.is_at(&second_name);
+        // If the output has been written once more, that is the file which its writer wants there.
+        if was_written && own.is_at(old) && fs::rename(&second_name, old).is_ok() {
+            sync_folder_of(old)?;
+            return Err(written_meanwhile());
+        }
+        let _ = fs::remove_file(&second_name);
+        renamed
     }
 }
 
@@ -213,6 +243,26 @@ mod tests {
         fs::write(&new, "new").unwrap();
         Seen::at(&old).unwrap().replace(&new, &old).unwrap();
         assert!(fs::read(&old).unwrap() == b"new" && !new.exists());
+    }
+
+    /// S33.
+    #[test]
+    fn so_does_what_is_written_into_a_file_that_cannot_be_exchanged() {
+        let folder = tempfile::tempdir().unwrap();
+        let [new, old] = ["new", "old"].map(|name| folder.path().join(name));
+        for is_written in [true, false] {
+            fs::write(&new, "new").unwrap();
+            fs::write(&old, "old").unwrap();
+            let rename = || {
+                if is_written {
+                    fs::write(&old, "by hand")?;
+                }
+                fs::rename(&new, &old)
+            };
+            let replaced = Seen::at(&old).unwrap().replace_without_exchange(&new, &old, rename);
+            assert_eq!(fs::read_to_string(&old).unwrap(), if is_written { "by hand" } else { "new" });
+            assert_eq!((replaced.is_err(), folder.path().read_dir().unwrap().count()), (is_written, 1));
+        }
     }
 
     /// S38. The writer stops at its look at what came out of the exchange, and the next one clears up.

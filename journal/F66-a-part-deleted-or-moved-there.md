@@ -8,7 +8,7 @@
 A backup by hard link or a `chmod` changes the status of every part, and must not have a huge map read to its end. So a piece is not read if it was last modified between the making of its folder and the index.
 
 A piece that is given a time in just that span still passes. So do a copy of another chunk of the same map and an unedited piece of any of our maps, which hold no pixels that were made by hand.
-To sign a piece with its attempt would tell those too, but the pieces of two runs would then no longer be the same bytes. These are open as [F69](F69-edits-that-look-like-our-own-work.md).
+To sign a piece with its attempt would tell those too, but the pieces of two runs would then no longer be the same bytes. These became [F69](F69-edits-that-look-like-our-own-work.md), whose fix took the place of these rules.
 
 **Tests.** Those that name this ID in `tests/cluster/test_owners.py` and `crates/raster/tests/changes.rs`.
 

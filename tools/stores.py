@@ -74,6 +74,20 @@ class S3:
 def s3(bucket, heeds_conditions=True):
     """moto's server. It ignores the conditions of a copy, and some of an upload's last request, so they are checked here as S3 checks them."""
     moto = create_backend_app("s3")
+    generations = collections.Counter()
+
+    def has_generation(request):
+        """Google's store counts the versions of an object, and one that does not exist has generation 0."""
+        exists = moto.test_client().head(request["RAW_URI"].split("?")[0], headers={"Authorization": "any"}).status_code == 200
+        return int(request["HTTP_X_GOOG_IF_GENERATION_MATCH"]) == exists * generations[request["PATH_INFO"]]
+
+    def with_generation(request, respond):
+        def respond_so(status, headers):
+            is_write = request["REQUEST_METHOD"] == ("POST" if "uploadId" in request["QUERY_STRING"] else "PUT")
+            generations[request["PATH_INFO"]] += is_write and status.startswith("200")
+            return respond(status, [*headers, ("x-goog-generation", str(generations[request["PATH_INFO"]]))])
+
+        return respond_so
 
     def may_replace(request):
         old = moto.test_client().head(request["RAW_URI"].split("?")[0], headers={"Authorization": "any"}).headers.get("ETag")
@@ -99,9 +113,11 @@ def s3(bucket, heeds_conditions=True):
             request.pop("HTTP_IF_MATCH", None)
         elif ("HTTP_X_AMZ_COPY_SOURCE" in request or request["REQUEST_METHOD"] == "POST" and "HTTP_IF_MATCH" in request) and not may_replace(request):
             return refuse(respond, "412 Precondition Failed", "PreconditionFailed")
+        elif "HTTP_X_GOOG_IF_GENERATION_MATCH" in request and not has_generation(request):
+            return refuse(respond, "412 Precondition Failed", "PreconditionFailed")
         if is_for_an_ended_upload(request):
             return refuse(respond, "404 Not Found", "NoSuchUpload")
-        return moto(request, respond)
+        return moto(request, with_generation(request, respond))
 
     with serving(make_server("127.0.0.1", 0, app, threaded=True)) as port:
         yield S3(port, bucket)

@@ -1,17 +1,22 @@
 """S15. A job replaces a file under a write root only if the cluster has published that very file for the same user."""
 import contextlib
+import fnmatch
 import itertools
 import json
 import os
+import re
 import shutil
 import threading
+import urllib.parse
 
+import numpy as np
 import pytest
 import rasterio
 import rasterio.shutil
 import zarr
 
 import jobs
+import rasters
 import rig
 import stores
 import vouching
@@ -135,27 +140,180 @@ def add_attribute(path):
     zarr.open_group(path, mode="r+", use_consolidated=False).attrs["note"] = "checked in the field"
 
 
+def piece_of(path, name="0-0.tif"):
+    return next(path.parent.glob(f"{path.name}.pieces/*/{name}"))
+
+
+def swap_pieces(path):
+    one, other = piece_of(path), piece_of(path, "0-1024.tif")
+    for old, new in [(one, path.with_name("aside")), (other, one), (path.with_name("aside"), other)]:
+        old.rename(new)
+
+
+def take_piece_from_older_map(path):
+    shutil.copy2(piece_of(path.with_stem("older")), piece_of(path))
+
+
+def take_folder_from_older_map(path):
+    """To rename a folder changes no time of its files."""
+    own, older = (piece_of(it).parent if it.suffix == ".vrt" else it / "labels" for it in (path, path.with_stem("older")))
+    shutil.rmtree(own)
+    older.rename(own)
+
+
+def keeping_its_time(file, edit):
+    before, content = file.stat(), file.read_bytes()
+    with open(file, "r+b") as opened:
+        opened.write(edit(content))
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def flip(content):
+    return content[:-12] + bytes([content[-12] ^ 1]) + content[-11:]
+
+
+def recolour_in_both_files(path):
+    colour = json.loads((path / "labels/.zattrs").read_text())["class_colors"][0].encode()
+    for name in ("labels/.zattrs", ".zmetadata"):
+        keeping_its_time(path / name, lambda content: content.replace(colour, b"#123456"))
+
+
+def move_coordinates(path):
+    zarr.open_array(path / "x", mode="r+")[0] += 1
+
+
+def placed_model(folder, seed=1, **georef):
+    """One with a georeference, whose map has several chunks and two pieces of one size."""
+    scores = np.random.default_rng(seed).standard_normal((3, 8, 2048), np.float32)
+    model = rasters.write(folder / f"scores-{next(KEYS)}.tif", scores, **georef)
+    return {"model": str(model), "reading": {"scores": "logits"}}
+
+
+def publish_model(cluster, token, path, model):
+    assert ending(cluster, submit(cluster, token, request_for(path) | model, seconds=rig.HANG_SECONDS)) == "done"
+
+
 @pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
 @pytest.mark.parametrize(
     "name, edit",
     [
-        pytest.param("a.zarr", copy_chunk_over_another, marks=pytest.mark.known_bug("F69")),
-        pytest.param("a.zarr", add_attribute, marks=pytest.mark.known_bug("F69")),
-        # This is seen on a file system that does not tell when a folder was made.
-        pytest.param("a.vrt", correct_piece_and_keep_its_time, marks=pytest.mark.known_bug("F69", certain=False)),
+        ("a.zarr", copy_chunk_over_another),
+        ("a.zarr", add_attribute),
+        ("a.vrt", correct_piece_and_keep_its_time),
+        ("a.vrt", swap_pieces),
+        ("a.vrt", take_piece_from_older_map),
+        ("a.vrt", take_folder_from_older_map),
+        ("a.zarr", take_folder_from_older_map),
+        ("a.zarr", recolour_in_both_files),
+        ("a.zarr", move_coordinates),
+        pytest.param("a.zarr", lambda path: keeping_its_time(path / "labels/0.0", flip), id="chunk in place"),
+        pytest.param("a.zarr", lambda path: (path / "labels/notes.txt").write_text("mine"), id="file among chunks"),
+        pytest.param("a.vrt", lambda path: piece_of(path).with_name("notes.txt").write_text("mine"), id="file among pieces"),
+        pytest.param("a.vrt", lambda path: keeping_its_time(path, lambda it: it.replace(b'c4="255"', b'c4="100"')), id="index in place"),
+        pytest.param("a.tif", lambda path: keeping_its_time(path, flip), id="tif in place"),
+        pytest.param("a.npy", lambda path: keeping_its_time(path, flip), id="npy in place"),
     ],
 )
 def test_nor_is_one_whose_edit_looks_like_our_own_work(up, out, name, edit):
     """F69."""
     cluster = up(1, "--allow-write", out)
-    alice = add(cluster, "alice")
-    job = submit(cluster, alice, request_for(out / name) | {"model": "mosaic:64x1024"}, seconds=rig.HANG_SECONDS)
-    assert ending(cluster, job) == "done"
+    alice, path = add(cluster, "alice"), out / name
+    publish_model(cluster, alice, path.with_stem("older"), placed_model(out, seed=2))
+    publish_model(cluster, alice, path, placed_model(out))
     published = contents(out)
-    wait_for_the_clock_of(out)
-    edit(out / name)
-    assert contents(out) != published
-    assert publish(cluster, alice, out / name, seed=2) == "refused"
+    edit(path)
+    edited = contents(out)
+    assert edited != published
+    assert publish(cluster, alice, path, seed=2) == "refused" and contents(out) == edited
+    assert publish(cluster, cluster.token(), path, seed=2) == "done"
+
+
+def test_a_map_that_was_restored_from_a_backup_is_still_its_users(up, out):
+    """F69. No file is then the one that was published."""
+    cluster = up(1, "--allow-write", out)
+    alice, model = add(cluster, "alice"), placed_model(out)
+    for _ in range(2):
+        for name in ("a.tif", "a.vrt", "a.zarr", "a.npy"):
+            publish_model(cluster, alice, out / name, model)
+        for file in contents(out):
+            shutil.copy2(file, out / "copy").replace(file)
+
+
+def edit_object(store, key, edit, source=None):
+    content = store.client.get_object(Bucket=store.bucket, Key=source or key)["Body"].read()
+    store.client.put_object(Bucket=store.bucket, Key=key, Body=edit(content))
+
+
+def rename_an_axis(content):
+    return content.replace(b'"y"', b'"row"')
+
+
+@pytest.mark.parametrize(
+    "name, key, source, edit",
+    [
+        ("a.zarr", "a.zarr/labels/0.1", "a.zarr/labels/0.0", bytes),
+        ("a.zarr", "a.zarr/labels/0.0", "older.zarr/labels/0.0", bytes),
+        ("a.zarr", "a.zarr/.zattrs", "older.zarr/.zattrs", bytes),
+        ("a.zarr", "a.zarr/labels/.zattrs", None, rename_an_axis),
+        ("a.zarr", "a.zarr/x/0", "a.zarr/y/0", bytes),
+        ("a.vrt", "a.vrt.pieces/*/0-0.tif", "a.vrt.pieces/*/0-1024.tif", bytes),
+        ("a.vrt", "a.vrt.pieces/*/0-0.tif", None, flip),
+    ],
+)
+def test_nor_is_it_in_a_store(up, monkeypatch, out, name, key, source, edit):
+    """F69. The edit may come in the very second in which the map was published. To send a part again is no edit."""
+    with watched_store(monkeypatch, lambda *_: None) as store:
+        cluster = up(1, "--allow-write", store.url, "--allow-read", out)
+        alice, url = add(cluster, "alice"), f"{store.url}/{name}"
+        named = lambda pattern: pattern and fnmatch.filter(store.keys(), pattern)[0]
+        publish_model(cluster, alice, f"{store.url}/older.zarr", placed_model(out, seed=2))
+        for _ in range(2):
+            publish_model(cluster, alice, url, placed_model(out))
+            edit_object(store, fnmatch.filter(store.keys(), f"{name}*/0[-./]*")[0], bytes)
+        publish_model(cluster, alice, url, placed_model(out))
+        edit_object(store, named(key), edit, named(source))
+        request = request_for(url) | placed_model(out)
+        status, text = ask(cluster.addresses()[0], alice, "POST", "jobs", request, seconds=rig.HANG_SECONDS)
+        assert status == 422 and b"an operator" in text, text
+
+
+def test_a_job_that_gives_up_undoes_no_edit_of_a_zarr_in_a_store(up, monkeypatch):
+    """F69. It mends the metadata that a broken commit has left, and clears away what is no part of the map."""
+    is_armed, struck = threading.Event(), threading.Event()
+
+    def mischief(store, method, path):
+        if is_armed.is_set() and method == "PUT" and "/labels/0" in path and not struck.is_set():
+            edit_object(store, "a.zarr/labels/.zattrs", rename_an_axis)
+            store.client.put_object(Bucket=store.bucket, Key="a.zarr/labels/notes.txt", Body=b"mine")
+            struck.set()
+
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(1, "--allow-write", store.url)
+        alice, url = add(cluster, "alice"), f"{store.url}/a.zarr"
+        assert publish(cluster, alice, url) == "done"
+        is_armed.set()
+        assert publish(cluster, alice, url, seed=2) == "failed" and struck.is_set()
+        rig.until(lambda: cluster.count_in_logs("has stopped publishing") == cluster.count_in_logs("this node is publishing"), "its end")
+        assert b'"row"' in store.client.get_object(Bucket=store.bucket, Key="a.zarr/labels/.zattrs")["Body"].read()
+        assert "a.zarr/labels/notes.txt" in store.keys()
+
+
+def test_a_piece_that_is_corrected_as_its_index_is_replaced_stays(up, monkeypatch):
+    """F69."""
+    pieces, struck = [], threading.Event()
+
+    def mischief(store, method, path):
+        if pieces and method == "PUT" and path.endswith("/a.vrt") and not struck.is_set():
+            edit_object(store, pieces[0], flip)
+            struck.set()
+
+    with watched_store(monkeypatch, mischief) as store:
+        cluster = up(1, "--allow-write", store.url)
+        alice, url = add(cluster, "alice"), f"{store.url}/a.vrt"
+        assert publish(cluster, alice, url) == "done"
+        pieces += fnmatch.filter(store.keys(), "*/0-0.tif")
+        assert publish(cluster, alice, url, seed=2) == "done"
+        assert struck.is_set() and pieces[0] in store.keys()
 
 
 def test_nor_is_such_a_map_in_a_store(up, monkeypatch):
@@ -185,7 +343,7 @@ def test_nor_one_from_which_a_part_was_deleted(up, monkeypatch, name, ending):
 
 
 @pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
-@pytest.mark.parametrize("name", ["map.tif", "map.zarr", pytest.param("map.vrt", marks=pytest.mark.known_bug("F68"))])
+@pytest.mark.parametrize("name", ["map.tif", "map.zarr", "map.vrt"])
 def test_to_compute_a_maps_statistics_stops_no_nightly_job(up, out, name):
     """F68. `gdalinfo -stats` does that, and so may a viewer."""
     cluster = up(1, "--allow-write", out)
@@ -194,6 +352,69 @@ def test_to_compute_a_maps_statistics_stops_no_nightly_job(up, out, name):
     with rasterio.open(out / name) as shown:
         shown.stats()
     assert publish(cluster, alice, out / name, seed=2) == "done"
+
+
+ALBERS = "+proj=aea +lat_0=23 +lon_0=-96 +lat_1=29.123456789012345678 +lat_2=45.5 +datum=WGS84"
+
+
+def compute_statistics(path):
+    before = path.read_bytes()
+    with rasterio.open(path) as shown:
+        shown.stats()
+    assert path.read_bytes() != before
+
+
+def test_nor_does_it_in_any_usual_crs(up, out):
+    """F68. GDAL spells the CRS out."""
+    cluster = up(1, "--allow-write", out)
+    alice = add(cluster, "alice")
+    (out / "legend.json").write_text(json.dumps({"classes": [{"name": name} for name in (" oak & <ash>", "l'\"été\"", "3")]}))
+    for crs in ("EPSG:32633", "EPSG:4326", "EPSG:3035", "EPSG:3857", "EPSG:5070", "EPSG:27700", "EPSG:3413", "EPSG:2263", ALBERS):
+        model = placed_model(out, crs=crs) | {"output": {"path": f"{out}/map.vrt", "confidence": f"{out}/sure.vrt"}}
+        model["reading"]["legend"] = f"{out}/legend.json"
+        publish_model(cluster, alice, out / "map.vrt", model)
+        compute_statistics(out / "map.vrt")
+        compute_statistics(out / "sure.vrt")
+    publish_model(cluster, alice, out / "map.vrt", model)
+
+
+@pytest.mark.known_bug("F78")
+def test_nor_in_a_crs_that_the_input_gives_as_a_proj_string(up, out):
+    cluster = up(1, "--allow-write", out)
+    alice, model = add(cluster, "alice"), placed_model(out)
+    rasterio.shutil.copy(model["model"], out / "scores.vrt", driver="VRT")
+    (out / "scores.vrt").write_text(re.sub("<SRS.*</SRS>", f"<SRS>{ALBERS}</SRS>", (out / "scores.vrt").read_text()))
+    publish_model(cluster, alice, out / "map.vrt", model | {"model": f"{out}/scores.vrt"})
+    compute_statistics(out / "map.vrt")
+    assert publish(cluster, alice, out / "map.vrt") == "done"
+
+
+def test_a_correction_of_an_index_is_seen_beside_its_statistics(up, out):
+    """F68."""
+    cluster = up(1, "--allow-write", out)
+    alice, path = add(cluster, "alice"), out / "map.vrt"
+    publish_model(cluster, alice, path, placed_model(out, crs="EPSG:32633"))
+    compute_statistics(path)
+    text = path.read_text()
+    for old, new in [
+        ('"central_meridian",15', '"central_meridian",15.001'),
+        ('"EPSG","32633"', '"EPSG","25833"'),
+        ('AUTHORITY["EPSG","6326"]', 'TOWGS84[1,2,3,0,0,0,0],AUTHORITY["EPSG","6326"]'),
+        ("WGS_1984", "Hartebeesthoek94"),
+        (",EAST]", ",WEST]"),
+        ('Mapping="1,2"', 'Mapping="2,1"'),
+        ("<GeoTransform>", "<GeoTransform>1,"),
+        ('c4="255"', 'c4="0"'),
+        ("<ColorInterp>", "<NoDataValue>1</NoDataValue><ColorInterp>"),
+        ('<MDI key="STATISTICS_MEAN">', '<MDI key="NOTE">checked</MDI><MDI key="STATISTICS_MEAN">'),
+        ('<DstRect xOff="0"', '<DstRect xOff="1"'),
+        ("</VRTDataset>", "<!-- checked --></VRTDataset>"),
+    ]:
+        assert old in text
+        path.write_text(text.replace(old, new, 1))
+        assert publish(cluster, alice, path) == "refused", new
+    path.write_text(text)
+    assert publish(cluster, alice, path) == "done"
 
 
 def test_a_backup_by_hard_link_stops_no_nightly_job(up, out, tmp_path):
@@ -367,7 +588,7 @@ def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_
 @contextlib.contextmanager
 def watched_store(monkeypatch, mischief, heeds_conditions=True):
     """A bucket whose every request is first shown to `mischief(store, method, path)`."""
-    with stores.s3(f"owners-{next(KEYS)}", heeds_conditions) as store, stores.serving(stores.Proxy(store.port, lambda *it: mischief(store, *it))) as port:
+    with stores.s3(f"owners{next(KEYS)}", heeds_conditions) as store, stores.serving(stores.Proxy(store.port, lambda *it: mischief(store, *it))) as port:
         for variable, value in store.env(port).items():
             monkeypatch.setenv(variable, value)
         yield store
@@ -501,6 +722,60 @@ def assert_kept_at_the_last_request(up, monkeypatch, out, name, is_first_map, he
 def test_a_file_that_is_put_there_just_before_the_last_request_is_kept(up, monkeypatch, out, name, is_first_map):
     """S33."""
     assert_kept_at_the_last_request(up, monkeypatch, out, name, is_first_map, heeds_conditions=True)
+
+
+@contextlib.contextmanager
+def watched_google_store(monkeypatch, mischief):
+    """Its XML API is S3's, but for the conditions."""
+    with watched_store(monkeypatch, mischief) as store:
+        store.client.put_bucket_policy(Bucket=store.bucket, Policy=json.dumps({"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "*"}]}))
+        monkeypatch.setenv("STORAGE_EMULATOR_HOST", os.environ["AWS_ENDPOINT_URL"])
+        store.url = f"gs://{store.bucket}"
+        yield store
+
+
+@pytest.mark.parametrize("is_first_map", [True, False])
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt"])
+def test_such_a_file_is_kept_in_googles_store(up, monkeypatch, out, name, is_first_map):
+    """S33."""
+    (out / name).write_bytes(b"the only copy")
+    is_armed, struck = threading.Event(), threading.Event()
+
+    def mischief(store, method, path):
+        is_write = method == ("POST" if "uploadId" in path else "PUT")
+        if is_armed.is_set() and is_write and urllib.parse.unquote(path.split("?")[0]).endswith(f"/{name}") and not struck.is_set():
+            store.upload(out)
+            struck.set()
+
+    with watched_google_store(monkeypatch, mischief) as store:
+        cluster = up(1, "--allow-write", store.url)
+        alice, url = add(cluster, "alice"), f"{store.url}/{name}"
+        assert is_first_map or [publish(cluster, alice, url, seed) for seed in (3, 4)] == ["done", "done"]
+        assert not [key for key in store.keys() if "unfinished" in key]
+        is_armed.set()
+        ended = publish(cluster, alice, url, seed=2)
+        assert store.client.get_object(Bucket=store.bucket, Key=name)["Body"].read() == b"the only copy"
+        assert struck.is_set() and ended == "failed"
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt"])
+def test_a_late_copy_harms_no_later_map_in_googles_store(up, monkeypatch, name):
+    """S33. A command overtakes the job's last request."""
+    is_held, may_go_on = threading.Event(), threading.Event()
+
+    def mischief(store, method, path):
+        if method == "PUT" and urllib.parse.unquote(path).endswith(f"/{name}") and not is_held.is_set():
+            is_held.set()
+            return may_go_on
+
+    with watched_google_store(monkeypatch, mischief) as store:
+        cluster, url = up(1, "--allow-write", store.url), f"{store.url}/{name}"
+        job = submit(cluster, add(cluster, "alice"), request_for(url), seconds=rig.HANG_SECONDS)
+        assert is_held.wait(rig.HANG_SECONDS)
+        jobs.succeed("label", "mosaic:64x64,seed=2", "-o", url)
+        may_go_on.set()
+        assert ending(cluster, job) == "failed"
+        assert b"seed=2" in store.client.get_object(Bucket=store.bucket, Key=name)["Body"].read()
 
 
 @pytest.mark.known_bug("S33")

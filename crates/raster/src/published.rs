@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use seamline_io::{access, leftovers};
 use seamline_model::InputError;
 
-use crate::Format;
-use crate::place::{Object, Place};
+use crate::place::{DatedFile, Object, Place, Stamp};
+use crate::{Format, verdicts};
 
 /// The endings of the folders that hold a map's parts, and of the files beside a map that change how it is read.
 const FOLDERS: [&str; 3] = [".vrt.pieces", ".tif.unfinished", ".tiff.unfinished"];
@@ -22,17 +22,26 @@ pub(crate) const BLANK: &[u8] = b"<PAMDataset/>\n";
 
 /// What a writer knows of its file before that is in place, and anybody can check afterwards.
 ///
-/// On a disk it is the file's stamp, which a rename keeps. A store gives an object its stamp only once it is in place, so
+/// On a disk it is the file's [stamp](stamp_of_file), which a rename keeps. A store gives an object its stamp only once it is in place, so
 /// there it is a hash of the content. The metadata of a Zarr is put in place file by file, so there only the signature
-/// is hashed, which they all end in.
+/// is hashed, which they all end in. The index of a `.vrt` goes by its meaning anywhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Proof(pub u64);
 
 impl Proof {
     /// That of a file on a disk which is to be renamed.
     pub fn of_staged(file: &Path) -> io::Result<Proof> {
-        let file = Place::Path(file.into()).open().map_err(io::Error::other)?.ok_or(ErrorKind::NotFound)?;
-        Ok(Proof(file.dated_stamp().into()))
+        let file = open_staged(file)?;
+        Ok(Proof::of_range(&file, 0..file.size()).map_err(io::Error::other)?.dated_by(&file))
+    }
+
+    /// The same, from the hash of its content.
+    pub(crate) fn once_staged_at(self, file: &Path) -> io::Result<Proof> {
+        Ok(self.dated_by(&open_staged(file)?))
+    }
+
+    fn dated_by(self, file: &Object) -> Proof {
+        Proof(stamp_with_content(file, self.0).into())
     }
 
     pub(crate) fn of_bytes(bytes: &[u8]) -> Proof {
@@ -43,11 +52,17 @@ impl Proof {
         Proof(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
     }
 
-    /// That of the file or the map of this name, if it still has this [stamp](crate::stamp_of).
+    /// That of the file or the map of this name that had this [stamp](crate::stamp_of). Unless the two are the same, it
+    /// must still have that.
     pub fn of_published(output: &Path, stamp: u64) -> Result<Option<Proof>, InputError> {
-        let file = main_file(output)?.filter(|file| stamp == u64::from(file.dated_stamp()));
+        let Some(file) = main_file(output)? else { return Ok(None) };
         let is_zarr = Format::of(output.to_string_lossy().trim_end_matches('/')) == Some(Format::Zarr);
-        file.map(|file| Proof::of(&file, is_zarr)).transpose()
+        match file.place {
+            Place::Path(_) => Ok(Some(Proof(stamp))),
+            Place::Url(_) if Format::of(&file.place.file_name()) == Some(Format::Vrt) => Ok(Some(Proof(stamp))),
+            Place::Url(_) if stamp == u64::from(file.dated_stamp()) => Proof::of(&file, is_zarr).map(Some),
+            Place::Url(_) => Ok(None),
+        }
     }
 
     /// Whether it is that of a single file.
@@ -57,7 +72,7 @@ impl Proof {
 
     fn of(file: &Object, is_signed: bool) -> Result<Proof, InputError> {
         if let Place::Path(_) = file.place {
-            return Ok(Proof(file.dated_stamp().into()));
+            return Ok(Proof(stamp_of_file(file)?.into()));
         }
         let first = if is_signed { file.size().saturating_sub(SIGNATURE_BYTES as u64 + 1) } else { 0 };
         Proof::of_range(file, first..file.size())
@@ -71,6 +86,27 @@ impl Proof {
         }
         Ok(Proof::of_hash(hasher.finalize()))
     }
+}
+
+fn open_staged(file: &Path) -> io::Result<Object> {
+    let found = access::inspect_output(|| Place::Path(file.into()).open());
+    Ok(found.map_err(io::Error::other)?.ok_or(ErrorKind::NotFound)?)
+}
+
+/// It changes whenever one file is replaced or edited. On a disk that takes its content, since a tool can edit it in place
+/// and put its time back, while its status changes at any backup by hard link.
+pub(crate) fn stamp_of_file(file: &Object) -> Result<Stamp, InputError> {
+    let Place::Path(path) = &file.place else { return Ok(file.dated_stamp()) };
+    let found = access::to_read(path).and_then(access::look).map_err(|why| file.place.unreadable(why))?;
+    let DatedFile { status, touched, .. } =
+        DatedFile::on_disk(String::new(), &found.ok_or_else(|| file.place.changed())?);
+    let question = Stamp::of(&(&file.place, file.dated_stamp(), status));
+    let content = verdicts::remembered(question, touched, || Proof::of_range(file, 0..file.size()).map(|it| it.0))?;
+    Ok(stamp_with_content(file, content))
+}
+
+fn stamp_with_content(file: &Object, content: u64) -> Stamp {
+    Stamp::of(&(file.dated_stamp(), content))
 }
 
 /// Finds the [`Proof`] of an object while it is sent.

@@ -77,7 +77,7 @@ impl Encoder {
             Layout::Zarr(assembler, attempt) => {
                 let mut blocks = Vec::new();
                 assembler.add(part, values, |Rect { top, left, .. }, chunk| {
-                    let bytes = zarr::encode_chunk(&chunk, &self.product, *attempt).into();
+                    let bytes = zarr::encode_chunk(&chunk, (top, left), &self.product, *attempt).into();
                     blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
                     Ok(())
                 })?;

@@ -27,7 +27,10 @@ pub(super) fn prepare(output: &Output, store: &Path, provenance: &Provenance) ->
     output.marker().check()?;
     // A node that was killed may have left a chunk on its way to its name.
     leftovers::clear_folder(&hidden.join(variable(output.product.content)))?;
-    zarr::Metadata::new(output, provenance, Separator::Dot).write(&output.folder())?;
+    let metadata = zarr::Metadata::new(output, provenance, Separator::Dot, None);
+    metadata.write(&output.folder())?;
+    let sealed = metadata.write_index(&output.folder(), &output.folder());
+    sealed.map_err(|error| attempt::explain_in(&output.folder(), error))?;
     let proof = Proof::of_staged(&hidden.join(".zmetadata")).map_err(attempt::explain)?;
     let look = |group: &Path| -> io::Result<_> {
         Ok((Seen::at(&group.join(".zattrs"))?, corrections::in_group(&Place::Path(group.into()))?))

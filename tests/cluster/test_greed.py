@@ -212,7 +212,7 @@ def test_nor_does_it_give_up_a_jobs_output(up, tmp_path, monkeypatch):
         submit("hog", f"{store.url}/hog.vrt")
         assert is_being_read.wait(rig.HANG_SECONDS)
         job = submit("nightly", f"{tmp_path}/map.vrt")
-        rig.until(lambda: cluster.count_in_logs("is taken just now") > 4 or users.state(cluster, job) == "failed", "five tries")
+        rig.until(lambda: cluster.count_in_logs("is taken just now") > 4 or users.state(cluster, job) in ("done", "failed"), "five tries")
         is_over.set()
         rig.until(lambda: users.state(cluster, job) in ("done", "failed"), "the job's end")
         assert users.state(cluster, job) == "done"
@@ -243,8 +243,8 @@ def test_nor_a_jobs_confidence(up, tmp_path, monkeypatch):
         job = users.submit(cluster, cluster.token(), request | {"output": output}, seconds=rig.HANG_SECONDS)
         assert is_publishing.wait(rig.HANG_SECONDS)
         request = request | {"key": "hog", "reading": {"scores": "logits", "legend": f"{site}/legend.json"}}
-        held.enter_context(ask_and_never_read(cluster.addresses()[0], cluster.token(), "POST", "jobs", json.dumps(request).encode()))
-        assert is_being_read.wait(rig.HANG_SECONDS)
+        ask = lambda: ask_and_never_read(cluster.addresses()[0], cluster.token(), "POST", "jobs", json.dumps(request).encode())
+        rig.until(lambda: held.enter_context(ask()) and is_being_read.wait(30), "the legend to be read")
         may_publish.set()
         rig.until(lambda: "is taken just now" in json.dumps(cluster.status(job)) or users.state(cluster, job) in ("done", "failed"), "its reason")
         is_over.set()

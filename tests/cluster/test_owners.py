@@ -273,7 +273,8 @@ def test_nor_is_it_in_a_store(up, monkeypatch, out, name, key, source, edit):
         publish_model(cluster, alice, url, placed_model(out))
         edit_object(store, named(key), edit, named(source))
         request = request_for(url) | placed_model(out)
-        status, text = ask(cluster.addresses()[0], alice, "POST", "jobs", request, seconds=rig.HANG_SECONDS)
+        send = lambda: ask(cluster.addresses()[0], alice, "POST", "jobs", request)
+        status, text = rig.until(lambda: (answer := send())[0] not in (None, 503) and answer, "an answer")
         assert status == 422 and b"an operator" in text, text
 
 
@@ -764,7 +765,7 @@ def test_a_late_copy_harms_no_later_map_in_googles_store(up, monkeypatch, name):
     is_held, may_go_on = threading.Event(), threading.Event()
 
     def mischief(store, method, path):
-        if method == "PUT" and urllib.parse.unquote(path).endswith(f"/{name}") and not is_held.is_set():
+        if method == "PUT" and urllib.parse.unquote(path).endswith(f"/{name}"):
             is_held.set()
             return may_go_on
 

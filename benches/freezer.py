@@ -15,6 +15,7 @@ cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawT
 cli.add_argument("group", type=int, help="the pid of a node that leads its own process group")
 cli.add_argument("--for", dest="length", type=float, default=2, help="seconds that a freeze lasts")
 cli.add_argument("--every", type=float, default=100, help="mean seconds from the start of one to the next")
+# Off by default, since real freezes come at random. Turn it on to make a node slow. See journal/the-first-figures.md.
 cli.add_argument("--steady", action="store_true", help="at even intervals")
 cli.add_argument("--seconds", type=float, default=600, help="when to stop")
 arguments = cli.parse_args()

@@ -65,6 +65,8 @@ if __name__ == "__main__":
     cli.add_argument("--credentials", type=Path, required=True, help="the folder with ca.pem and operator.token")
     cli.add_argument("--sizes", default="12.5e6,25e6,50e6,100e6", help="numbers of variables")
     cli.add_argument("--seed", type=int, default=time.time_ns() % 10**6)
+    # Off by default, since this machine must then solve the first size alone. Turn it on to check the digest. No
+    # journal entry names this flag.
     cli.add_argument("--compare", action="store_true")
     arguments, options = cli.parse_known_args()
     for place, size in enumerate(arguments.sizes.split(",")):

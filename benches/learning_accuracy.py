@@ -15,6 +15,8 @@ import baseline
 cli = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
 cli.add_argument("--sets", nargs="+", default=list(annotated.CATALOGUE), choices=annotated.CATALOGUE, metavar="NAME")
 cli.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="fresh unless given")
+# Off by default, since an accuracy means little without the baseline's. Turn it on to save the time of tuning that. Its
+# gain was not measured, and no journal entry covers it.
 cli.add_argument("--no-baseline", action="store_true")
 arguments, options = cli.parse_known_args()
 

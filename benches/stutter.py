@@ -46,7 +46,10 @@ if __name__ == "__main__":
     cli.add_argument("--rounds", type=int, default=600)
     cli.add_argument("--cycles", type=float, nargs="*", default=[0.1, 0.5, 2.5], help="in seconds")
     cli.add_argument("--roles", nargs="*", default=["worker", "leader"])
+    # Off by default, since the clusters would disturb each other on a small machine. Turn it on to save time on a large
+    # one. Its gain was not measured, and no journal entry covers it.
     cli.add_argument("--at-once", action="store_true", help="runs the disturbed clusters three at a time, for a large machine")
+    # Off by default for its bulk. Turn it on to explain a slow run. No journal entry covers it.
     cli.add_argument("--logs", action="store_true", help="prints the ends of the nodes' logs")
     a = cli.parse_args()
     cases = [(role, cycle) for role in a.roles for cycle in a.cycles]

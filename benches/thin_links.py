@@ -78,9 +78,12 @@ if __name__ == "__main__":
     cli.add_argument("--nodes", type=int, default=8)
     cli.add_argument("--mbit", type=int, default=10, help="of each node's link, each way")
     cli.add_argument("--queue-ms", type=int, default=1000, help="how much a link holds before it drops")
+    # Off by default, since real nodes have a link each. Turn it on for the harder case: 69 s on four nodes, against 17
+    # s on eight with their own links. See journal/thin-links.md and journal/the-figures-behind-the-guides.md.
     cli.add_argument("--shared", action="store_true")
     cli.add_argument("--congestion", default="cubic", help="TCP's algorithm; this one fills queues, and is Linux's default")
     cli.add_argument("--goals", nargs="+", choices=JOBS, default=list(JOBS))
+    # Only the script itself turns this on. No journal entry covers it.
     cli.add_argument("--inside", action="store_true", help="(this script has a network of its own already)")
     a = cli.parse_args()
     if not a.inside:

@@ -42,6 +42,8 @@ def faults(tmp_path, monkeypatch):
 @pytest.fixture(scope="session")
 def test_data():
     """The folder of third-party data, which is not part of the repository."""
+    # Unset by default, since the data is not in the repository. Set it to run the tests on real data too. No journal
+    # entry covers it.
     folder = os.environ.get("SEAMLINE_TEST_DATA")
     if not folder:
         pytest.skip("needs third-party data: set SEAMLINE_TEST_DATA to its folder")

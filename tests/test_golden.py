@@ -85,6 +85,8 @@ def test_the_answer_is_the_announced_one(name, tmp_path):
         "reports": hashlib.sha256(json.dumps(reports, sort_keys=True).encode()).hexdigest(),
     }
     golden = GOLDEN / f"{name}.json"
+    # Off by default, since it rewrites what the test compares with. Set it only for a change that is meant. See
+    # journal/the-engines-fingerprint.md.
     if os.environ.get("SEAMLINE_ANNOUNCE"):
         golden.write_text(json.dumps(found, indent=2) + "\n")
     assert found == json.loads(golden.read_text()), f"an answer has changed; {Path(__file__).name} says how to announce that"

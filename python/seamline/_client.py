@@ -46,6 +46,7 @@ class Client:
             estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}))
         return estimate
 
+    # `mine` is off by default, since it only narrows the list; no journal entry covers it.
     def jobs(self, *, user: str | None = None, mine: bool = False, state: State | Sequence[State] = ()) -> list[Event]:
         """The status of every job that the cluster remembers, or of some, oldest first."""
         return wait(self._cluster().jobs(user, mine, [state] if isinstance(state, str) else state))

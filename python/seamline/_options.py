@@ -15,6 +15,8 @@ Size = Union[int, str]
 """Bytes, or such as "4GiB"."""
 
 
+# Each keyword is off unless it is given. The comment beside its flag, in crates/cli/src/commands/run/ or
+# crates/job/src/model/, says what it gains, why it is off and when to turn it on, and names the journal entry.
 class Options(TypedDict, total=False):
     # How to read the model
     weights: Union[Place, Weights, dict[str, Any]]

@@ -19,6 +19,8 @@ def description(cluster):
 
 def test_the_copy_is_current(up):
     served = description(up(1))
+    # Off by default, since it rewrites what the test compares with. Set it only for a change that is meant. No journal
+    # entry covers it.
     if os.environ.get("SEAMLINE_ANNOUNCE"):
         COPY.write_text(json.dumps(served, indent=1) + "\n")
     assert json.loads(COPY.read_text()) == served, "run this test with SEAMLINE_ANNOUNCE=1"

@@ -44,6 +44,7 @@ def log_in(page, address, token):
 
 
 def photograph(page, name):
+    # Off by default, since no check reads the pictures. Set it to look at the page. No journal entry covers it.
     if folder := os.environ.get("SEAMLINE_TEST_SCREENSHOTS"):
         page.screenshot(path=f"{folder}/{name}.png")
 

@@ -96,6 +96,8 @@ recording.add_argument("--shared", type=Path, help="a folder that every node may
 recording.add_argument("--outputs", type=Path, help="a folder in which jobs publish their own maps")
 recording.add_argument("--outputs-url", help="what the nodes call that folder, if it is the bucket of an object store on this machine")
 recording.add_argument("--patience", type=float, default=120, help="seconds that jobs get to end after the faults")
+# Off by default, since a lost disk may rightly cause recomputation. Turn it on if none was lost, to check one more
+# promise. Its gain was not measured, and no journal entry covers it.
 checking.add_argument("--no-recomputation", action="store_true", help="no disk was lost, and machines failed singly or all at once")
 checking.add_argument("--logs", type=Path, nargs="*", default=[], help="the nodes' logs, to be searched for tokens and panics")
 checking.add_argument("--threads", type=int, default=4)
@@ -111,6 +113,8 @@ breaking.add_argument("--credentials", required=True)
 breaking.add_argument("--seed", type=int, required=True)
 breaking.add_argument("--origin", type=float, required=True, help="the Unix time at which the timetable begins")
 breaking.add_argument("--seconds", type=float, required=True)
+# Off by default, since it leaves jobs less time between faults. Turn it on for a short run, to get about twice as many.
+# No journal entry names this flag.
 breaking.add_argument("--dense", action="store_true", help="a fault every 8 s on average, and not every 15")
 options = cli.parse_args()
 sys.exit(options.run(options))

@@ -30,6 +30,10 @@ def usual_runs(options):
     try:
         for number, (name, (nodes, faults)) in enumerate(more_faults.USUAL_RUNS.items()):
             flags = [f"--faults={faults}", f"--nodes={nodes}", f"--seed={options.seed + number}", f"--seconds={options.seconds}", f"--show={options.show}"]
+            # Off by default, since fewer faults then fit into a run. Turn it on to tell which fault stopped a job. Its
+            # gain was not measured, and no journal entry covers it.
+            # Off by default, since it breaks the nodes on purpose. Turn it on to show that the check can fail: it then
+            # found 124 breaches. See journal/the-promise-checks.md.
             flags += ["--patient"] * options.patient + ["--without-fsync"] * options.without_fsync
             with open(options.folder / f"{name}.txt", "a") as log:
                 runs[name] = subprocess.Popen([sys.executable, HERE, options.folder / name, *flags], stdout=log, stderr=log, start_new_session=True)

@@ -18,6 +18,8 @@ pub struct MarginalsConfig {
     pub max_rounds: u32,
     /// The height and width of a tile, in pixels. 0 asks for what [suits](Self::fitted) the model.
     pub tile: u64,
+    // Unset by default, which treats both directions alike. No gain from an uneven share was measured; try one only if
+    // the edges are much stronger in one direction. See journal/counting-numbers-on-grids.md.
     /// The counting number of the edges within rows, if not 1/2. Those within columns have the rest of 1.
     pub row_share: Option<f64>,
 }

@@ -53,6 +53,9 @@ pub fn open(model: &str) -> Result<Arc<dyn Grid>, InputError> {
 
 /// The instruction set that the variable `SEAMLINE_ISA` names, or else the fastest that this processor has.
 pub fn chosen_isa() -> Result<Isa, InputError> {
+    // Unset by default, since any other choice gives the same bits more slowly: a pixel of the mosaic took 27 ns with
+    // AVX-512, 74 with AVX2 and 944 with `plain`. Set it to check those bits, or if you suspect a kernel. See
+    // journal/making-the-mosaic.md.
     match std::env::var("SEAMLINE_ISA") {
         Ok(name) if !name.is_empty() => name.parse().map_err(|why| InputError::Invalid(format!("SEAMLINE_ISA: {why}"))),
         _ => Ok(Isa::best()),

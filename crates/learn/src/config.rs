@@ -30,6 +30,8 @@ pub enum Objective {
     /// The expected number of wrong labels. This makes the best maps of images.
     #[default]
     Errors,
+    // Off for scenes, where its boundary F on Dubai was 0.39, against 0.51 with no edges. Choose it when the
+    // probabilities matter more than the map. See journal/one-objective-for-learning.md.
     /// The negative log likelihood of the annotations. This makes the truest marginals.
     Likelihood,
 }
@@ -56,8 +58,13 @@ pub struct LearnConfig {
     pub windows: Option<usize>,
     /// Multiplies the pull of every class's weights towards where they start from.
     pub regularisation: f64,
+    // Off by default, since only the user knows which mistakes cost more. Turn it on when a rare class matters, as
+    // docs/tutorial.md does to find 34% of its shrubs. No journal entry measures it.
     /// What a mistake on each class costs, compared with the others. Empty means the same for all.
     pub class_weights: Vec<f64>,
+    // Off by default, since inference takes up to L times as long. Its gain in accuracy was not measured, so turn it on
+    // only if held-out scenes show one. No journal entry covers the choice;
+    // journal/M29-cheap-borders-of-a-learned-table.md covers an open fault.
     /// Whether to learn a penalty for each pair of classes.
     pub learn_penalty: bool,
 }

@@ -56,6 +56,8 @@ impl Hardship {
             Mode::Cluster { .. } => Hardship::value_variants(),
             Mode::Alone | Mode::Scratch => &[Hardship::LongFaults, Hardship::LongOutages],
         };
+        // Unset by default, so that a sweep covers every kind and a seed replays as it ran. Set it to aim all seeds at
+        // one kind; how much sooner that finds a bug was not measured. See journal/the-simulators-hardships.md.
         if let Ok(name) = std::env::var("HARDSHIP") {
             let chosen = Hardship::from_str(&name, true).expect("HARDSHIP names a hardship");
             return kinds.contains(&chosen).then_some(chosen);

@@ -20,6 +20,7 @@ enum Command {
     /// Runs one seed, and tells its story.
     Replay {
         seed: u64,
+        // Off by default for its bulk. Turn it on if the story does not explain a failure. No journal entry covers it.
         /// Also prints every packet, task, and operation on a disk or etcd.
         #[arg(long)]
         everything: bool,

@@ -116,6 +116,7 @@ impl World {
             has_drift: false,
             hardship: None,
         };
+        // Off by default for its bulk. Set it to see why a staged test fails. No journal entry covers it.
         let detail = if std::env::var_os("STORY").is_some() { Detail::Story } else { Detail::Silent };
         let mut world = World::of(scenario, Cluster::new(Dice::new(0), detail), Dice::new(1));
         for _ in 0..hosts {

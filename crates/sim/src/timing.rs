@@ -51,6 +51,9 @@ const WARM_UP: Micros = 20 * SECOND;
 /// A trial is given up when the client has heard nothing new for this long.
 const PATIENCE: Micros = 300 * SECOND;
 
+// Every switch here is off by default, so that the plain trial is the undisturbed job with which the others are
+// compared. None gains anything: each adds a kind of work or trouble. Turn one on to time a change under it. The
+// comment at each names the journal entry that has its figures.
 /// A cluster, a job and some trouble.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Trial {
@@ -60,65 +63,83 @@ pub struct Trial {
     /// The side of the square model, in pixels.
     #[arg(long, default_value_t = 200_000)]
     pub side: u64,
+    // See journal/the-cost-of-a-round.md.
     /// Runs this many rounds with all tiles awake. Otherwise a cheap round 0, a full round 1, and two sparse rounds.
     #[arg(long)]
     pub rounds: Option<Round>,
     /// What a round of an ordinary tile takes, in microseconds.
     #[arg(long, default_value_t = 40_000)]
     pub tile_micros: Micros,
+    // See journal/stragglers.md.
     /// How many rounds a shard may run beyond the last saved one; 1 is a barrier.
     #[arg(long)]
     pub window: Option<Round>,
+    // See journal/gradients-and-weights.md.
     /// Learns, with this lag: twelve scenes of that side in tiles of 64, with dense states, gradients and weights.
     #[arg(long, requires = "rounds")]
     pub learning: Option<Round>,
+    // See journal/the-cost-of-a-round.md.
     /// Like the survey with weather: after round 1, one tile in six works until round 28 at a tenth of the cost, and one
     /// in 64 goes on until the last round at the full cost.
     #[arg(long, requires = "rounds")]
     pub weather: bool,
+    // See journal/crashes-and-stutters.md.
     /// Has all that weather lie in the western fifth instead, as a sea does, with states that a move must replay.
     #[arg(long, requires = "weather")]
     pub coast: bool,
+    // See journal/stragglers.md.
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
     pub uneven: bool,
+    // See journal/stragglers.md.
     /// Like a hard job on shared hosts: tiles keep states and work by turns, hot spots are 20 times dearer, and
     /// machines differ sevenfold.
     #[arg(long)]
     pub hard: bool,
+    // See journal/stragglers.md.
     /// Makes one machine ten times slower.
     #[arg(long)]
     pub straggler: bool,
+    // No journal entry names this flag.
     /// Leaves the leader's tasks a thousandth of its core, as when it is slow and leading takes the rest.
     #[arg(long)]
     pub starved_leader: bool,
+    // See journal/stragglers.md.
     /// Freezes each machine for 2 s, about once in 100 s; in learning, once in 200 rounds.
     #[arg(long)]
     pub freezes: bool,
+    // See journal/crashes-and-stutters.md.
     /// From the submission on, lets one worker run for a tenth of each cycle of so many milliseconds.
     #[arg(long)]
     pub stutter: Option<u64>,
+    // No journal entry names this flag.
     /// Makes that the leader.
     #[arg(long, requires = "stutter")]
     pub of_leader: bool,
+    // See journal/H32-the-stall-of-the-full-survey.md.
     /// Has the machines of killed nodes refuse connections, as after a crash. Otherwise they fall silent.
     #[arg(long)]
     pub refusals: bool,
+    // See journal/stragglers.md.
     /// Kills this many machines for 10 s during the job, the leader first, and the last for good.
     #[arg(long, default_value_t = 0)]
     pub kills: usize,
+    // No journal entry names this flag.
     /// Kills this many at one moment instead, the leader among them, and all for good.
     #[arg(long, default_value_t = 0)]
     pub massacre: usize,
+    // See journal/a-crowd-of-nodes.md.
     /// Makes each packet cost the nodes so many times more, as when they crowd one host.
     #[arg(long, default_value_t = 1)]
     pub crowding: u64,
+    // No journal entry names this flag.
     /// Cuts this percentage of the links between nodes for good, each in one direction. The leader's are spared.
     #[arg(long, default_value_t = 0)]
     pub dead_links: u64,
     /// Decides speeds, delays, and when and where trouble strikes.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    // No journal entry names this flag.
     /// Prints the nodes' logs and the client's updates.
     #[arg(long)]
     pub story: bool,

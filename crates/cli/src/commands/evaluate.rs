@@ -27,6 +27,7 @@ pub struct Arguments {
     #[arg(long, value_name = "LEGEND.json")]
     legend: Option<String>,
 
+    // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
     /// Print one JSON object, with the confusion matrix
     #[arg(long)]
     json: bool,

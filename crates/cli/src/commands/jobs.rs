@@ -73,6 +73,7 @@ pub struct Filter {
     #[arg(long, value_name = "NAME")]
     pub user: Option<String>,
 
+    // Off by default, since it only narrows a list; no journal entry covers it.
     /// Only your own jobs
     #[arg(long, conflicts_with = "user")]
     pub mine: bool,
@@ -93,6 +94,8 @@ pub struct Forget {
     #[arg(value_name = "JOB", conflicts_with = "Filter")]
     jobs: Vec<String>,
 
+    // Off by default, since it forgets nothing. Turn it on to see what a filter would delete. Its gain was not
+    // measured, and no journal entry covers it.
     /// List the jobs, and forget none
     #[arg(long)]
     dry_run: bool,

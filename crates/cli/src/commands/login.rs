@@ -57,6 +57,7 @@ pub struct Cluster {
     #[command(flatten)]
     login: Login,
 
+    // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
     /// Print one JSON object a line
     #[arg(long)]
     pub json: bool,

@@ -21,6 +21,8 @@ pub struct JobRequest {
     /// What to call it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    // Off by default, since it deletes a result. It frees disk and memory, so set it for jobs that recur. See
+    // journal/what-ended-jobs-cost.md, where 2,000 ended jobs took 78 MiB.
     /// How long after it has ended the cluster is to forget it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
@@ -43,6 +45,8 @@ pub struct JobRequest {
     /// How many shards carry the tiles.
     #[schema(value_type = Option<u32>)]
     pub shards: Option<NonZero<u32>>,
+    // A barrier is off by default: with freezes it took 3.0 times the undisturbed time against 1.24, and no gain was
+    // measured. It is only for that comparison. See journal/the-first-figures.md.
     /// How many rounds beyond the last saved one a shard may run. 1 is a barrier.
     #[schema(value_type = Option<u32>)]
     pub rounds_ahead: Option<NonZero<Round>>,
@@ -51,6 +55,8 @@ pub struct JobRequest {
     pub priority: Option<Priority>,
     /// The fingerprint of the engine that must run it. By default, that of the node which takes the request.
     pub engine: Option<String>,
+    // Off by default, since the nodes must be allowed to write there. Set it if no client will wait for the job. No
+    // gain in time was measured. See journal/publishing-without-a-client.md.
     /// Where the cluster is to publish the result, with no client's help. Every node must be able to write there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

@@ -61,6 +61,8 @@ impl Format {
         let lines: Vec<String> = self.digests.into_iter().chain(self.sampler.shapes).collect();
         let found = lines.join("\n") + "\n";
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/golden/formats").join(&file);
+        // Off by default, since it writes what the test compares with. Set it only for a new format. No journal entry
+        // covers it.
         if std::env::var_os("SEAMLINE_ANNOUNCE").is_some() && !path.exists() {
             std::fs::write(&path, &found).unwrap();
         }

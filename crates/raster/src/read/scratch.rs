@@ -144,6 +144,9 @@ impl ScratchBlock {
 
 impl Scratch {
     fn new() -> Scratch {
+        // Unset by default, since too little room is a cliff: strips that took 6.8 core-seconds were stopped after 193
+        // with 256 MiB. What more room gains was not measured. Lower it if TMPDIR is scarce, and raise it for very wide
+        // strips. See journal/reading-rasters.md and journal/decoding-each-block-once.md.
         let chosen = std::env::var("SEAMLINE_SCRATCH").ok().and_then(|size| size.parse::<Size>().ok());
         let free =
             rustix::fs::statvfs(std::env::temp_dir()).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));

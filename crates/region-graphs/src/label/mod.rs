@@ -45,6 +45,9 @@ pub struct LabelConfig {
     pub max_rounds: u32,
     /// The rounds without progress after which it has stalled, if not as many as usual.
     pub patience: Option<u32>,
+    // Off by default, for its cost: it took a spin glass's gap from 74% to 20% for three times the CPU time, and gains
+    // nothing without short frustrated cycles. Turn it on for a job that stalls. See
+    // journal/annealing-a-region-graph.md.
     /// Whether to add regions over short frustrated cycles.
     pub tighten: bool,
 }

@@ -39,6 +39,7 @@ pub struct Recover {
     #[command(flatten)]
     login: Login,
 
+    // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
     /// Print one JSON object
     #[arg(long)]
     json: bool,

@@ -32,20 +32,32 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub replicas: Option<NonZero<u32>>,
 
+    // Off by default, since it deletes results whose owners did not ask for that. It frees their disk and memory: 2,000
+    // ended jobs took 78 MiB on the leader. Turn it on where jobs recur, since a cluster that keeps 10,000 refuses new
+    // ones. See journal/what-ended-jobs-cost.md.
     /// The lifetime of a new job whose owner gives it none, such as 30d; the same on every node [default: for ever]
     #[arg(long, value_name = "AGE")]
     pub forget_after: Option<Age>,
 
+    // Off by default, since every user's jobs can then read there with the node's rights. It saves the upload, by a
+    // time that was not measured. Turn it on for the folders and buckets of large inputs. See
+    // journal/the-locked-door.md.
     /// Let jobs read under this folder or URL. What they may not read, their client uploads [default: nowhere]
     #[arg(long, value_name = "ROOT")]
     #[serde(default)]
     pub allow_read: Vec<Root>,
 
+    // Off by default, since every user's jobs can then write there with the node's rights. The nodes then write results
+    // without a client; the time that this saves was not measured. Turn it on for `--detach` and for huge maps. See
+    // journal/the-locked-door.md and journal/publishing-without-a-client.md.
     /// Let jobs write, and read, under this folder or URL [default: nowhere]
     #[arg(long, value_name = "ROOT")]
     #[serde(default)]
     pub allow_write: Vec<Root>,
 
+    // Off by default, since somebody must then run and compact that etcd. It saves the nodes their own members, which
+    // was not measured. Turn it on if you run a reliable etcd already. No journal entry covers the choice;
+    // journal/A9-a-restored-snapshot.md and journal/K18-etcds-own-log.md cover what differs with it.
     /// Use your own etcd, at these client URLs, and start none
     #[arg(long, value_name = "URL,...", value_delimiter = ',', value_parser = etcd_url)]
     pub etcd: Vec<String>,

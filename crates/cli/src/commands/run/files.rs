@@ -60,10 +60,16 @@ pub struct Label {
     #[arg(short, long, value_name = "OUT", required_unless_present_any = NO_OUTPUT)]
     output: Option<PathBuf>,
 
+    // Off by default, since it reads the input again: on the synthetic survey it costs 1.4 to 1.6 times the job's CPU
+    // time. It shows where the map is doubtful; that gain was not measured. Turn it on to choose what to check or
+    // annotate next. See journal/publishing-and-cold-reads.md.
     /// For a grid, also write a map of how sure each label is, from 0 to 1
     #[arg(long, value_name = "MAP.tif")]
     confidence: Option<PathBuf>,
 
+    // Off by default, for its size: that of the 40-gigapixel mosaic would take 115 TB. It changes no bit of the answer,
+    // and lets a program that trusts nothing else check the bound. Turn it on for a small grid; for a large one there
+    // is `seamline audit`. See journal/auditing-a-huge-answer.md.
     /// For a grid that fits in memory, also write the multipliers that prove the bound to tools/check.py
     #[arg(long, value_name = "CERT.npz")]
     certificate: Option<PathBuf>,
@@ -81,6 +87,8 @@ pub struct Marginals {
     #[arg(short, long, value_name = "OUT", required_unless_present_any = NO_OUTPUT)]
     output: Option<PathBuf>,
 
+    // Off by default, since it is one more file. Turn it on for one band to look at, in place of one for each class.
+    // Neither its gain nor its cost was measured; journal/publishing-without-a-client.md covers that of labels.
     /// For a grid, also write a map of each pixel's greatest probability
     #[arg(long, value_name = "MAP.tif")]
     confidence: Option<PathBuf>,
@@ -98,6 +106,8 @@ pub struct Learn {
     #[arg(short, long, value_name = "W.json", required_unless_present_any = NO_OUTPUT)]
     output: Option<PathBuf>,
 
+    // Off by default, since it needs held-out scenes and labels each. It changes no weight, and shows whether they
+    // generalise. Turn it on whenever there are such scenes. Its gain was not measured, and no journal entry covers it.
     /// Then label these held-out scenes, and report accuracy and IoU by class
     #[arg(long, value_name = "SCENES")]
     validate: Option<String>,

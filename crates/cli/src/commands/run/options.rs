@@ -38,6 +38,7 @@ pub struct Arguments<GoalFiles: clap::Args, GoalSettings: clap::Args> {
     #[command(flatten, next_help_heading = "What decides the answer")]
     settings: GoalSettings,
 
+    // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
     /// Print one JSON event a line, and no summary
     #[arg(long, help_heading = None)]
     pub json: bool,
@@ -58,6 +59,8 @@ pub struct Arguments<GoalFiles: clap::Args, GoalSettings: clap::Args> {
 #[derive(clap::Args, Default, Deserialize)]
 #[serde(default)]
 struct Trial {
+    // Off by default, since it runs no job. Turn it on before a large one, to learn whether it fits and how long it
+    // would take. There is no gain to measure, and no journal entry covers the flag itself.
     /// Print the memory, disk and time that the job would need, and start nothing
     #[arg(long)]
     dry_run: bool,
@@ -84,10 +87,16 @@ pub struct Resources {
     #[serde(deserialize_with = "parsed")]
     disk: Option<Size>,
 
+    // Off by default, since it needs a folder that outlasts the job, and syncs to it; without it nothing is synced or
+    // left behind. With it an interrupted job loses only its unsaved rounds. Neither that gain nor the cost was
+    // measured. Turn it on for a job that takes hours in one process. See journal/one-process-and-its-disk.md.
     /// Save every round in this folder, so that the same command resumes the job if it is interrupted
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
 
+    // A barrier is off by default, and no gain from one was measured. With freezes on 64 machines it made a job take
+    // 3.0 times its undisturbed time, against 1.24. Turn it on only to repeat that comparison. See
+    // journal/the-first-figures.md and journal/stragglers.md.
     /// How far tiles may run beyond the last saved round. 1 is a barrier [default: as far as the solver allows]
     #[arg(long, value_name = "N")]
     rounds_ahead: Option<NonZero<u32>>,
@@ -96,6 +105,9 @@ pub struct Resources {
 #[derive(clap::Args, Default, Deserialize)]
 #[serde(default)]
 pub struct OnCluster {
+    // Off by default, since one process needs no other software. The 40-gigapixel mosaic took 140 s on 96 machines, and
+    // 843 s in one process of 20 threads. Turn it on when one machine is too slow, or when a job must outlast a
+    // machine's failure. See journal/the-first-figures.md.
     /// The folder of `seamline cluster up`, or https://HOST:PORT of any node; by itself, the one in SEAMLINE_CLUSTER.
     /// Without this flag the job always runs in this process. The nodes have their own threads and memory
     #[arg(long, value_name = "DIR_OR_URL")]
@@ -106,6 +118,9 @@ pub struct OnCluster {
     #[arg(long)]
     name: Option<String>,
 
+    // Off by default, since it deletes a result that may be the only copy. It frees the job's disk, and its place among
+    // the 10,000 ended jobs that a cluster keeps; 2,000 of them took 78 MiB of the leader's memory. Turn it on for jobs
+    // that recur and whose OUT is kept. See journal/what-ended-jobs-cost.md.
     /// Have the cluster forget the job and its result this long after the job ends, such as 12h or 30d. OUT stays
     #[arg(long, value_name = "AGE")]
     #[serde(deserialize_with = "parsed")]
@@ -119,14 +134,23 @@ pub struct OnCluster {
     #[arg(long)]
     priority: Option<Priority>,
 
+    // Off by default, since nobody then sees the job fail, and the nodes must be allowed to write OUT. It frees the
+    // client, which is no gain that was measured. Turn it on for a job that will outlast your session. See
+    // journal/publishing-without-a-client.md.
     /// Leave once the job is safely submitted. The cluster writes OUT by itself; without one, `seamline fetch` does later
     #[arg(long)]
     pub detach: bool,
 
+    // Off by default, since a model that the nodes cannot read is uploaded anyway, and an upload takes time and the
+    // nodes' disks. It makes the job independent of the files; no gain in time was measured. Turn it on if they may
+    // change or vanish while the job runs. journal/the-locked-door.md covers the fallback, and no entry this flag.
     /// Send the model's files to the cluster [default: only if some node cannot read them]
     #[arg(long)]
     pub upload: bool,
 
+    // Off by default, since only the caller knows which commands are the same job. It saves a second run of that job,
+    // which was not measured. Turn it on in a script that may be run again. No journal entry covers the choice;
+    // journal/A23-two-jobs-under-one-key.md covers a fault.
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long)]
     key: Option<String>,

@@ -30,11 +30,17 @@ pub struct Label {
     #[arg(long, value_name = "N")]
     patience: Option<NonZero<u32>>,
 
+    // Off by default, since it costs time and memory and gains nothing where the relaxation is tight. On three of the
+    // competitions' grids it closed 94.8% to 100% of the gap, and on a pedigree none. On a spin glass of 400 x 400 it
+    // left a gap of 20% in place of 74%, for three times the CPU time. Turn it on when a region graph ends as
+    // `stalled`. See journal/annealing-a-region-graph.md.
     /// Add regions over short frustrated cycles of a region graph, where the bound would otherwise stay loose
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Not::not")]
     tighten: bool,
 
+    // Off by default, since the labels then show the seams. It gains a user nothing, and the time that it saves was not
+    // measured. Turn it on only as the control of a test of the seams. See journal/J1-a-trace-along-the-seams.md.
     /// Leave the tiles unconnected, to show what the seams are worth
     #[arg(long = "no-multipliers", hide = true, num_args = 0, default_missing_value = "false")]
     multipliers: Option<bool>,
@@ -55,6 +61,8 @@ pub struct Marginals {
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
 
+    // Unset by default, which treats rows and columns alike. What an uneven share gains was not measured. Try one only
+    // if a grid's edges are much stronger in one direction. See journal/counting-numbers-on-grids.md.
     /// The counting number of a grid's edges within rows; those within columns have the rest of 1 [default: 0.5]
     #[arg(long, value_name = "R", value_parser = positive)]
     row_share: Option<f64>,
@@ -70,6 +78,10 @@ pub struct Learn {
     #[arg(long, value_name = "L", required_unless_present = "legend")]
     labels: Option<usize>,
 
+    // The likelihood gives truer marginals, and is off for scenes because it made worse maps: on Dubai the boundary F
+    // was 0.39, against 0.51 with no edges. Choose it when the probabilities matter more than the map. The errors are
+    // off for graphs, where they gave an accuracy of 0.65 against 0.85; choose them there for class weights. See
+    // journal/one-objective-for-learning.md.
     /// What to minimise: the expected errors, for the best maps, or the likelihood's loss, for calibrated marginals
     /// [default: errors for scenes, likelihood for a region graph]
     #[arg(long, value_name = "NAME", value_parser = ["errors", "likelihood"])]
@@ -79,10 +91,16 @@ pub struct Learn {
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
 
+    // Off by default, since only the user knows which mistakes cost more. Turn it on when a rare class matters. In
+    // docs/tutorial.md it finds 34% of the shrubs, but still none of the farmland. No journal entry measures it.
     /// What a mistake on each class costs, compared with the others [default: all the same]
     #[arg(long, value_name = "W0,W1,...", value_delimiter = ',')]
     class_weights: Option<Vec<f64>>,
 
+    // Off by default, since inference takes up to L times as long, and a map can then stall. It lets some pairs of
+    // classes border on each other more cheaply than others; what that gains in accuracy was not measured. Turn it on
+    // if there are few classes and `--validate` shows a gain. No journal entry covers the choice, but
+    // journal/M21-learned-penalties.md and journal/M29-cheap-borders-of-a-learned-table.md cover its faults.
     /// Also learn a penalty for each pair of neighbouring classes. An edge then takes L times as long
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Not::not")]

@@ -34,6 +34,8 @@ pub struct ParcelMap {
     pub noise: u32,
     /// The labels of each parcel.
     pub labels: u32,
+    // Off by default, since `learn` and `--weights` turn it on by themselves. Give it to export a graph to learn from.
+    // There is no gain to measure, and no journal entry covers the switch.
     /// Gives features and annotations to learn from, in place of scores and costs.
     pub features: bool,
 }

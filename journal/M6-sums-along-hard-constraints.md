@@ -4,7 +4,7 @@
 
 **The cause.** The unit followed the largest single entry, but evidence adds up along forbidden entries, and messages end at 2^48 units.
 
-**The fix.** A graph's header has its `hard_span`: the sum of all factors' ranges, if a region forbids anything. The readers and the solver choose their units so that it stays below 2^47. Marginals are refused if it exceeds 2^35 of the model's own units.
+**The fix.** A graph's header has its `hard_span`: the sum of all factors' ranges, if a region forbids anything. The readers and the solver choose their units so that it stays below 2^47. Marginals were refused if it exceeded 2^35 of the model's own units. Since [M66](M66-a-mask-beside-a-forbidden-pair.md) their answer is checked instead.
 
 **The tests.** `test_graph_truth.py`: whatever its evidence adds up to; no sum outweighs a forbidden entry.
 

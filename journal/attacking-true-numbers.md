@@ -156,13 +156,13 @@ Somebody who did not write them attacked the fixes of M60 to M63, above all for 
 | M60 | Held, on over 100 chains with huge entries of several sizes |
 | M61 | Held |
 | M62 | It [refused masks under learned strengths](M65-masks-under-learned-strengths.md), which had worked |
-| M63 | Held. It has one more cost. A weighted graph of 810,000 variables, with `-inf` in its regions *and* -1e9 in its scores, is read at a coarse unit, and stalls at a gap of 0.8%. That gap counts the rounding, as it must |
+| M63 | Held. It has one more cost. A weighted graph of 810,000 variables, with `-inf` in its regions *and* -1e9 in its scores, is read at a coarse unit, and stalls at a gap of 0.8%. That gap counts the rounding, as it must. It became [M72](M72-a-coarse-unit-before-the-weights.md) |
 | M64 | The old check was wrong. The new one was looser than it had to be, and [has been tightened](M64-the-checkers-own-rounding.md) |
 
 ## The eighth attack
 
 M65 held. We compared about 300 weighted graphs with the enumeration of their labelings. They had up to 7 variables, with or without cycles, tables or Potts costs, and masks from 2e6 to 4e9 or `-inf`. Every bound and gap was true, and so were the marginals of trees.
-No job ended for its clamp unless the best labeling paid a mask. But marginals [refuse a mask beside a forbidden pair](M66-a-mask-beside-a-forbidden-pair.md).
+No job ended for its clamp unless the best labeling paid a mask. But marginals [refused a mask beside a forbidden pair](M66-a-mask-beside-a-forbidden-pair.md).
 
 | Changed test | Verdict |
 |---|---|

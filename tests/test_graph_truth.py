@@ -505,15 +505,15 @@ def test_or_they_refuse_those_that_they_cannot_keep(tmp_path, goal, first, exit_
     assert process.returncode == exit_code and "write -inf" in process.stderr and not (tmp_path / "answer.npy").exists()
 
 
-@pytest.mark.parametrize(("outliers", "status"), [([1e9, 1e9], "converged"), ([987_654_321, 314_159_265], "stalled")])
-def test_an_outlier_does_not_hide_the_gap_of_a_weighted_graph(tmp_path, outliers, status):
-    """M63. Each variable likes its second label better by less than 2^-14. Only the first pair of outliers has a lift."""
+@pytest.mark.parametrize("outliers", [[1e9, 1e9], [987_654_321, 314_159_265]])
+def test_an_outlier_does_not_hide_the_gap_of_a_weighted_graph(tmp_path, outliers):
+    """M63 and M72. Each variable likes its second label better by less than 2^-14."""
     scores = np.tile([1e-6, 5e-5], (200, 1))
     scores[[0, 1], [0, 1]] = -np.array(outliers)
     arguments, (scores, costs) = weighted_chain(tmp_path, scores, np.r_[0.5, np.full(198, 0.001)], spread=0)
     job, best = jobs.label(*arguments), chain_truth(scores, costs)[0]
     score = scores[range(200), job.labels].sum() - costs @ (np.diff(job.labels) != 0)
-    assert job.done["status"] == status and best - score <= job.done["gap"] * (scores.max(1).sum() - best)
+    assert job.done["status"] == "converged" and best - score <= job.done["gap"] * (scores.max(1).sum() - best)
     assert best <= job.done["bound"]
 
 
@@ -551,10 +551,73 @@ def test_but_no_answer_rests_on_masks_that_cannot_be_avoided(tmp_path, goal):
     assert process.returncode == 1 and "write -inf" in process.stderr and not (tmp_path / "answer.npy").exists()
 
 
-@pytest.mark.known_bug("M66")
 def test_marginals_with_weights_take_a_mask_beside_a_forbidden_pair(tmp_path):
     """M66."""
     scores = np.random.default_rng(1).normal(size=(10, 3))
     scores[::7, 1] = -1e9
     arguments, chain = masked_chain(tmp_path, scores, [[0.5, 0, 0], [0, 0.5, -np.inf], [0, -0.5, 0.5]])
     assert np.abs(jobs.marginals(*arguments).labels - chain_truth(*chain)[2]).max() <= 1e-3
+
+
+def hard_chain(folder, variables, mask, is_weighted, spread=1.0):
+    """The arguments for a chain that forbids one transition, and masks every seventh variable's second label, and that chain."""
+    scores = spread * np.random.default_rng(1).normal(size=(variables, 3))
+    scores[::7, 1] = mask
+    table = spread * np.array([[0.5, 0, 0], [0, 0.5, -np.inf], [0, -0.5, 0.5]])
+    if is_weighted:
+        return masked_chain(folder, scores, table)
+    model = write_chunk(folder / "model", scores=scores, sides_scopes=chain_scopes(variables), sides_tables=[table])
+    return (model,), (scores, np.ones(variables - 1), -table)
+
+
+@pytest.mark.parametrize("tile", [8192, 700])
+@pytest.mark.parametrize("mask", [-1e9, -1e6, "any"])
+def test_they_take_any_number_of_them(tmp_path, mask, tile):
+    """M66. The masks add up to far more than a message can carry, but no likely labeling pays one."""
+    mask = -(10 ** np.random.default_rng(0).uniform(3, 9.5, 1000)) if mask == "any" else mask
+    arguments, chain = hard_chain(tmp_path, 7000, mask, is_weighted=True)
+    job, (_, log_z, beliefs) = jobs.marginals(*arguments, "--tile", tile), chain_truth(*chain)
+    assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 1e-3
+    assert log_z <= job.done["log_z_bound"] <= log_z + 0.05
+
+
+@pytest.mark.parametrize(("mask", "temperature"), [(-1e9, 1), (-1e6, 1), (-1e5, 0.3)])
+def test_so_do_marginals_without_weights(tmp_path, mask, temperature):
+    """M70."""
+    arguments, chain = hard_chain(tmp_path, 30_000, mask, is_weighted=False)
+    job, (_, log_z, beliefs) = jobs.marginals(*arguments, "--temperature", temperature), chain_truth(*chain, temperature)
+    assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 1e-3
+    assert log_z <= job.done["log_z_bound"] <= log_z + 0.2
+
+
+@pytest.mark.parametrize("tile", [8192, 50])
+@pytest.mark.parametrize(("evidence", "exit_code"), [(1e5, 0), (3e6, 1)])
+def test_no_belief_rests_on_learned_evidence_that_messages_cannot_carry(tmp_path, evidence, exit_code, tile):
+    """M71. All variables must be equal. The features say 0 in the first half, and 1 by a fifth more in the second."""
+    features, weights = np.repeat(np.float32([[1], [-1.2]]), 200, 0), tmp_path / "weights.json"
+    classes = [{"bias": 0, "weights": [one]} for one in (evidence, 0)]
+    weights.write_text(json.dumps({"standardise": [[0, 1]], "classes": classes, "region_features": 0, "terms": []}))
+    model = write_chunk(tmp_path / "model", labels=np.full(400, 2), features=features, same_scopes=chain_scopes(400), same_tables=[EQUAL])
+    process = jobs.run("marginals", model, "--weights", weights, "--tile", tile, "-o", tmp_path / "beliefs.npy")
+    assert process.returncode == exit_code
+    if exit_code == 0:
+        assert np.load(tmp_path / "beliefs.npy")[:, 1].min() > 0.999
+    else:
+        assert "more than marginals can carry" in process.stderr and not (tmp_path / "beliefs.npy").exists()
+
+
+def test_under_weights_rounding_does_not_add_up_to_a_wrong_belief(tmp_path):
+    """M72, on M34's graph. The variables move as one, and the masks have no common measure."""
+    scores = np.tile([0, 1e-6, -987_654_321, -314_159_265], (3000, 1))
+    weights, classes = tmp_path / "weights.json", [{"bias": 0, "weights": [0]}] * 4
+    weights.write_text(json.dumps({"standardise": [[0, 1]], "classes": classes, "region_features": 0, "terms": []}))
+    model = write_chunk(tmp_path / "model", scores=scores, features=np.zeros((3000, 1), "float32"), sides_scopes=chain_scopes(3000), sides_cost=9.5)
+    assert np.abs(jobs.marginals(model, "--weights", weights).labels - chain_truth(scores, np.full(2999, 9.5))[2]).max() <= 2e-3
+
+
+def test_a_large_weighted_graph_with_both_kinds_of_mask_converges(tmp_path):
+    """M72."""
+    arguments, (scores, strengths, penalty) = hard_chain(tmp_path, 200_000, -1e9, is_weighted=True, spread=0.3)
+    job = jobs.label(*arguments)
+    score = scores[range(len(scores)), job.labels].sum() - strengths @ penalty[job.labels[:-1], job.labels[1:]]
+    assert job.done["status"] == "converged" and score <= job.done["score"] <= job.done["bound"] <= score + 10

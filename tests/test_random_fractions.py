@@ -4,6 +4,7 @@ It looks for a false bound, gap, belief or status. For a longer hunt set SEAMLIN
 SEAMLINE_TEST_SEED.
 """
 import itertools
+import json
 import os
 
 import numpy as np
@@ -227,6 +228,40 @@ def test_long_chains_with_huge_entries(tmp_path, batch):
         ceiling = scores.max(1).sum() - (variables - 1) * penalty.min()
         assert -error <= job.done["score"] - score <= 2 * variables * 2.0**-12 + error and best <= job.done["bound"] + error
         assert job.done["gap"] is None or best - score <= job.done["gap"] * (ceiling - best) + error
+
+
+@pytest.mark.parametrize("batch", range(BATCHES))
+def test_weighted_chains_with_both_kinds_of_mask(tmp_path, batch):
+    """M66, M71, M72. A job may fail only if the best labeling pays huge entries, and whatever it reports must be true."""
+    for rng in itertools.islice(cases(batch), 10):
+        variables, temperature, strength = rng.choice([5, 40, 600]), rng.choice([0.3, 1, 5]), rng.choice([0.25, 0.8125, 3])
+        sizes = [[1e9], [1e8, 1e9], [1e6], [4e6, 3e5], 10 ** rng.uniform(2, 9.5, 9)][rng.integers(5)]
+        scores, penalty = rng.normal(size=(variables, 3)), 2 * rng.random((3, 3))
+        scores -= rng.choice(sizes, scores.shape) * (rng.random(scores.shape) < rng.choice([0.02, 0.3])) * [rng.random() < 0.2, 1, 1]
+        is_off_diagonal = ~np.eye(3, dtype=bool)
+        penalty += rng.choice(sizes) * is_off_diagonal * (rng.random((3, 3)) < rng.choice([0, 0.3]))
+        penalty[is_off_diagonal & (rng.random((3, 3)) < rng.choice([0.2, 0.6, 1]))] = np.inf
+        features, learned = rng.integers(-64, 65, (variables, 1)).astype("float32") / 32, rng.integers(-8, 9, 3) / 4
+        classes, terms = [{"bias": 0, "weights": [one]} for one in learned], [{"kind": "dense", "ramp": None, "unit": 1, "weight": strength}]
+        weights, output = tmp_path / "weights.json", tmp_path / "answer.npy"
+        weights.write_text(json.dumps({"standardise": [[0, 1]], "classes": classes, "region_features": 0, "terms": terms}))
+        model = write_chunk(tmp_path / "model", scores=scores, features=features, sides_scopes=chain_scopes(variables), sides_tables=[-penalty])
+        scores, strengths = scores + features * learned, np.full(variables - 1, strength)
+        best, log_z, beliefs = chain_truth(scores, strengths, penalty, temperature)
+        ceiling, error = scores.max(1).sum() - strengths.sum() * penalty.min(), 1e-14 * (np.abs(scores.max(1)).sum() + abs(best))
+        for goal, *options in (("marginals", "--temperature", temperature), ("label", "--max-rounds", 30)):
+            process = jobs.run(goal, model, "--weights", weights, "-o", output, "--json", "--threads", 1, "--tile", rng.choice([32, 8192]), *options)
+            if process.returncode and "write -inf" in process.stderr and max(ceiling - best, np.abs(scores.max(1)).max()) > 2**21:
+                continue
+            job = jobs.Job.read(process, output, None)
+            if goal == "marginals":
+                assert job.done["log_z_bound"] >= log_z - error / temperature
+                assert job.done["status"] == "converged" and np.abs(job.labels - beliefs).max() <= 0.005
+                continue
+            labels = job.labels.astype(int)
+            score = scores[np.arange(variables), labels].sum() - strengths @ penalty[labels[:-1], labels[1:]]
+            assert -error <= job.done["score"] - score <= 4 * variables * 2.0**-20 + error and best <= job.done["bound"] + error
+            assert job.done["gap"] is None or best - score <= job.done["gap"] * (ceiling - best) + error
 
 
 @pytest.mark.parametrize("kind", ["folder", "logits", "probabilities"])

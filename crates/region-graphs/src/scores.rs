@@ -39,6 +39,11 @@ pub(crate) fn spare_bits(header: &Header) -> Option<u32> {
     (SPAN_MAX as u128 / along.max(pull(header).into()).max(1)).checked_ilog2()
 }
 
+/// The same if they need carry only what adds up at one variable.
+pub(crate) fn spare_bits_at_one(header: &Header) -> Option<u32> {
+    (SPAN_MAX as u64 / pull(header).max(1)).checked_ilog2()
+}
+
 /// The greatest sum at one variable, as far as a message must carry it. Within a tile it is no message but a residual,
 /// which has more room.
 fn pull(header: &Header) -> u64 {

@@ -4,10 +4,37 @@
 //! labeling's score is too high by less than one unit for each factor. The unit is 2^-32 unless the entries are large,
 //! or add up to much along forbidden entries.
 
-use seamline_model::graph::{FORBIDDEN, Rounding, SCORE_MAX, SPAN_MAX, Score};
+use seamline_model::graph::{FORBIDDEN, Lift, Rounding, SCORE_MAX, SPAN_MAX, Score};
+use serde::{Deserialize, Serialize};
 
 /// The solver needs some bits below the unit, so a model that leaves fewer is refused: its scores exceed 2^32.
 const FRACTION_BITS: std::ops::RangeInclusive<u32> = 12..=32;
+
+/// A graph that weights will score has at least so many. Its entries then stay within 2^56 units.
+const BITS_FOR_WEIGHTS: u32 = 24;
+
+/// What a job asks of the rounding of a folder of chunks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Precision {
+    /// What to do to its huge entries.
+    pub lift: Lift,
+    /// Sums along forbidden entries leave the unit at least so many fraction bits, even if they then do not fit.
+    pub least_bits: u32,
+    /// Whether only weights will read it. They round it again, to a unit of their own, so this one need leave no room for
+    /// a solver, and entries may exceed [`SCORE_MAX`].
+    pub is_for_weights: bool,
+}
+
+impl Precision {
+    /// The fraction bits for entries of up to `magnitude`, which add up to `hard_span` along forbidden entries.
+    pub(super) fn bits(self, magnitude: f64, hard_span: f64) -> u32 {
+        match fraction_bits(magnitude) {
+            None => 0,
+            Some(bits) if self.is_for_weights => bits.max(BITS_FOR_WEIGHTS),
+            Some(bits) => bits.min(bits_for_span(hard_span).max(self.least_bits)),
+        }
+    }
+}
 
 /// The finest scale at which `magnitude` stays within [`SCORE_MAX`], or `None` if it exceeds 2^32.
 pub fn fraction_bits(magnitude: f64) -> Option<u32> {

@@ -15,6 +15,7 @@ use seamline_model::InputError;
 use seamline_model::graph::{MemoryGraph, Piece, Rounding};
 
 pub use chunks::{export, linked_chunks, manifest_beside};
+pub use fixed::Precision;
 pub use parcels::ParcelMap;
 pub use source::{GraphSource, Options, TILE};
 pub use uai::read_uai;

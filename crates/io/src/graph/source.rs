@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use seamline_model::InputError;
-use seamline_model::graph::{Graph, Header, Joined, Lift, MemoryGraph};
+use seamline_model::graph::{Graph, Header, Joined, MemoryGraph};
 use serde::{Deserialize, Serialize};
 
 use super::chunks::{self, Chunks, MANIFEST};
-use super::{ParcelMap, read_uai};
+use super::{ParcelMap, Precision, read_uai};
 use crate::{Size, access};
 
 /// The variables of a tile, unless the user says otherwise.
@@ -28,8 +28,8 @@ pub struct Options<'a> {
     pub memory_bytes: Option<u64>,
     /// Whether the job is to use features. It turns them on for `regions:`.
     pub needs_features: bool,
-    /// What to do to the huge entries of a folder of chunks.
-    pub lift: Lift,
+    /// How to round a folder of chunks.
+    pub precision: Precision,
 }
 
 /// All that a machine needs in order to open a graph, cut into tiles.
@@ -57,7 +57,7 @@ struct Held {
     evidence: Option<PathBuf>,
     tile: u64,
     #[serde(default)]
-    lift: Lift,
+    precision: Precision,
     /// Covers every piece, so a machine that reads and cuts the graph again is sure to have the same tiles.
     digest: String,
     /// In the process that described it, the graph itself.
@@ -146,9 +146,9 @@ impl GraphSource {
             let path = absolute(Path::new(model))?.to_string_lossy().into_owned();
             if is_uai(&path) || options.tile.is_some() || chunks::count(&path)? == 1 {
                 let evidence = options.evidence.map(absolute).transpose()?;
-                Origin::Held(Held::read(path, evidence, tile, options.lift, memory_bytes)?)
+                Origin::Held(Held::read(path, evidence, tile, options.precision, memory_bytes)?)
             } else {
-                Origin::Chunks(Chunks::describe(&path, options.lift, memory_bytes)?)
+                Origin::Chunks(Chunks::describe(&path, options.precision, memory_bytes)?)
             }
         };
         GraphSource::of(origin)
@@ -245,18 +245,25 @@ impl Held {
         path: String,
         evidence: Option<PathBuf>,
         tile: u64,
-        lift: Lift,
+        precision: Precision,
         memory_bytes: u64,
     ) -> Result<Held, InputError> {
         let whole = match is_uai(&path) {
             true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes)?,
-            false => chunks::read_whole(&path, lift, memory_bytes)?,
+            false => chunks::read_whole(&path, precision, memory_bytes)?,
         };
         let (graph, mut hasher) = (whole.cut_within(tile, memory_bytes)?, blake3::Hasher::new());
         for piece in graph.pieces() {
             hasher.update(&postcard::to_stdvec(&**piece).expect("a piece can be encoded"));
         }
-        Ok(Held { path, evidence, tile, lift, digest: hasher.finalize().to_string(), graph: Some(Arc::new(graph)) })
+        Ok(Held {
+            path,
+            evidence,
+            tile,
+            precision,
+            digest: hasher.finalize().to_string(),
+            graph: Some(Arc::new(graph)),
+        })
     }
 
     fn open(&self) -> Result<Arc<MemoryGraph>, InputError> {
@@ -264,7 +271,7 @@ impl Held {
             return Ok(graph.clone());
         }
         // It was read once, so what stops it now is this machine's trouble.
-        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.lift, most_of_memory());
+        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.precision, most_of_memory());
         let again = again.map_err(|error| InputError::Unreadable(error.to_string()))?;
         again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::changed(&self.path))
     }

@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use seamline_io::graph::{GraphSource, Options, TILE};
+use seamline_io::graph::{GraphSource, Options, Precision, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
-use seamline_model::graph::{Graph, Header, Lift};
+use seamline_model::graph::{Graph, Header, Lift, sum_of_spans};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, TileId};
 use seamline_raster::Inputs;
@@ -65,6 +65,23 @@ fn problem_digest(graph: &dyn Graph, config: &LearnConfig) -> Result<Digest, Inp
     Ok(digest)
 }
 
+/// How to read a graph again, if its unit is too coarse for the goal and that would help.
+fn finer_precision(graph: Arc<dyn Graph>, goal: Goal, temperature: f64) -> Result<Option<Precision>, InputError> {
+    let header = graph.header();
+    let is_fine = match goal {
+        Goal::Marginals => Marginals::has_unit_for(graph.clone(), temperature),
+        _ => header.rounding.terms == 0 || header.fraction_bits >= LABELING_BITS_WANTED,
+    };
+    if is_fine {
+        return Ok(None);
+    }
+    let lift = Lift::of(&*graph, temperature)?;
+    let is_hard = header.hard_span.is_some();
+    let least_bits = if goal == Goal::Marginals && is_hard { Marginals::least_bits(header, temperature) } else { 0 };
+    let helps = lift.is_some() || least_bits > header.fraction_bits;
+    Ok(helps.then_some(Precision { lift: lift.unwrap_or_default(), least_bits, is_for_weights: false }))
+}
+
 impl GraphModel {
     /// Whether a MODEL argument is one of these.
     pub(crate) fn is_named(model: &str, reading: &Reading, goal: Goal) -> Result<bool, InputError> {
@@ -87,41 +104,38 @@ impl GraphModel {
             usual_tile: None,
             memory_bytes: reading.memory_bytes,
             needs_features: goal == Goal::Learn || weights.is_some(),
-            lift: Lift::default(),
+            precision: Precision { is_for_weights: goal != Goal::Learn && weights.is_some(), ..Precision::default() },
         };
         if goal == Goal::Learn {
             return GraphModel::annotated(model, options, &complete(settings, "learn from a graph")?, weights);
         }
         let mut source = GraphSource::describe(model, options)?;
         let temperature = goal.temperature(settings);
-        let wants_finer_unit = |source: &GraphSource| match goal {
-            Goal::Marginals if weights.is_none() => {
-                source.open().map(|graph| !Marginals::has_unit_for(graph, temperature))
-            }
-            _ => Ok(source.header.rounding.terms > 0 && source.header.fraction_bits < LABELING_BITS_WANTED),
-        };
-        if source.is_in_chunks() && wants_finer_unit(&source)? {
-            // Weights undo the lift entry by entry, which they can with that of a labeling.
-            let lift = Lift::of(&*source.open()?, if weights.is_some() { 0.0 } else { temperature })?;
-            if let Some(lift) = lift {
-                // It may be held in memory, where only one need fit.
-                drop(source);
-                source = GraphSource::describe(model, Options { lift, ..options })?;
-            }
+        if let Some((weights, _)) = weights {
+            return GraphModel::weighted(source, weights, temperature);
         }
-        match weights {
-            Some((weights, _)) => GraphModel::weighted(source, weights, temperature),
-            None => Ok(GraphModel { source, role: Role::Given }),
+        if source.is_in_chunks()
+            && let Some(precision) = finer_precision(source.open()?, goal, temperature)?
+        {
+            // It may be held in memory, where only one need fit.
+            drop(source);
+            source = GraphSource::describe(model, Options { precision, ..options })?;
         }
+        Ok(GraphModel { source, role: Role::Given })
     }
 
     /// Checks that the weights were learned for graphs like this one. The temperature is 0 for a labeling.
     pub fn weighted(source: GraphSource, weights: GraphWeights, temperature: f64) -> Result<GraphModel, InputError> {
+        let isa = seamline_io::chosen_isa()?;
         let lift = match weights.may_clamp(&source.header) {
-            true => weights.lift(source.open()?, temperature, seamline_io::chosen_isa()?)?,
+            true => weights.lift(source.open()?, temperature, isa)?,
             false => Lift::Nothing,
         };
-        let header = weights.header(&source.name, &source.header, lift)?;
+        let mut header = weights.header(&source.name, &source.header, lift)?;
+        // Only marginals rest on this sum, and to find it takes a pass over the graph.
+        if temperature > 0.0 && header.hard_span.is_some() {
+            header.hard_span = Some(sum_of_spans(&*weights.graph(source.open()?, &header, isa)?)?);
+        }
         Ok(GraphModel { source, role: Role::Weighted { weights: weights.into(), header } })
     }
 
@@ -177,7 +191,7 @@ impl GraphModel {
     pub fn open(&self) -> Result<Arc<dyn Graph>, InputError> {
         match &self.role {
             Role::Weighted { weights, header } => {
-                weights.graph(self.source.open()?, header.rounding.lift, seamline_io::chosen_isa()?)
+                weights.graph(self.source.open()?, header, seamline_io::chosen_isa()?)
             }
             Role::Given | Role::Annotated(_) => self.source.open(),
         }

@@ -35,16 +35,16 @@ struct Weighted {
 }
 
 impl GraphWeights {
-    /// The graph with its features turned into scores. The lift is [that for a job](Self::lift).
-    pub fn graph(&self, graph: Arc<dyn Graph>, lift: Lift, isa: Isa) -> Result<Arc<dyn Graph>, InputError> {
-        let header = self.header(graph.name(), graph.header(), lift)?;
+    /// The graph with its features turned into scores. `described` is [its header](Self::header) for a job.
+    pub fn graph(&self, graph: Arc<dyn Graph>, described: &Header, isa: Isa) -> Result<Arc<dyn Graph>, InputError> {
+        let mut header = self.header(graph.name(), graph.header(), described.rounding.lift)?;
+        header.hard_span = header.hard_span.and(described.hard_span);
         Ok(Arc::new(Weighted { graph, weights: self.clone(), header, isa, units_max: UNITS_MAX }))
     }
 
     /// Whether a graph's own entries, times their strengths, may be too large for the unit.
     pub fn may_clamp(&self, given: &Header) -> bool {
-        let magnitude = given.rounding.lift.undo_score(given.largest.magnitude.into(), given.fraction_bits);
-        2.0 * magnitude as f64 * self.unit_max(given) > UNITS_MAX as f64
+        2.0 * given.largest.magnitude as f64 * self.unit_max(given) > UNITS_MAX as f64
     }
 
     /// The most weighted units that one unit of a graph can become.
@@ -86,6 +86,7 @@ impl GraphWeights {
     }
 
     /// The header of [that graph](Self::graph). Regions with different strengths can no longer share a dense table.
+    /// Its `hard_span` says only whether a region forbids something, since the sum is not known until it is measured.
     pub fn header(&self, name: &str, given: &Header, lift: Lift) -> Result<Header, InputError> {
         self.check(name, given)?;
         let mut largest = given.largest;
@@ -99,13 +100,11 @@ impl GraphWeights {
         let terms = terms.saturating_add((given.rounding.terms as f64 * self.unit_max(given)) as u64);
         let is_coarser = given.rounding.terms > 0 && given.fraction_bits < FRACTION_BITS;
         let rounding = Rounding { terms, least_lead: (!is_coarser).into(), lift };
-        let growth = if let Lift::Shrink { from, to, .. } = given.rounding.lift { from.div_ceil(to.max(1)) } else { 1 };
         // Strengths are not known until the features are read. The unit has room for a pull of 2^27 nats.
         let couplings = Couplings { degree: given.couplings.degree, ..Couplings::default() };
         Ok(Header {
             fraction_bits: FRACTION_BITS,
             rounding,
-            hard_span: given.hard_span.map(|span| span.saturating_mul(growth)),
             couplings,
             variable_features: 0,
             region_features: 0,
@@ -138,29 +137,16 @@ impl GraphWeights {
 
     /// Scores a piece whose own scores have `given_bits`, for a round of learning.
     pub(super) fn apply(&self, given: &Piece, given_bits: u32, isa: Isa) -> Piece {
-        self.apply_rounding(given, given_bits, Lift::Nothing, isa, |units| {
-            (units as Score).clamp(-UNITS_MAX, UNITS_MAX)
-        })
+        self.apply_rounding(given, given_bits, isa, |units| (units as Score).clamp(-UNITS_MAX, UNITS_MAX))
     }
 
-    /// The same for a piece that its reader may have lifted, with any rounding of scores. Costs are rounded the other way.
-    fn apply_rounding(
-        &self,
-        given: &Piece,
-        given_bits: u32,
-        given_lift: Lift,
-        isa: Isa,
-        round: impl Fn(f64) -> Score,
-    ) -> Piece {
+    /// The same with any rounding of scores. Costs are rounded the other way.
+    fn apply_rounding(&self, given: &Piece, given_bits: u32, isa: Isa, round: impl Fn(f64) -> Score) -> Piece {
         let layout = self.layout();
         let unit = NAT / (1u64 << given_bits) as f64;
         // `score * factor` units and `nats` more. What is forbidden stays so, and nothing else becomes so.
         let scaled = |score: Score, factor: f64, nats: f32| {
-            let unlifted = match given_lift {
-                Lift::Nothing => score as f64,
-                lift => lift.undo_score(score.into(), given_bits) as f64,
-            };
-            if score == FORBIDDEN { FORBIDDEN } else { round(unlifted * factor + f64::from(nats) * NAT) }
+            if score == FORBIDDEN { FORBIDDEN } else { round(score as f64 * factor + f64::from(nats) * NAT) }
         };
         let lanes = padded(layout.labels);
         let inputs = self.inputs(given);
@@ -233,6 +219,6 @@ impl Graph for Weighted {
         let (piece, given) = (self.graph.read(tile)?, self.graph.header());
         let (lift, most) = (self.header.rounding.lift, self.units_max);
         let round = |units: f64| ((lift.apply(units / NAT) * NAT).ceil() as Score).clamp(-most, most);
-        Ok(Arc::new(self.weights.apply_rounding(&piece, given.fraction_bits, given.rounding.lift, self.isa, round)))
+        Ok(Arc::new(self.weights.apply_rounding(&piece, given.fraction_bits, self.isa, round)))
     }
 }

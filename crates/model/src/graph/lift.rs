@@ -141,6 +141,11 @@ impl Lift {
     }
 }
 
+/// The most that the entropy of a piece's own variables adds to the dual at a temperature, in the temperature's units.
+pub fn entropy_worth(piece: &Piece, temperature: f64, degree: u64) -> f64 {
+    heat(temperature, greatest_count(piece), degree) * entropy_max(piece)
+}
+
 /// The logarithm of the number of labelings of a piece's own variables.
 fn entropy_max(piece: &Piece) -> f64 {
     piece.own_variables().iter().map(|variable| ln(variable.labels.into())).sum()

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use coarser::Coarser;
 pub use joined::Joined;
-pub use lift::Lift;
+pub use lift::{Lift, entropy_worth};
 pub use memory::MemoryGraph;
 pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
 pub use piece::{Couplings, Extent, Features, Piece, Region, UNLABELED, Variable};
@@ -86,6 +86,15 @@ impl Header {
         let features = variables.saturating_add(largest.regions.saturating_mul(self.region_features.into()));
         largest.bytes().saturating_add(features.saturating_mul(4)).max(1)
     }
+}
+
+/// What a graph's [`hard_span`](Header::hard_span) is if it has one. This reads every piece.
+pub fn sum_of_spans(graph: &dyn Graph) -> Result<u64, InputError> {
+    let mut sum = 0;
+    for tile in (0..graph.header().tiles).map(TileId) {
+        sum += graph.read(tile)?.sum_of_spans();
+    }
+    Ok(u64::try_from(sum >> graph.header().fraction_bits).unwrap_or(u64::MAX))
 }
 
 /// A region graph, cut into tiles, that can be read or made a tile at a time.

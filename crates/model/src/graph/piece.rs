@@ -257,6 +257,12 @@ impl Piece {
         })
     }
 
+    /// The sum of the spans of the factors that the tile owns.
+    pub(super) fn sum_of_spans(&self) -> u128 {
+        let owned = self.regions.iter().zip(self.region_spans()).filter(|(region, _)| region.owner == self.tile);
+        self.own_scores().map(span).chain(owned.map(|(_, span)| span)).map(|span| span as u128).sum()
+    }
+
     /// How strongly its regions act.
     pub fn couplings(&self) -> Couplings {
         let alone = |scores| Couplings { pull: span(scores) as u64, ..Couplings::default() };

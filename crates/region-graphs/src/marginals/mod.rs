@@ -25,7 +25,9 @@ use std::sync::Arc;
 
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
-use seamline_model::graph::{Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, SPAN_MAX, encode_marginals};
+use seamline_model::graph::{
+    Graph, Header, OUTPUT_BYTES_PER_VARIABLE, Piece, SCORE_MAX, SPAN_MAX, encode_marginals, entropy_worth,
+};
 use seamline_model::math::exp;
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Record, TileId, codec};
@@ -38,13 +40,15 @@ use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
 use crate::factor_graph::MESSAGE_BYTES_MAX;
 use crate::label::Labeling;
 use crate::relaxation::{Purpose, Visit, relax_for, relax_needs};
-use crate::scores::{TEMPERATURE_MAX, extra_bits, spare_bits, with_room};
+use crate::scores::{TEMPERATURE_MAX, extra_bits, spare_bits, spare_bits_at_one, with_room};
 use crate::search::Outcome;
 use crate::vectors::LANE_BYTES;
 use crate::witness::Witness;
 
 /// In the solver's units, a temperature is about 2^this if the scores leave room.
 const TEMPERATURE_BITS: u32 = 32;
+/// It is about 2^this if the sums along forbidden entries may not fit anyway. That leaves them 2^27 temperatures.
+const CRAMPED_TEMPERATURE_BITS: u32 = 20;
 
 /// Everything, besides the graph and its tiles, that decides the marginals.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +75,9 @@ impl Default for MarginalsConfig {
 struct Scale {
     extra_bits: u32,
     temperature: f64,
+    /// Whether a message can carry all that could add up along forbidden entries. If not, the answer is
+    /// [checked](PartialSums::ceiling).
+    has_room: bool,
 }
 
 /// A temperature must have so many units for each rounded factor that acts on a belief, and so many in any case.
@@ -113,17 +120,19 @@ impl Scale {
                 1u64 << fraction_bits
             )));
         }
-        let wanted = TEMPERATURE_BITS.saturating_sub((temperature as u64).max(1).ilog2());
         let spare = (SCORE_MAX as u64 / header.largest.magnitude.max(1)).max(1).ilog2();
-        let Some(for_span) = spare_bits(header).filter(|&bits| bits >= least) else {
+        let for_span = spare_bits(header).filter(|&bits| bits >= least);
+        let Some(for_sums) = for_span.or(spare_bits_at_one(header)).filter(|&bits| bits >= least) else {
             return Err(InputError::Invalid(format!(
-                "the graph's scores add up to more than {} {}, which is too much for marginals; scale them down",
-                SPAN_MAX >> (fraction_bits + least),
-                if header.hard_span.is_some() { "along its forbidden entries" } else { "at one variable" }
+                "the graph's scores add up to more than {} at one variable, which is too much for marginals; scale them down",
+                SPAN_MAX >> (fraction_bits + least)
             )));
         };
-        let extra_bits = spare.min(wanted).min(for_span).max(least);
-        Ok(Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64 })
+        let has_room = for_span.is_some();
+        let temperature_bits = if has_room { TEMPERATURE_BITS } else { CRAMPED_TEMPERATURE_BITS };
+        let wanted = temperature_bits.saturating_sub((temperature as u64).max(1).ilog2());
+        let extra_bits = spare.min(wanted).min(for_sums).max(least);
+        Ok(Scale { extra_bits, temperature: temperature * (1u64 << extra_bits) as f64, has_room })
     }
 }
 
@@ -167,7 +176,12 @@ impl Marginals {
 
     /// Whether some unit is fine enough for a temperature, and has room for the graph's sums.
     pub fn has_unit_for(graph: Arc<dyn Graph>, temperature: f64) -> bool {
-        Scale::new(temperature, with_room(graph, temperature).header()).is_ok()
+        Scale::new(temperature, with_room(graph, temperature).header()).is_ok_and(|scale| scale.has_room)
+    }
+
+    /// The fewest fraction bits at which the rounding of a graph with forbidden entries moves no belief.
+    pub fn least_bits(header: &Header, temperature: f64) -> u32 {
+        (0..u32::BITS).find(|&bits| !is_too_coarse(header, temperature * f64::from(1u32 << bits))).unwrap_or(u32::BITS)
     }
 
     /// The same job in districts of at most so many tiles, so that a test's small graph can have several.
@@ -314,6 +328,10 @@ impl Algorithm for Marginals {
         let Record { borders, note, output } = &mut step.record;
         note.sums.is_infeasible |= before.is_infeasible || verdict == Some(Outcome::Impossible);
         note.sums.may_be_infeasible = before.may_be_infeasible || verdict == Some(Outcome::OutOfBudget);
+        if !self.scale.has_room {
+            let entropy = entropy_worth(&piece, self.scale.temperature, self.graph.header().couplings.degree);
+            note.sums.ceiling = Some((piece.ceiling << self.scale.extra_bits) + entropy as i128);
+        }
         note.sums.cut_regions = piece.own_regions().filter(|region| piece.is_cut(region)).count() as u64;
         note.sums.border_bytes = before.border_bytes + borders.iter().map(codec::size).sum::<u64>();
         note.sums.digest = Digest::of(&piece.tile.0.to_le_bytes(), output);

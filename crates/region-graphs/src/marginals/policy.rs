@@ -5,8 +5,7 @@
 
 use seamline_model::Round;
 use seamline_model::controller::{Assessment, Policy, Standing, Sum};
-use seamline_model::graph::Lift;
-use seamline_model::graph::Score;
+use seamline_model::graph::{Lift, SPAN_MAX, Score};
 use seamline_model::report::{Digest, Failure, Status};
 use serde::{Deserialize, Serialize};
 
@@ -27,12 +26,22 @@ const SUMMED_WARNING: &str = "some robust regions are too large to write out, an
 const NO_LABELING: &str = "no allowed labeling was found, though there may be one; without one there are no marginals, \
                            so replace some forbidden entries by low scores";
 
+const TOO_DEEP: &str = "every labeling scores so far below the sum of the factors' best entries that the evidence along \
+                        the forbidden entries may add up to more than marginals can carry; write -inf for what is \
+                        forbidden, and smaller numbers for what is not";
+
 const SEAMS_HINT: &str = "strong couplings agree only slowly across seams; a larger --tile is quicker and more exact";
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PartialSums {
     /// In the solver's units.
     pub dual: i128,
+    /// The most that the dual can be without messages, if sums along forbidden entries may exceed a message's range.
+    ///
+    /// A message that is cut short still leaves a true bound. It changes a belief only if it stands against as much
+    /// evidence from its other side, and then it lowers the dual by its whole range, which is twice [`SPAN_MAX`]. So a
+    /// dual within [`SPAN_MAX`] of this shows that the long sums were only those of labels that are out of reach.
+    pub ceiling: Option<i128>,
     /// How many exponentials went into it.
     pub terms: u64,
     pub is_infeasible: bool,
@@ -63,6 +72,7 @@ impl Sum for PartialSums {
     fn merge(self, other: PartialSums) -> PartialSums {
         PartialSums {
             dual: self.dual + other.dual,
+            ceiling: self.ceiling.into_iter().chain(other.ceiling).reduce(|one, other| one + other),
             terms: self.terms + other.terms,
             is_infeasible: self.is_infeasible || other.is_infeasible,
             may_be_infeasible: self.may_be_infeasible || other.may_be_infeasible,
@@ -134,6 +144,10 @@ impl Policy for MarginalsPolicy {
         }
         if self.lift.may_have_changed(bound * self.config.temperature) {
             return Assessment { standing: Standing::Failed(clamped()), ..Assessment::default() };
+        }
+        if sums.ceiling.is_some_and(|ceiling| ceiling - sums.dual > SPAN_MAX.into()) {
+            let failure = Failure { status: "no_labeling", reason: TOO_DEEP.into() };
+            return Assessment { standing: Standing::Failed(failure), ..Assessment::default() };
         }
         if round == 1 || sums.disagreement < 0.9 * state.disagreement_mark {
             state.disagreement_mark = sums.disagreement;

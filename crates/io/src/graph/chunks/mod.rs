@@ -15,11 +15,11 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use seamline_model::graph::{Graph, Header, Lift, Piece, Seams};
+use seamline_model::graph::{Graph, Header, Piece, Seams};
 use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
-use super::{Budget, Whole};
+use super::{Budget, Precision, Whole};
 use crate::access::{to_read, unless_absent};
 use crate::{Blob, Directory, Files, Fingerprint};
 use chunk::Chunk;
@@ -109,8 +109,8 @@ pub fn count(path: &str) -> Result<u32, InputError> {
 }
 
 /// Reads all the chunks as one graph. It is refused if it would take more than `memory_bytes`.
-pub fn read_whole(path: &str, lift: Lift, memory_bytes: u64) -> Result<Whole, InputError> {
-    let mut graph = Chunks::survey(path, lift, memory_bytes, true)?;
+pub fn read_whole(path: &str, precision: Precision, memory_bytes: u64) -> Result<Whole, InputError> {
+    let mut graph = Chunks::survey(path, precision, memory_bytes, true)?;
     graph.header.tiles = 1;
     let budget = Budget::new(memory_bytes);
     let chunks = (0..graph.stamps.len() as u32)
@@ -124,8 +124,8 @@ pub fn read_whole(path: &str, lift: Lift, memory_bytes: u64) -> Result<Whole, In
 
 impl Chunks {
     /// Checks everything, with one chunk and its neighbours in memory at a time.
-    pub fn describe(path: &str, lift: Lift, memory_bytes: u64) -> Result<Chunks, InputError> {
-        let chunks = Chunks::survey(path, lift, memory_bytes, false)?;
+    pub fn describe(path: &str, precision: Precision, memory_bytes: u64) -> Result<Chunks, InputError> {
+        let chunks = Chunks::survey(path, precision, memory_bytes, false)?;
         let mut reader = Reader { chunks, budget: Budget::new(memory_bytes), open: Mutex::default() };
         for tile in (0..reader.chunks.header.tiles).map(TileId) {
             let piece = reader.gather(tile)?;
@@ -136,15 +136,16 @@ impl Chunks {
         Ok(reader.chunks)
     }
 
-    fn survey(path: &str, lift: Lift, memory_bytes: u64, is_whole: bool) -> Result<Chunks, InputError> {
+    fn survey(path: &str, precision: Precision, memory_bytes: u64, is_whole: bool) -> Result<Chunks, InputError> {
         crate::allow_many_files();
         let stamps = (0..count(path)?).map(|index| stamp(&*open_file(path, &file_name(index))?));
         let stamps: Vec<u32> = stamps.collect::<Result<_, _>>()?;
         let mut graph = Chunks { path: path.to_owned(), header: Header::default(), seams: Seams::default(), stamps };
-        graph.header.rounding.lift = lift;
+        graph.header.rounding.lift = precision.lift;
         let (chunks, open) = (graph.stamps.len() as u32, |index| graph.open_chunk(index, &Budget::new(memory_bytes)));
-        (graph.header, graph.seams) = survey::survey(chunks, open, &mut Budget::new(memory_bytes), is_whole)?;
-        graph.header.rounding.lift = lift;
+        (graph.header, graph.seams) =
+            survey::survey(chunks, open, &mut Budget::new(memory_bytes), is_whole, precision)?;
+        graph.header.rounding.lift = precision.lift;
         Ok(graph)
     }
 

@@ -8,7 +8,7 @@ use seamline_model::graph::{Header, Region, Score, Seams, Variable};
 
 use super::chunk::{Chunk, Group, Tables, unpadded};
 use super::column::read_optional;
-use crate::graph::{Budget, fixed};
+use crate::graph::{Budget, Precision, fixed};
 
 const NO_CHUNK: u32 = u32::MAX;
 
@@ -18,6 +18,7 @@ pub fn survey(
     open: impl Fn(u32) -> Result<Chunk, InputError>,
     budget: &mut Budget,
     is_whole: bool,
+    precision: Precision,
 ) -> Result<(Header, Seams), InputError> {
     let mut header = Header { tiles: chunks, ..Header::default() };
     for chunk in (0..chunks).map(&open) {
@@ -52,8 +53,7 @@ pub fn survey(
     }
     header.hard_span = scores.is_hard.then_some(scores.span as u64);
     if scores.losses.has_fractions() {
-        let for_span = fixed::bits_for_span(if scores.is_hard { scores.span } else { 0.0 });
-        header.fraction_bits = fixed::fraction_bits(scores.magnitude).map_or(0, |bits| bits.min(for_span));
+        header.fraction_bits = precision.bits(scores.magnitude, if scores.is_hard { scores.span } else { 0.0 });
     }
     header.rounding = scores.losses.at(header.fraction_bits);
     Ok((header, Seams::new(chunks, Vec::from_iter(pairs))))

@@ -496,7 +496,10 @@ These pages cover many bugs at once:
 - [M63. With weights, one huge entry hid a graph's gap](M63-the-gap-of-a-weighted-graph.md)
 - [M64. The checker rejected a right certificate for its own rounding](M64-the-checkers-own-rounding.md)
 - [M65. With weights, a graph whose tables have masks was refused](M65-masks-under-learned-strengths.md)
-- [M66. With weights, marginals refuse a graph that has both `-inf` in a region and a huge mask](M66-a-mask-beside-a-forbidden-pair.md)
+- [M66. With weights, marginals refused a graph that has both `-inf` in a region and a huge mask](M66-a-mask-beside-a-forbidden-pair.md)
+- [M70. Without weights, marginals refused a large graph with both kinds of mask](M70-masks-in-a-large-hard-graph.md)
+- [M71. Learned evidence along hard constraints could give wrong beliefs](M71-learned-evidence-along-hard-constraints.md)
+- [M72. Huge entries coarsened a graph's fractions before the weights read them](M72-a-coarse-unit-before-the-weights.md)
 
 ### Learning and Python
 

@@ -10,13 +10,14 @@
 
 use std::cell::Cell;
 use std::fmt::Display;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use seamline_model::InputError;
 
-use crate::{Size, pulse};
+use crate::Size;
+use crate::pulse::{self, Account};
 
 /// How long a reservation waits for others to end. They may be waiting too, so it cannot wait for ever.
 const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -49,14 +50,6 @@ pub struct Reservation {
     bytes: u64,
     /// That of the work which has made it.
     account: Option<Arc<Account>>,
-}
-
-/// What one piece of work has of the allowance, on all threads that share its [pulse](pulse::Pulse).
-#[derive(Debug, Default)]
-pub(crate) struct Account {
-    reserved: AtomicU64,
-    /// Whether a reservation has failed while others held much.
-    was_kept_out: AtomicBool,
 }
 
 /// So many reserved bytes count as a job's, and not against the allowance, until this is dropped.

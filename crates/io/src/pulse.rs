@@ -3,12 +3,10 @@
 use std::cell::RefCell;
 use std::panic::resume_unwind;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
-
-use crate::memory::Account;
 
 /// A watcher counts such waits and reads no clock, so that time in which the whole machine was frozen does not count.
 const WAIT: Duration = Duration::from_millis(250);
@@ -26,6 +24,14 @@ struct Signs {
     has_beaten: AtomicBool,
     excused_threads: AtomicUsize,
     account: Arc<Account>,
+}
+
+/// What one piece of work has of the memory for opening files, on all its threads.
+#[derive(Debug, Default)]
+pub(crate) struct Account {
+    pub reserved: AtomicU64,
+    /// Whether a reservation has failed while others held much.
+    pub was_kept_out: AtomicBool,
 }
 
 impl Pulse {

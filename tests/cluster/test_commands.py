@@ -55,18 +55,18 @@ def test_a_detached_job_is_watched_listed_fetched_and_forgotten(calm, expected, 
     assert on(calm, "status", job).returncode == 2
 
 
-def test_a_stream_from_a_round_that_is_yet_to_come_tells_of_progress(start, endless):
+def test_a_stream_from_a_round_that_is_yet_to_come_tells_of_progress(calm, endless):
     """H109. A client takes refusals for a pause."""
-    cluster = start(3, roots=[endless[0]])
-    job = cluster.ask("label", *endless, "--detach")[0]["job"]
+    job = calm.ask("label", *endless, "--detach", "--upload")[0]["job"]
 
     def tells_of_progress():
-        with contextlib.closing(http.client.HTTPConnection(cluster.addresses()[0])) as connection:
-            connection.request("GET", f"/v1/jobs/{job}/events?from=1000000", headers={"Authorization": f"Bearer {cluster.token()}"})
+        with contextlib.closing(http.client.HTTPConnection(calm.addresses()[0])) as connection:
+            connection.request("GET", f"/v1/jobs/{job}/events?from=1000000", headers={"Authorization": f"Bearer {calm.token()}"})
             events = map(json.loads, connection.getresponse())
             return any(event.get("event") == "progress" and event["saved_round"] > 0 for event in events)
 
     rig.until(tells_of_progress, "the stream to tell of progress")
+    calm.ask("cancel", job)
 
 
 def test_an_operators_repeated_forget_gets_404(calm, tmp_path):

@@ -1,6 +1,6 @@
-# A75. The simulator's check of lost reports counts a disk that cannot be read
+# A75. The simulator's check of lost reports counted a disk that cannot be read
 
-**This is open.** The fault is in the check. In this seed the engine's answer is true.
+A sweep of the simulator found it. The fault was in the check, and in this seed the engine's answer is true.
 
 **How it showed.** Seed 20280328287 ends with "Durability: reports are said to be lost, and a node has them". It has eight nodes, and a job of five shards that is done and archived at 66 s.
 
@@ -14,9 +14,9 @@
 `check_lost` counts the results of every admitted node, and `Host::results` looks at the simulated disk's bytes whether or not the node can read them. So the check demands reports that no node can read.
 The checks of copies and of uploads leave such a disk out, by `Host::has_usable_disk`. The half of `check_lost` that is about outputs counts the same results, so it has the same fault.
 
-**Why it is not fixed.** It was found too late to test a change to a check, and to have it reviewed. None has been run.
+**The fix.** `check_lost` counts only disks that can be read. That leaves out dead and hung disks, and still counts full and flaky ones.
 
-**What to try.** In `check_lost`, count only hosts with `host.disk.can_be_read()`. That leaves out dead and hung disks, and still counts full and flaky ones. Add a staged test in which the check still objects when a readable disk has the reports.
-The run stops at the violation, so the rest of this seed is untested. Nor does the seed show whether the reports are served again if that disk is mended after the rewind.
+**The tests.** `reports_that_are_left_only_on_a_dead_disk_may_be_called_lost` runs the seed. `only_a_disk_that_cannot_be_read_is_no_proof_against_a_loss` stages it, and shows that the check still objects, for reports and for outputs, while the disk is sound, full or flaky.
+It also shows that the reports are served again once the disk is mended. When we made the leader name no node that has a result, that test failed with "outputs are said to be lost, and nodes have them all".
 
-**The test.** `reports_that_are_left_only_on_a_dead_disk_may_be_called_lost` runs that seed, and is expected to fail.
+**The cost.** None. The engine is unchanged.

@@ -1,6 +1,6 @@
-# A76. The simulator's check of a recovery overlooks an end that only a survivor's log of etcd has
+# A76. The simulator's check of a recovery overlooked an end that only a survivor's log of etcd has
 
-**This is open.** The fault is in the check. In this seed the engine's answer is true.
+A sweep of the simulator found it. The fault was in the check, and in this seed the engine's answer is true.
 
 **How it showed.** Seed 20280339810 ends with "Durability: Failed(Changed(…)) became Done". It did so before the fix of A53 too.
 
@@ -14,9 +14,10 @@
 A recovery keeps all that any survivor holds, so done is right. But `expect_what_survivors_hold` reads only the mirrors, and so demands the failure, which the cluster had replaced 20 s before.
 The check allows a stopped job another end only if a node that the recovery missed has brought it.
 
-**Why it is not fixed.** It was found too late to have a change to a check reviewed.
+**The fix.** A stop may also give way to an end in a survivor's log of etcd, but only if that log's own etcd has committed the job in that very state and round. The simulator knows that, although no node does.
+So an end that was never committed is still no excuse, as [A53](A53-a-cancel-in-another-mirror.md) demands. This also fixes [A77](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md).
 
-**What to try.** At the end of `expect_what_survivors_hold`, pass each survivor's `jobs_on_disk` to `note_returned_ends`. In a trial, this seed and that of [A77](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md) then ran to their ends without a violation. Nothing else was run with it.
-As it stands it would also excuse an end that was never committed, in the log of the very etcd that stopped the job, which A53 forbids. So leave those out, and add a staged test in which the check still objects to one.
+**The tests.** `an_end_in_a_survivors_log_may_replace_a_failure` runs the seed, and `a_committed_end_in_a_survivors_log_replaces_a_cancel` needs none. In `an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel` the check still objects.
+When we made the engine take every log at its word (`Ledger::refutes` always false), the new check failed that test with "Cancelled became Done", and those of A52 and A53 too.
 
-**The test.** `an_end_in_a_survivors_log_may_replace_a_failure` runs that seed, and is expected to fail.
+**The cost.** None. The engine is unchanged.

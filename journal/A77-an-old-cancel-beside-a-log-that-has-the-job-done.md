@@ -1,6 +1,6 @@
-# A77. The simulator's check demands an old disk's cancel, though a survivor's log of etcd has the job as done
+# A77. The simulator's check demanded an old disk's cancel, though a survivor's log of etcd has the job as done
 
-**This is open.** The fault is in the check, and is that of [A76](A76-a-check-that-reads-only-mirrors.md). In this seed the engine's answer is true.
+A sweep of the simulator found it. The fault was in the check, and is that of [A76](A76-a-check-that-reads-only-mirrors.md). In this seed the engine's answer is true.
 
 **How it showed.** Seed 20280343517 ends with "Durability: Cancelled became Done".
 
@@ -14,6 +14,6 @@ The engine keeps the submission that went further, as [A19](A19-two-sides-of-a-r
 
 The seed did not fail before the changes of A53 to A60. It fails just the same without `drop_returned_ends`, so that is not the cause. Its course on the earlier build was not compared.
 
-**Why it is not fixed, and what to try.** See A76. With the change tried there, this seed ran to its end without a violation.
+**The fix.** See A76. It costs nothing.
 
-**The test.** `an_end_in_a_survivors_log_may_replace_an_old_cancel` runs that seed, and is expected to fail.
+**The test.** `an_end_in_a_survivors_log_may_replace_an_old_cancel` runs that seed.

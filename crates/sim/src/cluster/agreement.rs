@@ -93,6 +93,23 @@ impl<A> Cluster<A> {
         jobs
     }
 
+    /// The jobs in a host's logs of etcd, where the etcd of that log has committed them in the same state and round.
+    pub fn committed_jobs_in_logs(&self, host: usize) -> Vec<JobStatus> {
+        let disk = &self.hosts[host].disk;
+        let mut jobs = Vec::new();
+        for log in disk.member.iter().chain(&disk.former_members) {
+            let content = self.store.members.as_ref().and_then(|members| members.content(log.cluster));
+            let committed = audit_etcd(&content.map(pairs).unwrap_or_default());
+            for logged in audit_etcd(&pairs(log.content())) {
+                let gist = |status: &JobStatus| (status.job, status.saved_round, status.state.clone());
+                if committed.iter().any(|status| gist(status) == gist(&logged)) {
+                    jobs.push(logged);
+                }
+            }
+        }
+        jobs
+    }
+
     /// The members of the cluster's own etcd, if it has one.
     fn etcd(&mut self) -> Option<Etcd<'_>> {
         Some(Etcd {

@@ -161,33 +161,24 @@ fn a_node_keeps_no_part_of_a_message_of_a_job_that_it_has_forgotten() {
     }
 }
 
-/// A75. The check counts results on a disk that can no longer be read. A change of the protocol may take the seed
-/// another way without fixing anything.
-// known_bug(A75)
+/// A75. The only results with the reports are on a disk that can no longer be read.
 #[test]
-#[should_panic(expected = "reports are said to be lost, and a node has them")]
 fn reports_that_are_left_only_on_a_dead_disk_may_be_called_lost() {
     if let Err(violation) = crate::run(20280328287, crate::Detail::Silent, None) {
         panic!("{violation}");
     }
 }
 
-/// A76. The check overlooks that a survivor's log of etcd has the job as done. A change of the protocol may take the
-/// seed another way without fixing anything.
-// known_bug(A76)
+/// A76. A survivor's mirror has the job as failed, and its log of etcd has it as done.
 #[test]
-#[should_panic(expected = "has changed since the job began\")) became Done")]
 fn an_end_in_a_survivors_log_may_replace_a_failure() {
     if let Err(violation) = crate::run(20280339810, crate::Detail::Silent, None) {
         panic!("{violation}");
     }
 }
 
-/// A77. As A76, with a cancel that an old disk brings. A change of the protocol may take the seed another way
-/// without fixing anything.
-// known_bug(A77)
+/// A77. As A76, with a cancel that an old disk brings.
 #[test]
-#[should_panic(expected = "Cancelled became Done")]
 fn an_end_in_a_survivors_log_may_replace_an_old_cancel() {
     if let Err(violation) = crate::run(20280343517, crate::Detail::Silent, None) {
         panic!("{violation}");

@@ -1,9 +1,11 @@
 //! The reports of an archived job, which no ledger holds, when etcd is lost.
 
-use seamline_protocol::{MemoryEtcd, audit};
+use seamline_protocol::{Cursor, MemoryEtcd, Request, audit};
 
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
+use crate::client::{Client, Role};
+use crate::disk::Ailment;
 use crate::fault::Fault;
 use crate::referee::Violation;
 use crate::scenario::EtcdKind;
@@ -95,7 +97,45 @@ fn a_watcher_is_told_when_the_reports_are_gone_for_good() -> Result<(), Violatio
     Ok(())
 }
 
-/// The same, but with the input as it was.
+/// A75. The one result that is left is on a disk that dies. The check objects to `Lost` as long as the disk can be read.
+#[test]
+fn only_a_disk_that_cannot_be_read_is_no_proof_against_a_loss() -> Result<(), Violation> {
+    let mut world = just_ended(EtcdKind::Reliable)?;
+    world.run_for(40)?;
+    let (id, replicas) = (world.scenario.jobs[0].id(), world.replicas_and_others().0);
+    let last = replicas[0];
+    world.cluster.hosts[last].disk.ailment = Some(Ailment::Dead);
+    world.put_in_etcd(MemoryEtcd::default());
+    world.scenario.jobs[0].source.change();
+    for &host in &replicas[1..] {
+        assert!(world.damage(Fault::Wipe, host, SECOND)?);
+    }
+    world.run_for(2)?;
+    assert!(world.recover());
+    world.run_for(60)?;
+    assert!(world.cluster.hosts[last].is_admitted() && world.reports_in_etcd(0) == 0);
+
+    world.last_storm = world.cluster.now();
+    let watch = Client { job: 0, request: Request::Watch(id, Cursor::default()), role: Role::Owner };
+    let fetch = Client { job: 0, request: Request::Fetch(id), role: Role::Owner };
+    for ailment in [None, Some(Ailment::Full), Some(Ailment::Flaky), Some(Ailment::Hung), Some(Ailment::Dead)] {
+        let reached = world.cluster.chronicle.reached.clone();
+        world.cluster.hosts[last].disk.ailment = ailment;
+        for client in [&watch, &fetch] {
+            let is_believed = world.check_lost(client, world.cluster.now()).is_ok();
+            assert_eq!(is_believed, matches!(ailment, Some(Ailment::Hung | Ailment::Dead)), "{ailment:?}");
+        }
+        world.cluster.chronicle.reached = reached;
+    }
+    world.employ(0, watch);
+    world.run_until(|world| world.has_reached("a client is told that reports are lost"))?;
+
+    world.cluster.mend_disk(last);
+    world.run_for(30)?;
+    world.conclude_with_every_report()
+}
+
+/// No survivor has the reports, but the input is as it was.
 #[test]
 fn reports_that_no_survivor_has_are_recomputed_and_put_into_etcd() -> Result<(), Violation> {
     let mut world = just_ended(EtcdKind::Reliable)?;

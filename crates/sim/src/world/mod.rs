@@ -354,10 +354,11 @@ impl World {
 
     /// A client has been told that outputs or reports are lost. Etcd must lack the report that it wanted. And unless a
     /// fault may have hidden some node from the leader, no node that is up may have what was asked for. A result
-    /// that was rightly removed does not count, though its bytes may be left.
+    /// that was rightly removed does not count, though its bytes may be left. Nor does one on a dead or hung disk.
     pub(crate) fn check_lost(&mut self, client: &Client, asked: Micros) -> Result<(), Violation> {
         let (job, known) = (self.scenario.jobs[client.job].id(), &self.known[client.job]);
-        let hosts = self.cluster.hosts.iter().filter(|host| host.is_admitted() && asked >= self.last_storm);
+        let can_serve = |host: &&Host| host.is_admitted() && host.disk.can_be_read();
+        let hosts = self.cluster.hosts.iter().filter(|host| can_serve(host) && asked >= self.last_storm);
         let held: BTreeSet<u32> =
             hosts.flat_map(|host| host.results(job).filter(|&shard| !host.has_removed(job, shard))).collect();
         let has_result = |shard| held.contains(&shard);

@@ -153,12 +153,15 @@ impl World {
         !self.operator.survivors.is_empty() && self.cluster.etcd_health() != EtcdHealth::Serving
     }
 
-    /// Holds later answers to what is on the survivors' disks now.
+    /// Holds later answers to what is in the survivors' mirrors now. A stop there may still give way to an end that a
+    /// survivor's log of etcd has, but only if that end was committed.
     pub(crate) fn expect_what_survivors_hold(&mut self) {
         let (mut held, mut users_version) = (Vec::<JobStatus>::new(), 0);
+        let mut logged = Vec::new();
         for &host in self.operator.survivors.iter().filter(|host| !self.operator.with_another_disk.contains(host)) {
             let (jobs, version) = audit_mirror(self.cluster.hosts[host].disk.durable());
             held.extend(jobs);
+            logged.extend(self.cluster.committed_jobs_in_logs(host));
             users_version = users_version.max(version);
         }
         for (job, known) in self.scenario.jobs.iter().zip(&mut self.known) {
@@ -188,11 +191,12 @@ impl World {
                 ..known.clone()
             };
         }
+        self.note_returned_ends(&logged);
         self.lower_open_questions();
     }
 
-    /// Notes how jobs have ended on the disk of a node that a recovery had missed. If that recovery is still under way,
-    /// they are merged in without a word of a latecomer.
+    /// Notes how jobs have ended in a survivor's log, or on the disk of a node that a recovery had missed. While that
+    /// recovery is under way, they are merged in without a word of a latecomer.
     pub(crate) fn note_returned_ends(&mut self, held: &[JobStatus]) {
         for (job, known) in self.scenario.jobs.iter().zip(&mut self.known).filter(|(_, known)| known.may_have_lost) {
             let ended = held.iter().filter(|status| status.job == job.id() && status.state.has_ended());

@@ -19,6 +19,7 @@ This takes the place of A52's rule. It also covers a node that the recovery has 
 The simulator now keeps a node's old logs until the merge is over and reads them at each start, as the real driver does. Until now it gave each log once and dropped it.
 
 **Its limit.** If every disk that has the cancel returns only after the recovery, the round has been confirmed by then, and stays. That is [A19](A19-two-sides-of-a-recovery.md).
+It also missed a log that has a cancel beside the round, which is [A78](A78-a-round-and-a-cancel-in-one-transaction.md).
 
 **The cost.** New fields in a ledger's fate and version, in reports and in news, which changes the formats on disk and on the wire. A recovery takes one more exchange of messages if a log is ahead of every mirror.
 If etcd itself went back in time and ran on past a cancel, rounds of that job which only a log has are left out, as with A52.

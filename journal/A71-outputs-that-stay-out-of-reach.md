@@ -10,6 +10,7 @@ And without that shard it is never archived. So only a new leader ended the wait
 A client is told of a loss only if it wants a shard that none of them has.
 
 **What stays.** A log that stops short of the job's last round is not served, even if it has the best round, as it did in this seed. Only the last round's digest is checked.
+That is on purpose. A ledger has only the sum of all shards' digests, and the other shards may have been folded past that round, so nothing shows that such a log was not made again from the changed input.
 
 **The tests.** `outputs_that_a_failed_job_loses_before_it_is_archived_are_called_lost`, in the simulator. `a_fetch_of_outputs_that_cannot_be_recomputed_comes_to_an_end` runs the seed.
 

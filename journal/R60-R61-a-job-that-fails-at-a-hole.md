@@ -9,7 +9,7 @@ And if it was the rival's segment that returned, the rival replaced a job that n
 Now they stay on disk and go to the displaced job, and a mirror displaces the job that its own disk replaces.
 
 **R61. The logs beyond the hole were dropped.** The failed job's logs were folded into results of the early round, or the leader had them discarded.
-Now a node does neither for a failed job from before the last recovery, while it has a segment that it has been unable to read ever since (`World::may_have_failed_early`). [R62](R62-a-hole-on-a-full-disk.md) has since made that stricter.
+Now a node does neither for a failed job from before the last recovery, while it has a segment that it has been unable to read ever since (`World::may_have_stopped_early`). [R62](R62-a-hole-on-a-full-disk.md) has since made that stricter.
 
 **The tests.** `a_job_that_fails_beside_an_unreadable_segment_is_done_once_that_returns` in the simulator tries every segment. `a_displaced_job_gets_the_rounds_beyond_a_hole` and `a_rival_that_returns_from_the_disk_displaces_the_job_in_the_mirror` are in `crates/protocol`.
 

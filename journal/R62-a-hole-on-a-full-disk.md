@@ -17,7 +17,7 @@ Trying every segment in turn showed the same loss if that node was down for a mi
 3. A result that is too short takes only itself away.
 4. A node that leaves keeps such a log while it has an unread segment, or has yet to copy entries to it. It can still leave, and says as before that its disk may be needed.
 
-**What is not covered.** A node that is leaving would obey an order that is on its way in the very moment that the segment returns. That is open as [R65](R65-a-segment-that-returns-as-its-node-leaves.md).
+**What it did not cover.** A node that was leaving obeyed an order that was on its way in the very moment that the segment returned ([R65](R65-a-segment-that-returns-as-its-node-leaves.md)), and jobs that were paused or cancelled were left out ([R77](R77-a-job-that-pauses-at-a-hole.md)). Both are fixed.
 
 **The tests.** `a_job_that_fails_beside_an_unreadable_segment_of_a_full_disk_is_done_once_that_returns`, `the_result_of_an_early_round_takes_no_longer_log_with_it` and `a_node_that_leaves_keeps_the_logs_beyond_an_unreadable_segment`, in the simulator.
 

@@ -1,15 +1,19 @@
-# R65. A result is lost if an unreadable segment returns just as its node leaves
+# R65. A result was lost if an unreadable segment returned just as its node left
 
-**This is open.** [R62's page](R62-a-hole-on-a-full-disk.md) admitted it, and the simulator shows it.
+[R62's page](R62-a-hole-on-a-full-disk.md) admitted it, and a reviewer of that fix showed it in the simulator.
 
 **How it showed.** A recovery missed the only node with a finished job, whose input was gone. The node returned with an unreadable segment, so the job failed at an early round.
 The node was asked to leave, over links with a delay of 200 ms, and the segment returned one or two seconds later. The node said that it had handed everything over, and the job was left without a result. With delays of 1 and 50 ms we did not meet it.
 
-**The cause,** by reading. Once the segment has returned, `may_lack_a_job` is false. So `take_news` lets a leaving node obey an order to discard that the leader gave before it heard of the returned entries.
+**The cause.** The leader had ordered the node to discard a short log, since the replicas had as much. The order arrived when the segment had made that log longer, and the node obeyed it.
 
-**What was tried.** A leaving node obeyed such an order only if the log was unchanged since its last report, and the news acknowledged the last report that had carried a copy. After a recovery, the leader also dropped an unsent order when a report on that copy came.
-The test still failed, at `segment 12 of 6 rounds, displaced: true`, where no confirmed job had all six rounds. So the change was taken out. We did not trace that case, nor see whether the test fails at the same one without the change. The cause above may be only a part of the whole.
+**The fix.** An order to discard counts only for the copy as the leader knew it. This holds for every node and every job, with or without a recovery.
 
-**What is left to try.** Trace that case: what is missing there is a ledger's rounds, so look at what the node does with a ledger that returns as it leaves. Or end the session whenever entries return, as is done for a ledger that grows.
+- A node obeys only if the copy has not changed since its last report on it, and the news with the order acknowledges that report (`Replica::is_known_as_of`).
+- The leader drops an order that it has not sent yet when a report on that copy comes. If the copy is still surplus, the order is given again within a heartbeat.
 
-**The test.** `a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves` in the simulator, which is expected to fail.
+A first attempt had done much the same, and was taken out because one case of the test still failed. That case was another bug, [R76](R76-a-ticket-that-began-two-sessions.md). The search for siblings found [R77](R77-a-job-that-pauses-at-a-hole.md).
+
+**The test.** `a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves` in the simulator. Without the fix, 15 of its cases lose the result.
+
+**The cost.** A surplus copy that has just changed goes a heartbeat later. No format changes.

@@ -7,7 +7,7 @@ With round trips of 0.6 s that takes over a second. The simulator weighs the nod
 
 **The fix.** A node that hears of the forgetting drops its part of that job's borders, entries, logs and results, and ignores the rest of those messages. It knows them by their first fragment, which begins with the job's id.
 
-**What is left.** A message whose first fragment is lost, or comes after the node has heard of the forgetting, is still dropped by R30's rule, about a round trip and a heartbeat later. No seed is known to show that.
+**What is left.** A message whose first fragment is lost, or comes after the node has heard of the forgetting, is still dropped by R30's rule, about a round trip and a heartbeat later. No seed is known to show that. It only delays the freeing of memory that the node's limit already allows for, so it can lose nothing and change no answer.
 
 **The tests.** `a_receiver_drops_its_part_of_a_forgotten_jobs_message_at_once_and_no_other`, in `link/tests.rs`, needs no seed. `a_node_keeps_no_part_of_a_message_of_a_job_that_it_has_forgotten` keeps the seed.
 

@@ -113,7 +113,7 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 
 | Fix | Verdict |
 |---|---|
-| R62 | What its page admits is real, and open as [R65](R65-a-segment-that-returns-as-its-node-leaves.md). Nothing else was found, by reading |
+| R62 | What its page admits is real, and has since been fixed as [R65](R65-a-segment-that-returns-as-its-node-leaves.md). Nothing else was found, by reading |
 | R63 | Nothing was found, by reading. It only puts off the dropping of the earlier run's logs |
 | R64 | Nothing was found, by reading. The error is cleared by the next listing that succeeds, and only a process without a cluster looks at it |
 | The change to `is_done_once_any_segment_returns` | As strict. Both older tests keep their 120 s, the full disk still lasts from second 24 to 120, and the cases and assertions are the same |

@@ -17,7 +17,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | The end of a file whose sync has failed | `Disk::sync`, under `node` | This process has appended it, and [no sync has succeeded since](R56-a-second-sync-that-succeeds.md), so it has never counted |
 | A damaged value | `Storage::damaged`, `Replica::open_result` | A read succeeded, and gave bytes that fail their checksum |
 | Entries under a fold or a result | `LogCopy::insert` | The entry that replaces them is durable on this disk |
-| A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left, and if it is from before a recovery, its log goes only from a node that leaves, and [has no unread segment](R62-a-hole-on-a-full-disk.md). If the copy is complete itself, they [have just read theirs](R40-a-surplus-log-was-the-last.md) |
+| A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left, and if it is from before a recovery, its log goes [only from a node that leaves](R62-a-hole-on-a-full-disk.md). No log from before a recovery goes [beside an unread segment](R77-a-job-that-pauses-at-a-hole.md). The leader [knew the copy as it is now](R65-a-segment-that-returns-as-its-node-leaves.md). If the copy is complete itself, they [have just read theirs](R40-a-surplus-log-was-the-last.md) |
 | A copy that the leader rejects | `Jobs::take_copy` | It contradicts the digest that etcd has committed |
 | A surplus result | `control/leader/archive.rs` | As many machines as there are replicas hold it, [have just read it](R32-a-surplus-copy-was-the-last.md), and no earlier order is still open |
 | A result on a node that leaves | `Replica::release_rivals` | Etcd has committed [another submission](R37-the-results-of-a-rival.md) under its key. The node knows every job, and [none is to have the result](R42-R43-the-results-of-rivals.md) |
@@ -29,7 +29,7 @@ The folder is ours because its data folder has our format marker. A folder witho
 | A result with too few rounds | `Replica::discard_short_results` | Etcd has committed later rounds of its job, or this disk has a result with more |
 | A log without states | `Replica::discard_stateless_log` | Only in one process without `--state`, where such a log cannot restore its shard |
 | Rescued reports | `control/leader/reports.rs` | The leader has read them back from etcd, or committed them |
-| A ledger's rounds in the mirror | `Mirror::save` | The summary is durable on this disk. If the job has failed, [no segment is unread](R62-a-hole-on-a-full-disk.md) |
+| A ledger's rounds in the mirror | `Mirror::save` | The summary is durable on this disk. If the job has failed or was cancelled, [no segment is unread](R62-a-hole-on-a-full-disk.md) |
 | Earlier users, and earlier checks of the mirror | `Mirror` | The later users are durable. An earlier check only ever makes the node wait for a leader |
 | Parts of a ledger without its header | `Mirror::assemble` | Every segment has been read, and none has the header, and they [add nothing to a displaced job](R58-R59-records-apart-from-their-header.md). Or they have a header, and a rival submission has won, which asks for the same work or was submitted before a leader last checked this whole disk |
 | Parts of the mirror in a segment that returns | `Mirror::assemble` | They [have been merged](R25-files-that-a-recovery-could-not-read.md), and their job is forgotten or its summary is durable |

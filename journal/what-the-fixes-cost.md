@@ -93,6 +93,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - [A legend for weights that have none](N46-a-legend-for-weights-without-one.md) can be refused. So are [settings with over 10,000 values](K43-json-that-grew-when-it-was-parsed.md), and [the user names `.` and `..`](S42-a-user-who-could-not-be-revoked.md).
 - With `--weights`, a graph with huge entries [is read several more times](M62-huge-entries-under-weights.md). If they cannot be kept and the answer rests on them, [it is refused or ends as `no_labeling`](M65-masks-under-learned-strengths.md). With many millions of variables, masks in regions must be `-inf`.
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
+- A surplus copy that has just changed [goes a heartbeat later](R65-a-segment-that-returns-as-its-node-leaves.md). A node with a file that has been unreadable ever since a recovery [keeps its surplus logs of all older jobs](R77-a-job-that-pauses-at-a-hole.md), and holds up the archiving of cancelled ones.
 - After a recovery, a failed job's rounds [keep their room for longer](R62-a-hole-on-a-full-disk.md), and a merge that undoes an archiving [reads each of that job's results once](A70-a-latecomer-that-never-leaves.md).
 
 ## Accuracy

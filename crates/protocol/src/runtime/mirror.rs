@@ -357,10 +357,10 @@ impl Mirror {
     }
 }
 
-/// Whether a segment that has not been read may have later rounds of a job, which has perhaps failed for want of them.
+/// Whether a segment that has not been read may have later rounds of a job, which has perhaps been stopped for want of them.
 /// They can only follow on from the earlier rounds, so no summary replaces those until the segment returns.
 fn may_go_further(storage: &Storage, ledger: &Ledger) -> bool {
-    let is_open = ledger.fate.failure.is_some() || !ledger.has_ended();
+    let is_open = ledger.fate.failure.is_some() || ledger.is_stopped() || !ledger.has_ended();
     is_open && storage.has_unread_segment()
 }
 

@@ -51,14 +51,16 @@ impl World {
         run.attempt == ledger.mark_of(run.job).map_or(ledger.nonce, |mark| mark.nonce)
     }
 
-    /// Whether a job has failed, and a segment that cannot be read since a recovery may show that it had got further.
-    pub fn may_have_failed_early(&self, cx: &Context, storage: &Storage, job: JobId) -> bool {
-        self.mirror.may_lack_a_job(storage, cx.identity.as_ref()) && self.is_recovered_and_failed(cx, job)
+    /// Whether a job has failed or was cancelled, and a segment that cannot be read since a recovery may show that it had
+    /// got further.
+    pub fn may_have_stopped_early(&self, cx: &Context, storage: &Storage, job: JobId) -> bool {
+        let is_stopped = self.ledger(job).is_some_and(|it| it.fate.failure.is_some() || it.is_stopped());
+        is_stopped && self.predates_recovery(cx, job) && self.mirror.may_lack_a_job(storage, cx.identity.as_ref())
     }
 
-    /// Whether a job is from before the last recovery, and has failed.
-    pub fn is_recovered_and_failed(&self, cx: &Context, job: JobId) -> bool {
-        self.ledger(job).is_some_and(|it| it.fate.failure.is_some() && it.recoveries_before() < cx.recoveries())
+    /// Whether a job is from before the last recovery.
+    pub fn predates_recovery(&self, cx: &Context, job: JobId) -> bool {
+        self.ledger(job).is_some_and(|it| it.recoveries_before() < cx.recoveries())
     }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {

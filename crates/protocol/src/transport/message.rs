@@ -33,7 +33,7 @@ pub enum Message {
     Join(Join),
     /// The leader offers a session by this ticket. It replaces any other once a report shows the ticket.
     Welcome(Join, u64),
-    /// The leader does not know this ticket, or no longer.
+    /// The leader does not know this ticket, or no longer. From a node to the leader: the node has used it already.
     Expired(u64),
     /// The leader gives no session to a node that has less memory than the records of all jobs take: so many bytes.
     RecordsNeed(u64),

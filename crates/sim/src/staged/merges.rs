@@ -133,6 +133,49 @@ fn a_round_that_was_never_committed_does_not_lengthen_a_job_that_other_mirrors_h
     Ok(())
 }
 
+/// A78. The transaction that was never committed has a cancel as well as the round. The log's node has heard of the
+/// cancel that was committed, or only another survivor has.
+#[test]
+fn a_round_that_was_never_committed_does_not_count_for_having_a_cancel_beside_it() -> Result<(), Violation> {
+    let mut ahead = under_way(EtcdKind::Ours, 3)?;
+    let (host, _) = ahead.etcd_roles();
+    ahead.run_until(|world| world.known[0].round == 3)?;
+    ahead.cancel_the_job()?;
+    for (others, seconds) in [(0, 1), (0, 60), (1, 1), (1, 60)] {
+        let mut world = under_way(EtcdKind::Ours, 3)?;
+        if others > 0 {
+            world.kill(host, FOR_GOOD)?;
+        }
+        world.cancel_the_job()?;
+        world.run_for(seconds)?;
+        world.kill(host, FOR_GOOD)?;
+        world.recover_with_log(host, ahead.cluster.hosts[host].disk.member.clone(), others)?;
+        assert_eq!((world.known[0].round, &world.known[0].ending), (2, &Some(JobState::Cancelled)));
+    }
+    Ok(())
+}
+
+/// A78. The opposite case: the etcd that cancelled the job has merged in a longer ledger since, which only its log has.
+#[test]
+fn rounds_that_were_merged_in_after_a_cancel_count_though_only_a_log_has_them() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    let early = world.disks();
+    world.run_until(|world| world.known[0].round == 4)?;
+    world.cancel_the_job()?;
+    world.run_for(1)?;
+    let long = world.disks().remove(0);
+    world.recover_with(early)?;
+    let mut short = world.stop_at(2)?;
+    world.replace_disk(Fault::OldDisk, 0, long, 0)?;
+    world.run_until(|world| world.reports_in_etcd(0) == 4)?;
+    short[1].former_members.push(world.log());
+    world.recover_with(short)?;
+    world.known[0].latecomers = 1;
+    world.pester(10)?;
+    assert_eq!((world.known[0].round, &world.known[0].ending), (4, &Some(JobState::Cancelled)));
+    Ok(())
+}
+
 /// A53. Here it is the cancel that was never committed, and one log is all that is left of the confirmed rounds.
 #[test]
 fn a_cancel_that_was_never_committed_takes_no_round_out_of_another_log() -> Result<(), Violation> {
@@ -573,5 +616,44 @@ fn only_a_node_that_has_not_heard_of_a_merge_may_show_the_end_that_it_replaced()
     assert_eq!(known.ending.as_ref(), Some(&done.state));
     assert!(!accepts(&mut known, 1, &cancelled, true), "a confirmed answer is never behind");
     assert!(accepts(&mut known, 1, &done, false) && !accepts(&mut known, 1, &cancelled, false), "no node goes back");
+    Ok(())
+}
+
+/// A76, A77. A finished job is lost with every disk, submitted again and cancelled. A survivor of the next recovery
+/// has the cancel in its mirror, and a log of the first etcd.
+#[test]
+fn a_committed_end_in_a_survivors_log_replaces_a_cancel() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Ours, 3)?;
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    let (done, (host, _)) = (world.known[0].ending.clone(), world.etcd_roles());
+    let log = world.cluster.hosts[host].disk.member.clone();
+    world.recover_from(None)?;
+    world.stop_at(2)?;
+    world.kill(host, FOR_GOOD)?;
+    world.cluster.hosts[host].disk.former_members.extend(log);
+    world.recover_with_log(host, None, 0)?;
+    assert_eq!((world.known[0].round, &world.known[0].ending), (6, &done));
+    Ok(())
+}
+
+/// A76, A53. Here the end is in a log of the etcd that has cancelled the job, which has never committed it.
+#[test]
+fn an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel() -> Result<(), Violation> {
+    let mut ahead = under_way(EtcdKind::Ours, 3)?;
+    let (host, _) = ahead.etcd_roles();
+    ahead.run_until(|world| world.known[0].ending.is_some())?;
+    let mut world = under_way(EtcdKind::Ours, 3)?;
+    world.cancel_the_job()?;
+    world.run_for(1)?;
+    world.kill(host, FOR_GOOD)?;
+    world.recover_with_log(host, ahead.cluster.hosts[host].disk.member.clone(), 0)?;
+    assert_eq!((world.known[0].round, &world.known[0].ending), (2, &Some(JobState::Cancelled)));
+
+    let done = JobStatus { confirmed: true, ..ahead.cluster.committed_jobs_in_logs(host).remove(0) };
+    assert!(matches!(done.state, JobState::Done(_)));
+    let (job, known) = (&world.scenario.jobs[0], &mut world.known[0]);
+    let mut referee = Referee { job, before: &known.clone(), known, host, must_pause: false, blobs_lost: false };
+    let verdict = referee.judge(&Request::Status(job.id()), &Reply::Status(done));
+    assert!(verdict.is_err_and(|violation| violation.how.starts_with("Cancelled became Done")));
     Ok(())
 }

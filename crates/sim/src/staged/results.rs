@@ -688,9 +688,7 @@ fn a_node_that_leaves_keeps_the_logs_beyond_an_unreadable_segment() -> Result<()
 }
 
 /// R65. The same over slow links, and the segment returns while n0 is leaving. As a real node does, it stops once it has left.
-// known_bug(R65)
 #[test]
-#[should_panic(expected = "rounds, displaced")]
 fn a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves() {
     let has_left = |world: &World| world.cluster.hosts[0].process.as_ref().is_none_or(|it| it.node.has_left());
     for (latency, seconds) in [(200, 1), (200, 2), (300, 1), (300, 2), (300, 3)] {
@@ -713,6 +711,65 @@ fn a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves() {
         })
         .unwrap();
     }
+}
+
+/// R77. N0 cannot read its later segments, so its logs and its ledger end at the same round. The input is only out of
+/// reach, so the job pauses there and does not fail. N0 leaves, or loses its place as a replica since its disk is full.
+#[test]
+fn a_node_keeps_the_logs_of_a_paused_job_beside_an_unreadable_segment() -> Result<(), Violation> {
+    for is_leaving in [false, true] {
+        for readable in 1.. {
+            let mut job = job("toy", Toy::in_a_row(2, 4), SECOND);
+            job.submission.window = Some(1);
+            let mut world = World::staged(Config { segment_bytes: 1, ..config(3) }, 3, vec![job]);
+            world.run_until(|world| world.known[0].ending.is_some())?;
+            world.run_for(1)?;
+            world.kill(0, FOR_GOOD)?;
+            let disk = &mut world.cluster.hosts[0].disk;
+            let segments = disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log"));
+            disk.unreadable = segments.skip(readable).collect();
+            if disk.unreadable.is_empty() {
+                break;
+            }
+            recover_without_n0(&mut world)?;
+            world.known[0] = Default::default();
+            world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+            world.cluster.start(0);
+            world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
+            if is_leaving {
+                world.cluster.ask_to_leave(0);
+                world.run_for(60)?;
+                world.kill(0, SECOND)?;
+                world.cluster.hosts[0].leaving = false;
+            } else {
+                fill_the_disk_after(&mut world, 10)?;
+            }
+            world.cluster.hosts[0].disk.unreadable.clear();
+            world.run_for(90)?;
+
+            let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.durable()));
+            let results = holdings.filter(|held| held.has_result && held.through == 4);
+            let shards: BTreeSet<_> = results.map(|held| held.shard).collect();
+            assert_eq!(shards.len(), 2, "{readable} segments could be read, leaving: {is_leaving}");
+        }
+    }
+    Ok(())
+}
+
+/// R77. The job pauses at an early round, and somebody cancels it there.
+#[test]
+fn a_job_that_is_cancelled_beside_an_unreadable_segment_is_done_once_that_returns() -> Result<(), Violation> {
+    is_done_once_any_segment_returns(|world| {
+        world.cluster.hosts.iter().for_each(|host| host.mount.set_broken(true));
+        world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
+        world.run_for(10)?;
+        let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
+        for job in jobs.iter().filter(|job| !job.state.has_ended()) {
+            let cancel = Client { job: 0, request: Request::Cancel(job.job), role: Role::Vandal };
+            world.cluster.alarm(0, Alarm::Ask(Box::new(cancel)));
+        }
+        world.run_for(90)
+    })
 }
 
 fn fill_the_disk_after(world: &mut World, seconds: u64) -> Result<(), Violation> {

@@ -18,6 +18,8 @@ pub struct LogCopy {
     pub next: Round,
     /// The first round whose mark the leader may not have from us, if it has any.
     pub reported: Option<Round>,
+    /// The number of the last report that has told of it.
+    pub last_report: u64,
 }
 
 pub fn key(of: ShardId, head: &Head) -> Key {

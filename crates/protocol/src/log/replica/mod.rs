@@ -515,7 +515,7 @@ impl Replica {
         let (round, kind) = copy.fold_point(world.plan(of.run.job)?, standing, world.end(of.run.job))?;
         let best = world.ledger(of.run.job)?.best_at(round)?;
         // A result keeps no later round.
-        let may_go_further = world.may_have_failed_early(cx, storage, of.run.job);
+        let may_go_further = world.may_have_stopped_early(cx, storage, of.run.job);
         let is_checked = standing.verified && copy.is_checked(round + 1);
         if kind == Kind::Results && (!is_checked || may_go_further || storage.is_known(&Key::Result(of))) {
             return None;
@@ -533,6 +533,18 @@ impl Replica {
             ledger => ledger.map_or(0, |ledger| ledger.len()),
         };
         self.copies.get(&of).unwrap_or(&LogCopy::default()).report(of, saved)
+    }
+
+    /// The report with this number tells of a copy.
+    pub fn note_report(&mut self, of: ShardId, number: u64) {
+        if let Some(copy) = self.copies.get_mut(&of) {
+            copy.last_report = number;
+        }
+    }
+
+    /// Whether a leader that has had the report with this number knows the copy as it is now.
+    pub fn is_known_as_of(&self, of: ShardId, report: u64) -> bool {
+        !self.changed.contains(&of) && self.copies.get(&of).is_none_or(|copy| copy.last_report <= report)
     }
 
     /// The leader has the marks of a copy's rounds before `next`, or with `None` has none.

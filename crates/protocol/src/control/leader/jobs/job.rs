@@ -207,7 +207,10 @@ impl Job {
             return;
         }
         // With no round to reach, it would take the place of the run before it though it cannot even read the input.
-        if rewound && self.draft.len() == 0 && !self.draft.has_ended() && !self.has_begun(copies) {
+        if rewound && self.draft.len() == 0 && (self.draft.has_ended() || !self.has_begun(copies)) {
+            if self.draft.has_ended() {
+                self.draft.fate.given_up = self.draft.fate.rewinds;
+            }
             return;
         }
         if let Some(round) = self.draft.len().checked_sub(1) {

@@ -14,6 +14,6 @@ The node was asked to leave, over links with a delay of 200 ms, and the segment 
 
 A first attempt had done much the same, and was taken out because one case of the test still failed. That case was another bug, [R76](R76-a-ticket-that-began-two-sessions.md). The search for siblings found [R77](R77-a-job-that-pauses-at-a-hole.md).
 
-**The test.** `a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves` in the simulator. Without the fix, 15 of its cases lose the result.
+**The test.** `a_node_keeps_the_logs_of_a_segment_that_returns_while_it_leaves` in the simulator. Before the fix, 14 of its cases lost the result.
 
 **The cost.** A surplus copy that has just changed goes a heartbeat later. No format changes.

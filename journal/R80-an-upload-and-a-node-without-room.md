@@ -10,5 +10,5 @@ A node that leaves waits for all replicas that may have room, and settles for a 
 
 **Tests.** `crates/sim/src/staged/repairs.rs`, and `a_handover_waits_for_all_replicas_that_may_have_room` in `log/blobs.rs`.
 
-**The cost.** The offer has one more field, and there is one more message, so nodes from before this fix cannot repair uploads together with later ones. After a failed write, a node takes no copy of that size for 24 s, and a blob may then come to have a copy too many.
+**The cost.** The offer has one more field, and there is one more message, so nodes from before this fix cannot repair uploads together with later ones. After a failed write, a node takes no copy of that size for 24 s, and a blob near full nodes may come to have a copy or two too many.
 A node may take longer to leave.

@@ -93,6 +93,9 @@ impl Cluster {
     fn fetch(&self, job: String, path: PathBuf, confidence: Option<PathBuf>, window: Option<&str>) -> PyResult<Call> {
         let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
         let to = Destination { path, confidence, window: None };
-        self.call(move |client, caller| seamline_cli::fetch(client, client.find(&job)?, to, window, caller))
+        self.call(move |client, caller| {
+            let beginning = seamline_cli::begin(&to, caller);
+            seamline_cli::fetch(beginning, client, client.find(&job)?, to, window, caller)
+        })
     }
 }

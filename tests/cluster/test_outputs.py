@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import threading
 import time
 import uuid
 
@@ -18,7 +19,7 @@ import rasters  # noqa: E402
 import rig  # noqa: E402
 import stores  # noqa: E402
 from rasters import LOGITS  # noqa: E402
-from writers import BYTES, EARLIER, FIRST, LATER, SCORES, holds, legend, run, started, succeed, views  # noqa: E402
+from writers import BYTES, EARLIER, FIRST, LATER, OTHER, SCORES, holds, legend, run, started, succeed, views  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -126,6 +127,87 @@ def test_commands_that_end_in_the_order_in_which_they_began_both_publish(out, tm
         with frozen_while_solving(slow_command(tmp_path, "--window", "0,0,96x128", "-o", out)) as later:
             assert wake(earlier) == 0 and views(out)[0].shape == (128, 128)
             assert wake(later) == 0 and views(out)[0].shape == (96, 128)
+
+
+@contextlib.contextmanager
+def waiting_for_its_input(folder, scores, *options, **how):
+    """A command whose input comes from a server, and what lets that answer."""
+    is_asked, may_answer, name = threading.Event(), threading.Event(), f"{uuid.uuid4().hex}.tif"
+    folder.mkdir(exist_ok=True)
+    rasters.write(folder / name, scores)
+    with stores.web(folder) as web, stores.serving(stores.Proxy(web, lambda *_: is_asked.set() or may_answer)) as port:
+        command = jobs.command("label", f"http://127.0.0.1:{port}/{name}", *LOGITS, *options)
+        env = os.environ | how.get("env", {}) | {"SEAMLINE_STORE_TIMEOUT": str(rig.HANG_SECONDS)}
+        with started(command, rig.HANG_SECONDS, env=env, stdout=subprocess.DEVNULL) as process:
+            assert is_asked.wait(rig.HANG_SECONDS)
+            try:
+                yield process, may_answer.set
+            finally:
+                may_answer.set()
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_a_command_that_waited_for_its_input_leaves_the_later_map_alone(name, labels, tmp_path):
+    """F78."""
+    out = tmp_path / name
+    with waiting_for_its_input(tmp_path / "web", SCORES, "-o", out) as (earlier, answer):
+        succeed("label", LATER, "-o", out)
+        answer()
+        assert earlier.wait() == 1
+    assert holds(out, labels[LATER]) and not list(tmp_path.glob(".seamline-*"))
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
+def test_so_it_does_in_a_store(name, tmp_path):
+    """F78."""
+    later = (rasters.write(tmp_path / "later.tif", OTHER), *LOGITS)
+    with stores.s3(uuid.uuid4().hex) as s3:
+        with waiting_for_its_input(tmp_path / "web", SCORES, "-o", f"{s3.url}/{name}", env=s3.env()) as (earlier, answer):
+            succeed("label", *later, "-o", f"{s3.url}/{name}", env=s3.env())
+            answer()
+            assert earlier.wait() == 1
+        assert holds(s3.download(tmp_path) / name, jobs.label(*later).labels) and not [key for key in s3.keys() if "unfinished" in key]
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_commands_that_both_wait_for_their_input_keep_their_order(name, tmp_path):
+    """F78. One that is stopped while it waits leaves nothing."""
+    (folder := tmp_path / "maps").mkdir()
+    out, web = folder / name, tmp_path / "web"
+    with waiting_for_its_input(web, SCORES, "-o", out) as (stopped, _):
+        stopped.terminate()
+        assert stopped.wait() == -signal.SIGTERM and not list(folder.iterdir())
+    with waiting_for_its_input(web, SCORES[:, :9], "-o", out) as (earlier, answer_earlier):
+        with waiting_for_its_input(web, SCORES[:, :7], "-o", out) as (later, answer_later):
+            answer_earlier()
+            assert earlier.wait() == 0 and len(views(out)[0]) == 9
+            answer_later()
+            assert later.wait() == 0 and len(views(out)[0]) == 7
+
+
+def has_a_connection(process):
+    """Or else it has given up."""
+    with contextlib.suppress(OSError), open(f"/proc/{process.pid}/net/tcp") as table:
+        connections = {f"socket:[{line.split()[9]}]" for line in table}
+        if any(os.readlink(fd.path) in connections for fd in os.scandir(f"/proc/{process.pid}/fd")):
+            return True
+    return process.poll() is not None
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.npy"])
+def test_a_fetch_that_waited_for_its_cluster_leaves_the_later_map_alone(name, up, labels, tmp_path):
+    """F78."""
+    cluster, out = up(1), tmp_path / name
+    job = cluster.ask("label", EARLIER, "--detach")[0]["job"]
+    cluster.ask("watch", job)
+    with contextlib.ExitStack() as stack:
+        with cluster.held():
+            fetch = stack.enter_context(started(jobs.command("fetch", job, "--cluster", cluster.folder, "-o", out), rig.HANG_SECONDS))
+            rig.until(lambda: has_a_connection(fetch), "its first request")
+            fetch.send_signal(signal.SIGSTOP)
+        succeed("label", LATER, "-o", out)
+        wake(fetch)
+    assert fetch.returncode == 1 and holds(out, labels[LATER])
 
 
 def test_a_command_that_is_overtaken_by_its_own_answer_succeeds(tmp_path):

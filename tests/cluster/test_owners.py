@@ -379,7 +379,7 @@ def test_nor_does_it_in_any_usual_crs(up, out):
     publish_model(cluster, alice, out / "map.vrt", model)
 
 
-@pytest.mark.known_bug("F78")
+@pytest.mark.known_bug("F81")
 def test_nor_in_a_crs_that_the_input_gives_as_a_proj_string(up, out):
     cluster = up(1, "--allow-write", out)
     alice, model = add(cluster, "alice"), placed_model(out)

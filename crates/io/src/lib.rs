@@ -32,7 +32,7 @@ pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
     BeliefFile, CertificateFile, CodeTable, Finished, GraphLabelFile, GraphMarginalFile, Hidden, LabelFile,
-    OutputError, Seen, Staged, colour, export, leftovers,
+    OutputError, Seen, Staged, Ticket, colour, export, leftovers,
 };
 pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use size::Size;

@@ -52,8 +52,8 @@ pub use model::{
     Window, read_graph_weights, read_weights,
 };
 pub use output::{
-    Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter, Prepared,
-    Sink, Turn, claim_plain_file,
+    Beginning, Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter,
+    Prepared, Sink, Turn, claim_plain_file,
 };
 pub use seamline_raster::{Proof, is_blank, is_part_of_a_map, is_raster, real_name, rects, sidecars_of, stamp_of};
 pub use sketch::{Layer, Sketch};

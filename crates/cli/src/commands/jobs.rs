@@ -9,7 +9,7 @@ use seamline_node::api::{Error, JobId, JobView, State, Window, printable};
 use serde_json::json;
 
 use super::login::{AWAITED, Cluster};
-use super::results::{Answer, fetch};
+use super::results::{Answer, begin, fetch};
 use crate::failure::Failure;
 use crate::frontend::Frontend;
 use crate::reminder::Reminder;
@@ -244,10 +244,13 @@ impl Job {
     }
 
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
-        let (client, job) = self.find_aloud()?;
         let mut reporter = Reporter::new(self.on.json);
         let to = Destination { path: output, confidence, window: None };
-        let Answer { files, best, .. } = fetch(&client, job, to, window, &mut reporter)?;
+        let reminder = Reminder::new(reporter.notes(), format!("looking at {}", to.path.display()));
+        let beginning = begin(&to, &reporter);
+        drop(reminder);
+        let (client, job) = self.find_aloud()?;
+        let Answer { files, best, .. } = fetch(beginning, &client, job, to, window, &mut reporter)?;
         reporter.event(&best.report)?;
         reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))
     }

@@ -1,6 +1,6 @@
 //! Writing a job's result to files.
 
-use seamline_job::{Destination, Draft, Task};
+use seamline_job::{Beginning, Destination, Draft, Task};
 use seamline_model::Rect;
 use seamline_node::Client;
 use seamline_node::api::{BestView, JobId, Window};
@@ -22,8 +22,14 @@ pub struct Answer {
     pub window: Option<Rect>,
 }
 
+/// Takes a command's place among the writers of its outputs. It must come before anything that may take long.
+pub fn begin(to: &Destination, frontend: &impl Frontend) -> Beginning {
+    Beginning::now(to, |withdrawal| frontend.undo_if_interrupted(Some(withdrawal)))
+}
+
 /// Writes the best answer that a job has saved so far, or a window of it.
 pub fn fetch(
+    beginning: Beginning,
     client: &Client,
     job: JobId,
     mut to: Destination,
@@ -32,9 +38,14 @@ pub fn fetch(
 ) -> Result<Answer, Failure> {
     let _writing = Reminder::new(frontend.notes(), format!("fetching and writing {}", to.path.display()));
     frontend.while_writing(&to.clone(), |frontend| {
+        frontend.undo_if_interrupted(None);
+        let mut beginning = Some(beginning);
         let claim = |best: &BestView| {
             to.window = window.map(|window| window.within(&best.model)).transpose()?;
-            Ok::<_, Failure>(to.claim(&best.task, &best.model)?)
+            Ok::<_, Failure>(match beginning.take() {
+                Some(beginning) => to.claim_since(beginning, &best.task, &best.model)?,
+                None => to.claim(&best.task, &best.model)?,
+            })
         };
         let (best, draft) = client.write(job, claim, |done| frontend.step("writing", done))?;
         let mut report = best.report.clone();

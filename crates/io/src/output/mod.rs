@@ -21,7 +21,7 @@ pub use export::export;
 pub use graph::{GraphLabelFile, GraphMarginalFile};
 pub use labels::LabelFile;
 pub use picture::colour;
-pub use staged::{Finished, Hidden, Staged};
+pub use staged::{Finished, Hidden, Staged, Ticket};
 
 use crate::Size;
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use seamline_grid_labeling::{Labeling, certify};
-use seamline_io::{CertificateFile, Finished, Size};
+use seamline_io::{CertificateFile, Finished, Size, Ticket};
 use seamline_job::{Model, Task};
 use seamline_model::{Program, Round};
 use serde_json::Value;
@@ -14,25 +14,38 @@ use crate::failure::Failure;
 pub struct Certificate {
     pub path: PathBuf,
     file: CertificateFile,
+    ticket: Option<Ticket>,
     labeling: Labeling,
     fraction_bits: u32,
 }
 
 impl Certificate {
-    pub fn claim(path: &Path, model: &Model, task: &Task, memory: Size) -> Result<Certificate, Failure> {
+    pub fn claim(
+        path: &Path,
+        ticket: Option<Ticket>,
+        model: &Model,
+        task: &Task,
+        memory: Size,
+    ) -> Result<Certificate, Failure> {
         let Task::LabelGrid(config) = task else {
             return Err(Failure::BadInput("--certificate is for the labeling of a grid; leave it out".into()));
         };
         let labeling = Labeling::new(open_grid(model, "--certificate")?, *config)?.with_isa(seamline_io::chosen_isa()?);
         let file = CertificateFile::create(path, labeling.tiling().shape()).map_err(Failure::from);
         let (file, ()) = Failure::both(file, check_room_to_certify(&labeling, memory))?;
-        Ok(Certificate { path: path.into(), file, labeling, fraction_bits: model.about().fraction_bits.unwrap_or(0) })
+        Ok(Certificate {
+            path: path.into(),
+            file,
+            ticket,
+            labeling,
+            fraction_bits: model.about().fraction_bits.unwrap_or(0),
+        })
     }
 
     /// Proves the bound of a `done` event.
     pub fn finish(self, done: &Value) -> Result<Finished, Failure> {
         let proof = certify(&self.labeling, done["bound_round"].as_u64().expect("the controller names it") as Round)?;
-        Ok(self.file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?)
+        Ok(self.file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?.with_ticket(self.ticket))
     }
 }
 

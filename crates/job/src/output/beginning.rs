@@ -1,0 +1,108 @@
+//! A command's place in the order of writers. It is taken first of all, since to open a model or to reach a cluster may
+//! take hours, and the result of a command that begins meanwhile must stay.
+
+use std::path::Path;
+
+use seamline_io::leftovers::Leftovers;
+use seamline_io::{OutputError, Ticket};
+use seamline_raster::{Output, real_name};
+
+use super::{Destination, is_raster, is_url};
+
+/// What a command has at its outputs before it can [claim](Destination::claim) them. To drop it is to take that back.
+#[derive(Default)]
+pub struct Beginning {
+    /// Its attempts at the rasters, of whose contents nothing is known yet.
+    pub(super) rasters: Vec<Output>,
+    /// The place of a plain file.
+    pub(super) ticket: Option<Ticket>,
+    /// What earlier writers had left.
+    pub(super) leftovers: Vec<Leftovers>,
+    /// Why a store has taken no marker. That is told at the claim, after any fault of the model's.
+    pub(super) refusal: Option<OutputError>,
+    /// The same on a disk, where the claim may know a better reason.
+    pub(super) failure: Option<OutputError>,
+}
+
+impl Beginning {
+    /// `before_marking` is given what takes it back, for a process that ends without dropping it. An output that cannot be
+    /// written gets no place, since the claim will refuse it.
+    pub fn now(to: &Destination, before_marking: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Beginning {
+        let mut beginning = Beginning::default();
+        let placeholder = |path: &Path| Output::placeholder(path.to_str().filter(|_| is_raster(path))?);
+        let rasters: Vec<_> = to.paths().filter_map(placeholder).collect();
+        let withdrawn = rasters.clone();
+        before_marking(Box::new(move || withdraw(&withdrawn)));
+        if !is_url(&to.path) && seamline_raster::Format::of(&to.path.to_string_lossy()).is_none() {
+            beginning.ticket = Ticket::take(&to.path);
+        }
+        let local_paths = to.paths().filter(|path| !is_url(path)).filter_map(|path| real_name(path).ok());
+        beginning.leftovers = local_paths.filter_map(|path| Leftovers::find(&path, "").ok()).collect();
+        for mut output in rasters {
+            match output.mark() {
+                Err(OutputError::Failed { path, cause }) if is_url(path.as_ref()) => {
+                    beginning.refusal = Some(OutputError::Unusable(format!("{path} cannot be written: {cause}")));
+                    break;
+                }
+                // A later writer may have removed its folder, so it must not take another place.
+                Err(failure) => {
+                    beginning.failure = Some(failure);
+                    beginning.rasters.push(output);
+                    break;
+                }
+                Ok(()) => beginning.rasters.push(output),
+            }
+        }
+        beginning
+    }
+}
+
+pub(super) fn withdraw(rasters: &[Output]) {
+    for output in rasters {
+        // If this fails too, the next writer of that output clears up.
+        let _ = output.abandon();
+    }
+}
+
+impl Drop for Beginning {
+    fn drop(&mut self) {
+        withdraw(&self.rasters);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::{Draft, Goal, Model, Reading, Task};
+
+    /// F78. A fetch starts again when its round has been superseded. Another command has begun before that, or has not.
+    #[test]
+    fn a_draft_that_follows_another_keeps_its_place() {
+        let settings = Default::default();
+        let model = Model::describe("mosaic:8x8", &Reading::default(), Goal::Label, &settings).unwrap();
+        let (task, model) = (Task::checked(Goal::Label, &settings, &model).unwrap(), model.about());
+        let publish = |mut draft: Draft| {
+            draft.begin()?;
+            draft.paint_whole(&[0; 64])?;
+            draft.prepare(&json!({}))?.commit()
+        };
+        for name in ["a.tif", "a.vrt", "a.zarr"] {
+            for (has_later_begun, has_later_ended) in [(false, false), (true, false), (true, true)] {
+                let folder = tempfile::tempdir().unwrap();
+                let to = Destination { path: folder.path().join(name), ..Destination::default() };
+                let begin = || to.claim_since(Beginning::now(&to, drop), &task, &model).unwrap();
+                let mut first = begin();
+                first.begin().unwrap();
+                let mut later = has_later_begun.then(begin);
+                later.take_if(|_| has_later_ended).map(publish).transpose().unwrap();
+                let mut second = to.claim(&task, &model).unwrap();
+                let outcome = second.follow(first).and_then(|()| publish(second));
+                assert_eq!(outcome.is_err(), has_later_begun, "{name}");
+                later.map(publish).transpose().unwrap();
+                assert!(to.path.exists());
+            }
+        }
+    }
+}

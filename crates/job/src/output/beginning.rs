@@ -20,7 +20,7 @@ pub struct Beginning {
     pub(super) leftovers: Vec<Leftovers>,
     /// Why a store has taken no marker. That is told at the claim, after any fault of the model's.
     pub(super) refusal: Option<OutputError>,
-    /// The same on a disk, where the claim may know a better reason.
+    /// Why it has no place otherwise. The claim may know a better reason.
     pub(super) failure: Option<OutputError>,
 }
 
@@ -39,9 +39,9 @@ impl Beginning {
         let local_paths = to.paths().filter(|path| !is_url(path)).filter_map(|path| real_name(path).ok());
         beginning.leftovers = local_paths.filter_map(|path| Leftovers::find(&path, "").ok()).collect();
         for mut output in rasters {
-            match output.mark() {
-                Err(OutputError::Failed { path, cause }) if is_url(path.as_ref()) => {
-                    beginning.refusal = Some(OutputError::Unusable(format!("{path} cannot be written: {cause}")));
+            match output.mark_unchecked() {
+                Err(refusal @ OutputError::Unusable(_)) => {
+                    beginning.refusal = Some(refusal);
                     break;
                 }
                 // A later writer may have removed its folder, so it must not take another place.

@@ -156,6 +156,11 @@ pub(super) fn explain_in(folder: &Place, error: io::Error) -> io::Error {
     if matches!(has_marker(folder), Ok(false)) { revoked() } else { error }
 }
 
+/// Whether an error says only that a later writer has come.
+pub(super) fn is_revocation(error: &io::Error) -> bool {
+    error.to_string() == revoked().to_string()
+}
+
 fn revoked() -> io::Error {
     io::Error::other("its unfinished pieces are gone; is something else writing there too?")
 }

@@ -83,7 +83,7 @@ impl Cluster {
     }
 
     fn forget(&self, job: String) -> PyResult<Call> {
-        self.call(move |client, _| Ok(client.forget(client.find(&job)?)?))
+        self.call(move |client, _| Ok(client.forget(client.find_to_forget(&[&job])?[0])?))
     }
 
     fn watch(&self, job: String, first_round: u32) -> PyResult<Call> {

@@ -1,9 +1,12 @@
 """A node that is asked to leave hands everything over, and goes only if the cluster can spare it."""
+import contextlib
 import os
 import signal
+import subprocess
 
 import pytest
 
+import jobs
 import rig
 import users
 from staging import ENDLESS
@@ -43,3 +46,20 @@ def test_of_three_nodes_that_are_asked_to_leave_at_once_only_those_go_that_can_b
 
     cluster.add()
     rig.until(lambda: gone() == 2, "the next node to leave, now that it can be spared")
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_drain_succeeds_only_if_the_node_has_handed_everything_over(up, fault):
+    """K61. A node that dies or freezes falls silent, just as one does that has left."""
+    cluster = up(4)
+    cluster.ask("label", "mosaic:256x256", "--tile", 32, "-o", cluster.folder / "x.npy")
+    name = cluster.workers()[-1]
+    drain = subprocess.Popen(jobs.command("drain", name, "--cluster", cluster.folder), stderr=subprocess.PIPE, text=True)
+    rig.until(lambda: cluster.count_in_logs("asked to drain"), "the node to be asked")
+    with contextlib.suppress(ProcessLookupError):
+        getattr(cluster, fault)(name)
+    _, said = drain.communicate(timeout=rig.HANG_SECONDS)
+    if drain.returncode == 0:
+        assert (cluster.disk(name) / "handed-over").exists()
+    else:
+        assert drain.returncode == 1 and "Keep its disk" in said

@@ -147,3 +147,36 @@ def test_a_node_that_started_on_a_full_disk_notices_when_it_is_freed(tmp_path):
     if subprocess.run(["unshare", "-m", "mount", "-t", "tmpfs", "none", tmp_path], capture_output=True).returncode:
         pytest.skip("this takes the right to mount")
     subprocess.run(["unshare", "-m", "timeout", str(rig.HANG_SECONDS), "bash", "-ec", script, jobs.binary()], cwd=tmp_path, check=True)
+
+
+def test_nodes_whose_folder_was_moved_stop_once_another_cluster_takes_its_place(up, folders):
+    """K60. Their paths would lead to the new cluster's disks."""
+    cluster, moved = up(3), folders()
+    cluster.ask("label", *SMALL, "--name", "old", "-o", cluster.folder / "x.npy")
+    expected, old_nodes = cluster.fetch("old"), list(cluster.pids.values())
+    cluster.folder.rename(moved.folder)
+    cluster.up("--nodes", 3, "--threads", 1)
+    rig.until(lambda: not rig.processes_in(*old_nodes), "the old nodes to stop")
+    assert moved.count_in_logs("another is in its place") >= 3
+    cluster.down()
+    assert cluster.up().jobs() == []
+    assert (moved.up().fetch("old") == expected).all()
+
+
+def test_a_copy_of_a_clusters_folder_is_not_taken_for_the_original(up, folders):
+    """K64. Both have the same id, addresses and credentials."""
+    cluster, copy = up(3), folders()
+    cluster.ask("label", *SMALL, "--name", "kept", "-o", cluster.folder / "x.npy")
+    cluster.down()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.folder, copy.folder], check=True)
+    cluster.up()
+    assert jobs.run("cluster", "up", copy.folder).returncode == 1
+    assert copy.having("up") == []
+    refused = jobs.run("forget", "kept", "--cluster", copy.folder)
+    assert refused.returncode == 2 and str(cluster.folder) in refused.stderr
+    assert cluster.status("kept")["state"] == "done"
+
+    cluster.down()
+    copy.up().ask("forget", "kept")
+    copy.down()
+    assert cluster.up().status("kept")["state"] == "done"

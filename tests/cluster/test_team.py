@@ -175,3 +175,26 @@ def test_a_shell_completes_commands_and_flags():
 
     assert completed("seamline", "marg") == ["marginals"]
     assert completed("seamline", "forget", "--old") == ["--older-than"]
+
+
+def test_an_operator_who_repeats_forget_takes_no_other_users_job(calm, users):
+    """K62."""
+    operator = {"SEAMLINE_TOKEN": calm.token(), "SEAMLINE_CLUSTER": str(calm.folder)}
+    theirs, own = (finish(user, "--name", "twice", "--key", "twice-key") for user in (users["ben"], operator))
+    assert [event["job"] for event in ask(operator, "forget", "twice")] == [own]
+    for word in ("twice", "twice-key"):
+        again = jobs.run("forget", word, env=operator)
+        assert again.returncode == 2 and theirs in again.stderr and "belongs to ben" in again.stderr
+    assert ask(operator, "status", "twice")[0]["job"] == theirs
+    assert [event["job"] for event in ask(operator, "forget", theirs[:8])] == [theirs]
+
+
+def test_a_key_does_not_pass_off_a_short_lived_job_for_one_that_is_kept_longer(users):
+    """K63."""
+    ben = users["ben"]
+    job = finish(ben, "--key", "lifetime", "--forget-after", "1d")
+    longer = jobs.run("label", "mosaic:64x64", "--detach", "--key", "lifetime", "--forget-after", "1y", "--cluster", env=ben)
+    assert longer.returncode == 2 and job in longer.stderr and "lifetime cannot be changed" in longer.stderr
+    for same in (["--forget-after", "1d"], ["--forget-after", "1h"], []):
+        assert finish(ben, "--key", "lifetime", *same) == job
+    ask(ben, "forget", job)

@@ -187,3 +187,37 @@ def test_a_forked_worker_reads_a_url_that_its_parent_has_read(logits, tmp_path):
         """
         ended = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)
     assert ended.returncode == 0, ended.stderr
+
+
+def test_forked_workers_do_not_read_each_others_pixels(tmp_path):
+    """N59. Wide compressed strips are decoded into scratch files, which the parent has open while it forks."""
+    script = """if True:
+        import multiprocessing, sys, threading
+        import numpy as np, rasterio, seamline
+        folder = sys.argv[1]
+        files = [f"{folder}/{number}.tif" for number in range(4)]
+        for number, name in enumerate(files):
+            truth = np.kron(np.random.default_rng(number).integers(0, 3, (4, 40)), np.ones((50, 50), int))
+            with rasterio.open(name, "w", "GTiff", 2000, 200, 3, dtype="float32", compress="deflate") as file:
+                file.write((10 * (np.arange(3)[:, None, None] == truth)).astype("f4"))
+        def label(name):
+            return seamline.label(name, scores="logits", threads=1).digest
+        expected = [label(name) for name in files]
+
+        began, may_end = threading.Event(), threading.Event()
+        def network(window):
+            began.set()
+            may_end.wait()
+            return window
+        beside = threading.Thread(target=seamline.predict, args=(network, files[0], f"{folder}/p.zarr"), kwargs={"workers": 1})
+        beside.start()
+        began.wait()
+        try:
+            with multiprocessing.get_context("fork").Pool(4) as pool:
+                assert pool.map_async(label, 2 * files, 1).get(300) == 2 * expected
+        finally:
+            may_end.set()
+            beside.join()
+    """
+    ended = subprocess.run([sys.executable, "-c", script, tmp_path], capture_output=True, text=True)
+    assert ended.returncode == 0, ended.stderr

@@ -1,10 +1,16 @@
 //! What a node is told when it starts, and what a client is told about a cluster.
 
+use std::ffi::OsStr;
+use std::fs;
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::path::PathBuf;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+
+use crate::api::NodeView;
 
 /// etcd lets a voter go only while three are left.
 pub(crate) const VOTERS_LEFT_MIN: usize = 3;
@@ -52,6 +58,23 @@ pub struct ClusterFile {
 impl ClusterFile {
     /// The file's name in a cluster's folder.
     pub const NAME: &str = "cluster.json";
+
+    /// If `folder` is a copy of a local cluster's, disks and all, and the node that has answered runs in the other one,
+    /// that other folder. Both have the same id, addresses and credentials, so only the node's process can tell them apart.
+    pub fn twin_of(folder: &Path, node: &NodeView) -> Option<PathBuf> {
+        let id = |path: &Path| fs::metadata(path).ok().map(|found| (found.dev(), found.ino()));
+        let own_data = id(&folder.join(&node.name))?;
+        let process = PathBuf::from(format!("/proc/{}", node.pid));
+        let line = fs::read(process.join("cmdline")).ok()?;
+        let words: Vec<&OsStr> = line.split(|&byte| byte == 0).map(OsStr::from_bytes).collect();
+        let value = |flag: &str| words.windows(2).find(|pair| pair[0] == flag).map(|pair| pair[1]);
+        // A node works in its cluster's folder, and follows it if it is moved.
+        let home = process.join("cwd");
+        let is_twin = value("--cluster-id")? == node.cluster.as_str()
+            && id(&home)? != id(folder)?
+            && id(&home.join(value("--data")?)) != Some(own_data);
+        fs::read_link(home).ok().filter(|_| is_twin)
+    }
 }
 
 /// A node, as a client knows it.

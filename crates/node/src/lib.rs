@@ -18,6 +18,7 @@
 //! | `client` | The other end, which outlasts any node; or a driver of its own, to run a job alone |
 
 mod activity;
+mod anchor;
 pub mod api;
 mod client;
 mod config;

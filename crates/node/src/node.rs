@@ -9,13 +9,15 @@ use bytes::Bytes;
 use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Input, JobId, Lane, Membership, Mode, Profile};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::JoinSet;
 
 use crate::activity::Observer;
+use crate::anchor::Anchor;
 use crate::disk::{Disk, Neighbours, capacity_bytes, forget_handing_over, note_handed_over};
 use crate::driver::{Driver, Surroundings};
 use crate::etcd::{Etcd, EtcdConfig, VOTERS_MAX};
+use crate::http::Drain;
 use crate::net::{self, Links, Traffic};
 use crate::peers::Peers;
 use crate::quarantine::Subject;
@@ -43,7 +45,9 @@ pub struct Node {
     data: PathBuf,
     driver: Driver,
     etcd: Arc<Etcd>,
-    asked_to_drain: Arc<Notify>,
+    drain: Arc<Drain>,
+    anchor: Anchor,
+    displaced: Mutex<oneshot::Receiver<std::io::Error>>,
     _tasks: JoinSet<()>,
     _etcd_thread: EtcdThread,
 }
@@ -56,6 +60,8 @@ impl Node {
         let disk = Disk::durable(&config.data).map_err(unusable)?;
         forget_handing_over(&config.data).map_err(unusable)?;
         let data = config.data.clone();
+        let anchor = Anchor::new(&data).map_err(unusable)?;
+        let displaced = Mutex::new(Anchor::new(&data).and_then(Anchor::watch).map_err(unusable)?);
         let nodes = config.nodes_on_disk.get();
         let voters = if matches!(etcd, EtcdConfig::Ours { .. }) { nodes.min(VOTERS_MAX as u64) } else { 0 };
         let neighbours = Neighbours { nodes, voters };
@@ -95,7 +101,7 @@ impl Node {
         }
         let memory_bytes = config.memory_bytes;
         let quotas = Arc::new(Quotas::new(memory_bytes, config.threads));
-        let asked_to_drain = Arc::new(Notify::new());
+        let drain = Arc::new(Drain::default());
         let host = http::Host {
             driver: driver.clone(),
             quotas,
@@ -107,7 +113,7 @@ impl Node {
             etcd: etcd.clone(),
             registry: Registry::new(credentials, driver.clone()),
             observer,
-            asked_to_drain: asked_to_drain.clone(),
+            drain: drain.clone(),
         };
         tasks.spawn(publisher::supervise(
             host.acting_for(User::first_operator()),
@@ -120,17 +126,31 @@ impl Node {
             for_peers.merge(handover::routes(&peers, service.clone())).merge(service.second_opinions(&peers));
         let routes = http::routes(host).merge(net::for_peers(for_peers));
         tasks.spawn(net::serve(listener, identity.server, routes, traffic, memory_bytes));
-        Ok(Node { data, driver, etcd, asked_to_drain, _tasks: tasks, _etcd_thread: etcd_thread })
+        Ok(Node { data, driver, etcd, drain, anchor, displaced, _tasks: tasks, _etcd_thread: etcd_thread })
     }
 
     /// Waits until an operator asks this node to [leave](Node::leave).
     pub async fn asked_to_drain(&self) {
-        self.asked_to_drain.notified().await;
+        self.drain.asked().await;
+    }
+
+    /// Waits until another node's folder has taken the place of this one's, and says so. The node and its etcd must then stop.
+    pub async fn displaced(&self) -> String {
+        match (&mut *self.displaced.lock().await).await {
+            Ok(why) => format!("the node stops, since {why}"),
+            Err(_) => std::future::pending().await,
+        }
     }
 
     /// Hands over all that this node does for the cluster. When this returns, to stop it costs nothing, and unless
     /// there is an error, its folder says that [it may go too](crate::has_handed_over).
     pub async fn leave(&self) -> Result<(), String> {
+        let outcome = self.hand_over().await;
+        self.drain.tell(outcome.clone()).await;
+        outcome
+    }
+
+    async fn hand_over(&self) -> Result<(), String> {
         self.driver.leave().await;
         self.etcd.leave(HANDOVER_LIMIT).await;
         let data = self.data.display();
@@ -139,7 +159,9 @@ impl Node {
                 "the node has left, but could not read some files in {data}, and did not hand those over"
             ));
         }
-        note_handed_over(&self.data)
+        self.anchor
+            .check()
+            .and_then(|()| note_handed_over(&self.data))
             .map_err(|error| format!("the node has left, but cannot note that in {data}: {error}"))
     }
 

@@ -173,7 +173,7 @@ impl Forget {
             let ended = filter.apply(&client)?.into_iter().filter(|job| job.state.has_ended());
             client.find_all(&ended.map(|job| job.job).collect::<Vec<_>>())?
         } else {
-            client.find_all(&self.jobs)?
+            client.find_to_forget(&self.jobs)?
         };
         ids.sort_unstable();
         ids.dedup();
@@ -200,7 +200,9 @@ fn drain(client: &Client, name: &str) -> Result<(), Failure> {
     let node = node.ok_or_else(|| Failure::BadInput(format!("no node {name:?} is up; see `seamline nodes`")))?;
     signals::say_if_interrupted(format!("{name} goes on handing over its work, and will then stop"));
     client.drain(&node)?;
-    terminal::note(format!("{name} has stopped. Its disk is kept, and it joins again if it is started."));
+    terminal::note(format!(
+        "{name} has handed everything over, and has stopped. Its disk is kept, and it joins again if it is started."
+    ));
     Ok(())
 }
 

@@ -220,7 +220,21 @@ impl Nodes {
         } else {
             Err(response.json().await.ok()?)
         };
+        let is_folder = !self.name.contains("://");
+        let twin = answer
+            .as_ref()
+            .ok()
+            .filter(|_| is_folder)
+            .and_then(|view| ClusterFile::twin_of(Path::new(&self.name), view));
         let mut known = self.known.lock().unwrap();
+        if let Some(twin) = twin {
+            known.refusal = Some(Error::Invalid(format!(
+                "the nodes of {} are not running. Those that answer at their addresses belong to {}, a copy of the same cluster",
+                self.name,
+                twin.display()
+            )));
+            return None;
+        }
         if let Some(round_trip) = known.round_trips.get_mut(&node) {
             *round_trip = began.elapsed().min(*round_trip);
         }

@@ -18,11 +18,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
-use tokio::sync::Notify;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::caller::Looking;
+pub(crate) use self::drain::Drain;
 use crate::NodeConfig;
 use crate::activity::Observer;
 use crate::api::{Error, MemberView, NodeView, UsageView};
@@ -49,7 +49,7 @@ pub(crate) struct Host {
     pub etcd: Arc<Etcd>,
     pub registry: Arc<Registry>,
     pub observer: Arc<Observer>,
-    pub asked_to_drain: Arc<Notify>,
+    pub drain: Arc<Drain>,
 }
 
 type Hosted = State<Arc<Host>>;

@@ -14,6 +14,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
+use seamline_node::api::NodeView;
 use seamline_node::trust::{Credentials, Token};
 use seamline_node::{ClusterFile, Member, check_format, create_private_folder};
 use serde::{Deserialize, Serialize};
@@ -112,6 +113,11 @@ impl Folder {
         self.plan.next_number += 1;
         self.plan.cluster.nodes.push(node.clone());
         Ok(node)
+    }
+
+    /// Whether a node runs in a copy of this folder, or in its original.
+    pub fn is_twins(&self, node: &NodeView) -> bool {
+        ClusterFile::twin_of(&self.path, node).is_some()
     }
 
     pub fn credentials(&self) -> PathBuf {

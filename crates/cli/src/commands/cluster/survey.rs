@@ -66,7 +66,7 @@ impl Surveyor {
         if view.is_none() && folder.nodes().len() > CONNECTIONS_MAX {
             view = self.get(node, "node").await;
         }
-        let view = view.filter(|view| view.cluster == folder.plan.cluster.id);
+        let view = view.filter(|view| view.cluster == folder.plan.cluster.id && !folder.is_twins(view));
         let etcd = if view.is_some() { self.get::<EtcdReport>(node, "etcd").await } else { None };
         let trouble = match &view {
             None => Some("it does not answer".into()),

@@ -11,9 +11,11 @@ const THREADS_MAX: usize = 8;
 /// More than this many waiting fetches would come too late, and are dropped.
 const WAITING_MAX: usize = 32;
 
-static FETCHES: Mutex<Fetches> = Mutex::new(Fetches { waiting: VecDeque::new(), threads: 0 });
+static FETCHES: Mutex<Fetches> = Mutex::new(Fetches { process: 0, waiting: VecDeque::new(), threads: 0 });
 
 struct Fetches {
+    /// Whose they are. A forked worker has none of its parent's threads, and must not use its parent's open files.
+    process: u32,
     waiting: VecDeque<Box<dyn FnOnce() + Send>>,
     threads: usize,
 }
@@ -21,6 +23,11 @@ struct Fetches {
 /// Runs `fetch` on another thread, or not at all. Whoever needs the bytes must be able to fetch them too.
 pub fn soon(fetch: impl FnOnce() + Send + 'static) {
     let mut fetches = FETCHES.lock().unwrap();
+    let process = std::process::id();
+    if fetches.process != process {
+        let inherited = std::mem::replace(&mut *fetches, Fetches { process, waiting: VecDeque::new(), threads: 0 });
+        std::mem::forget(inherited);
+    }
     if fetches.waiting.len() >= WAITING_MAX {
         return;
     }

@@ -7,7 +7,7 @@
 //! There is one scratch space to a process, for as long as any raster is open. It is a queue of segments: blocks are
 //! appended to the newest, and the oldest is dropped when the space is full. Nothing here can change what is read.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -54,15 +54,19 @@ struct Scratch {
 
 struct Segment {
     file: Arc<File>,
+    /// The process that made it. Only that one appends: a forked worker would choose the same offsets.
+    process: u32,
     bytes: u64,
     keys: Vec<Key>,
 }
 
 impl BlockStore {
     pub fn new() -> BlockStore {
-        static SHARED: Mutex<Weak<Mutex<Scratch>>> = Mutex::new(Weak::new());
+        /// By process, since a forked worker inherits this, and its parent's files with it.
+        static SHARED: Mutex<BTreeMap<u32, Weak<Mutex<Scratch>>>> = Mutex::new(BTreeMap::new());
         static RASTERS: AtomicU64 = AtomicU64::new(0);
-        let mut shared = SHARED.lock().unwrap();
+        let mut spaces = SHARED.lock().unwrap();
+        let shared = spaces.entry(std::process::id()).or_default();
         let scratch = shared.upgrade().unwrap_or_else(|| Arc::new(Mutex::new(Scratch::new())));
         *shared = Arc::downgrade(&scratch);
         BlockStore { scratch, raster: RASTERS.fetch_add(1, Ordering::Relaxed), owner: Owner::new().into(), part: 0 }
@@ -159,8 +163,18 @@ impl Scratch {
             total -= oldest.bytes;
             oldest.keys.iter().for_each(|key| drop(self.slots.remove(key)));
         }
-        if self.segments.back().is_none_or(|newest| newest.bytes >= self.bytes_max / SEGMENTS) {
-            self.segments.push_back(Segment { file: tempfile::tempfile()?.into(), bytes: 0, keys: Vec::new() });
+        let process = std::process::id();
+        if self
+            .segments
+            .back()
+            .is_none_or(|newest| newest.process != process || newest.bytes >= self.bytes_max / SEGMENTS)
+        {
+            self.segments.push_back(Segment {
+                file: tempfile::tempfile()?.into(),
+                process,
+                bytes: 0,
+                keys: Vec::new(),
+            });
         }
         let newest = self.segments.back_mut().expect("there is one now");
         newest.keys.push(key);

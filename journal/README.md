@@ -360,6 +360,11 @@ These pages cover many bugs at once:
 - [K42. Each request that waited for a picture held its job's description](K42-a-description-for-each-waiting-request.md)
 - [K43. JSON that grew when it was parsed took a node past its memory](K43-json-that-grew-when-it-was-parsed.md)
 - [K47. A long list of inputs passed for a hang, and a busy node refused it for good](K47-a-long-list-of-inputs.md)
+- [K60. A node wrote into the folder that had taken the place of its own](K60-a-folder-that-was-replaced.md)
+- [K61. `drain` took a node's silence for its handover](K61-drain-took-silence-for-a-handover.md)
+- [K62. An operator's repeated `forget` took another user's job](K62-a-repeated-forget.md)
+- [K63. A longer lifetime under an old key was accepted and ignored](K63-a-longer-lifetime-under-an-old-key.md)
+- [K64. Commands for a copy of a cluster's folder went to the original](K64-a-copy-of-a-clusters-folder.md)
 
 ### Access
 
@@ -545,3 +550,4 @@ These pages cover many bugs at once:
 - [N50. Ordinary images were refused once they had been masked](N50-ordinary-masked-images.md)
 - [N51. A store whose `nodata` was no number could not be read through GDAL](N51-a-nodata-that-is-no-number.md)
 - [N52. Through GDAL, a store's `nodata` can be missed if it is a list with a null](N52-a-list-of-nodata-with-a-null.md)
+- [N59. Forked workers labeled each other's pixels](N59-forked-workers-shared-scratch-files.md)

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 import jobs
+import network
 import rig
 import users
 from staging import ENDLESS
@@ -63,3 +64,28 @@ def test_drain_succeeds_only_if_the_node_has_handed_everything_over(up, fault):
         assert (cluster.disk(name) / "handed-over").exists()
     else:
         assert drain.returncode == 1 and "Keep its disk" in said
+
+
+def test_a_voter_stays_until_another_node_can_take_its_vote(folders):
+    """A87. Only the three seeds have etcd."""
+    cluster, host = folders(network.ByHand), network.loopback_address()
+    addresses = {f"n{number}": f"{host}:{network.FIRST_PORT + network.PORTS_PER_NODE * number}" for number in range(1, 6)}
+    cluster.describe(addresses)
+    seeds = ",".join(list(addresses.values())[:3])
+    launch = lambda name, *prefix: cluster.launch(name, dict(listen=addresses[name], join=seeds, machine=name), prefix)
+    for name in ("n1", "n2", "n3"):
+        launch(name)
+    launch("n4", "env", "PATH=/nonexistent")
+    cluster.create("n1")
+    rig.until(lambda: len(cluster.having("voter")) == 3 and cluster.nodes()["n4"]["nodes_up"] == 4, "the cluster")
+
+    leaver = cluster.pids["n3"]
+    os.kill(leaver, signal.SIGUSR1)
+    rig.until(lambda: cluster.count_in_logs("stays until its vote has moved") or not rig.processes_in(leaver), "its patience to end")
+    assert rig.processes_in(leaver) and not (cluster.disk("n3") / "handed-over").exists()
+
+    launch("n5")
+    rig.until(lambda: not rig.processes_in(leaver), "the node to leave")
+    assert (cluster.disk("n3") / "handed-over").exists()
+    rig.until(lambda: cluster.having("voter") == ["n1", "n2", "n5"], "the vote to have moved")
+    cluster.ask("label", "mosaic:64x64", "-o", cluster.folder / "x.npy")

@@ -1,4 +1,5 @@
 """`seamline cluster` and `seamline node` themselves, as CONTRACT.md gives them."""
+import contextlib
 import os
 import signal
 import subprocess
@@ -180,3 +181,39 @@ def test_a_copy_of_a_clusters_folder_is_not_taken_for_the_original(up, folders):
     copy.up().ask("forget", "kept")
     copy.down()
     assert cluster.up().status("kept")["state"] == "done"
+
+
+def test_down_finds_every_node_of_an_interrupted_up(folders):
+    """K65."""
+    cluster = folders()
+
+    def left():
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if f"\0--deny\0{cluster.folder}\0".encode() in (process / "cmdline").read_bytes():
+                    found.append(int(process.name))
+        return found
+
+    starting = subprocess.Popen(jobs.command("cluster", "up", cluster.folder, "--nodes", 5, "--threads", 1))
+    while starting.poll() is None and not any(cluster.folder.glob("pids/n2*")):
+        pass
+    starting.kill()
+    starting.wait()
+    cluster.down()
+    strays = left()
+    for pid in strays:
+        os.killpg(pid, signal.SIGKILL)
+    assert not strays
+
+
+def test_remembered_roots_can_be_withdrawn(up, tmp_path):
+    """S51."""
+    (tmp_path / "out").mkdir()
+    cluster = up(1, "--allow-write", tmp_path / "out")
+    publish = lambda name: jobs.run("label", *SMALL, "--detach", "-o", tmp_path / "out" / name, "--cluster", cluster.folder)
+    again = jobs.run("cluster", "up", cluster.folder, "--allow-read", "/")
+    assert f"may still write under {tmp_path}/out" in again.stderr and publish("kept.npy").returncode == 0
+    cluster.up("--reset-roots")
+    refused = publish("withdrawn.npy")
+    assert refused.returncode == 2 and "--allow-write" in refused.stderr

@@ -35,8 +35,8 @@ const CHILD_MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// When a leader changes, every node connects to the new one at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
-/// How long a leaving node waits for its vote to move. After that it moves as a dead node's does.
-const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
+/// How often a leaving node says that it still waits for its vote to move.
+const REMIND_EVERY: Duration = Duration::from_secs(20);
 
 const MEASURE_DISK_EVERY: Duration = Duration::from_secs(4);
 
@@ -152,7 +152,7 @@ impl Node {
 
     async fn hand_over(&self) -> Result<(), String> {
         self.driver.leave().await;
-        self.etcd.leave(HANDOVER_LIMIT).await;
+        self.etcd.leave(REMIND_EVERY).await;
         let data = self.data.display();
         if self.driver.look(|node| node.has_handed_over()).await != Some(true) {
             return Err(format!(

@@ -121,7 +121,9 @@ impl Command {
     pub fn waits_for(&self) -> Option<&'static str> {
         match self {
             Command::Watch { .. } | Command::Fetch { .. } => None,
-            Command::Drain { .. } => Some("the node to hand over, which takes enough other nodes with working disks"),
+            Command::Drain { .. } => Some(
+                "the node to hand over, which takes enough other nodes with working disks, and three that can run etcd",
+            ),
             _ => Some(AWAITED),
         }
     }

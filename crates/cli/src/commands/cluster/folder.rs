@@ -161,8 +161,7 @@ impl Folder {
             command.args(in_a_crowd.then_some("--niceness=0"));
             ["logs", "pids"].iter().try_for_each(|name| create_private_folder(&self.path.join(name)))?;
             let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
-            let group = Group::spawn(command, &self.data(node), log, in_a_crowd)?;
-            replace(&self.path.join("pids").join(&node.name), &group.pid.to_string()).inspect_err(|_| group.kill())
+            Group::spawn(command, log, File::create(self.path.join("pids").join(&node.name))?, in_a_crowd)
         };
         spawn().map_err(|why| Failure::Failed(format!("{} cannot be started: {why}", node.name)))
     }

@@ -1,7 +1,7 @@
 //! The processes of one local node, as Linux shows them in `/proc`.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -26,15 +26,19 @@ impl Group {
     ///
     /// Linux shares the cores equally between sessions, whatever the niceness within each. If each of a thousand nodes
     /// had one, their solvers would starve etcd and each other's heartbeats. So a node `in_a_crowd` stays in ours.
-    pub fn spawn(mut command: Command, data: &Path, log: File, in_a_crowd: bool) -> io::Result<Group> {
+    ///
+    /// The new process writes its own number into `pid_file` first, so that it is found even if this one ends at once.
+    pub fn spawn(mut command: Command, log: File, pid_file: File, in_a_crowd: bool) -> io::Result<()> {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // SAFETY: the closure makes only system calls and allocates nothing.
+        unsafe { command.pre_exec(move || writeln!(&pid_file, "{}", std::process::id())) };
         if in_a_crowd {
             command.process_group(0);
         } else {
             // SAFETY: the closure makes one system call and allocates nothing.
             unsafe { command.pre_exec(|| Ok(setsid().map(drop)?)) };
         }
-        Ok(Group::new(command.spawn()?.id(), data))
+        command.spawn().map(drop)
     }
 
     /// Whether the node's own process exists, frozen or not.

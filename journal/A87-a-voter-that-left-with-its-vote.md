@@ -1,0 +1,12 @@
+# A87. A voter said that it had handed everything over, and left with its vote
+
+**How it showed.** A tester of the operator's tools killed two nodes of four just after a third had handed over its copies. Twenty seconds later `cluster leave` succeeded, and deleted that node's disk. The other two came back, and waited for ever for its log.
+It took no fault where only three seeds had etcd: draining two of them took the quorum away.
+
+**The cause.** A leaving node waited 20 s for its vote to move, and then went on as if it had.
+
+**The fix.** It waits for as long as it is listed as a member of etcd, keeps that member running, and logs why every 20 s.
+
+**The test.** `test_a_voter_stays_until_another_node_can_take_its_vote` in `tests/cluster/test_leaving.py`.
+
+**The cost.** A voter that nobody can replace no longer stops. It has handed over its work by then, so it only votes.

@@ -30,11 +30,11 @@ impl Headway {
     }
 }
 
-/// Time in the queue is no standstill.
+/// Time in the queue is no standstill. To be rewound, and to catch up after that, is one.
 fn has_got_further(view: &View, new: &Standing) -> bool {
     view.jobs.get(&new.run.job).map(|job| &job.standing).is_some_and(|old| {
-        matches!(old.state, JobState::Queued(_))
-            || old.run != new.run
-            || (new.frontier, new.progress) > (old.frontier, old.progress)
+        let has_moved = old.run != new.run || (new.frontier, new.progress) > (old.frontier, old.progress);
+        let is_catching_up = new.frontier < new.saved || (old.frontier < old.saved && new.frontier == old.saved);
+        matches!(old.state, JobState::Queued(_)) || (has_moved && !is_catching_up)
     })
 }

@@ -63,9 +63,8 @@ fn a_new_leader_does_not_take_a_long_round_for_a_standstill() -> Result<(), Viol
     world.conclude()
 }
 
-/// H87. Every copy of a shard is lost after a long run, and the other logs have been folded.
-#[test]
-fn a_rewound_job_gives_a_reason_until_it_has_caught_up() -> Result<(), Violation> {
+/// Every copy of a shard has just been lost after a long run, and the other logs have been folded.
+fn about_to_be_rewound() -> Result<World, Violation> {
     let config = Config { replay_rounds: 2, ..config(3) };
     let mut world = World::staged(config, 7, vec![job("toy", Toy::in_a_row(14, 70), 500 * MILLI)]);
     world.run_until(|world| world.known[0].round >= 60)?;
@@ -75,6 +74,13 @@ fn a_rewound_job_gives_a_reason_until_it_has_caught_up() -> Result<(), Violation
     for host in keepers {
         world.kill(host, FOR_GOOD)?;
     }
+    Ok(world)
+}
+
+/// H87.
+#[test]
+fn a_rewound_job_gives_a_reason_until_it_has_caught_up() -> Result<(), Violation> {
+    let mut world = about_to_be_rewound()?;
     world.run_for(30)?;
     assert!(world.has_reached("a job is rewound"));
     let round = world.known[0].round;
@@ -88,14 +94,19 @@ fn a_rewound_job_gives_a_reason_until_it_has_caught_up() -> Result<(), Violation
     world.conclude()
 }
 
-/// H94. One tile takes 200 s. The others are done, and those of the dead leader are made again.
+/// One tile takes 200 s, and the others no time.
+fn with_a_stuck_tile(tiles: u32, hosts: usize) -> World {
+    let mut stuck = job("stuck", Toy::in_a_row(tiles, 2), SECOND);
+    let cost = Box::new(|tile: TileId, round| if (tile.0, round) == (0, 1) { 200 * SECOND } else { MILLI });
+    stuck.source = Source::new(Arc::new(Toy::in_a_row(tiles, 2)), cost);
+    World::staged(config(3), hosts, vec![stuck])
+}
+
+/// H94. All tiles but one are done, and those of the dead leader are made again.
 #[test]
 fn tiles_that_are_made_again_for_a_new_leader_do_not_end_a_standstill() -> Result<(), Violation> {
     for tiles in [10, 60, 1500] {
-        let mut stuck = job("stuck", Toy::in_a_row(tiles, 2), SECOND);
-        let cost = Box::new(|tile: TileId, round| if (tile.0, round) == (0, 1) { 200 * SECOND } else { MILLI });
-        stuck.source = Source::new(Arc::new(Toy::in_a_row(tiles, 2)), cost);
-        let mut world = World::staged(config(3), 5, vec![stuck]);
+        let mut world = with_a_stuck_tile(tiles, 5);
         world.run_until(|world| world.known[0].sights_with_reason > 0)?;
         world.run_for(5)?;
         assert!(world.kill(world.leader(), 60 * SECOND)?);
@@ -117,4 +128,47 @@ fn tiles_that_are_finished_between_two_leaders_count_as_progress() -> Result<(),
         assert_eq!(world.known[0].sights_with_reason, 0, "the leader died in second {second}");
     }
     Ok(())
+}
+
+/// H98. The same as H94, before the job has given its reason.
+#[test]
+fn tiles_that_are_made_again_for_a_new_leader_do_not_put_off_the_reason() -> Result<(), Violation> {
+    for (tiles, second) in [(10, 8), (60, 12), (60, 18), (1500, 18)] {
+        let mut world = with_a_stuck_tile(tiles, 5);
+        world.run_until(|world| world.known[0].sights_without_reason > 0)?;
+        world.run_for(second)?;
+        assert!(world.kill(world.leader(), 60 * SECOND)?);
+        world.run_for(30 - second)?;
+        assert_always_gives_a_reason(&mut world, 30)?;
+        world.conclude()?;
+    }
+    Ok(())
+}
+
+/// H104. One node of three is away for a while, and returns without its tiles.
+#[test]
+fn tiles_that_are_made_again_after_a_pause_do_not_put_off_the_reason() -> Result<(), Violation> {
+    for victim in 0..3 {
+        let mut world = with_a_stuck_tile(60, 3);
+        world.run_until(|world| world.known[0].sights_without_reason > 0)?;
+        world.run_for(5)?;
+        assert!(world.kill(victim, 12 * SECOND)?);
+        world.run_for(25)?;
+        assert!(!world.known[0].pauses.is_empty());
+        assert_always_gives_a_reason(&mut world, 30)?;
+        world.conclude()?;
+    }
+    Ok(())
+}
+
+/// H105.
+#[test]
+fn rounds_that_were_made_again_for_the_last_leader_do_not_put_off_the_reason() -> Result<(), Violation> {
+    let mut world = about_to_be_rewound()?;
+    world.run_for(22)?;
+    assert!(world.has_reached("a job is rewound"));
+    assert!(world.kill(world.leader(), SECOND)?);
+    world.run_for(8)?;
+    assert_always_gives_a_reason(&mut world, 15)?;
+    world.conclude()
 }

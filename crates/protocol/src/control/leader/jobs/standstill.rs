@@ -2,6 +2,8 @@
 //!
 //! This only informs. A node whose disk or input hangs reports that by itself, and loses its work to the others. What is
 //! left is work that is merely slow, which must be allowed to finish, and whatever nobody has foreseen.
+//!
+//! A job gets further only when its clients can see that. So it is no step to make lost tiles or lost rounds again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -72,11 +74,12 @@ impl Job {
             if most_done > done_before && !self.is_catching_up() {
                 // Tiles were finished while nobody led.
                 moved_at = cx.wall;
-            } else if standing.waits_for.is_some() {
-                // This node saw that step a moment later than the last leader did, and must not take back its word.
-                moved_at = moved_at.min(cx.wall.saturating_sub(limit(cx)));
-                // Nor is it a step to make the last leader's own tiles again.
+            } else {
                 most_done = done_before;
+                if standing.waits_for.is_some() {
+                    // This node saw that step a moment later than the last leader did, and must not take back its word.
+                    moved_at = moved_at.min(cx.wall.saturating_sub(limit(cx)));
+                }
             }
         }
         let inherited = cx.wall.saturating_sub(moved_at);
@@ -98,9 +101,6 @@ impl Job {
         }
         // A pause has a reason of its own. But the job may be resumed in vain, over and over, so its time counts.
         let is_paused = self.state != JobState::Running;
-        if is_paused {
-            self.standstill.reached.1 = tiles_done;
-        }
         if cx.since(*self.standstill.since.get_or_insert(cx.now)) + self.standstill.inherited > limit(cx) {
             let awaited = if is_paused { RESTART.into() } else { self.awaited(cx, nodes, copies) };
             self.standstill.reason = Some(reason(cx, &awaited));

@@ -6,13 +6,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
 use crate::api::{Error, JobId};
-
-/// When a request reached the gate, which may have waited for the leader since.
-#[derive(Clone, Copy)]
-pub(super) struct Arrived(pub Instant);
 
 /// The job that a path names.
 pub(super) struct Job(pub JobId);

@@ -9,6 +9,6 @@
 Two users can still hold the memory for large answers, or the threads for [slow checks](S41-long-checks-kept-quick-ones-out.md), until they are revoked. A smaller share would only raise the number of users that it takes,
 and to give each user some of their own would break the limit on a node's memory.
 
-**Test.** `users_who_have_all_requests_keep_nobody_else_out` in `crates/node/src/quota.rs`.
+**Test.** `users_who_have_all_requests_keep_nobody_else_out` in `crates/node/src/quota/mod.rs`.
 
 **Cost.** None.

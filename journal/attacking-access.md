@@ -21,7 +21,7 @@ The new test of S28 does not demand what the old one did, that a link to a file 
 For files that the link's maker may not read, which the old test never tried, it is strict.
 
 **The figures of `docs/security.md`** were compared with the code, and agree. The tests on clusters demand the times of a revocation, the room for uploads, and what a stranger may take.
-They only showed that the other limits on requests exist, so `crates/node/src/quota.rs` now demands their figures. That two users could keep a node busy also kept the operator out, which was [S37](S37-two-users-kept-the-operator-out.md).
+They only showed that the other limits on requests exist, so `crates/node/src/quota/mod.rs` now demands their figures. That two users could keep a node busy also kept the operator out, which was [S37](S37-two-users-kept-the-operator-out.md).
 
 ## The live page, in Chromium
 

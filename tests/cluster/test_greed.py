@@ -132,6 +132,122 @@ def test_long_checks_of_any_number_of_users_keep_no_quick_one_out(up, tmp_path, 
         assert set(answered()) == (set() if hogs == 2 else {503})
 
 
+def is_served(address, token, method, path, body=None):
+    """Whether a request gets its answer in three tries. Each waits for 10 s if the node is busy."""
+    return any(users.ask(address, token, method, path, body, rig.HANG_SECONDS)[0] == 200 for _ in range(3))
+
+
+def result_of_some_mebibytes(cluster):
+    """The path and body of a request for as many of a job's tiles as one may have."""
+    client = cluster.follow("mosaic:32x32", "--tile", 32, "--max-rounds", 1, "--temperature", 100, goal="marginals")
+    client.job()
+    address = cluster.addresses()[0]
+    best = json.loads(cluster.call(address, "GET", f"jobs/{client.id()}/best")[1])
+    path = f"jobs/{client.id()}/rounds/{best['round']}/tiles"
+    refusal = json.loads(cluster.call(address, "POST", path, [0] * 1024)[1])
+    return path, json.dumps([0] * int(refusal["message"].split()[4])).encode()
+
+
+@pytest.mark.parametrize("hogs, path, length", [(2, "jobs", 1 << 20), (2, "blobs", 4 << 20), (6, "blobs", 4 << 20)])
+def test_bodies_that_trickle_keep_no_other_user_from_an_upload_or_a_download(up, hogs, path, length):
+    """S48. The hogs have all of the node's memory for bodies, and send a byte a second."""
+    cluster = up(1, "--memory", MEMORY)
+    address, ada = cluster.addresses()[0], users.add(cluster, "ada")
+    tokens = [users.add(cluster, f"hog-{number}") for number in range(hogs)]
+    tiles, wanted = result_of_some_mebibytes(cluster)
+    connections, is_over = [], threading.Event()
+
+    def trickle():
+        while not is_over.wait(1):
+            for connection in list(connections):
+                with contextlib.suppress(OSError):
+                    connection.send(b" ")
+
+    with contextlib.ExitStack() as held:
+        trickler = threading.Thread(target=trickle)
+        trickler.start()
+        held.callback(trickler.join)
+        held.callback(is_over.set)
+        for token in tokens * (6 // hogs if path == "blobs" else 1):
+            connection = held.enter_context(socket.create_connection(address.split(":"), timeout=rig.HANG_SECONDS))
+            head = f"POST /v1/{path} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\nContent-Length: {length}\r\n"
+            connection.sendall(f"{head}Expect: 100-continue\r\n\r\n".encode())
+            assert connection.recv(100).startswith(b"HTTP/1.1 100"), "the body has not been given its memory"
+            connections.append(connection)
+        assert is_served(address, ada, "POST", "blobs", os.urandom(4 << 20))
+        assert is_served(address, ada, "POST", tiles, wanted)
+        assert connections[0] not in select.select(connections, [], [], 0)[0], "the oldest was cut off"
+
+
+def test_answers_that_are_never_read_keep_no_other_user_from_an_upload_or_a_download(up):
+    """S48. Each hog asks until it is refused."""
+    cluster = up(1, "--memory", MEMORY)
+    address, ada = cluster.addresses()[0], users.add(cluster, "ada")
+    tokens = [users.add(cluster, f"hog-{number}") for number in range(2)]
+    tiles, wanted = result_of_some_mebibytes(cluster)
+    with contextlib.ExitStack() as held:
+        connections = [held.enter_context(ask_and_never_read(address, token, "POST", tiles, wanted)) for token in tokens * 100]
+        assert set(map(status_of, connections)) == {200, 503}
+        assert is_served(address, ada, "POST", "blobs", os.urandom(4 << 20))
+        assert is_served(address, ada, "POST", tiles, wanted)
+        assert json.loads(cluster.call(address, "GET", "node")[1])["peak_memory_bytes"] < MEMORY
+
+
+@contextlib.contextmanager
+def slow_site(tmp_path):
+    """A site on which each file takes a second, a maker of requests for mosaics of its files, and those that were begun."""
+    piece, begun = rasters.write(tmp_path / "piece.tif", np.zeros((2, 8, 8), np.float32)), set()
+    app = flask.Flask("slow")
+
+    @app.route("/<folder>/<name>")
+    def slowly(folder, name):
+        begun.add(folder)
+        time.sleep(1)
+        return flask.send_file(piece) if name.endswith(".tif") else flask.abort(404)
+
+    def request(key, folder=None):
+        folder = folder or key
+        (listing := tmp_path / f"{folder}.txt").write_text("".join(f"{site}/{folder}/{at}.tif\n" for at in range(20_000)))
+        return json.dumps({"key": key, "model": str(listing), "reading": {"scores": "logits"}}).encode()
+
+    with stores.serving(make_server("127.0.0.1", 0, app, threaded=True)) as port:
+        site = f"http://127.0.0.1:{port}"
+        yield site, request, begun
+
+
+def test_large_submissions_that_are_checked_for_hours_keep_no_other_user_from_an_upload(up, tmp_path):
+    """S48. Each is padded, so that it holds half of the node's memory for bodies."""
+    with slow_site(tmp_path) as (site, request, begun), contextlib.ExitStack() as held:
+        cluster = up(1, "--memory", MEMORY, "--allow-read", site, "--allow-read", tmp_path)
+        address, ada = cluster.addresses()[0], users.add(cluster, "ada")
+        for hog in "first", "second":
+            held.enter_context(ask_and_never_read(address, users.add(cluster, hog), "POST", "jobs", request(hog).ljust(1 << 20)))
+        rig.until(lambda: len(begun) == 2, "both checks' beginning")
+        assert is_served(address, ada, "POST", "blobs", os.urandom(4 << 20))
+
+
+def test_two_users_slow_checks_keep_no_third_users_out(up, tmp_path):
+    """S48. The hogs' four checks make way for four others, and so take all the room for slow ones.
+
+    One of those others is then put off for a quick check, and comes back as a slow one."""
+    with slow_site(tmp_path) as (site, request, begun), contextlib.ExitStack() as held:
+        cluster = up(1, "--allow-read", site, "--allow-read", tmp_path)
+        address = cluster.addresses()[0]
+        first, second, ada, bob = (users.add(cluster, name) for name in ("first", "second", "ada", "bob"))
+        submit = lambda token, key: held.enter_context(ask_and_never_read(address, token, "POST", "jobs", request(key)))
+        checks = {}
+        for number, token in enumerate([first, first, second, second, ada, ada, bob, bob]):
+            key = f"check-{number}"
+            checks[submit(token, key)] = token, key
+            rig.until(lambda: key in begun, f"the beginning of {key}")
+        users.submit(cluster, cluster.token(), {"key": "quick", "model": SMALL[0]}, seconds=rig.HANG_SECONDS)
+        put_off = rig.until(lambda: select.select(list(checks), [], [], 0)[0], "a check to be put off")[0]
+        token, key = checks[put_off]
+        assert status_of(put_off) == 503 and token in (ada, bob)
+        held.enter_context(ask_and_never_read(address, token, "POST", "jobs", request(key, "again")))
+        rig.until(lambda: "again" in begun, "its turn among the slow checks")
+
+
 @pytest.mark.parametrize("name", ["map.vrt", "map.zarr"])
 def test_a_node_whose_memory_for_opening_files_is_taken_refuses_no_nightly_job_for_good(up, tmp_path, name):
     """F67. Another user's legend comes slowly, and is as large as all of that memory."""

@@ -129,7 +129,7 @@ impl Service {
         // The publisher is nobody's client, and a disk that hangs for one of its jobs must not hold up the others.
         let mut turn = None;
         if self.user.role < Role::Operator {
-            turn = Some(self.quotas.take_check(&self.user.name).await);
+            turn = Some(self.quotas.take_check(self.taker()).await);
         }
         let found = tokio::task::spawn_blocking(move || {
             let _turn = turn;

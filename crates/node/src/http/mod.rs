@@ -105,6 +105,7 @@ impl Host {
             peers: Some(self.peers.clone()),
             user,
             grant: None,
+            line: None,
         }
     }
 

@@ -61,7 +61,7 @@ pub(super) struct Decoder {
 impl Decoder {
     /// A turn for some round, or else for the best. The job is looked up only then, since many requests may wait.
     pub async fn wait(service: &Service, job: JobId, round: Option<Round>) -> Result<(Decoder, BestView), Error> {
-        let _turn = Arc::new(service.quotas.decoders.take(&service.user.name, 1).await);
+        let _turn = Arc::new(service.quotas.decoders.take(service.taker(), 1).await);
         let best = service.best(job).await?;
         let round = round.unwrap_or(best.round);
         Ok((Decoder { service: service.clone(), job, round, output_bytes: best.output_bytes, _turn }, best))
@@ -83,7 +83,7 @@ impl Decoder {
 
     /// The turn is held until there is memory for the answer, so that few answers are ever without any.
     pub async fn answer(self, bytes: Vec<u8>) -> Result<impl IntoResponse, Error> {
-        let share = self.service.quotas.memory.take_soon(&self.service.user.name, bytes.len()).await?;
+        let share = self.service.quotas.memory.take_soon(self.service.taker(), bytes.len()).await?;
         Ok((Extension(Paid::with(share)), bytes))
     }
 }

@@ -18,7 +18,7 @@ use seamline_protocol::Lane;
 
 pub(crate) use inbound::routes;
 pub(crate) use outbound::Links;
-pub(crate) use socket::{Arrived, Channel, InUse, Traffic, for_peers, serve};
+pub(crate) use socket::{Arrived, Channel, HangUp, InUse, Traffic, for_peers, serve};
 
 /// The header in which a peer or a client names the cluster that it means.
 pub(crate) const CLUSTER_HEADER: &str = "seamline-cluster";

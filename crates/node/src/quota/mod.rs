@@ -1,0 +1,164 @@
+//! What clients may take of a node. Everything has a limit, and no user gets more than half of it.
+
+mod fair;
+
+use std::time::Duration;
+
+use tokio::sync::Notify;
+
+use self::fair::Yields;
+pub(crate) use self::fair::{Line, Quota, Share, Taker};
+use crate::api::Error;
+
+/// How long a check of a model is sure of its thread, and how often a request that waits for one asks for it.
+const QUICK_CHECK: Duration = Duration::from_secs(3);
+
+/// All of a node's quotas.
+pub(crate) struct Quotas {
+    /// Requests, from their head to the last byte of their answer.
+    requests: Quota,
+    /// What each user may have beyond those. So no crowd keeps anybody from a status or a cancellation, nor the operator
+    /// from revoking its tokens.
+    spare_requests: Quota,
+    /// Those whose bodies are large. While one waits for memory, its connection's buffers are full.
+    uploads: Quota,
+    /// What each user may have beyond those.
+    spare_uploads: Quota,
+    /// The bytes of bodies and answers that are not [small](Quotas::SMALL_BYTES), and of outputs being gathered.
+    pub memory: Quota,
+    /// Answers for which other users have left none of that memory, one for each of a few users.
+    spare_answers: Quota,
+    /// Threads that open a model to check it, which for a huge one takes hours.
+    checks: Quota,
+    /// Tells one of the checks that are no longer [quick](QUICK_CHECK) that another waits.
+    check_is_waiting: Notify,
+    /// The same threads for models that have stalled before, and so may hang, or that have had to make way.
+    pub slow_checks: Quota,
+    /// Threads that decode outputs.
+    pub decoders: Quota,
+    /// Lists of all jobs, dry runs, and large submissions, for as long as the protocol has them.
+    pub large_questions: Quota,
+    /// Blobs that are being renewed, for as long as the protocol is at it.
+    pub renewals: Quota,
+    /// The mebibytes of the threads that paint rasters.
+    painters: Quota,
+    threads: usize,
+}
+
+impl Quotas {
+    /// A body or an answer up to this size comes with its request, so that a busy user can still cancel a job.
+    pub const SMALL_BYTES: usize = 16 << 10;
+
+    /// For a process that may use so much memory and so many threads.
+    pub fn new(memory_bytes: u64, threads: usize) -> Quotas {
+        let for_bodies = (memory_bytes / 16).clamp(24 << 20, 256 << 20) as usize;
+        Quotas {
+            requests: Quota::new(1024),
+            spare_requests: Quota::for_each_user(4),
+            uploads: Quota::new(32),
+            spare_uploads: Quota::for_each_user(4),
+            memory: Quota::with(for_bodies, for_bodies / 2, Yields::SlowRequests),
+            spare_answers: Quota::with(2, 1, Yields::SlowClients),
+            checks: Quota::new(4),
+            check_is_waiting: Notify::new(),
+            slow_checks: Quota::with(4, 2, Yields::AllButOneOfEachUser),
+            decoders: Quota::new(4),
+            large_questions: Quota::new(4),
+            renewals: Quota::new(32),
+            painters: Quota::new(((memory_bytes / 4) >> 20).clamp(2, 1 << 28) as usize),
+            threads: threads.max(1),
+        }
+    }
+
+    /// Room for one request.
+    pub fn take_request(&self, taker: Taker) -> Result<Share, Error> {
+        take_or_spare(&self.requests, 1, taker, || self.spare_requests.take_now(taker, 1))
+    }
+
+    /// Room for a large body to wait for memory.
+    pub fn take_upload(&self, taker: Taker) -> Result<Share, Error> {
+        take_or_spare(&self.uploads, 1, taker, || self.spare_uploads.take_now(taker, 1))
+    }
+
+    /// Room for an answer that has been made already, and so cannot wait.
+    pub fn take_answer(&self, taker: Taker, bytes: usize) -> Result<Share, Error> {
+        take_or_spare(&self.memory, bytes, taker, || self.spare_answers.take_now_or_make_room(taker, 1))
+    }
+
+    /// A turn at checking a model. While other users have all of them, it asks those to [make way](Quotas::make_way).
+    pub async fn take_check(&self, taker: Taker<'_>) -> Share {
+        let mut turn = std::pin::pin!(self.checks.take(taker, 1));
+        loop {
+            match tokio::time::timeout(QUICK_CHECK, &mut turn).await {
+                Ok(turn) => return turn,
+                Err(_) if self.checks.allows(taker.user, 1) => self.check_is_waiting.notify_one(),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Waits until a check that has just got its turn must give that up. Gives the turn with which it can go on as a slow
+    /// one, if there is room. So however many users have long checks, a quick one gets through.
+    pub async fn make_way(&self, taker: Taker<'_>) -> Result<Share, Error> {
+        tokio::time::sleep(QUICK_CHECK).await;
+        loop {
+            self.check_is_waiting.notified().await;
+            if self.checks.free() == 0 {
+                return self.slow_checks.take_now(taker, 1);
+            }
+        }
+    }
+
+    /// A turn at painting with so much memory. One user's turns take at most all the threads, and an eighth of the memory
+    /// unless a single turn needs more.
+    pub async fn take_painter(&self, taker: Taker<'_>, bytes: u64) -> Share {
+        let for_one_thread = (self.painters.for_one_user() / self.threads).max(1);
+        self.painters.take(taker, for_one_thread.max(bytes.div_ceil(1 << 20) as usize)).await
+    }
+}
+
+/// Falls back on a spare if other users are in the way. A user who has half of all gets none.
+fn take_or_spare(
+    quota: &Quota,
+    amount: usize,
+    taker: Taker,
+    spare: impl FnOnce() -> Result<Share, Error>,
+) -> Result<Share, Error> {
+    quota.take_now(taker, amount).or_else(|busy| if quota.allows(taker.user, amount) { spare() } else { Err(busy) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// S37.
+    #[test]
+    fn users_who_have_all_requests_keep_nobody_else_out() {
+        let quotas = Quotas::new(1 << 30, 1);
+        let take_all =
+            |user| std::iter::from_fn(|| quotas.take_request(Taker { user, line: None }).ok()).collect::<Vec<_>>();
+        let held = ["first", "second", "third", "operator"].map(take_all);
+        assert_eq!(held.map(|shares| shares.len()), [512, 512, 4, 4]);
+    }
+
+    /// S48.
+    #[test]
+    fn users_who_have_all_memory_keep_nobody_from_an_upload_or_an_answer() {
+        let quotas = Quotas::new(256 << 20, 1);
+        let takers = ["first", "second", "third"].map(|user| Taker { user, line: None });
+        let uploads = takers.map(|it| std::iter::from_fn(|| quotas.take_upload(it).ok()).collect::<Vec<_>>());
+        assert_eq!(uploads.map(|shares| shares.len()), [16, 16, 4]);
+        let answers = takers.map(|it| std::iter::from_fn(|| quotas.take_answer(it, 4 << 20).ok()).collect::<Vec<_>>());
+        assert_eq!(answers.map(|shares| shares.len()), [3, 3, 1]);
+    }
+
+    /// These are the figures of docs/security.md.
+    #[test]
+    fn the_limits_are_those_that_are_promised() {
+        for (mebibytes, for_answers) in [(256, 24), (1024, 64), (1 << 20, 256)] {
+            let Quotas { memory, checks, decoders, large_questions, .. } = Quotas::new(mebibytes << 20, 1);
+            let limits = [memory, checks, decoders, large_questions].map(|it| (it.free(), it.for_one_user()));
+            assert_eq!(limits, [(for_answers << 20, for_answers << 19), (4, 2), (4, 2), (4, 2)]);
+        }
+    }
+}

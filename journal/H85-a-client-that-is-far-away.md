@@ -14,3 +14,4 @@ A node that is frozen or cut off gives no late answer, and one that has thawed a
 
 **The cost.** A far client loses a few round trips at each node's first use, and takes longer to leave one that fails. Up to 32 sockets wait for late answers, each for 15 s.
 The promise to give up after 10 s without any answer stands, so a round trip of over about 3 s is still too long.
+That breaks no promise: the documents name those 10 s, and the command ends with an error before it has sent anything but the question whether a node is alive. A link by a geostationary satellite takes 0.6 s.

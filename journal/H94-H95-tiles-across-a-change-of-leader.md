@@ -12,4 +12,4 @@
 **The tests.** `tiles_that_are_made_again_for_a_new_leader_do_not_end_a_standstill` and `tiles_that_are_finished_between_two_leaders_count_as_progress` in the simulator's `staged::standstills`.
 
 **The cost.** A job that was told to stand still stays `paused` while lost tiles are made again, as it does after the death of any other node. A step between two leaders is dated to the takeover, so a standstill that begins just then is told that much later.
-A restart of all nodes leaves no count, and then any finished tile is a step, as it is after any other pause.
+A restart of all nodes leaves no count, and then any finished tile is a step. [H98](H98-tiles-that-put-off-a-reason.md) extends the rule to a job that has not given a reason yet.

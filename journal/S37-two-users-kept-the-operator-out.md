@@ -6,8 +6,7 @@
 
 **Fix.** Once all are taken, each user who has less than half may have four more. So anybody can still ask for a status or cancel a job, and a revocation ends the requests of its token.
 
-Two users can still hold the memory for large answers, or the threads for [slow checks](S41-long-checks-kept-quick-ones-out.md), until they are revoked. A smaller share would only raise the number of users that it takes,
-and to give each user some of their own would break the limit on a node's memory.
+Two users could still hold the memory for large answers, or the threads for slow checks. That is [S48](S48-two-users-held-up-the-others.md).
 
 **Test.** `users_who_have_all_requests_keep_nobody_else_out` in `crates/node/src/quota/mod.rs`.
 

@@ -10,4 +10,4 @@
 
 **The cost.** In such a burst, a dry run that has waited 10 s gets 503, and the program asks again.
 
-**Not covered.** The turns are each node's own, so a user who sends such requests to hundreds of nodes at once can still keep the leader busy until the token is revoked.
+The turns are each node's own. [S49](S49-dry-runs-through-many-nodes.md) adds a limit at the leader.

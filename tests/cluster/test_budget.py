@@ -580,6 +580,16 @@ def test_a_burst_of_dry_runs_never_keeps_the_leader_busy_for_long(their_etcd, st
     assert small_job_ends(cluster, cluster.token(), 60)
 
 
+def test_dry_runs_through_many_nodes_keep_the_leader_no_busier_than_through_one(their_etcd, start):
+    """S49. Each node passes on two at a time."""
+    cluster = start(6, "--memory", "256MiB", "--etcd", ",".join(their_etcd.urls))
+    user, request = add(cluster, "ordinary"), {"key": "k", "model": "mosaic:200000x200000"}
+    revision_before = their_etcd.revision()
+    statuses = rig.side_by_side(lambda address: ask(address, user, "POST", "estimate", request)[0], cluster.addresses() * 10)
+    commits = their_etcd.revision() - revision_before
+    assert 0 < statuses.count(200) <= commits, "the leader took several of one user's dry runs in one go"
+
+
 def test_one_users_open_mosaics_leave_room_to_open_anothers(start, tmp_path):
     """S17. The hog's lists name one GeoTIFF by long names. A job keeps its list for as long as it runs, and these never end."""
     (data := tmp_path / "data").mkdir()

@@ -224,7 +224,6 @@ def test_a_new_leader_goes_on_saying_why_a_job_stands_still(up, tmp_path, monkey
     assert status["reason"], "the reason is gone"
 
 
-@pytest.mark.known_bug("H98", certain=False)
 def test_tiles_that_are_made_again_do_not_put_off_the_reason_for_a_standstill(folders, tmp_path, monkeypatch):
     """H98. One tile spins, and the leader dies before the job has said so. It passes if that lets the job get further."""
     model = poison.plant(tmp_path, monkeypatch, "if (is_solver()) while (!access(ARMED, F_OK));")

@@ -331,7 +331,6 @@ def test_a_streams_first_line_leaves_time_for_a_node_that_is_held_up(up, token):
     assert any(seconds < 0.66 for seconds, line in waits if has_waited in line)
 
 
-@pytest.mark.known_bug("H99", certain=False)
 def test_a_streams_first_line_does_not_wait_for_the_backlog_of_a_thawed_node(up):
     """H99. The node shares one core with eight busy processes, and is asked for a stream once it answers again.
 

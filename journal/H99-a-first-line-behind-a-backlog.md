@@ -1,25 +1,24 @@
-# H99. A stream's first line waits behind a thawed node's backlog
-
-**This bug is open.** It costs time, and loses nothing.
+# H99. A stream's first line waited behind a thawed node's backlog
 
 **How it showed.** In [the check of the promises](the-promise-checks.md) at e2307ebf, with seed 717909, two streams of the check's 40,633 waited 1.36 and 1.25 s for their first line. Promise 30 says 1 s.
 Each was opened just after its node had thawed from a freeze of 42 s, while the node answered a backlog of over 100 connections. The machine had a load of up to 400 on 32 cores. Both streams then went on.
 
-**The cause, as far as it is known.** [H60's](H60-a-late-line-from-a-new-leader.md) 0.5 s begin when `gate::pass` first runs for the request. The time until the connection is accepted and its request is read does not count.
-A node with up to eight threads serves all its connections on one, so a backlog probably delays that start. It may also delay the timer once that is due. We have not measured which of the two took the time.
+**The cause.** A node with up to eight threads serves all its connections on one, each in turn. So a stream's request, and then its timer, waited behind every other connection's requests or handshake.
+And [H60's](H60-a-late-line-from-a-new-leader.md) 0.5 s began only once the request had been read.
 
-**The fix to try.** Count the 0.5 s from when the request reached the machine, by the kernel's stamp (`SO_TIMESTAMP`, or `tcpi_last_data_recv`), and not from `Instant::now()`. The time of `accept` is not enough, since the wait may come before it.
-That saves at most 0.5 s. For a longer backlog, new connections and first lines must also be served ahead of it. Neither has been tried.
+**The fix.** Handshakes of TLS, and a connection's requests after its first, now wait in queues of their own, from which 16 at a time go on (`Turnstile` in `crates/node/src/net/socket.rs`). So timers and new requests are soon served.
+Streams have a separate queue. On Linux, their 0.5 s count from when the kernel got the request.
+
+The wait for the leader's word on a user's token still counts from when the request is read, since a shorter one could let a revoked token look. A node that is not run at all for half a second is frozen, as in H60.
 
 **The test.** `test_a_streams_first_line_does_not_wait_for_the_backlog_of_a_thawed_node` in `tests/cluster/test_waiting.py` pins a node without a quorum to one core, beside eight busy processes.
-It freezes the node, queues 100 requests on each of 600 connections, thaws it, and asks for a stream as soon as the node answers again. We saw it show the bug:
+It freezes the node, fills 600 connections, thaws it, and asks for a stream as soon as the node answers again. The machine had a load of 70 to 220 on 32 cores.
 
-| Connections in the backlog | Busy processes | Runs | The first line took |
-|---|---|---|---|
-| 600, as in the test | 8 | 5 | 1.38 to 2.56 s |
-| 1 | 8 | 2 | 0.50 to 0.51 s |
-| 600 | 0 | 3 | 0.63 to 0.65 s |
-| 1 | 0 | 1 | 0.50 s |
+| On each connection | The first line took | With the fix |
+|---|---|---|
+| 100 requests | 1.38 to 2.56 s | 0.50 to 0.53 s |
+| The start of a handshake | 2.59 to 3.69 s | TLSAFTER |
 
-So it takes both a backlog and a scarce core. The test's backlog is far larger than the check's, so it shows that a backlog can break the promise, and does not prove that one did so there.
-These runs had a load of 70 to 100 on 32 cores. A faster core may clear the backlog in time, so the test is allowed to pass.
+That backlog is far larger than the check's, so it does not prove that a backlog was the cause there.
+
+**The cost.** On a busy node, more streams begin with `waiting`. A new connection still waits for earlier ones to be accepted, and a handshake for earlier handshakes.

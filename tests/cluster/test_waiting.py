@@ -7,6 +7,7 @@ import os
 import select
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -331,15 +332,23 @@ def test_a_streams_first_line_leaves_time_for_a_node_that_is_held_up(up, token):
     assert any(seconds < 0.66 for seconds, line in waits if has_waited in line)
 
 
-def test_a_streams_first_line_does_not_wait_for_the_backlog_of_a_thawed_node(up):
-    """H99. The node shares one core with eight busy processes, and is asked for a stream once it answers again.
+def client_hello():
+    """The bytes with which a handshake of TLS begins."""
+    sent = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).wrap_bio(ssl.MemoryBIO(), sent, server_hostname="node").do_handshake()
+    return sent.read()
 
-    A fast core may clear the backlog in time."""
-    cluster = up(3)
+
+@pytest.mark.parametrize("kind", ["requests", "handshakes"])
+def test_a_streams_first_line_does_not_wait_for_the_backlog_of_a_thawed_node(up, kind):
+    """H99. The node shares one core with eight busy processes, and is asked for a stream once it answers again."""
+    cluster = up(3, "--memory", "1GiB")
     node = cluster.addresses()[0]
     host, port = node.rsplit(":", 1)
     secret = cluster.token()
     request = f"GET /v1/session HTTP/1.1\r\nHost: {node}\r\nAuthorization: Bearer {secret}\r\n\r\n".encode()
+    question, answer = (request * 100, b"HTTP/1.1 200") if kind == "requests" else (client_hello(), b"\x16\x03\x03")
     core = max(os.sched_getaffinity(0))
     for thread in os.listdir(f"/proc/{cluster.pids['n1']}/task"):
         with contextlib.suppress(ProcessLookupError):
@@ -356,10 +365,10 @@ def test_a_streams_first_line_does_not_wait_for_the_backlog_of_a_thawed_node(up)
         try:
             backlog = [stack.enter_context(socket.create_connection((host, port), timeout=10)) for _ in range(600)]
             for waiting in backlog:
-                waiting.sendall(request * 100)
+                waiting.sendall(question)
         finally:
             cluster.thaw("n1")
-        assert backlog[0].recv(12) == b"HTTP/1.1 200", "the node does not answer its backlog"
+        assert backlog[0].recv(len(answer)) == answer, "the node does not answer its backlog"
 
         connection = stack.enter_context(contextlib.closing(http.client.HTTPConnection(node, timeout=10)))
         connection.request("GET", f"/v1/jobs/{'0' * 16}/events", headers={"Authorization": f"Bearer {secret}"})

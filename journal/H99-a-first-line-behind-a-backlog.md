@@ -6,7 +6,7 @@ Each was opened just after its node had thawed from a freeze of 42 s, while the 
 **The cause.** A node with up to eight threads serves all its connections on one, each in turn. So a stream's request, and then its timer, waited behind every other connection's requests or handshake.
 And [H60's](H60-a-late-line-from-a-new-leader.md) 0.5 s began only once the request had been read.
 
-**The fix.** Handshakes of TLS, and a connection's requests after its first, now wait in queues of their own, from which 16 at a time go on (`Turnstile` in `crates/node/src/net/socket.rs`). So timers and new requests are soon served.
+**The fix.** Handshakes of TLS, and a connection's requests after its first, now wait in queues of their own, from which a few at a time go on (`Turnstile` in `crates/node/src/net/socket.rs`). So timers and new requests are soon served.
 Streams have a separate queue. On Linux, their 0.5 s count from when the kernel got the request.
 
 The wait for the leader's word on a user's token still counts from when the request is read, since a shorter one could let a revoked token look. A node that is not run at all for half a second is frozen, as in H60.

@@ -225,7 +225,7 @@ def test_a_new_leader_goes_on_saying_why_a_job_stands_still(up, tmp_path, monkey
 
 
 def test_tiles_that_are_made_again_do_not_put_off_the_reason_for_a_standstill(folders, tmp_path, monkeypatch):
-    """H98. One tile spins, and the leader dies before the job has said so. It passes if that lets the job get further."""
+    """H98. One tile spins, and the leader dies before the job has said so. If that lets it get further, the time counts anew."""
     model = poison.plant(tmp_path, monkeypatch, "if (is_solver()) while (!access(ARMED, F_OK));")
     cluster = folders().up("--nodes", 4, "--threads", 2)
     (tmp_path / "armed").touch()
@@ -241,7 +241,7 @@ def test_tiles_that_are_made_again_do_not_put_off_the_reason_for_a_standstill(fo
         if has_killed and "no progress" in (status["reason"] or ""):
             break
         assert status["reason"] or asked_at - moved_at <= PAUSE_SECONDS, f"the job stands still in silence: {status}"
-        assert asked_at - began < 45, "the standstill was not staged"
+        assert asked_at - began < rig.HANG_SECONDS, "the standstill was not staged"
         if not has_killed and asked_at - moved_at > PAUSE_SECONDS / 2:
             cluster.kill(cluster.leader())
             has_killed = True

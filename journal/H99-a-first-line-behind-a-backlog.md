@@ -12,12 +12,12 @@ Streams have a separate queue. On Linux, their 0.5 s count from when the kernel 
 The wait for the leader's word on a user's token still counts from when the request is read, since a shorter one could let a revoked token look. A node that is not run at all for half a second is frozen, as in H60.
 
 **The test.** `test_a_streams_first_line_does_not_wait_for_the_backlog_of_a_thawed_node` in `tests/cluster/test_waiting.py` pins a node without a quorum to one core, beside eight busy processes.
-It freezes the node, fills 600 connections, thaws it, and asks for a stream as soon as the node answers again. The machine had a load of 70 to 220 on 32 cores.
+It freezes the node, fills 600 connections, thaws it, and asks for a stream as soon as the node answers again. The machine had a load of 70 to 240 on 32 cores.
 
 | On each connection | The first line took | With the fix |
 |---|---|---|
 | 100 requests | 1.38 to 2.56 s | 0.50 to 0.53 s |
-| The start of a handshake | 2.59 to 3.69 s | TLSAFTER |
+| The start of a handshake | 2.59 to 3.69 s | 0.54 to 0.59 s |
 
 That backlog is far larger than the check's, so it does not prove that a backlog was the cause there.
 

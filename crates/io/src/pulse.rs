@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::panic::resume_unwind;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -23,6 +23,15 @@ pub struct Pulse(Arc<Signs>);
 struct Signs {
     has_beaten: AtomicBool,
     excused_threads: AtomicUsize,
+    account: Arc<Account>,
+}
+
+/// What one piece of work has of the memory for opening files, on all its threads.
+#[derive(Debug, Default)]
+pub(crate) struct Account {
+    pub reserved: AtomicU64,
+    /// Whether a reservation has failed while others held much.
+    pub was_kept_out: AtomicBool,
 }
 
 impl Pulse {
@@ -45,6 +54,11 @@ impl Pulse {
     }
 }
 
+/// That of the work on this thread, if it has a pulse.
+pub(crate) fn account() -> Option<Arc<Account>> {
+    CURRENT.with_borrow(|pulse| Some(pulse.as_ref()?.0.account.clone()))
+}
+
 /// Says that this thread is about to ask a disk or a server for something, and so has had what it last asked for.
 pub fn beat() {
     CURRENT.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.0.has_beaten.store(true, Ordering::Relaxed)));
@@ -64,7 +78,7 @@ pub fn unless_it_hangs<T: Send + 'static>(
     work: impl FnOnce() -> T + Clone + Send + 'static,
     is_wanted: impl Fn(Duration) -> bool,
 ) -> Option<T> {
-    let pulse = Pulse::default();
+    let pulse = Pulse(Arc::new(Signs { account: account().unwrap_or_default(), ..Signs::default() }));
     let (under_way, end) = mpsc::channel::<()>();
     let (its_pulse, its_work) = (pulse.clone(), work.clone());
     let spawned = thread::Builder::new().name("look".into()).spawn(move || {

@@ -317,8 +317,8 @@ These pages cover many bugs at once:
 - [H94. A new leader miscounted the tiles of a round (with H95)](H94-H95-tiles-across-a-change-of-leader.md)
 - [H96. One process never finished recomputing a result](H96-one-process-recomputes-for-ever.md)
 - [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
-- [H98. Tiles that are made again can put off the reason for a standstill (open)](H98-tiles-that-put-off-a-reason.md)
-- [H99. A stream's first line waits behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
+- [H98. Tiles that are made again put off the reason for a standstill (with H104, H105)](H98-tiles-that-put-off-a-reason.md)
+- [H99. A stream's first line waited behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
 
 ### What earlier pages had admitted
 
@@ -403,6 +403,8 @@ These pages cover many bugs at once:
 - [S42. A user named `.` or `..` could not be revoked](S42-a-user-who-could-not-be-revoked.md)
 - [S44. A burst of dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md)
 - [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
+- [S48. Two users could hold up everybody's uploads, downloads and slow checks](S48-two-users-held-up-the-others.md)
+- [S49. Dry runs through many nodes still came to the leader all at once](S49-dry-runs-through-many-nodes.md)
 
 ### Files and maps
 

@@ -196,6 +196,7 @@ These pages cover many bugs at once:
 - [A75. The simulator's check of lost reports counts a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
 - [A76. The simulator's check of a recovery overlooks an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
 - [A77. The simulator's check demands an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
+- [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -365,6 +366,7 @@ These pages cover many bugs at once:
 - [K62. An operator's repeated `forget` took another user's job](K62-a-repeated-forget.md)
 - [K63. A longer lifetime under an old key was accepted and ignored](K63-a-longer-lifetime-under-an-old-key.md)
 - [K64. Commands for a copy of a cluster's folder went to the original](K64-a-copy-of-a-clusters-folder.md)
+- [K65. An interrupted `cluster up` left a node that no command knew of](K65-a-node-that-nobody-knew-of.md)
 
 ### Access
 
@@ -405,6 +407,7 @@ These pages cover many bugs at once:
 - [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
 - [S48. Two users could hold up everybody's uploads, downloads and slow checks](S48-two-users-held-up-the-others.md)
 - [S49. Dry runs through many nodes still came to the leader all at once](S49-dry-runs-through-many-nodes.md)
+- [S51. `cluster up` could not withdraw the last root of a kind](S51-a-root-that-could-not-be-withdrawn.md)
 
 ### Files and maps
 

@@ -193,9 +193,10 @@ These pages cover many bugs at once:
 - [A70. A node that a recovery has missed never finishes leaving](A70-a-latecomer-that-never-leaves.md)
 - [A71. A fetch was told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
 - [A74. The simulator demanded a pause after a recovery that no disk remembered](A74-a-recovery-that-no-disk-remembers.md)
-- [A75. The simulator's check of lost reports counts a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
-- [A76. The simulator's check of a recovery overlooks an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
-- [A77. The simulator's check demands an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
+- [A75. The simulator's check of lost reports counted a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
+- [A76. The simulator's check of a recovery overlooked an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
+- [A77. The simulator's check demanded an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
+- [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -248,8 +249,10 @@ These pages cover many bugs at once:
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 - [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
 - [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
-- [R65. A result is lost if an unreadable segment returns just as its node leaves](R65-a-segment-that-returns-as-its-node-leaves.md)
+- [R65. A result was lost if an unreadable segment returned just as its node left](R65-a-segment-that-returns-as-its-node-leaves.md)
 - [R72. A node kept its part of a message of a job that it had forgotten](R72-a-forgotten-message-that-had-half-arrived.md)
+- [R76. A node began two sessions with one ticket, and the leader never read its second report](R76-a-ticket-that-began-two-sessions.md)
+- [R77. A job that was paused or cancelled at a hole lost what lay beyond the hole](R77-a-job-that-pauses-at-a-hole.md)
 
 ### Promises under faults
 

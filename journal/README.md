@@ -193,14 +193,11 @@ These pages cover many bugs at once:
 - [A70. A node that a recovery has missed never finishes leaving](A70-a-latecomer-that-never-leaves.md)
 - [A71. A fetch was told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
 - [A74. The simulator demanded a pause after a recovery that no disk remembered](A74-a-recovery-that-no-disk-remembers.md)
-- [A75. The simulator's check of lost reports counts a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
-- [A76. The simulator's check of a recovery overlooks an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
-- [A77. The simulator's check demands an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
-- [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 - [A75. The simulator's check of lost reports counted a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
 - [A76. The simulator's check of a recovery overlooked an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
 - [A77. The simulator's check demanded an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
 - [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
+- [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 
 ### Rounds, replicas, uploads and results
 

@@ -457,6 +457,7 @@ These pages cover many bugs at once:
 - [F67. A node whose memory for opening files was taken refused a job for good](F67-a-busy-node-refused-a-nightly-job.md)
 - [F68, F81. A user's job could not replace a `.vrt` whose statistics GDAL had computed](F68-statistics-in-a-vrt.md)
 - [F69. Some edits of a map were not seen, so the user's next job replaced it](F69-edits-that-look-like-our-own-work.md)
+- [F78. A command that had to wait before its claim replaced a later command's map](F78-a-command-that-waited-before-its-claim.md)
 - [F79. A node whose memory for opening files was taken gave up a job's output](F79-a-busy-node-gave-up-an-output.md)
 - [F80. A busy node still refused a job for good, if it became free in one instant](F80-a-refusal-in-one-instant.md)
 

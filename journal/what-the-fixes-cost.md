@@ -80,6 +80,8 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - More jobs are shown as `paused` while they compute: [after an outage of over 24 s](H77-a-new-leader-counts-afresh.md), [while a rewound job catches up](H87-a-rewound-job-gives-no-reason.md), and [while a dead leader's tiles are made again](H94-H95-tiles-across-a-change-of-leader.md).
 - A far client [takes up to 15 s to leave a node that fails](H85-a-client-that-is-far-away.md), in place of 3.
 - A job that has waited 16 s for disk [stays paused for 12 s more](A62-a-pause-for-disk-that-outlasts-a-partition.md) while its surplus copies are dropped, even if room is made meanwhile.
+- A job is also shown as `paused` [while any lost tiles take over 24 s to make again](H98-tiles-that-put-off-a-reason.md). On a busy node, [more streams begin with `waiting`](H99-a-first-line-behind-a-backlog.md).
+- A node whose limits are used up [hangs up on slow clients, and on a user's second slow check](S48-two-users-held-up-the-others.md), to serve a user who has nothing. A burst of dry runs or lists of jobs [takes more commits](S49-dry-runs-through-many-nodes.md).
 - More requests take turns: [dry runs](S44-dry-runs-that-deposed-the-leader.md), [renewals of uploads](S45-renewals-that-kept-everybody-out.md), [reads of large blobs](K41-many-blobs-read-at-once.md) and [submissions of a few kilobytes](K43-json-that-grew-when-it-was-parsed.md). A dry run or a submission can get 503 for that, and the program asks again.
   On a busy node, a long check [may have to begin again, once](S41-long-checks-kept-quick-ones-out.md), and an input that is too large [is refused only later](F67-a-busy-node-refused-a-nightly-job.md).
 - A user's job does not replace a `.zarr` or a `.vrt` that [has lost a part, even by accident](F66-a-part-deleted-or-moved-there.md). To tell, it [lists all the parts](F65-a-map-corrected-by-hand.md), and opens them after a `chmod` or a backup by hard links.
@@ -117,6 +119,9 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
 - To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md), and for a `.zarr` [a look at every chunk](S39-S40-a-zarr-under-a-hidden-name.md). Each piece of a `.vrt` [ends in a checksum of 8 bytes](F65-a-map-corrected-by-hand.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
+- A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). A command [puts its marker before it opens its model](F78-a-command-that-waited-before-its-claim.md), so one that is refused has had a marker for a moment. An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
+- A leaving voter [stays for as long as nobody can take its vote](A87-a-voter-that-left-with-its-vote.md). `cluster up` has [one more flag](S51-a-root-that-could-not-be-withdrawn.md).
+- `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.
 - A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).
 - Archiving [waits for a shard's own replicas](R52-archived-on-discarded-results.md), even if other nodes have its result, and [until they have heard of their slots](R57-a-new-replica-with-an-old-order.md). A failed job [keeps its logs](R60-R61-a-job-that-fails-at-a-hole.md) beside a file that has been unreadable ever since a recovery. A read of a log that fails in part [is tried again](R53-a-log-on-a-flaky-disk.md).

@@ -9,7 +9,7 @@ use seamline_node::api::{Error, JobId, JobView, State, Window, printable};
 use serde_json::json;
 
 use super::login::{AWAITED, Cluster};
-use super::results::{Answer, fetch};
+use super::results::{Answer, begin, fetch};
 use crate::failure::Failure;
 use crate::frontend::Frontend;
 use crate::reminder::Reminder;
@@ -121,7 +121,9 @@ impl Command {
     pub fn waits_for(&self) -> Option<&'static str> {
         match self {
             Command::Watch { .. } | Command::Fetch { .. } => None,
-            Command::Drain { .. } => Some("the node to hand over, which takes enough other nodes with working disks"),
+            Command::Drain { .. } => Some(
+                "the node to hand over, which takes enough other nodes with working disks, and three that can run etcd",
+            ),
             _ => Some(AWAITED),
         }
     }
@@ -176,7 +178,7 @@ impl Forget {
             let ended = filter.apply(&client)?.into_iter().filter(|job| job.state.has_ended());
             client.find_all(&ended.map(|job| job.job).collect::<Vec<_>>())?
         } else {
-            client.find_all(&self.jobs)?
+            client.find_to_forget(&self.jobs)?
         };
         ids.sort_unstable();
         ids.dedup();
@@ -203,7 +205,9 @@ fn drain(client: &Client, name: &str) -> Result<(), Failure> {
     let node = node.ok_or_else(|| Failure::BadInput(format!("no node {name:?} is up; see `seamline nodes`")))?;
     signals::say_if_interrupted(format!("{name} goes on handing over its work, and will then stop"));
     client.drain(&node)?;
-    terminal::note(format!("{name} has stopped. Its disk is kept, and it joins again if it is started."));
+    terminal::note(format!(
+        "{name} has handed everything over, and has stopped. Its disk is kept, and it joins again if it is started."
+    ));
     Ok(())
 }
 
@@ -244,10 +248,13 @@ impl Job {
     }
 
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
-        let (client, job) = self.find_aloud()?;
         let mut reporter = Reporter::new(self.on.json);
         let to = Destination { path: output, confidence, window: None };
-        let Answer { files, best, .. } = fetch(&client, job, to, window, &mut reporter)?;
+        let reminder = Reminder::new(reporter.notes(), format!("looking at {}", to.path.display()));
+        let beginning = begin(&to, &reporter);
+        drop(reminder);
+        let (client, job) = self.find_aloud()?;
+        let Answer { files, best, .. } = fetch(beginning, &client, job, to, window, &mut reporter)?;
         reporter.event(&best.report)?;
         reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))
     }

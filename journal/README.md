@@ -254,6 +254,10 @@ These pages cover many bugs at once:
 - [R72. A node kept its part of a message of a job that it had forgotten](R72-a-forgotten-message-that-had-half-arrived.md)
 - [R76. A node began two sessions with one ticket, and the leader never read its second report](R76-a-ticket-that-began-two-sessions.md)
 - [R77. A job that was paused or cancelled at a hole lost what lay beyond the hole](R77-a-job-that-pauses-at-a-hole.md)
+- [R80. Lost copies of an upload were not made again if a node had no room](R80-an-upload-and-a-node-without-room.md)
+- [R81. Changing `--replicas` stopped the jobs from before](R81-another-number-of-replicas.md)
+- [R82. Over a thin link, lost copies of an upload were never made again](R82-an-upload-over-a-thin-link.md)
+- [R83. Lost copies of a result were not made again if several nodes had no room](R83-a-result-and-nodes-without-room.md)
 
 ### Promises under faults
 
@@ -323,6 +327,9 @@ These pages cover many bugs at once:
 - [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
 - [H98. Tiles that are made again put off the reason for a standstill (with H104, H105)](H98-tiles-that-put-off-a-reason.md)
 - [H99. A stream's first line waited behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
+- [H108. One node that lost its mount failed a job on a Zarr](H108-a-zarr-out-of-sight.md)
+- [H109. Watching from a round that was yet to come showed a false pause](H109-watching-from-a-round-to-come.md)
+- [H110. `fetch` gave up after 72 s, and not after a minute](H110-a-minute-of-72-seconds.md)
 
 ### What earlier pages had admitted
 

@@ -4,7 +4,8 @@
 
 **The cause.** The copy has the same id, addresses and credentials, and any answer with that id passed for its own node's.
 
-**The fix.** A node says which process it is. If the folder that was named has a disk for that node, and the process works in another folder and on another disk, its answer does not count (`ClusterFile::twin_of`). So `cluster up` fails, `cluster status` shows the nodes as down, and other commands are refused with the other folder's name.
+**The fix.** A node says which process it is. If the folder that was named is one of `cluster up`, and the process works in another folder and on another disk, its answer does not count (`ClusterFile::twin_of`). So `cluster up` fails, `cluster status` shows the nodes as down, and other commands are refused with the other folder's name.
+A tester of this fix then had a node of the copy join the original, at an address that was free. So `up`, `start` and `add` now start nothing while any node of the other folder runs.
 A folder that holds only `cluster.json` and the credentials still leads to the cluster.
 
 **The test.** `test_a_copy_of_a_clusters_folder_is_not_taken_for_the_original` in `tests/cluster/test_local.py`.

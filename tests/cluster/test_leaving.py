@@ -1,8 +1,11 @@
 """A node that is asked to leave hands everything over, and goes only if the cluster can spare it."""
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -89,3 +92,22 @@ def test_a_voter_stays_until_another_node_can_take_its_vote(folders):
     assert (cluster.disk("n3") / "handed-over").exists()
     rig.until(lambda: cluster.having("voter") == ["n1", "n2", "n5"], "the vote to have moved")
     cluster.ask("label", "mosaic:64x64", "-o", cluster.folder / "x.npy")
+
+
+def test_leave_keeps_the_disk_of_a_node_that_has_been_started_again(up):
+    """K69. The test holds the folder's lock, as `cluster up` would, and the new process has not yet removed its mark."""
+    cluster = up(4)
+    name = cluster.workers()[-1]
+    command = Path(f"/proc/{cluster.pids[name]}/cmdline").read_text().split("\0")[:-1]
+    lock = os.open(cluster.folder, os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        leave = subprocess.Popen(jobs.command("cluster", "leave", cluster.folder, name), stderr=subprocess.PIPE, text=True)
+        rig.until(lambda: not rig.processes_in(cluster.pids[name]), "the node to leave")
+        starting = subprocess.Popen([sys.executable, "-c", "input()", *command], stdin=subprocess.PIPE, start_new_session=True)
+        (cluster.folder / "pids" / name).write_text(str(starting.pid))
+    finally:
+        os.close(lock)
+    _, said = leave.communicate(timeout=rig.HANG_SECONDS)
+    starting.communicate(b"\n")
+    assert leave.returncode == 1 and "started again" in said and cluster.disk(name).is_dir()

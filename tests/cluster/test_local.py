@@ -173,6 +173,11 @@ def test_a_copy_of_a_clusters_folder_is_not_taken_for_the_original(up, folders):
     cluster.up()
     assert jobs.run("cluster", "up", copy.folder).returncode == 1
     assert copy.having("up") == []
+    cluster.kill("n3")
+    for words in (("up", copy.folder), ("start", copy.folder, "n3"), ("add", copy.folder)):
+        refused = jobs.run("cluster", *words)
+        assert refused.returncode == 1 and "copies of one cluster" in refused.stderr
+    assert copy.having("running") == []
     refused = jobs.run("forget", "kept", "--cluster", copy.folder)
     assert refused.returncode == 2 and str(cluster.folder) in refused.stderr
     assert cluster.status("kept")["state"] == "done"

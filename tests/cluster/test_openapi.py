@@ -80,6 +80,7 @@ def test_every_operation_answers_as_described(up, tmp_path):
     call("get", "/metrics")
     call("post", "/v1/session")
     call("delete", "/v1/session")
+    call("get", "/v1/users/{name}")
     call("delete", "/v1/users/{name}")
     call("post", "/v1/jobs/{job}/cancel")
     call("delete", "/v1/jobs/{job}")

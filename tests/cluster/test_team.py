@@ -198,3 +198,15 @@ def test_a_key_does_not_pass_off_a_short_lived_job_for_one_that_is_kept_longer(u
     for same in (["--forget-after", "1d"], ["--forget-after", "1h"], []):
         assert finish(ben, "--key", "lifetime", *same) == job
     ask(ben, "forget", job)
+
+
+def test_a_revocation_that_arrives_late_takes_no_later_token(calm):
+    """S55."""
+    add = lambda: rig.succeed("user", "add", "eve", "--cluster", calm.folder).strip()
+    add()
+    late = f"users/eve?tokens={calm.get('users/eve')['tokens']}"
+    rig.succeed("user", "revoke", "eve", "--cluster", calm.folder)
+    eve = {"SEAMLINE_TOKEN": add(), "SEAMLINE_CLUSTER": str(calm.folder)}
+    response, said = calm.call(calm.addresses()[0], "DELETE", late)
+    assert response.status == 400 and b"nothing was revoked" in said
+    assert ask(eve, "jobs", "--mine") == []

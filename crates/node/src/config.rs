@@ -10,8 +10,6 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::NodeView;
-
 /// etcd lets a voter go only while three are left.
 pub(crate) const VOTERS_LEFT_MIN: usize = 3;
 
@@ -59,20 +57,23 @@ impl ClusterFile {
     /// The file's name in a cluster's folder.
     pub const NAME: &str = "cluster.json";
 
-    /// If `folder` is a copy of a local cluster's, disks and all, and the node that has answered runs in the other one,
-    /// that other folder. Both have the same id, addresses and credentials, so only the node's process can tell them apart.
-    pub fn twin_of(folder: &Path, node: &NodeView) -> Option<PathBuf> {
+    /// If `folder` is a copy of a local cluster's, disks and all, and the process `pid` is a node of that `cluster` which runs
+    /// in the other one, that other folder. Both have the same id, addresses and credentials, so only the process can tell.
+    pub fn twin_of(folder: &Path, cluster: &str, pid: u32) -> Option<PathBuf> {
         let id = |path: &Path| fs::metadata(path).ok().map(|found| (found.dev(), found.ino()));
-        let own_data = id(&folder.join(&node.name))?;
-        let process = PathBuf::from(format!("/proc/{}", node.pid));
+        let process = PathBuf::from(format!("/proc/{pid}"));
         let line = fs::read(process.join("cmdline")).ok()?;
         let words: Vec<&OsStr> = line.split(|&byte| byte == 0).map(OsStr::from_bytes).collect();
         let value = |flag: &str| words.windows(2).find(|pair| pair[0] == flag).map(|pair| pair[1]);
+        value("--cluster-id").filter(|&id| id == cluster)?;
+        // Only the folder of `cluster up` has this. One with just the addresses and the credentials is a client's.
+        id(&folder.join("pids"))?;
         // A node works in its cluster's folder, and follows it if it is moved.
         let home = process.join("cwd");
-        let is_twin = value("--cluster-id")? == node.cluster.as_str()
-            && id(&home)? != id(folder)?
-            && id(&home.join(value("--data")?)) != Some(own_data);
+        id(&home.join("pids").join(value("--name")?))?;
+        let own_data = id(&folder.join(value("--name")?));
+        let is_on_own_data = own_data.is_some() && own_data == id(&home.join(value("--data")?));
+        let is_twin = id(&home)? != id(folder)? && !is_on_own_data;
         fs::read_link(home).ok().filter(|_| is_twin)
     }
 }

@@ -225,7 +225,7 @@ impl Nodes {
             .as_ref()
             .ok()
             .filter(|_| is_folder)
-            .and_then(|view| ClusterFile::twin_of(Path::new(&self.name), view));
+            .and_then(|view| ClusterFile::twin_of(Path::new(&self.name), &view.cluster, view.pid));
         let mut known = self.known.lock().unwrap();
         if let Some(twin) = twin {
             known.refusal = Some(Error::Invalid(format!(

@@ -31,7 +31,15 @@ impl Client {
     /// Takes back a user's token. The user's jobs go on.
     pub fn revoke_user(&self, name: &str) -> Result<(), Error> {
         let escaped: String = name.bytes().map(|byte| format!("%{byte:02x}")).collect();
-        self.wait(self.cluster()?.call::<Value>(Method::DELETE, &format!("users/{escaped}"))).map(drop)
+        let (cluster, path) = (self.cluster()?, format!("users/{escaped}"));
+        // A try that was given up may still arrive, after the name has been given its next token.
+        let known = match self.wait(cluster.call::<Value>(Method::GET, &path)) {
+            Ok(count) => format!("?tokens={}", count["tokens"]),
+            // A node of an earlier build has no such route, and that must not keep a token in force.
+            Err(Error::Invalid(_) | Error::NotFound(_)) => String::new(),
+            Err(error) => return Err(error),
+        };
+        self.wait(cluster.call::<Value>(Method::DELETE, &(path + &known))).map(drop)
     }
 
     pub(super) fn cluster(&self) -> Result<&Remote, Error> {

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 
 use super::Hosted;
 use super::caller::Operator;
-use super::openapi::Nothing;
 use crate::api::Error;
 use crate::config::VOTERS_LEFT_MIN;
 
@@ -50,15 +49,21 @@ pub(super) struct Wanted {
     wait: bool,
 }
 
+#[derive(Serialize, utoipa::ToSchema)]
+pub(super) struct Drained {
+    /// Whether the node has left, and nothing on its disk is needed. It is never so unless the request has waited.
+    handed_over: bool,
+}
+
 /// For operators: has this node hand over its work and stop.
 ///
 /// Answers at once, unless told to wait. A node with nobody to hand over to would wait for ever, so it refuses.
-#[utoipa::path(post, path = "/v1/node/drain", params(Wanted), responses((status = OK, body = Nothing)))]
+#[utoipa::path(post, path = "/v1/node/drain", params(Wanted), responses((status = OK, body = Drained)))]
 pub(super) async fn drain(
     State(host): Hosted,
     Operator(operator): Operator,
     Query(Wanted { wait }): Query<Wanted>,
-) -> Result<Json<Nothing>, Error> {
+) -> Result<Json<Drained>, Error> {
     let (config, membership) = (&host.config, host.driver.membership().await);
     let staying = membership.members.iter().filter(|member| member.up && !member.is_leaving);
     let others = staying.filter(|member| *member.profile.address != config.address);
@@ -78,5 +83,5 @@ pub(super) async fn drain(
         let told = outcome.wait_for(Option::is_some).await.ok().and_then(|told| told.clone());
         told.unwrap_or_else(|| Err("the node is stopping".into())).map_err(Error::Stopped)?;
     }
-    Ok(Json(Nothing {}))
+    Ok(Json(Drained { handed_over: wait }))
 }

@@ -1,8 +1,8 @@
 //! Adding, listing and revoking users.
 
 use axum::Json;
-use axum::extract::{Extension, Path, State};
-use serde::Serialize;
+use axum::extract::{Extension, Path, Query, State};
+use serde::{Deserialize, Serialize};
 
 use super::Hosted;
 use super::caller::{Caller, Operator};
@@ -37,15 +37,41 @@ pub(super) async fn add_user(
     Ok(Json(NewUser { token: token.reveal() }))
 }
 
+#[derive(Serialize, utoipa::ToSchema)]
+pub(super) struct Tokens {
+    /// How many the name has been given, revoked or not.
+    tokens: usize,
+}
+
+/// For operators: counts a user's tokens, for a revocation that must not take a later one.
+#[utoipa::path(get, path = "/v1/users/{name}", responses((status = OK, body = Tokens)))]
+pub(super) async fn count_tokens(
+    State(host): Hosted,
+    _: Operator,
+    Path(name): Path<String>,
+) -> Result<Json<Tokens>, Error> {
+    Ok(Json(Tokens { tokens: host.registry.tokens_of(&name).await? }))
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Known {
+    /// Refuse if the user has been given more tokens than so many.
+    // Absent by default, since it takes a request of its own to learn. Give it if a new token may follow the revocation.
+    // There is no gain in time to measure. See journal/S55-a-late-revocation.md.
+    tokens: Option<usize>,
+}
+
 /// For operators: revokes a user's token.
-#[utoipa::path(delete, path = "/v1/users/{name}", responses((status = OK, body = Nothing)))]
+#[utoipa::path(delete, path = "/v1/users/{name}", params(Known), responses((status = OK, body = Nothing)))]
 pub(super) async fn revoke_user(
     State(host): Hosted,
     Operator(operator): Operator,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
+    Query(Known { tokens }): Query<Known>,
 ) -> Result<Json<Nothing>, Error> {
-    host.registry.revoke(&caller.hash, &name).await?;
+    host.registry.revoke(&caller.hash, &name, tokens).await?;
     tracing::info!(user = name, by = operator.name, "revoked a user");
     Ok(Json(Nothing {}))
 }

@@ -136,6 +136,11 @@ impl Table {
         Ok([given].into_iter().chain(user.revoked.then(|| Row::Revoked(hash.clone()))).collect())
     }
 
+    /// How many tokens a name has been given, revoked or not.
+    pub fn tokens_of(&self, name: &str) -> usize {
+        self.0.values().filter(|user| user.name == name).count()
+    }
+
     /// The rows that revoke every token of a name.
     pub fn revoke(&self, name: &str) -> Result<Vec<Row>, Error> {
         if name == User::first_operator().name {

@@ -117,7 +117,21 @@ impl Folder {
 
     /// Whether a node runs in a copy of this folder, or in its original.
     pub fn is_twins(&self, node: &NodeView) -> bool {
-        ClusterFile::twin_of(&self.path, node).is_some()
+        ClusterFile::twin_of(&self.path, &node.cluster, node.pid).is_some()
+    }
+
+    /// Refuses while any node runs in a copy of this folder, or in its original. A node from here would join that cluster.
+    pub fn check_no_twin_runs(&self) -> Result<(), Failure> {
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        match pids.find_map(|pid| ClusterFile::twin_of(&self.path, &self.plan.cluster.id, pid)) {
+            None => Ok(()),
+            Some(twin) => Err(Failure::Failed(format!(
+                "{} and {} are copies of one cluster, and only one of them can run; stop the second with `seamline cluster down`",
+                self.path.display(),
+                twin.display()
+            ))),
+        }
     }
 
     pub fn credentials(&self) -> PathBuf {

@@ -89,6 +89,48 @@ def test_users_and_results_outlast_an_upgrade_and_a_stranded_job_says_why(up, up
     assert fresh[-1]["engine"] == NEW
 
 
+@pytest.mark.filterwarnings("ignore:Dataset has no geotransform")
+@pytest.mark.parametrize("missing", ["its engine", "its input"])
+def test_a_job_waits_to_publish_its_confidence_until_a_node_can_read_its_model(faults, up, upgraded, tmp_path, missing):
+    """H113. The output's folder hangs until every node has stopped."""
+    (out := tmp_path / "out").mkdir()
+    (mount := tmp_path / "mount").mkdir()
+    jobs.succeed("export", "mosaic:256x256", "-o", mount / "model")
+    jobs.succeed("label", mount / "model", "-o", tmp_path / "map.npy", "--confidence", tmp_path / "sure.tif")
+    cluster = up(3, "--allow-write", out)
+    # With a machine down the job cannot end before the fault is in place.
+    cluster.voters()
+    cluster.kill(absent := cluster.workers()[0])
+    job = cluster.ask("label", mount / "model", "--detach", "-o", out / "map.npy", "--confidence", out / "sure.tif")[0]["job"]
+    faults.add("hang", out)
+    cluster.start(absent)
+    rig.until(lambda: cluster.status(job)["state"] == "publishing", "the job to publish")
+    cluster.kill(*cluster.pids)
+    faults.mend()
+    if missing == "its engine":
+        for name in cluster.pids:
+            jobs.output_of(upgraded("cluster", "start", cluster.folder, name))
+        cluster.nodes()
+    else:
+        mount.rename(tmp_path / "unmounted")
+        cluster.start(*cluster.pids)
+
+    cause = NEW if missing == "its engine" else str(mount)
+    status = rig.until(lambda: cause in ((it := cluster.status(job))["reason"] or "") and it, "the job to say why")
+    assert status["state"] == "publishing", status
+    if missing == "its engine":
+        name = cluster.workers()[0]
+        cluster.kill(name)
+        cluster.start(name)
+    else:
+        (tmp_path / "unmounted").rename(mount)
+    rig.until(lambda: cluster.status(job)["state"] != "publishing", "the job to end")
+    assert cluster.status(job)["state"] == "done"
+    assert (jobs.load(out / "map.npy") == jobs.load(tmp_path / "map.npy")).all()
+    with rasterio.open(out / "sure.tif") as published, rasterio.open(tmp_path / "sure.tif") as expected:
+        assert (published.read() == expected.read()).all()
+
+
 def test_a_state_folder_is_not_resumed_by_another_engine(upgraded, tmp_path):
     command = ("label", "mosaic:64x64", "-o", tmp_path / "x.npy", "--state", tmp_path / "state")
     jobs.succeed(*command)

@@ -47,6 +47,9 @@ impl Error {
     /// What a node says while a read has stalled.
     pub(crate) const STALLED_INPUT: &str = "the input does not answer: a read of it hangs";
 
+    /// How a painter begins to say that it cannot read the model, though another node might, or this one later.
+    pub(crate) const MODEL_OUT_OF_REACH: &str = "a node cannot read the job's model";
+
     /// What a node's child adds to a complaint that others' files have caused.
     pub(crate) const BUSY: &str = "once other files have been opened";
 

@@ -1,10 +1,11 @@
 //! Deals the pieces of a result to all the threads of all the nodes, and stores the blocks that they send back.
 //!
 //! A piece comes out the same whoever paints it, so it does no harm to ask twice. The piece of a node that has died or
-//! frozen goes to another, as does one of which nothing is heard. A node that cannot read the model is not asked again.
+//! frozen goes to another, as does one of which nothing is heard. A node that cannot read the model is not asked again
+//! while any other can. If none can, a patient client waits for that to change, as the job's rounds would.
 
 use std::cell::Cell;
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{FutureExt, LocalBoxFuture};
@@ -67,9 +68,8 @@ pub(super) struct Dealer<'a> {
     job: JobId,
     round: Round,
     waiting: VecDeque<Piece>,
-    /// The nodes that cannot paint this result, and what the last of them said.
-    unable: HashSet<String>,
-    last_complaint: Option<Error>,
+    /// The nodes that cannot paint this result, and what each has said.
+    unable: BTreeMap<String, Error>,
     last_progress: Instant,
     silence_max: Duration,
 }
@@ -78,17 +78,7 @@ impl<'a> Dealer<'a> {
     pub fn new(place: &'a Place, draft: &'a Draft, job: JobId, round: Round) -> Dealer<'a> {
         let waiting = draft.pieces().into();
         let last_progress = Instant::now();
-        Dealer {
-            place,
-            draft,
-            job,
-            round,
-            waiting,
-            unable: HashSet::new(),
-            last_complaint: None,
-            last_progress,
-            silence_max: SILENCE_MAX,
-        }
+        Dealer { place, draft, job, round, waiting, unable: BTreeMap::new(), last_progress, silence_max: SILENCE_MAX }
     }
 
     /// Has every piece written, and tells `progress` which part of them is. Gives the number that nodes have stored.
@@ -99,10 +89,10 @@ impl<'a> Dealer<'a> {
         let mut stored_by_nodes = 0;
         while !self.waiting.is_empty() {
             let mut workers = self.place.workers().await?;
-            workers.retain(|worker| !self.unable.contains(&worker.node));
+            workers.retain(|worker| !self.unable.contains_key(&worker.node));
             if workers.is_empty() {
-                let complaint = self.last_complaint.clone();
-                self.put_up_with(complaint.unwrap_or(Error::Unavailable("no node is up".into())))?;
+                let complaint = self.take_complaint();
+                self.put_up_with(complaint)?;
             }
             workers.truncate(WORKERS_MAX);
             let mut count = |is_stored: bool| {
@@ -169,8 +159,7 @@ impl<'a> Dealer<'a> {
                 }
                 Err(Failure::Cluster(complaint @ Error::Unreadable(_))) => {
                     self.waiting.push_front(piece);
-                    self.unable.insert(worker.node);
-                    self.last_complaint = Some(complaint);
+                    self.unable.insert(worker.node, complaint);
                 }
                 Err(Failure::Cluster(error)) => {
                     let stalls = worker.stalls + u32::from(error.to_string().contains(Error::STALLED_INPUT));
@@ -181,6 +170,17 @@ impl<'a> Dealer<'a> {
                 }
                 Err(failure) => return Err(failure),
             }
+        }
+    }
+
+    /// Why no node can paint. All are asked again after this, since one may have got the job's engine or its input back.
+    fn take_complaint(&mut self) -> Error {
+        let may_pass = |complaint: &Error| complaint.to_string().starts_with(Error::MODEL_OUT_OF_REACH);
+        let is_patient = matches!(self.place, Place::Cluster(remote) if remote.is_patient);
+        match std::mem::take(&mut self.unable).into_values().min_by_key(may_pass) {
+            Some(complaint) if is_patient && may_pass(&complaint) => Error::Unavailable(complaint.to_string()),
+            Some(complaint) => complaint,
+            None => Error::Unavailable("no node is up".into()),
         }
     }
 

@@ -3,7 +3,7 @@
 **Who found it.** A tester of the operator's tools.
 
 **How it showed.** A detached job was `publishing` when the last nodes of its engine restarted with a new build. It failed with "start nodes of the job's build again", and to do so changed nothing. Neither file was ever written.
-The same happened if the input's mount was away for a few seconds, or if the only nodes that could read it were down.
+The same happened if the input's mount was away for a few seconds.
 
 **The cause.** A confidence is made from the model. The publisher gave up once every node that was up had said that it could not paint, and did not tell a lasting reason, such as a changed input, from one that may pass.
 

@@ -98,6 +98,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 - A surplus copy that has just changed [goes a heartbeat later](R65-a-segment-that-returns-as-its-node-leaves.md). A node with a file that has been unreadable ever since a recovery [keeps its surplus logs of all older jobs](R77-a-job-that-pauses-at-a-hole.md), and holds up the archiving of cancelled ones.
 - After a recovery, a failed job's rounds [keep their room for longer](R62-a-hole-on-a-full-disk.md), and a merge that undoes an archiving [reads each of that job's results once](A70-a-latecomer-that-never-leaves.md).
+- In Python, a call with arrays and a `key=` or a `state=` [reads them once more, and may wait a minute for another with the same key](N56-repeating-a-call-with-arrays.md). Named variables from a Zarr store [need a legend, or must be stacked](N55-the-order-of-a-dataset.md). A deletion or a conditional write that hangs [is tried for three minutes](N57-a-write-without-an-answer.md).
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,

@@ -621,3 +621,10 @@ def test_a_large_weighted_graph_with_both_kinds_of_mask_converges(tmp_path):
     job = jobs.label(*arguments)
     score = scores[range(len(scores)), job.labels].sum() - strengths @ penalty[job.labels[:-1], job.labels[1:]]
     assert job.done["status"] == "converged" and score <= job.done["score"] <= job.done["bound"] <= score + 10
+
+
+@pytest.mark.known_bug("M73")
+def test_so_does_one_without_weights(tmp_path):
+    """M73."""
+    arguments, _ = hard_chain(tmp_path, 200_000, -1e9, is_weighted=False)
+    assert jobs.label(*arguments).done["status"] == "converged"

@@ -106,7 +106,7 @@ class Job:
         kind = RESULT_OF_GOAL[self.status()["goal"]]
         part = None if window is None else window_text(window)
         with Stage() as stage:
-            file = stage.path(kind.ENDING) if output is None else output
+            file = stage.result_path(kind.ENDING) if output is None else output
             answer = wait(self.client._cluster().fetch(self.name, file, confidence, part), progress)
             report, status = answer["best"]["report"], answer["best"]["status"]
             ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}

@@ -9,7 +9,7 @@ from . import _native
 from ._calls import Event, Progress, wait
 from ._errors import NotConverged
 from ._models import Model, Scenes, Stage
-from ._results import Kind, Labeling, Marginals, Weights
+from ._results import Kind, Labeling, Marginals, Weights, with_classes
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -46,7 +46,7 @@ def learn(
 
 def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress, options: dict[str, Any]) -> Kind:
     with Stage() as stage:
-        file = stage.path(kind.ENDING) if output is None else output
+        file = stage.result_path(kind.ENDING) if output is None else output
         seen: list[Event] = []
         try:
             answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file})), progress, seen)
@@ -54,7 +54,8 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
             if seen and seen[0]["event"] == "submitted":
                 say_what_goes_on(interrupt, seen[0]["job"])
             raise
-        result = kind._of(answer, seen[-1], file, is_kept=output is not None, like=stage.like)
+        like = with_classes(stage.like, answer, has_features=options.get("weights") is not None)
+        result = kind._of(answer, seen[-1], file, is_kept=output is not None, like=like)
         return checked(replace(result, rounds=rounds_among(seen)), stacklevel=4)
 
 

@@ -12,12 +12,15 @@ pub struct Loan(seamline_raster::Loan);
 #[pymethods]
 impl Loan {
     /// `array` is an `ndarray` with the axes (bands, y, x), in this machine's byte order. `transform` is GDAL's.
+    /// A `digest` of all these gives the loan the same name each time.
     #[new]
+    #[pyo3(signature = (array, nodata, crs, transform, digest=None))]
     fn new(
         array: &Bound<'_, PyAny>,
         nodata: Option<f64>,
         crs: Option<String>,
         transform: Option<[f64; 6]>,
+        digest: Option<u128>,
     ) -> PyResult<Loan> {
         // A view of our own, of the plain class: nobody else can change its shape, or lie about it.
         let ndarray = array.py().import("numpy")?.getattr("ndarray")?;
@@ -33,7 +36,7 @@ impl Loan {
         let length = if shape.contains(&0) { 0 } else { span };
         let memory = Box::new(Memory { _owner: array.unbind(), address: first - start, length });
         let georef = Georef { transform, crs, keys: None };
-        Ok(Loan(seamline_raster::Loan::new(Array { memory, start, shape, strides, element, nodata, georef })))
+        Ok(Loan(seamline_raster::Loan::new(Array { memory, start, shape, strides, element, nodata, georef }, digest)))
     }
 
     #[getter]

@@ -88,6 +88,44 @@ def test_an_xarray_whose_layout_is_ambiguous_is_refused(logits, names):
         seamline.label(xarray.DataArray(logits, dims=names), **READ)
 
 
+@pytest.mark.filterwarnings("ignore::seamline.NotConverged")
+def test_with_weights_the_classes_are_not_named_after_the_bands():
+    """N54."""
+    names, truth = ["water", "forest", "urban"], np.kron(np.arange(16).reshape(4, 4) % 3, np.ones((8, 8), int))
+    features = xarray.DataArray(np.float32(np.arange(3)[:, None, None] == truth), {"class": names}, ("class", "y", "x"))
+    legend = {"classes": [{"name": name, "value": names.index(name)} for name in sorted(names)]}
+    weights = seamline.learn([seamline.Scene(features, truth)], legend=legend, max_rounds=20)
+    beliefs = seamline.marginals(features, weights=weights).probabilities
+    assert (beliefs.sel({"class": names}).values.argmax(0) == truth).all()
+
+    for labels in (2, 3):
+        nameless = seamline.learn([seamline.Scene(features, truth % labels)], labels=labels, max_rounds=3)
+        beliefs = seamline.marginals(features, weights=nameless).probabilities
+        assert len(beliefs) == labels and "class" not in beliefs.coords
+    assert list(seamline.marginals(features[:1], **READ).probabilities["class"]) == ["not water", "water"]
+
+
+@pytest.mark.parametrize("is_consolidated", [False, True])
+def test_a_dataset_of_numbered_bands_gives_the_answer_of_its_file(logits, tmp_path, is_consolidated):
+    """N55. xarray lists Band10 before Band2."""
+    bands, path = np.concatenate([logits, logits[:, ::-1]]), tmp_path / "bands.zarr"
+    dataset = xarray.Dataset({f"Band{number}": (("y", "x"), band) for number, band in enumerate(bands, 1)})
+    dataset.to_zarr(path, zarr_format=2, consolidated=is_consolidated)
+    opened, expected = xarray.open_zarr(path, consolidated=is_consolidated), seamline.label(path, **READ).digest
+    assert seamline.label(opened, **READ).digest == seamline.label(opened * 1, **READ).digest == expected
+
+
+def test_named_variables_take_their_order_from_a_legend_and_never_from_a_store(logits, tmp_path):
+    """N55."""
+    names = list("fbdace")
+    xarray.DataArray(logits, {"class": names}, ("class", "y", "x")).to_dataset("class").to_zarr(tmp_path / "a.zarr", zarr_format=2)
+    opened, legend = xarray.open_zarr(tmp_path / "a.zarr"), {"classes": [{"name": name} for name in names]}
+    assert seamline.label(opened, legend=legend, **READ).digest == seamline.label(logits, **READ).digest
+    with pytest.raises(seamline.BadInput, match="keeps no order"):
+        seamline.label(opened, **READ)
+    assert seamline.label(opened[names].to_dataarray("class"), **READ).digest == seamline.label(logits, **READ).digest
+
+
 def test_a_dataset_has_the_scores_in_one_variable_or_one_for_each_class(logits):
     array = xarray.DataArray(logits, {"class": list("abcdef")}, ("class", "y", "x"))
     for dataset in (array.to_dataset(name="scores"), array.to_dataset("class")):

@@ -189,6 +189,60 @@ def test_a_forked_worker_reads_a_url_that_its_parent_has_read(logits, tmp_path):
     assert ended.returncode == 0, ended.stderr
 
 
+def test_a_forked_worker_is_not_given_the_saved_job_of_another_array(tmp_path):
+    """N58."""
+    script = """if True:
+        import multiprocessing, sys
+        import numpy as np, seamline
+        def is_refused(seed):
+            try:
+                seamline.label(np.random.default_rng(seed).normal(size=(3, 40, 40)), scores="logits", threads=1, state=sys.argv[1])
+            except seamline.BadInput:
+                return True
+        def in_a_worker(seed):
+            with multiprocessing.get_context("fork").Pool(1) as pool:
+                return pool.apply(is_refused, [seed])
+        assert not in_a_worker(1) and in_a_worker(2)
+    """
+    ended = subprocess.run([sys.executable, "-c", script, tmp_path / "state"], capture_output=True, text=True)
+    assert ended.returncode == 0, ended.stderr
+
+
+def as_lazy(values):
+    import dask.array
+
+    return dask.array.from_array(values), {"scores": "logits"}
+
+
+MODELS_OF_VALUES = {
+    "array": lambda values: (values, {"scores": "logits", "guide": values, "legend": {"classes": [{"name": it} for it in "abc"]}}),
+    "lazy": as_lazy,
+    "grid": lambda values: (seamline.Grid(values, 1, 1), {}),
+    "graph": lambda values: (seamline.Graph(values.reshape(-1, 3)).add_potts([[0, 1]], 1), {}),
+}
+
+
+@pytest.mark.parametrize("kind", MODELS_OF_VALUES)
+def test_a_call_with_arrays_can_be_repeated_under_its_key_or_state(cluster, tmp_path, kind):
+    """N56. One other value makes it another job."""
+    values = np.random.default_rng(0).normal(size=(3, 120, 120))
+    other = values.copy()
+    other[1, 61, 7] += 1
+
+    def submit(given):
+        model, options = MODELS_OF_VALUES[kind](given)
+        return cluster.submit(model, key=f"repeated-{kind}", **options).name
+
+    def label(given):
+        model, options = MODELS_OF_VALUES[kind](given)
+        return seamline.label(model, state=tmp_path / "state", **options).digest
+
+    for call in (submit, label):
+        assert call(values) == call(values.copy())
+        with pytest.raises(seamline.BadInput, match="another model|other settings"):
+            call(other)
+
+
 def test_forked_workers_do_not_read_each_others_pixels(tmp_path):
     """N59. Wide compressed strips are decoded into scratch files, which the parent has open while it forks."""
     script = """if True:

@@ -7,6 +7,8 @@ import os
 import signal
 import subprocess
 import sys
+import threading
+import time
 import tracemalloc
 import uuid
 from pathlib import Path
@@ -130,6 +132,30 @@ def test_of_two_writers_of_a_chunk_the_first_wins(image, tmp_path, place, is_sam
         store = f"{bucket.url if place == 's3' else tmp_path}/out.zarr"
         ended = subprocess.run([sys.executable, "-c", script, store], env=os.environ | bucket.env(), capture_output=True, text=True)
     assert ended.returncode == 0 and "Traceback" not in ended.stderr, ended.stderr
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_a_chunk_that_the_store_does_not_answer_is_sent_again(is_stored):
+    """N57. The first request is lost, or else its answer is."""
+    script = "import sys, numpy, seamline; seamline.predict(lambda it: it, numpy.zeros((3, 64, 64), 'f4'), sys.argv[1], window=32, halo=0)"
+    first, tries = threading.Event(), []
+
+    def mischief(method, path):
+        if method == "PUT" and path.endswith("0/0/1"):
+            tries.append(path)
+            if len(tries) == 1:
+                return first if is_stored else "hang"
+            first.set()
+            while proxy.passed[first] < proxy.done[first]:
+                proxy.lock.release()
+                time.sleep(0.01)
+                proxy.lock.acquire()
+
+    with stores.s3(uuid.uuid4().hex) as bucket, stores.serving(proxy := stores.Proxy(bucket.port, mischief)) as port:
+        environment = os.environ | bucket.env(port) | {"SEAMLINE_STORE_TIMEOUT": "1"}
+        ended = subprocess.run([sys.executable, "-c", script, f"{bucket.url}/out.zarr"], env=environment, capture_output=True, text=True)
+        first.set()
+    assert ended.returncode == 0 and len(tries) >= 2, ended.stderr
 
 
 def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):

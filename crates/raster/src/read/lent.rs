@@ -1,7 +1,6 @@
 //! An array that this process lends to its own jobs. It is read where it lies, and has a name as any raster has.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex};
 
 use seamline_io::Element;
@@ -36,10 +35,18 @@ pub struct Array {
 pub struct Loan(String);
 
 impl Loan {
-    /// Gives the array a name that no other has had, so that no saved job can take it for its own input.
-    pub fn new(array: Array) -> Loan {
-        let name = format!("{LENT_SCHEME}://{:016x}", RandomState::new().hash_one(()));
-        LENT.lock().unwrap().insert(name.clone(), Arc::new(array));
+    /// Gives the array a name that no different one has had, so that no saved job can take it for its own input.
+    ///
+    /// With a `digest` of all that it holds, it gets the same name each time, unless that is on loan already.
+    pub fn new(array: Array, digest: Option<u128>) -> Loan {
+        let name_of = |number: u128| format!("{LENT_SCHEME}://{number:032x}");
+        // A generator of our own would repeat itself in each forked process.
+        let mut random = [0; 16];
+        getrandom::fill(&mut random).expect("the system has randomness");
+        let mut lent = LENT.lock().unwrap();
+        let name = digest.map(name_of).filter(|name| !lent.contains_key(name));
+        let name = name.unwrap_or_else(|| name_of(u128::from_le_bytes(random)));
+        lent.insert(name.clone(), Arc::new(array));
         Loan(name)
     }
 

@@ -1,10 +1,13 @@
 """The commands about jobs, on a cluster to which nothing happens."""
+import contextlib
+import http.client
 import http.server
 import json
 import shutil
 import ssl
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -52,6 +55,20 @@ def test_a_detached_job_is_watched_listed_fetched_and_forgotten(calm, expected, 
     assert on(calm, "status", job).returncode == 2
 
 
+def test_a_stream_from_a_round_that_is_yet_to_come_tells_of_progress(calm, endless):
+    """H109. A client takes refusals for a pause."""
+    job = calm.ask("label", *endless, "--detach", "--upload")[0]["job"]
+
+    def tells_of_progress():
+        with contextlib.closing(http.client.HTTPConnection(calm.addresses()[0])) as connection:
+            connection.request("GET", f"/v1/jobs/{job}/events?from=1000000", headers={"Authorization": f"Bearer {calm.token()}"})
+            events = map(json.loads, connection.getresponse())
+            return any(event.get("event") == "progress" and event["saved_round"] > 0 for event in events)
+
+    rig.until(tells_of_progress, "the stream to tell of progress")
+    calm.ask("cancel", job)
+
+
 def test_an_operators_repeated_forget_gets_404(calm, tmp_path):
     """H70."""
     job = calm.ask("label", "mosaic:8x8", "-o", tmp_path / "labels.npy")[0]["job"]
@@ -88,6 +105,41 @@ def test_forget_succeeds_though_its_first_answer_is_lost(calm, tmp_path):
         relay.shutdown()
     assert "DELETE" in lost
     assert (done.returncode, done.stdout.strip()) == (0, f"forgot {job}"), done.stderr
+
+
+def test_a_command_gives_up_after_a_minute_though_its_last_request_is_being_held(calm):
+    """H110. The program knows only a relay, which refuses for 50 s, and from then on answers nothing but pings."""
+    refusals, has_ended = [], threading.Event()
+
+    class Relay(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            status, body = 503, b'{"error": "unavailable", "message": "it is out of reach"}'
+            if self.path == "/v1/node":
+                status, body = 200, calm.call(calm.addresses()[0], "GET", self.path)[1]
+            elif not self.path.startswith("/v1/jobs"):
+                return
+            elif len(refusals) >= 3 and time.monotonic() > refusals[0] + 50:
+                has_ended.wait()
+                return
+            else:
+                refusals.append(time.monotonic())
+            self.send_response(status)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(calm.identity()[1])
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as relay:
+        relay.socket = tls.wrap_socket(relay.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        try:
+            address, login = f"https://127.0.0.1:{relay.server_port}", {"SEAMLINE_TOKEN": calm.token()}
+            done = jobs.run("status", "0123456789abcdef", "--cluster", address, env=login, timeout=rig.HANG_SECONDS)
+        finally:
+            has_ended.set()
+            relay.shutdown()
+    assert refusals and done.returncode != 0 and "is unavailable" in done.stderr, done.stderr
 
 
 def test_a_window(calm, expected, tmp_path):

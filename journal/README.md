@@ -523,6 +523,7 @@ These pages cover many bugs at once:
 - [M70. Without weights, marginals refused a large graph with both kinds of mask](M70-masks-in-a-large-hard-graph.md)
 - [M71. Learned evidence along hard constraints could give wrong beliefs](M71-learned-evidence-along-hard-constraints.md)
 - [M72. Huge entries coarsened a graph's fractions before the weights read them](M72-a-coarse-unit-before-the-weights.md)
+- [M73. Without weights, `label` stalls on a large graph with both kinds of mask](M73-a-large-hard-graph-stalls.md)
 
 ### Learning and Python
 
@@ -566,4 +567,9 @@ These pages cover many bugs at once:
 - [N50. Ordinary images were refused once they had been masked](N50-ordinary-masked-images.md)
 - [N51. A store whose `nodata` was no number could not be read through GDAL](N51-a-nodata-that-is-no-number.md)
 - [N52. Through GDAL, a store's `nodata` can be missed if it is a list with a null](N52-a-list-of-nodata-with-a-null.md)
+- [N54. With weights, marginals were named after the input's bands](N54-classes-named-after-features.md)
+- [N55. A Dataset's variables were stacked in an arbitrary order](N55-the-order-of-a-dataset.md)
+- [N56. A call with arrays could not be repeated under its key or its state folder](N56-repeating-a-call-with-arrays.md)
+- [N57. A conditional write or a deletion that got no answer was not repeated](N57-a-write-without-an-answer.md)
+- [N58. A forked worker was given the saved result of another array](N58-forked-workers-named-arrays-alike.md)
 - [N59. Forked workers labeled each other's pixels](N59-forked-workers-shared-scratch-files.md)

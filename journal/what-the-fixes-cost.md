@@ -61,6 +61,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
   It can take one more exchange of messages. A different job that was logged under the same key, and never committed, [can get a confirmed job's id refused](A58-other-work-in-a-log.md).
 - **Lifetimes start again after a recovery or a merge** ([A24](A24-lifetimes-after-a-merge.md)), and after a cold start each voter lists the keys of all the others once ([A25](A25-a-voter-that-lost-a-key.md)).
 - **A power cut that also takes a voter or its disk now needs `cluster recover`** ([A3, A4](A3-A4-every-voters-log.md)). Before, four voters of five would do, and could lose a confirmed job. That pause is [H36](H36-a-pause-with-every-machine-back.md).
+- A node that leaves [waits for every copy of its uploads](R80-an-upload-and-a-node-without-room.md). After a rise of `--replicas`, running jobs [need more disk than they were admitted with](R81-another-number-of-replicas.md). A job whose whole Zarr is deleted [pauses, and no longer fails](H108-a-zarr-out-of-sight.md).
 - A restarted node [gives no status](A17-an-old-disk-answers.md) until it has caught up, and a lone voter [waits for other machines](A1-A2-a-lone-voters-disk.md). A node of three machines [does not leave](R22-two-drains-at-once.md) on `SIGUSR1` until a fourth has joined.
 - Less is admitted. [Records of jobs have a budget](K2-A16-R21-S3-one-budget-for-records.md), [one user's uploads](K16-K17-two-limits-as-promised.md) have half the room that they had, and [local nodes share their disk](K8-one-disk-for-many-nodes.md).
   For the worst data, a graph of 100,000 regions [reserves 884 MiB in place of 332](M3-forgotten-messages.md). One process [needs about 55 MiB](K12-what-one-process-needs.md).
@@ -79,6 +80,8 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - More jobs are shown as `paused` while they compute: [after an outage of over 24 s](H77-a-new-leader-counts-afresh.md), [while a rewound job catches up](H87-a-rewound-job-gives-no-reason.md), and [while a dead leader's tiles are made again](H94-H95-tiles-across-a-change-of-leader.md).
 - A far client [takes up to 15 s to leave a node that fails](H85-a-client-that-is-far-away.md), in place of 3.
 - A job that has waited 16 s for disk [stays paused for 12 s more](A62-a-pause-for-disk-that-outlasts-a-partition.md) while its surplus copies are dropped, even if room is made meanwhile.
+- A job is also shown as `paused` [while any lost tiles take over 24 s to make again](H98-tiles-that-put-off-a-reason.md). On a busy node, [more streams begin with `waiting`](H99-a-first-line-behind-a-backlog.md).
+- A node whose limits are used up [hangs up on slow clients, and on a user's second slow check](S48-two-users-held-up-the-others.md), to serve a user who has nothing. A burst of dry runs or lists of jobs [takes more commits](S49-dry-runs-through-many-nodes.md).
 - More requests take turns: [dry runs](S44-dry-runs-that-deposed-the-leader.md), [renewals of uploads](S45-renewals-that-kept-everybody-out.md), [reads of large blobs](K41-many-blobs-read-at-once.md) and [submissions of a few kilobytes](K43-json-that-grew-when-it-was-parsed.md). A dry run or a submission can get 503 for that, and the program asks again.
   On a busy node, a long check [may have to begin again, once](S41-long-checks-kept-quick-ones-out.md), and an input that is too large [is refused only later](F67-a-busy-node-refused-a-nightly-job.md).
 - A user's job does not replace a `.zarr` or a `.vrt` that [has lost a part, even by accident](F66-a-part-deleted-or-moved-there.md). To tell, it [lists all the parts](F65-a-map-corrected-by-hand.md), and opens them after a `chmod` or a backup by hard links.
@@ -95,7 +98,9 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - Weighted marginals of a graph with forbidden entries [read it once more](M66-a-mask-beside-a-forbidden-pair.md) at submission. If its sums are too large, the job now ends as `no_labeling` after a round or more, where it used to be refused at once.
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 - With your own etcd, `cluster recover` [first reads all the cluster's keys from every member](A88-A89-damage-in-your-own-etcd.md). A job whose input is gone for good [waits to publish its confidence](H113-a-confidence-in-an-upgrade.md) until it is cancelled.
+- A surplus copy that has just changed [goes a heartbeat later](R65-a-segment-that-returns-as-its-node-leaves.md). A node with a file that has been unreadable ever since a recovery [keeps its surplus logs of all older jobs](R77-a-job-that-pauses-at-a-hole.md), and holds up the archiving of cancelled ones.
 - After a recovery, a failed job's rounds [keep their room for longer](R62-a-hole-on-a-full-disk.md), and a merge that undoes an archiving [reads each of that job's results once](A70-a-latecomer-that-never-leaves.md).
+- In Python, a call with arrays and a `key=` or a `state=` [reads them once more, and may wait a minute for another with the same key](N56-repeating-a-call-with-arrays.md). Named variables from a Zarr store [need a legend, or must be stacked](N55-the-order-of-a-dataset.md). A deletion or a conditional write that hangs [is tried for three minutes](N57-a-write-without-an-answer.md).
 
 ## Accuracy
 - **The learned map of the README's test scenes is worse** ([N4, N19](N4-N19-training-keeps-its-regularisation.md)). Accuracy fell from 0.836 to 0.831, mean IoU from 0.698 to 0.689, and boundary F from 0.605 to 0.564,
@@ -110,11 +115,15 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
   Among the changes are [the frames on disk](R20-forged-records.md), [a checksum on each value in etcd](A8-a-flipped-bit-in-etcd.md), [the users and the cluster's identity](A5-A6-A7-nobody-is-left-out.md), [the Raft term that it names](A29-a-round-that-was-never-committed.md), and [where each job was stopped](A53-a-cancel-in-another-mirror.md).
 - **Answers differ from those of 0.2.0**, for labels on grids and for all weights learned on images. [The changelog](../CHANGELOG.md) lists the rest. `predict` [does not resume](F1-F2-a-zarr-that-changes.md) what 0.2.0 began from a Zarr.
 - Nodes [write down whose each upload is](K27-a-sixteenth-for-each-restart.md), and a packet [says whether fragments are to come](R44-memory-without-a-job.md). After a recovery, `forget` [frees disk a moment later](R45-R48-more-of-a-displaced-job.md), [that of logs too](R50-the-logs-of-a-displaced-job.md). A node that [has been unable to read a file ever since](R49-the-upload-of-an-unreadable-job.md) frees no uploads.
+- An offer of an upload to another node [names its length, and can be declined](R80-an-upload-and-a-node-without-room.md).
 - Publishing to an object store [needs the rights to list, delete and abort](F8-F9-F10-F11-F13-late-requests.md), and about fifteen more requests for a `.tif`. Nodes with their own copies of a Zarr [need the same times on its files](F1-F2-a-zarr-that-changes.md).
 - In Google's store, and in S3 servers without conditional copies, [a Zarr's chunks pass through the publisher](F27-stores-without-conditional-copies.md). There and in Azure, a map [with a `.ovr` or a `.msk`](F36-F37-late-deletions-of-sidecars.md) is not replaced.
 - The folder of a plain output [gets an extended attribute](F46-F48-F49-order-without-the-clock.md). Of two writers that begin in a store within one second, the later [waits a second](F45-a-marker-in-the-same-second.md).
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
 - To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md), and for a `.zarr` [a look at every chunk](S39-S40-a-zarr-under-a-hidden-name.md). Each piece of a `.vrt` [ends in a checksum of 8 bytes](F65-a-map-corrected-by-hand.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
+- A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). A command [puts its marker before it opens its model](F78-a-command-that-waited-before-its-claim.md), so one that is refused has had a marker for a moment. An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
+- A leaving voter [stays for as long as nobody can take its vote](A87-a-voter-that-left-with-its-vote.md). `cluster up` has [one more flag](S51-a-root-that-could-not-be-withdrawn.md).
+- `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.
 - A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).
 - Archiving [waits for a shard's own replicas](R52-archived-on-discarded-results.md), even if other nodes have its result, and [until they have heard of their slots](R57-a-new-replica-with-an-old-order.md). A failed job [keeps its logs](R60-R61-a-job-that-fails-at-a-hole.md) beside a file that has been unreadable ever since a recovery. A read of a log that fails in part [is tried again](R53-a-log-on-a-flaky-disk.md).

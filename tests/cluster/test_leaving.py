@@ -1,9 +1,13 @@
 """A node that is asked to leave hands everything over, and goes only if the cluster can spare it."""
+import contextlib
 import os
 import signal
+import subprocess
 
 import pytest
 
+import jobs
+import network
 import rig
 import users
 from staging import ENDLESS
@@ -43,3 +47,45 @@ def test_of_three_nodes_that_are_asked_to_leave_at_once_only_those_go_that_can_b
 
     cluster.add()
     rig.until(lambda: gone() == 2, "the next node to leave, now that it can be spared")
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_drain_succeeds_only_if_the_node_has_handed_everything_over(up, fault):
+    """K61. A node that dies or freezes falls silent, just as one does that has left."""
+    cluster = up(4)
+    cluster.ask("label", "mosaic:256x256", "--tile", 32, "-o", cluster.folder / "x.npy")
+    name = cluster.workers()[-1]
+    drain = subprocess.Popen(jobs.command("drain", name, "--cluster", cluster.folder), stderr=subprocess.PIPE, text=True)
+    rig.until(lambda: cluster.count_in_logs("asked to drain"), "the node to be asked")
+    with contextlib.suppress(ProcessLookupError):
+        getattr(cluster, fault)(name)
+    _, said = drain.communicate(timeout=rig.HANG_SECONDS)
+    if drain.returncode == 0:
+        assert (cluster.disk(name) / "handed-over").exists()
+    else:
+        assert drain.returncode == 1 and "Keep its disk" in said
+
+
+def test_a_voter_stays_until_another_node_can_take_its_vote(folders):
+    """A87. Only the three seeds have etcd."""
+    cluster, host = folders(network.ByHand), network.loopback_address()
+    addresses = {f"n{number}": f"{host}:{network.FIRST_PORT + network.PORTS_PER_NODE * number}" for number in range(1, 6)}
+    cluster.describe(addresses)
+    seeds = ",".join(list(addresses.values())[:3])
+    launch = lambda name, *prefix: cluster.launch(name, dict(listen=addresses[name], join=seeds, machine=name), prefix)
+    for name in ("n1", "n2", "n3"):
+        launch(name)
+    launch("n4", "env", "PATH=/nonexistent")
+    cluster.create("n1")
+    rig.until(lambda: len(cluster.having("voter")) == 3 and cluster.nodes()["n4"]["nodes_up"] == 4, "the cluster")
+
+    leaver = cluster.pids["n3"]
+    os.kill(leaver, signal.SIGUSR1)
+    rig.until(lambda: cluster.count_in_logs("stays until its vote has moved") or not rig.processes_in(leaver), "its patience to end")
+    assert rig.processes_in(leaver) and not (cluster.disk("n3") / "handed-over").exists()
+
+    launch("n5")
+    rig.until(lambda: not rig.processes_in(leaver), "the node to leave")
+    assert (cluster.disk("n3") / "handed-over").exists()
+    rig.until(lambda: cluster.having("voter") == ["n1", "n2", "n5"], "the vote to have moved")
+    cluster.ask("label", "mosaic:64x64", "-o", cluster.folder / "x.npy")

@@ -1,4 +1,5 @@
 """`seamline cluster` and `seamline node` themselves, as CONTRACT.md gives them."""
+import contextlib
 import os
 import signal
 import subprocess
@@ -147,3 +148,72 @@ def test_a_node_that_started_on_a_full_disk_notices_when_it_is_freed(tmp_path):
     if subprocess.run(["unshare", "-m", "mount", "-t", "tmpfs", "none", tmp_path], capture_output=True).returncode:
         pytest.skip("this takes the right to mount")
     subprocess.run(["unshare", "-m", "timeout", str(rig.HANG_SECONDS), "bash", "-ec", script, jobs.binary()], cwd=tmp_path, check=True)
+
+
+def test_nodes_whose_folder_was_moved_stop_once_another_cluster_takes_its_place(up, folders):
+    """K60. Their paths would lead to the new cluster's disks."""
+    cluster, moved = up(3), folders()
+    cluster.ask("label", *SMALL, "--name", "old", "-o", cluster.folder / "x.npy")
+    expected, old_nodes = cluster.fetch("old"), list(cluster.pids.values())
+    cluster.folder.rename(moved.folder)
+    cluster.up("--nodes", 3, "--threads", 1)
+    rig.until(lambda: not rig.processes_in(*old_nodes), "the old nodes to stop")
+    assert moved.count_in_logs("another is in its place") >= 3
+    cluster.down()
+    assert cluster.up().jobs() == []
+    assert (moved.up().fetch("old") == expected).all()
+
+
+def test_a_copy_of_a_clusters_folder_is_not_taken_for_the_original(up, folders):
+    """K64. Both have the same id, addresses and credentials."""
+    cluster, copy = up(3), folders()
+    cluster.ask("label", *SMALL, "--name", "kept", "-o", cluster.folder / "x.npy")
+    cluster.down()
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.folder, copy.folder], check=True)
+    cluster.up()
+    assert jobs.run("cluster", "up", copy.folder).returncode == 1
+    assert copy.having("up") == []
+    refused = jobs.run("forget", "kept", "--cluster", copy.folder)
+    assert refused.returncode == 2 and str(cluster.folder) in refused.stderr
+    assert cluster.status("kept")["state"] == "done"
+
+    cluster.down()
+    copy.up().ask("forget", "kept")
+    copy.down()
+    assert cluster.up().status("kept")["state"] == "done"
+
+
+def test_down_finds_every_node_of_an_interrupted_up(folders):
+    """K65."""
+    cluster = folders()
+
+    def left():
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if f"\0--deny\0{cluster.folder}\0".encode() in (process / "cmdline").read_bytes():
+                    found.append(int(process.name))
+        return found
+
+    starting = subprocess.Popen(jobs.command("cluster", "up", cluster.folder, "--nodes", 5, "--threads", 1))
+    while starting.poll() is None and not any(cluster.folder.glob("pids/n2*")):
+        pass
+    starting.kill()
+    starting.wait()
+    cluster.down()
+    strays = left()
+    for pid in strays:
+        os.killpg(pid, signal.SIGKILL)
+    assert not strays
+
+
+def test_remembered_roots_can_be_withdrawn(up, tmp_path):
+    """S51."""
+    (tmp_path / "out").mkdir()
+    cluster = up(1, "--allow-write", tmp_path / "out")
+    publish = lambda name: jobs.run("label", *SMALL, "--detach", "-o", tmp_path / "out" / name, "--cluster", cluster.folder)
+    again = jobs.run("cluster", "up", cluster.folder, "--allow-read", "/")
+    assert f"may still write under {tmp_path}/out" in again.stderr and publish("kept.npy").returncode == 0
+    cluster.up("--reset-roots")
+    refused = publish("withdrawn.npy")
+    assert refused.returncode == 2 and "--allow-write" in refused.stderr

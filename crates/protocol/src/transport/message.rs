@@ -33,7 +33,7 @@ pub enum Message {
     Join(Join),
     /// The leader offers a session by this ticket. It replaces any other once a report shows the ticket.
     Welcome(Join, u64),
-    /// The leader does not know this ticket, or no longer.
+    /// The leader does not know this ticket, or no longer. From a node to the leader: the node has used it already.
     Expired(u64),
     /// The leader gives no session to a node that has less memory than the records of all jobs take: so many bytes.
     RecordsNeed(u64),
@@ -105,10 +105,12 @@ pub enum Message {
     LacksBlob(BlobId),
     /// It is not kept, since jobs need the disk. Only so many bytes are left for uploads.
     NoRoomForBlob(BlobId, u64),
-    /// You should have these blobs.
-    OfferBlobs(Vec<(BlobId, Uploader)>),
+    /// You should have these blobs, of these lengths.
+    OfferBlobs(Vec<(BlobId, Uploader, u64)>),
     WantBlob(BlobId),
     Blob(BlobId, Option<Bytes>),
+    /// There is no room for these blobs that were offered, so another node should have them.
+    DeclineBlobs(Vec<BlobId>),
 }
 
 /// A term of the leader and a life of a node: what a session is between.
@@ -406,6 +408,7 @@ pub enum Subject {
     Result(ShardId),
     KeepBlob(BlobId),
     Blob(BlobId),
+    DeclineBlobs,
     Other,
 }
 
@@ -464,6 +467,7 @@ impl Message {
             Message::Result(of, _) => Subject::Result(*of),
             Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
+            Message::DeclineBlobs(_) => Subject::DeclineBlobs,
             _ => Subject::Other,
         }
     }

@@ -6,7 +6,7 @@
 //! To *revoke* an attempt is to empty its folder. Its late moves then fail in the storage itself, for want of a source.
 //!
 //! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier. A
-//!    command does that before it solves anything.
+//!    command does that first of all, before it opens its model.
 //! 2. Once it has a result, its owner confirms that it is still wanted, and it revokes those that it has listed.
 //!    A job that a cluster publishes began when it was submitted, so it gives way to a command that has come since.
 //! 3. It writes all its files, checks its marker, and moves them.
@@ -154,6 +154,11 @@ pub(super) fn explain(error: io::Error) -> io::Error {
 /// Says why a write into an attempt's folder has failed, if that is because the folder is gone.
 pub(super) fn explain_in(folder: &Place, error: io::Error) -> io::Error {
     if matches!(has_marker(folder), Ok(false)) { revoked() } else { error }
+}
+
+/// Whether an error says only that a later writer has come.
+pub(super) fn is_revocation(error: &io::Error) -> bool {
+    error.to_string() == revoked().to_string()
 }
 
 fn revoked() -> io::Error {

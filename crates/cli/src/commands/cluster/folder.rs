@@ -14,6 +14,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
+use seamline_node::api::NodeView;
 use seamline_node::trust::{Credentials, Token};
 use seamline_node::{ClusterFile, Member, check_format, create_private_folder};
 use serde::{Deserialize, Serialize};
@@ -114,6 +115,11 @@ impl Folder {
         Ok(node)
     }
 
+    /// Whether a node runs in a copy of this folder, or in its original.
+    pub fn is_twins(&self, node: &NodeView) -> bool {
+        ClusterFile::twin_of(&self.path, node).is_some()
+    }
+
     pub fn credentials(&self) -> PathBuf {
         self.path.join(Credentials::FOLDER)
     }
@@ -155,8 +161,7 @@ impl Folder {
             command.args(in_a_crowd.then_some("--niceness=0"));
             ["logs", "pids"].iter().try_for_each(|name| create_private_folder(&self.path.join(name)))?;
             let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
-            let group = Group::spawn(command, &self.data(node), log, in_a_crowd)?;
-            replace(&self.path.join("pids").join(&node.name), &group.pid.to_string()).inspect_err(|_| group.kill())
+            Group::spawn(command, log, File::create(self.path.join("pids").join(&node.name))?, in_a_crowd)
         };
         spawn().map_err(|why| Failure::Failed(format!("{} cannot be started: {why}", node.name)))
     }

@@ -198,6 +198,7 @@ These pages cover many bugs at once:
 - [A77. The simulator's check demanded an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
 - [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
 - [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
+- [A88, A89. `cluster recover` did nothing about a damaged value in your own etcd](A88-A89-damage-in-your-own-etcd.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -330,6 +331,7 @@ These pages cover many bugs at once:
 - [H108. One node that lost its mount failed a job on a Zarr](H108-a-zarr-out-of-sight.md)
 - [H109. Watching from a round that was yet to come showed a false pause](H109-watching-from-a-round-to-come.md)
 - [H110. `fetch` gave up after 72 s, and not after a minute](H110-a-minute-of-72-seconds.md)
+- [H113. A job that was publishing a confidence failed for good in an upgrade](H113-a-confidence-in-an-upgrade.md)
 
 ### What earlier pages had admitted
 

@@ -198,6 +198,7 @@ These pages cover many bugs at once:
 - [A77. The simulator's check demanded an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
 - [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
 - [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
+- [A88, A89. `cluster recover` did nothing about a damaged value in your own etcd](A88-A89-damage-in-your-own-etcd.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -330,6 +331,7 @@ These pages cover many bugs at once:
 - [H108. One node that lost its mount failed a job on a Zarr](H108-a-zarr-out-of-sight.md)
 - [H109. Watching from a round that was yet to come showed a false pause](H109-watching-from-a-round-to-come.md)
 - [H110. `fetch` gave up after 72 s, and not after a minute](H110-a-minute-of-72-seconds.md)
+- [H113. A job that was publishing a confidence failed for good in an upgrade](H113-a-confidence-in-an-upgrade.md)
 
 ### What earlier pages had admitted
 
@@ -523,6 +525,7 @@ These pages cover many bugs at once:
 - [M70. Without weights, marginals refused a large graph with both kinds of mask](M70-masks-in-a-large-hard-graph.md)
 - [M71. Learned evidence along hard constraints could give wrong beliefs](M71-learned-evidence-along-hard-constraints.md)
 - [M72. Huge entries coarsened a graph's fractions before the weights read them](M72-a-coarse-unit-before-the-weights.md)
+- [M73. Without weights, `label` stalls on a large graph with both kinds of mask](M73-a-large-hard-graph-stalls.md)
 
 ### Learning and Python
 
@@ -566,4 +569,9 @@ These pages cover many bugs at once:
 - [N50. Ordinary images were refused once they had been masked](N50-ordinary-masked-images.md)
 - [N51. A store whose `nodata` was no number could not be read through GDAL](N51-a-nodata-that-is-no-number.md)
 - [N52. Through GDAL, a store's `nodata` can be missed if it is a list with a null](N52-a-list-of-nodata-with-a-null.md)
+- [N54. With weights, marginals were named after the input's bands](N54-classes-named-after-features.md)
+- [N55. A Dataset's variables were stacked in an arbitrary order](N55-the-order-of-a-dataset.md)
+- [N56. A call with arrays could not be repeated under its key or its state folder](N56-repeating-a-call-with-arrays.md)
+- [N57. A conditional write or a deletion that got no answer was not repeated](N57-a-write-without-an-answer.md)
+- [N58. A forked worker was given the saved result of another array](N58-forked-workers-named-arrays-alike.md)
 - [N59. Forked workers labeled each other's pixels](N59-forked-workers-shared-scratch-files.md)

@@ -379,6 +379,7 @@ These pages cover many bugs at once:
 - [K63. A longer lifetime under an old key was accepted and ignored](K63-a-longer-lifetime-under-an-old-key.md)
 - [K64. Commands for a copy of a cluster's folder went to the original](K64-a-copy-of-a-clusters-folder.md)
 - [K65. An interrupted `cluster up` left a node that no command knew of](K65-a-node-that-nobody-knew-of.md)
+- [K69. `cluster leave` deleted the disk of a node that `cluster up` had just started](K69-leave-beside-up.md)
 
 ### Access
 
@@ -420,6 +421,7 @@ These pages cover many bugs at once:
 - [S48. Two users could hold up everybody's uploads, downloads and slow checks](S48-two-users-held-up-the-others.md)
 - [S49. Dry runs through many nodes still came to the leader all at once](S49-dry-runs-through-many-nodes.md)
 - [S51. `cluster up` could not withdraw the last root of a kind](S51-a-root-that-could-not-be-withdrawn.md)
+- [S55. A revocation that arrived late took the name's next token](S55-a-late-revocation.md)
 
 ### Files and maps
 

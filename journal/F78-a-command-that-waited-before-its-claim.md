@@ -12,4 +12,4 @@ A `fetch` that starts again keeps its ticket. For a raster it needs a new attemp
 They now do so at the first write that is no marker, which is the same moment as before.
 
 **Cost.** A command that is refused has had a marker at OUT for a moment, so a job that begins to publish there just then gives way, and in a store the refusal takes half a second longer. A command that is killed while it opens its model leaves an empty folder for a raster,
-until the next writer. Every plain output of a command now carries the attribute `user.seamline.began`. A job that is submitted with `--detach` still takes its place at the submission.
+until the next writer. Every plain output of a command now carries the attribute `user.seamline.began`. A job that is submitted with `--detach` still takes its place at the submission ([F96](F96-a-submission-that-waited.md)).

@@ -3,12 +3,12 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _native
 from ._calls import Event, Progress, events, wait
-from ._jobs import checked, rounds_among, say_what_goes_on
+from ._jobs import checked, places_of, rounds_among, say_what_goes_on
 from ._models import Model, Scenes, Stage, window_text
 from ._results import Labeling, Marginals, Result, Weights
 
@@ -37,7 +37,8 @@ class Client:
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
-            return Job(self, wait(_native.run(goal, keywords | {"detach": True}), progress))
+            name = wait(_native.run(goal, keywords | {"detach": True}), progress)
+        return Job(self, name, None if output is None else os.path.realpath(output))
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
@@ -57,7 +58,8 @@ class Client:
 
     def job(self, name: str) -> Job:
         """A job that was submitted before, by anybody. Give its name, its key, or the start of its id."""
-        return Job(self, wait(self._cluster().status(name))["job"])
+        status = wait(self._cluster().status(name))
+        return Job(self, status["job"], os.path.realpath(status["output"]["path"]) if "output" in status else None)
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}
@@ -73,6 +75,8 @@ class Job:
     client: Client
     name: str
     """Its id."""
+    _output: str | None = field(default=None, repr=False, compare=False)
+    """The file that the cluster writes for it."""
 
     def status(self) -> Event:
         """Its `state`, with the `reason` if it waits, its `saved_round`, and that round's `report`."""
@@ -103,11 +107,17 @@ class Job:
         progress: Progress = None,
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
+        with places_of(output, confidence) as places:
+            return self._fetch(places, output, window, confidence, progress)
+
+    def _fetch(
+        self, places: _native.Places, output: Place | None, window: tuple[int, int, int, int] | None, confidence: Place | None, progress: Progress
+    ) -> Any:
         kind = RESULT_OF_GOAL[self.status()["goal"]]
         part = None if window is None else window_text(window)
         with Stage() as stage:
             file = stage.result_path(kind.ENDING) if output is None else output
-            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part), progress)
+            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part, places), progress)
             report, status = answer["best"]["report"], answer["best"]["status"]
             ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
             return kind._of(answer, report | ending, file, is_kept=output is not None)
@@ -115,10 +125,13 @@ class Job:
     def result(self, output: Place | None = None, *, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""
         seen: list[Event] = []
-        try:
-            wait(self.client._cluster().watch(self.name, 1), progress, seen)
-        except KeyboardInterrupt as interrupt:
-            say_what_goes_on(interrupt, self.name)
-            raise
-        result = replace(self.fetch(output, progress=progress), report=seen[-1], rounds=rounds_among(seen))
+        # The job would give way to a writer that waits at its own output.
+        is_its_own = output is not None and os.path.realpath(output) == self._output
+        with places_of(None if is_its_own else output) as places:
+            try:
+                wait(self.client._cluster().watch(self.name, 1), progress, seen)
+            except KeyboardInterrupt as interrupt:
+                say_what_goes_on(interrupt, self.name)
+                raise
+            result = replace(self._fetch(places, output, None, None, progress), report=seen[-1], rounds=rounds_among(seen))
         return checked(result, stacklevel=3)

@@ -1,6 +1,7 @@
 //! Jobs and clusters.
 
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
 
 use pyo3::prelude::*;
 use pythonize::depythonize;
@@ -13,11 +14,53 @@ use serde::de::DeserializeOwned;
 use crate::call::{Call, Caller};
 use crate::{BadInput, raise};
 
+/// The places of a call's outputs in the order of writers, from its beginning until a job or a fetch carries them on.
+#[pyclass(frozen)]
+#[derive(Default)]
+pub struct Places(Arc<Mutex<Option<seamline_cli::Places>>>);
+
+impl Places {
+    fn hand_over(&self) -> Option<seamline_cli::Places> {
+        self.0.lock().unwrap().take()
+    }
+}
+
+#[pymethods]
+impl Places {
+    #[new]
+    fn new() -> Places {
+        Places::default()
+    }
+
+    fn take(&self, path: PathBuf, confidence: Option<PathBuf>, certificate: Option<PathBuf>) -> PyResult<Call> {
+        let held = self.0.clone();
+        Call::start(move |caller| {
+            let to = Destination { path, confidence, window: None };
+            let places = seamline_cli::Places::take(&to, certificate.as_deref(), caller);
+            *held.lock().unwrap() = Some(places);
+            Ok(())
+        })
+    }
+
+    /// Takes them back, unless they have been carried on.
+    fn leave(&self) -> PyResult<Option<Call>> {
+        let leave = |places| {
+            Call::start(move |_| {
+                drop(places);
+                Ok(())
+            })
+        };
+        self.hand_over().map(leave).transpose()
+    }
+}
+
 /// Runs a job with these keywords. A dry run fails if the job would be refused.
 #[pyfunction]
-pub fn run(goal: &Bound<'_, PyAny>, keywords: &Bound<'_, PyAny>) -> PyResult<Call> {
+#[pyo3(signature = (goal, keywords, places = None))]
+pub fn run(goal: &Bound<'_, PyAny>, keywords: &Bound<'_, PyAny>, places: Option<&Places>) -> PyResult<Call> {
     let options = JobOptions::from_keywords(read(goal, "goal")?, read(keywords, "a keyword")?).map_err(raise)?;
-    Call::start(move |caller| match options.run_hosted(caller)? {
+    let places = places.and_then(Places::hand_over);
+    Call::start(move |caller| match options.run_hosted(places, caller)? {
         Outcome::Estimated(estimate) if estimate.refusal.is_some() => {
             Err(Failure::Refused(estimate.refusal.unwrap_or_default()))
         }
@@ -90,11 +133,19 @@ impl Cluster {
         self.call(move |client, caller| client.follow(client.find(&job)?, first_round, |event| caller.event(event)))
     }
 
-    fn fetch(&self, job: String, path: PathBuf, confidence: Option<PathBuf>, window: Option<&str>) -> PyResult<Call> {
+    fn fetch(
+        &self,
+        job: String,
+        path: PathBuf,
+        confidence: Option<PathBuf>,
+        window: Option<&str>,
+        places: &Places,
+    ) -> PyResult<Call> {
         let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
         let to = Destination { path, confidence, window: None };
+        let places = places.hand_over();
         self.call(move |client, caller| {
-            let beginning = seamline_cli::begin(&to, caller);
+            let beginning = places.map_or_else(|| seamline_cli::begin(&to, caller), |places| places.beginning);
             seamline_cli::fetch(beginning, client, client.find(&job)?, to, window, caller)
         })
     }

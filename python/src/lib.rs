@@ -44,7 +44,7 @@ mod _native {
     #[pymodule_export]
     use super::{
         call::Call,
-        jobs::{Cluster, create_credentials, run},
+        jobs::{Cluster, Places, create_credentials, run},
         loan::Loan,
         main,
         raster::{Folder, Reader},

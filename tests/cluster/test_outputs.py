@@ -185,6 +185,20 @@ def test_commands_that_both_wait_for_their_input_keep_their_order(name, tmp_path
             assert later.wait() == 0 and len(views(out)[0]) == 7
 
 
+@pytest.mark.known_bug("F96")
+def test_a_submission_that_waited_for_its_input_leaves_the_later_map_alone(up, labels, tmp_path):
+    """F96."""
+    (folder := tmp_path / "maps").mkdir()
+    cluster, out = up(1, f"--allow-write={folder}"), folder / "map.tif"
+    options = ("--cluster", cluster.folder, "--upload", "--detach", "--key", "early", "-o", out)
+    with waiting_for_its_input(tmp_path / "web", SCORES, *options) as (earlier, answer):
+        succeed("label", LATER, "-o", out)
+        answer()
+        earlier.wait()
+    run("watch", "early", "--cluster", cluster.folder)
+    assert holds(out, labels[LATER])
+
+
 def has_a_connection(process):
     """Or else it has given up."""
     with contextlib.suppress(OSError), open(f"/proc/{process.pid}/net/tcp") as table:

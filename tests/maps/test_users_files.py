@@ -260,3 +260,34 @@ def test_a_confidence_inside_out_is_not_lost(tmp_path):
     succeed("label", EARLIER, "-o", out)
     process = run("label", LATER, "-o", out, "--confidence", out / "confidence.tif")
     assert process.returncode != 0 or (out / "confidence.tif").exists(), f"it said {process.stdout.splitlines()[-1]!r}"
+
+
+def contents(s3):
+    return {key: s3.client.get_object(Bucket=s3.bucket, Key=key)["Body"].read() for key in s3.keys()}
+
+
+@pytest.mark.parametrize("index", ["removed", "spoilt", "whole"])
+def test_a_refused_command_deletes_nothing_of_a_zarr_in_a_store(index, s3, tmp_path):
+    """F93. xarray reads a map without its `.zmetadata`."""
+    out = f"{s3.url}/map.zarr"
+    succeed("marginals", rasters.write(tmp_path / "in.tif", SCORES), *LOGITS, "-o", out, env=s3.env())
+    s3.client.put_object(Bucket=s3.bucket, Key="map.zarr/pam.aux.xml", Body=b"<PAMDataset/>")
+    if index == "removed":
+        s3.client.delete_object(Bucket=s3.bucket, Key="map.zarr/.zmetadata")
+    elif index == "spoilt":
+        s3.client.put_object(Bucket=s3.bucket, Key="map.zarr/.zmetadata", Body=b"{,")
+    before = contents(s3)
+    for model in (tmp_path / "typo.tif", f"{out}/marginals"):
+        assert run("label", model, *LOGITS, "-o", out, env=s3.env()).returncode == 2
+        assert contents(s3) == before
+
+
+def test_nor_does_one_that_fails_while_it_writes(s3):
+    """F93."""
+    out = f"{s3.url}/map.zarr"
+    succeed("label", FIRST, "-o", out, env=s3.env())
+    s3.client.delete_object(Bucket=s3.bucket, Key="map.zarr/.zmetadata")
+    before = contents(s3)
+    with stores.serving(stores.Proxy(s3.port, lambda method, path: "deny" if method == "PUT" and "/labels/" in path else None)) as port:
+        assert run("label", LATER, "-o", out, env=s3.env(port)).returncode == 1
+    assert contents(s3) == before

@@ -173,6 +173,38 @@ def test_a_submitted_job_writes_its_own_output_in_the_cluster_of_the_environment
     assert (np.load(output) == seamline.label("mosaic:100x100").labels).all()
 
 
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+@pytest.mark.parametrize("call", ["label", "fetch", "result"])
+def test_a_call_that_had_to_wait_leaves_a_later_map_alone(call, name, cluster, logits, tmp_path, monkeypatch):
+    """F94. The later call comes while a lazy array is computed, or while the cluster is being asked."""
+    import dask.array
+
+    out, later, once = tmp_path / name, [], threading.Lock()
+
+    def files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file() and "/.seamline-" not in str(path)}
+
+    def overtake(value):
+        if once.acquire(blocking=False):
+            seamline.label(SMALL, out)
+            later.append(files())
+        return value
+
+    job, connect = cluster.submit(logits, scores="logits"), seamline.Client._cluster
+    job.result()
+    monkeypatch.setattr(seamline.Client, "_cluster", lambda client: overtake(connect(client)))
+    lazy = dask.array.from_array(logits).map_blocks(overtake, meta=np.empty((0, 0, 0), "f4"))
+    with pytest.raises(seamline.Failed):
+        seamline.label(lazy, out, scores="logits") if call == "label" else getattr(job, call)(out)
+    assert later == [files()] and not list(tmp_path.glob(".seamline-*"))
+
+
+def test_a_job_does_not_give_way_to_a_call_that_waits_for_it(cluster):
+    """F94."""
+    out = cluster.address.parent / "out/own.tif"
+    assert cluster.submit(SMALL, output=out).result(out).digest == seamline.label(SMALL).digest
+
+
 def test_a_forked_worker_reads_a_url_that_its_parent_has_read(logits, tmp_path):
     """N17."""
     rasters.write(tmp_path / "logits.tif", logits)

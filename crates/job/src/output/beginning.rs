@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use seamline_io::leftovers::Leftovers;
-use seamline_io::{OutputError, Ticket};
+use seamline_io::{OutputError, Staged, Ticket};
 use seamline_raster::{Output, real_name};
 
 use super::{Destination, is_raster, is_url};
@@ -26,9 +26,15 @@ pub struct Beginning {
 
 impl Beginning {
     /// `before_marking` is given what takes it back, for a process that ends without dropping it. An output that cannot be
-    /// written gets no place, since the claim will refuse it.
+    /// written gets no place, and is refused at the claim even if it can be written by then.
     pub fn now(to: &Destination, before_marking: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Beginning {
         let mut beginning = Beginning::default();
+        // First, so that a folder which appears meanwhile cannot leave an output with neither a place nor a failure.
+        beginning.failure = to.paths().filter(|path| !is_url(path)).find_map(|path| {
+            let beside = real_name(path).unwrap_or_else(|_| path.into()).with_file_name("probe.zarr-new");
+            let why = || format!("{} could not be written when the command began; run it again", path.display());
+            Staged::create_unordered(&beside, 0).err().map(|_| OutputError::Unusable(why()))
+        });
         let placeholder = |path: &Path| Output::placeholder(path.to_str().filter(|_| is_raster(path))?);
         let rasters: Vec<_> = to.paths().filter_map(placeholder).collect();
         let withdrawn = rasters.clone();
@@ -76,6 +82,22 @@ mod tests {
 
     use super::*;
     use crate::{Draft, Goal, Model, Reading, Task};
+
+    /// F95. A later command may have written there meanwhile.
+    #[test]
+    fn a_command_takes_no_place_in_a_folder_that_was_made_after_it_began() {
+        let settings = Default::default();
+        let model = Model::describe("mosaic:8x8", &Reading::default(), Goal::Label, &settings).unwrap();
+        let (task, model) = (Task::checked(Goal::Label, &settings, &model).unwrap(), model.about());
+        for name in ["a.tif", "a.vrt", "a.zarr", "a.npy"] {
+            let folder = tempfile::tempdir().unwrap();
+            let to = Destination { path: folder.path().join("new").join(name), ..Destination::default() };
+            let early = Beginning::now(&to, drop);
+            std::fs::create_dir(folder.path().join("new")).unwrap();
+            assert!(to.claim_since(early, &task, &model).is_err(), "{name}");
+            assert!(to.claim_since(Beginning::now(&to, drop), &task, &model).is_ok(), "{name}");
+        }
+    }
 
     /// F78. A fetch starts again when its round has been superseded. Another command has begun before that, or has not.
     #[test]

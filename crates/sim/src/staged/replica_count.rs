@@ -75,3 +75,24 @@ fn a_node_leaves_a_job_from_before_a_fall() -> Result<(), Violation> {
     assert!(world.known[0].ending.is_none());
     world.conclude()
 }
+
+/// R90. Archiving has the replicas discard their logs, so by then the results must be on as many machines as those were.
+#[test]
+fn a_job_from_before_a_rise_is_archived_on_the_new_number_of_replicas() -> Result<(), Violation> {
+    for (before, after) in [(1, 3), (2, 5), (3, 5)] {
+        let mut world = World::with_a_long_job(before)?;
+        world.change_replicas(after)?;
+        world.run_until(|world| world.known[0].ending.is_some())?;
+        for slow in &mut world.cluster.hosts[3..] {
+            slow.hardware.sync = 2 * SECOND;
+        }
+        world.run_until(|world| world.has_reached("a job is archived"))?;
+        let id = world.scenario.jobs[0].id();
+        for shard in 0..world.known[0].shards.unwrap() {
+            let holders = world.cluster.hosts.iter().filter(|host| host.results(id).any(|held| held == shard));
+            assert!(holders.count() >= after as usize, "shard {shard} after a rise from {before} to {after}");
+        }
+        world.conclude()?;
+    }
+    Ok(())
+}

@@ -57,7 +57,7 @@ class Client:
 
     def job(self, name: str) -> Job:
         """A job that was submitted before, by anybody. Give its name, its key, or the start of its id."""
-        return Job(self, wait(self._cluster().status(name))["job"])
+        return Job(self, wait(self._cluster().find(name)))
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}

@@ -36,6 +36,7 @@ impl Call {
     pub fn start<T: Serialize>(
         work: impl FnOnce(&mut Caller) -> Result<T, Failure> + Send + 'static,
     ) -> PyResult<Call> {
+        seamline_raster::reread_store_settings();
         let (sender, events) = mpsc::channel();
         let interrupt = Interrupt::default();
         let mut caller = Caller { events: sender, interrupt: interrupt.clone() };

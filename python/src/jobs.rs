@@ -70,6 +70,18 @@ impl Cluster {
         self.call(move |client, _| filter.apply(client))
     }
 
+    /// Its id. The other methods take a whole id for nothing else, so that a job which is gone is never mistaken.
+    fn find(&self, job: String) -> PyResult<Call> {
+        self.call(move |client, _| {
+            let status = if job.parse::<seamline_node::api::JobId>().is_ok() {
+                client.find_status(&job)
+            } else {
+                client.status(client.find(&job)?)
+            };
+            Ok(status?.job)
+        })
+    }
+
     fn status(&self, job: String) -> PyResult<Call> {
         self.call(move |client, _| Ok(client.status(client.find(&job)?)?))
     }
@@ -83,7 +95,9 @@ impl Cluster {
     }
 
     fn forget(&self, job: String) -> PyResult<Call> {
-        self.call(move |client, _| Ok(client.forget(client.find_to_forget(&[&job])?[0])?))
+        self.call(move |client, _| {
+            Ok(client.forget(job.parse().or_else(|_| client.find_to_forget(&[&job]).map(|ids| ids[0]))?)?)
+        })
     }
 
     fn watch(&self, job: String, first_round: u32) -> PyResult<Call> {

@@ -18,6 +18,7 @@ impl Loan {
         nodata: Option<f64>,
         crs: Option<String>,
         transform: Option<[f64; 6]>,
+        names: Vec<String>,
     ) -> PyResult<Loan> {
         // A view of our own, of the plain class: nobody else can change its shape, or lie about it.
         let ndarray = array.py().import("numpy")?.getattr("ndarray")?;
@@ -33,7 +34,7 @@ impl Loan {
         let length = if shape.contains(&0) { 0 } else { span };
         let memory = Box::new(Memory { _owner: array.unbind(), address: first - start, length });
         let georef = Georef { transform, crs, keys: None };
-        Ok(Loan(seamline_raster::Loan::new(Array { memory, start, shape, strides, element, nodata, georef })))
+        Ok(Loan(seamline_raster::Loan::new(Array { memory, start, shape, strides, element, nodata, georef, names })))
     }
 
     #[getter]

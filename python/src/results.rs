@@ -33,20 +33,14 @@ pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {
 
 /// Writes the raster that the job itself would have. `values` are its classes, and not their codes, or its probabilities as (y, x, classes).
 #[pyfunction]
-pub fn save_raster(
-    python: Python<'_>,
-    answer: &Bound<'_, PyAny>,
-    report: &Bound<'_, PyAny>,
-    values: &[u8],
-    path: PathBuf,
-) -> PyResult<()> {
+pub fn save_raster(python: Python<'_>, answer: &Bound<'_, PyAny>, values: &[u8], path: PathBuf) -> PyResult<()> {
     let Answer { best, window, .. } = read(answer, "the answer")?;
-    let report = read(report, "the report")?;
+    seamline_raster::reread_store_settings();
     let save = || {
         let mut draft = Destination { path, confidence: None, window }.claim(&best.task, &best.model)?;
         draft.begin()?;
         draft.paint_whole(values)?;
-        draft.prepare(&report)?.commit()
+        draft.prepare(best.report_for_files())?.commit()
     };
     python.detach(save).map(drop).map_err(raise)
 }

@@ -16,6 +16,7 @@ import pytest
 import jobs
 import network
 import rig
+import vouching
 
 # Longer than an election, a cold start and a change of leader together, so that a side which could go on has done so.
 TEMPTATION_SECONDS = 15
@@ -516,3 +517,21 @@ def test_a_creation_that_failed_on_full_disks_is_soon_repeated_by_another_machin
         cluster.make_room("n1")
         assert len(cluster.ready().identities()) == 1
         assert clerk.vouches_for_all("n1")
+
+
+def test_a_name_is_not_looked_up_in_a_list_that_is_behind(relayed):
+    """K67. The only node within reach knows last night's job, which is done, and not tonight's of the same name."""
+    cluster = relayed("abc")
+    submit = lambda seed: cluster.ask("label", f"mosaic:64x64,seed={seed}", "--detach", "--name", "nightly", at="n1")[0]["job"]
+    old = submit(1)
+    cluster.ask("watch", old)
+    seen = lambda: vouching.call(cluster, "n3", "GET", "jobs", seconds=20)
+    rig.until(lambda: (it := seen())[0] == 200 and [job["state"] for job in it[1]] == ["done"], "n3 to know the first job")
+    login = ("--cluster", f"https://{vouching.address(cluster, 'n3')}", "--token-file", cluster.credentials / "operator.token")
+    cluster.partition("n3")
+    submit(2)
+    cluster.kill("n1", "n2")
+    rig.until(lambda: (it := seen())[0] == 200 and not it[1][0]["confirmed"], "n3 to answer without a leader")
+    status, watch = rig.side_by_side(lambda command: jobs.run(command, "nightly", *login, "--json", timeout=3 * rig.HANG_SECONDS), ["status", "watch"])
+    assert [(it["job"], it["confirmed"]) for it in jobs.events_of(status.stdout)] == [(old, False)]
+    assert (watch.returncode, watch.stdout) == (1, "") and "no node can confirm" in watch.stderr

@@ -108,6 +108,25 @@ def test_one_key_is_one_job(calm):
     assert on(calm, "label", "mosaic:64x64,seed=78", "--detach", "--key", "nightly").returncode == 2
 
 
+def test_a_key_may_look_like_an_id(calm, tmp_path):
+    """K66."""
+    word = "0123456789abcdef"
+    job = calm.ask("label", "mosaic:64x64,seed=79", "--detach", "--key", word)[0]["job"]
+    assert calm.ask("watch", word)[-1]["event"] == "done" and calm.ask("log", word)
+    assert [calm.ask(command, word)[0]["job"] for command in ("status", "cancel")] == [job, job]
+    calm.ask("fetch", word, "-o", tmp_path / "x.npy")
+    assert calm.ask("forget", word) == [{"event": "forgotten", "job": job}]
+    assert [on(calm, command, word).returncode for command in ("status", "cancel", "forget")] == [2, 2, 2]
+
+
+@pytest.mark.parametrize("goal", ["label", "marginals"])
+def test_a_fetched_map_says_how_its_job_ended(calm, goal, tmp_path):
+    """F88."""
+    job = calm.ask(goal, MOSAIC, *CONFIG, "-o", tmp_path / "written.tif")[0]["job"]
+    calm.ask("fetch", job, "-o", tmp_path / "fetched.tif")
+    assert (tmp_path / "fetched.tif").read_bytes() == (tmp_path / "written.tif").read_bytes()
+
+
 def test_a_running_job_is_fetched_and_cancelled(calm, endless, tmp_path):
     client = calm.follow(*endless)
     client.advance(2)

@@ -221,3 +221,24 @@ def test_forked_workers_do_not_read_each_others_pixels(tmp_path):
     """
     ended = subprocess.run([sys.executable, "-c", script, tmp_path], capture_output=True, text=True)
     assert ended.returncode == 0, ended.stderr
+
+
+def test_a_key_may_look_like_an_id(cluster):
+    """K66. The handle of a job that is gone never passes to another."""
+    first = cluster.submit(SMALL)
+    first.result()
+    first.forget()
+    second = cluster.submit(SMALL, key=first.name)
+    assert cluster.job(first.name) == second != first
+    for call in (first.status, first.cancel):
+        with pytest.raises(seamline.BadInput):
+            call()
+
+
+def test_a_fetched_result_is_saved_as_its_job_would_write_it(cluster, tmp_path):
+    """F88."""
+    job = cluster.submit(SMALL)
+    job.result()
+    job.fetch().save(tmp_path / "saved.tif")
+    seamline.label(SMALL, tmp_path / "written.tif")
+    assert (tmp_path / "saved.tif").read_bytes() == (tmp_path / "written.tif").read_bytes()

@@ -97,12 +97,16 @@ impl ImageFile {
 
     /// The one in a folder that has this name before its ending.
     fn find(folder: &Place, stem: &str) -> Result<Option<ImageFile>, InputError> {
+        ImageFile::locate(folder, stem)?.as_ref().map(ImageFile::describe).transpose()
+    }
+
+    fn locate(folder: &Place, stem: &str) -> Result<Option<Place>, InputError> {
         for ending in ENDINGS.into_iter().filter(|&ending| ending != "npy" || matches!(folder, Place::Path(_))) {
             let name = format!("{stem}.{ending}");
             let telltales: &[&str] = if ending == "zarr" { &["/zarr.json", "/.zgroup", "/.zarray"] } else { &[""] };
             for telltale in telltales {
                 if folder.join(&format!("{name}{telltale}")).open()?.is_some() {
-                    return ImageFile::describe(&folder.join(&name)).map(Some);
+                    return Ok(Some(folder.join(&name)));
                 }
             }
         }
@@ -199,10 +203,14 @@ impl SceneFiles {
         let folders = place.folders().map_err(|why| place.unreadable(why))?;
         let has = |name: &str| folders.iter().any(|folder| folder == name);
         let mut scenes = if has("images") && has("masks") {
+            folders.iter().try_for_each(|name| check_is_no_scene(&place.join(name), "the scenes in images/"))?;
             paired_by_name(&place, has("guides"))?
         } else {
             in_folders(&place, folders)?
         };
+        if let Some(first) = scenes.first() {
+            check_is_no_scene(&place, &first.name)?;
+        }
         if scenes.is_empty() {
             scenes.extend(Annotated::in_folder(&place)?);
         }
@@ -273,6 +281,15 @@ impl Annotated {
             }
         }
     }
+}
+
+/// Refuses a scene that would be left out in favour of others.
+fn check_is_no_scene(folder: &Place, others: &str) -> Result<(), InputError> {
+    if ImageFile::locate(folder, "annotations")?.is_some() && ImageFile::locate(folder, "features")?.is_some() {
+        let fix = "give each scene that is meant a folder of its own, side by side, and move the rest away";
+        return Err(folder.invalid(format!("it is a scene, and cannot be read along with {others}; {fix}")));
+    }
+    Ok(())
 }
 
 fn in_folders(parent: &Place, mut names: Vec<String>) -> Result<Vec<Annotated>, InputError> {

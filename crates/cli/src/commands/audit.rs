@@ -45,7 +45,7 @@ fn pixel(text: &str) -> Result<(u64, u64), &'static str> {
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let Arguments { at: (row, column), output, .. } = arguments;
     let client = arguments.on.connect()?;
-    let job = client.find(&arguments.job)?;
+    let job = client.find_instead(&arguments.job)?.map_or_else(|| client.find(&arguments.job), Ok)?;
     let best = client.best(job)?;
     let (Task::LabelGrid(config), Some(shape @ Shape { height, width, .. })) = (&best.task, best.model.shape()) else {
         return Err(Failure::BadInput(format!("job {job} does not label a grid, so it has no tile to audit")));

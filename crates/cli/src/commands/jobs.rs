@@ -131,9 +131,9 @@ impl Command {
             Command::Jobs { filter, on } => list(&on, &filter.apply(&on.connect()?)?),
             Command::Nodes(on) => on.connect()?.nodes()?.iter().try_for_each(|node| on.show(node, listing::of_node)),
             Command::Drain { node, on } => drain(&on.connect()?, &node),
-            Command::Status(job) => job.show_after(Client::status),
+            Command::Status(job) => job.on.show(&job.on.connect()?.find_status(&job.job)?, listing::of_job),
             Command::Log(job) => job.log(),
-            Command::Cancel(job) => job.show_after(Client::cancel),
+            Command::Cancel(job) => job.cancel(),
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
             Command::Fetch { job, output, confidence, window } => job.fetch(output, confidence, window),
@@ -151,9 +151,12 @@ fn list(on: &Cluster, jobs: &[JobView]) -> Result<(), Failure> {
 impl Filter {
     /// Their statuses, oldest first.
     pub fn apply(&self, client: &Client) -> Result<Vec<JobView>, Failure> {
+        self.among(client.jobs()?, client)
+    }
+
+    fn among(&self, mut jobs: Vec<JobView>, client: &Client) -> Result<Vec<JobView>, Failure> {
         let user = if self.mine { Some(client.me()?.name) } else { self.user.clone() };
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let mut jobs = client.jobs()?;
         jobs.retain(|job| {
             user.as_ref().is_none_or(|user| job.user == *user)
                 && (self.state.is_empty() || self.state.contains(&job.state))
@@ -173,8 +176,9 @@ impl Forget {
         let client = self.on.connect()?;
         let mut ids = if self.jobs.is_empty() {
             let filter = Filter { mine: self.filter.user.is_none(), ..self.filter };
-            let ended = filter.apply(&client)?.into_iter().filter(|job| job.state.has_ended());
-            client.find_all(&ended.map(|job| job.job).collect::<Vec<_>>())?
+            let ended =
+                filter.among(client.confirmed_jobs()?, &client)?.into_iter().filter(|job| job.state.has_ended());
+            ended.map(|job| job.job.parse().map_err(Error::Invalid)).collect::<Result<_, _>>()?
         } else {
             client.find_to_forget(&self.jobs)?
         };
@@ -216,14 +220,35 @@ impl Job {
         Ok((client, job))
     }
 
-    fn show_after(&self, request: fn(&Client, JobId) -> Result<JobView, Error>) -> Result<(), Failure> {
-        let (client, job) = self.find()?;
-        self.on.show(&request(&client, job)?, listing::of_job)
+    /// Does something with the job that was found, or if there is none of that id, with the one that is called so.
+    fn or_namesake(
+        &self,
+        (client, job): (Client, JobId),
+        mut act: impl FnMut(&Client, JobId) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        match act(&client, job) {
+            Err(failure @ Failure::BadInput(_)) => act(&client, client.find_instead(&self.job)?.ok_or(failure)?),
+            outcome => outcome,
+        }
     }
 
+    fn cancel(&self) -> Result<(), Failure> {
+        self.or_namesake(self.find()?, |client, job| self.on.show(&client.cancel(job)?, listing::of_job))
+    }
+
+    /// A log is most wanted while there is no leader, so an unconfirmed name will do.
     fn log(&self) -> Result<(), Failure> {
-        let (client, job) = self.find()?;
-        client.log(job)?.iter().try_for_each(|line| self.on.show(line, listing::of_log_line))
+        let client = self.on.connect()?;
+        let find = || client.find_status(&self.job)?.job.parse().map_err(Error::Invalid);
+        let job = self.job.parse().or_else(|_| find())?;
+        let mut lines = client.log(job)?;
+        // An id that is no job's has an empty log, and may be a key.
+        if lines.is_empty()
+            && let Some(namesake) = find().ok().filter(|&found| found != job)
+        {
+            lines = client.log(namesake)?;
+        }
+        lines.iter().try_for_each(|line| self.on.show(line, listing::of_log_line))
     }
 
     fn find_aloud(&self) -> Result<(Client, JobId), Failure> {
@@ -232,7 +257,10 @@ impl Job {
     }
 
     fn watch(&self, from: u32) -> Result<(), Failure> {
-        let (client, job) = self.find_aloud()?;
+        self.or_namesake(self.find_aloud()?, |client, job| self.follow(client, job, from))
+    }
+
+    fn follow(&self, client: &Client, job: JobId, from: u32) -> Result<(), Failure> {
         let mut reporter = Reporter::new(self.on.json).with_prompt_progress();
         signals::say_if_interrupted(format!("job {job} goes on in the cluster; `seamline cancel {job}` stops it"));
         client.follow(job, from, |event| {
@@ -246,11 +274,12 @@ impl Job {
     }
 
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
-        let (client, job) = self.find_aloud()?;
-        let mut reporter = Reporter::new(self.on.json);
         let to = Destination { path: output, confidence, window: None };
-        let Answer { files, best, .. } = fetch(&client, job, to, window, &mut reporter)?;
-        reporter.event(&best.report)?;
-        reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))
+        self.or_namesake(self.find_aloud()?, |client, job| {
+            let mut reporter = Reporter::new(self.on.json);
+            let Answer { files, best, .. } = fetch(client, job, to.clone(), window, &mut reporter)?;
+            reporter.event(&best.report)?;
+            reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))
+        })
     }
 }

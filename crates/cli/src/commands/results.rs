@@ -1,6 +1,6 @@
 //! Writing a job's result to files.
 
-use seamline_job::{Destination, Draft, Task};
+use seamline_job::{Destination, Draft};
 use seamline_model::Rect;
 use seamline_node::Client;
 use seamline_node::api::{BestView, JobId, Window};
@@ -37,12 +37,7 @@ pub fn fetch(
             Ok::<_, Failure>(to.claim(&best.task, &best.model)?)
         };
         let (best, draft) = client.write(job, claim, |done| frontend.step("writing", done))?;
-        let mut report = best.report.clone();
-        // A weights file says whether its job converged, which no round's event does.
-        if let (Task::LearnScenes(_) | Task::LearnGraph(_), Some(done)) = (&best.task, &best.status.done) {
-            report["status"] = done["status"].clone();
-        }
-        let files = publish(draft, &report, frontend)?;
+        let files = publish(draft, best.report_for_files(), frontend)?;
         Ok(Answer { files, best, window: to.window })
     })
 }

@@ -327,3 +327,10 @@ pub struct BestView {
     /// The job.
     pub status: JobView,
 }
+
+impl BestView {
+    /// The event that its files quote. That of a job which is done says how it ended, as no round's event does.
+    pub fn report_for_files(&self) -> &Value {
+        self.status.done.as_ref().filter(|done| done["event"] == "done").unwrap_or(&self.report)
+    }
+}

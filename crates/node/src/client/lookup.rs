@@ -10,47 +10,77 @@ const PREFIX_DIGITS_MIN: usize = 4;
 const CANDIDATES_SHOWN: usize = 5;
 
 impl Client {
-    /// The one job that a word means. A whole id is taken as it is, and the cluster is not asked.
+    /// The one job that a word means. A whole id is taken as it is, and the cluster is not asked: if it then knows no
+    /// such job, see [`Client::find_instead`].
     pub fn find(&self, word: &str) -> Result<JobId, Error> {
-        Ok(self.find_all(&[word])?[0])
+        word.parse().or_else(|_| id_of(find_among(&self.confirmed_jobs()?, &self.me()?.name, word)?))
     }
 
-    /// The same for several words, with one look at the list of jobs.
-    pub fn find_all(&self, words: &[impl AsRef<str>]) -> Result<Vec<JobId>, Error> {
-        self.look_up(words, |_, _, _| Ok(()))
+    /// The job that has a key or a name which looks like a whole id, if no job has that id.
+    pub fn find_instead(&self, word: &str) -> Result<Option<JobId>, Error> {
+        let Ok(id) = word.parse::<JobId>() else { return Ok(None) };
+        let jobs = self.confirmed_jobs()?;
+        if !is_alias(&jobs, word, id) {
+            return Ok(None);
+        }
+        id_of(find_among(&jobs, &self.me()?.name, word)?).map(Some)
     }
 
-    /// The same for jobs that are to be forgotten. Another user's job is found only by its id, since a command that is
+    /// The status of the job that a word means. Without a leader it may be that of an earlier job of that name, and
+    /// then says that it is unconfirmed.
+    pub fn find_status(&self, word: &str) -> Result<JobView, Error> {
+        if let Ok(id) = word.parse() {
+            return match self.status(id) {
+                Err(error @ Error::NotFound(_)) => self.status(self.find_instead(word)?.ok_or(error)?),
+                status => status,
+            };
+        }
+        let jobs = self.jobs()?;
+        match find_among(&jobs, &self.me()?.name, word) {
+            Err(Error::NotFound(_)) if !jobs.iter().all(|job| job.confirmed) => self.status(self.find(word)?),
+            found => found.cloned(),
+        }
+    }
+
+    /// The jobs that are to be forgotten. Another user's job is found only by its id, since a command that is
     /// repeated would otherwise pass from the caller's own job to somebody else's of the same name.
     pub fn find_to_forget(&self, words: &[impl AsRef<str>]) -> Result<Vec<JobId>, Error> {
-        self.look_up(words, |job, me, word| {
+        let (jobs, me) = (self.confirmed_jobs()?, self.me()?.name);
+        let find = |word: &str| {
+            if let Some(id) = word.parse().ok().filter(|&id| !is_alias(&jobs, word, id)) {
+                return Ok(id);
+            }
+            let job = find_among(&jobs, &me, word)?;
             if job.user == me || starts_id(job, word) {
-                return Ok(());
+                return id_of(job);
             }
             Err(Error::NotFound(format!(
                 "you have no job {word:?}. Job {} is called so, but it belongs to {}, and another user's job is forgotten \
                  only by its id",
                 job.job, job.user
             )))
-        })
-    }
-
-    fn look_up(
-        &self,
-        words: &[impl AsRef<str>],
-        check: impl Fn(&JobView, &str, &str) -> Result<(), Error>,
-    ) -> Result<Vec<JobId>, Error> {
-        if let Ok(ids) = words.iter().map(|word| word.as_ref().parse()).collect() {
-            return Ok(ids);
-        }
-        let (jobs, me) = (self.jobs()?, self.me()?.name);
-        let find = |word: &str| {
-            let job = find_among(&jobs, &me, word)?;
-            check(job, &me, word)?;
-            job.job.parse().map_err(Error::Invalid)
         };
         words.iter().map(|word| find(word.as_ref())).collect()
     }
+
+    /// Every job, as a leader vouches for them. Any other list may lack the job that is meant, and have its namesake.
+    pub fn confirmed_jobs(&self) -> Result<Vec<JobView>, Error> {
+        self.wait(self.cluster()?.confirmed_jobs())
+    }
+}
+
+fn id_of(job: &JobView) -> Result<JobId, Error> {
+    job.job.parse().map_err(Error::Invalid)
+}
+
+fn is_called(job: &JobView, word: &str) -> bool {
+    job.description.name.as_deref() == Some(word) || job.description.key == word
+}
+
+/// Whether a word that reads as this id is only some job's name or key.
+fn is_alias(jobs: &[JobView], word: &str, id: JobId) -> bool {
+    let id = id.to_string();
+    jobs.iter().all(|job| job.job != id) && jobs.iter().any(|job| is_called(job, word))
 }
 
 fn starts_id(job: &JobView, word: &str) -> bool {
@@ -60,9 +90,7 @@ fn starts_id(job: &JobView, word: &str) -> bool {
 /// The caller's own jobs hide the others, so that two people can each have a job called "test". Beyond that nothing
 /// is guessed, since the job may be about to be cancelled or forgotten.
 fn find_among<'a>(jobs: &'a [JobView], me: &str, word: &str) -> Result<&'a JobView, Error> {
-    let is_meant = |job: &&JobView| {
-        job.description.name.as_deref() == Some(word) || job.description.key == word || starts_id(job, word)
-    };
+    let is_meant = |job: &&JobView| is_called(job, word) || starts_id(job, word);
     let mut found: Vec<&JobView> = jobs.iter().filter(is_meant).collect();
     if found.iter().any(|job| job.user == me) {
         found.retain(|job| job.user == me);

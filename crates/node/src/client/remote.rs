@@ -163,6 +163,20 @@ impl Remote {
         .await
     }
 
+    /// The list of jobs, once etcd vouches for it.
+    pub async fn confirmed_jobs(&self) -> Result<Vec<JobView>, Error> {
+        self.persist(async |node| {
+            let jobs: Vec<JobView> = json(self.nodes.request(node, Method::GET, "jobs")).await?;
+            if jobs.iter().all(|job| job.confirmed) {
+                return Ok(jobs);
+            }
+            let reason = jobs.iter().find(|job| job.state == State::Paused).and_then(|job| job.reason.as_deref());
+            let reason = reason.unwrap_or("there is no leader");
+            Err(Error::Unavailable(format!("no node can confirm which jobs there are: {reason}")))
+        })
+        .await
+    }
+
     pub async fn outputs(&self, job: JobId, round: Round, wanted: Vec<TileId>) -> Result<Vec<Bytes>, Error> {
         let path = format!("jobs/{job}/rounds/{round}/tiles");
         self.persist(async |node| {

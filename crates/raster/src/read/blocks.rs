@@ -235,8 +235,8 @@ impl<D: Decoder> Blocks<D> {
         Ok(cached)
     }
 
-    /// The values of `rect` as floats, and all valid.
-    pub fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+    /// The values of `rect` as floats, and all valid. For `nodata`, see [`crate::Nodata::convert`].
+    pub fn read(&self, rect: Rect, nodata: Option<f64>, pixels: &mut Pixels) -> Result<(), InputError> {
         thread_local!(static STORED: RefCell<Vec<u8>> = RefCell::default());
         let layout = self.decoder.layout();
         pixels.resize(rect, layout.bands);
@@ -250,7 +250,7 @@ impl<D: Decoder> Blocks<D> {
             for (floats, top) in stripes {
                 stored.resize(floats.len() * layout.element.size(), 0);
                 self.read_stored(Rect { top, height: floats.len() / layout.bands / rect.width, ..rect }, stored)?;
-                layout.element.to_floats(stored, floats);
+                crate::Nodata::convert(nodata, layout.element, stored, floats);
             }
             Ok(())
         })

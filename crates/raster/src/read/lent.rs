@@ -30,6 +30,8 @@ pub struct Array {
     pub nodata: Option<f64>,
     /// Where it lies.
     pub georef: Georef,
+    /// The name of each band, or none.
+    pub names: Vec<String>,
 }
 
 /// Keeps an array's name good. A job that has opened the array keeps the memory for as long as it needs it.
@@ -66,6 +68,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
     let mut header = Header::new(Rect { top: 0, left: 0, height, width }, bands, array.element);
     header.has_holes |= array.nodata.is_some();
     header.georef = array.georef.clone().finite();
+    header.names = array.names.clone();
     header.check(place)?;
     let version = Version::confirm(place, Stamp::of(place), known)?;
     Ok(Source {
@@ -111,7 +114,7 @@ impl Values for Arc<Array> {
         };
         pixels.resize(rect, bands);
         pixels.valid.fill(true);
-        self.element.to_floats(&values, &mut pixels.values);
+        Nodata::convert(self.nodata, self.element, &values, &mut pixels.values);
         Nodata::declared(self.nodata, size == 1).mark(pixels, bands);
         Ok(())
     }

@@ -1,0 +1,11 @@
+# K66. A job was not found by a key of 16 hexadecimal digits
+
+**How it showed.** A tester of the clients gave a job such a key. `seamline status KEY` said that there was no such job, and so did the other commands.
+
+**The cause.** A word of that form was taken for an id, and never looked up.
+
+**The fix.** It is an id if a job has that id, and otherwise it is looked up like any key. In Python only `Client.job` does so, and a `Job` whose job is gone never passes to another.
+
+**The test.** Those that name this ID in `tests/cluster/test_commands.py` and `tests/python/test_calls.py`.
+
+**The cost.** `forget` and `audit` list the jobs even when they are given ids. The other commands do so only after a refusal or an empty log.

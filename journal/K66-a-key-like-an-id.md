@@ -8,4 +8,4 @@
 
 **The test.** Those that name this ID in `tests/cluster/test_commands.py` and `tests/python/test_calls.py`.
 
-**The cost.** `forget` and `audit` list the jobs even when they are given ids. The other commands do so only after a refusal or an empty log.
+**The cost.** `audit` lists the jobs even when it is given an id, and the other commands do so after a refusal or an empty log. If you use one job's id as another's key, the word means the second job once the first is forgotten, also to a repeated `forget`.

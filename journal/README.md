@@ -193,9 +193,11 @@ These pages cover many bugs at once:
 - [A70. A node that a recovery has missed never finishes leaving](A70-a-latecomer-that-never-leaves.md)
 - [A71. A fetch was told for good that outputs are out of reach](A71-outputs-that-stay-out-of-reach.md)
 - [A74. The simulator demanded a pause after a recovery that no disk remembered](A74-a-recovery-that-no-disk-remembers.md)
-- [A75. The simulator's check of lost reports counts a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
-- [A76. The simulator's check of a recovery overlooks an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
-- [A77. The simulator's check demands an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
+- [A75. The simulator's check of lost reports counted a disk that cannot be read](A75-a-check-that-counts-a-dead-disk.md)
+- [A76. The simulator's check of a recovery overlooked an end that only a survivor's log of etcd has](A76-a-check-that-reads-only-mirrors.md)
+- [A77. The simulator's check demanded an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
+- [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
+- [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -248,8 +250,10 @@ These pages cover many bugs at once:
 - [R62. A job that fails at a hole is archived there, if the disk with the hole is also full](R62-a-hole-on-a-full-disk.md)
 - [R63. A rewind with no round to reach dropped the only logs at once](R63-a-rewind-with-nothing-to-reach.md)
 - [R64. One process that could not list its disk answered nobody](R64-one-process-on-a-dead-disk.md)
-- [R65. A result is lost if an unreadable segment returns just as its node leaves](R65-a-segment-that-returns-as-its-node-leaves.md)
+- [R65. A result was lost if an unreadable segment returned just as its node left](R65-a-segment-that-returns-as-its-node-leaves.md)
 - [R72. A node kept its part of a message of a job that it had forgotten](R72-a-forgotten-message-that-had-half-arrived.md)
+- [R76. A node began two sessions with one ticket, and the leader never read its second report](R76-a-ticket-that-began-two-sessions.md)
+- [R77. A job that was paused or cancelled at a hole lost what lay beyond the hole](R77-a-job-that-pauses-at-a-hole.md)
 
 ### Promises under faults
 
@@ -317,8 +321,8 @@ These pages cover many bugs at once:
 - [H94. A new leader miscounted the tiles of a round (with H95)](H94-H95-tiles-across-a-change-of-leader.md)
 - [H96. One process never finished recomputing a result](H96-one-process-recomputes-for-ever.md)
 - [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
-- [H98. Tiles that are made again can put off the reason for a standstill (open)](H98-tiles-that-put-off-a-reason.md)
-- [H99. A stream's first line waits behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
+- [H98. Tiles that are made again put off the reason for a standstill (with H104, H105)](H98-tiles-that-put-off-a-reason.md)
+- [H99. A stream's first line waited behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
 
 ### What earlier pages had admitted
 
@@ -365,6 +369,7 @@ These pages cover many bugs at once:
 - [K62. An operator's repeated `forget` took another user's job](K62-a-repeated-forget.md)
 - [K63. A longer lifetime under an old key was accepted and ignored](K63-a-longer-lifetime-under-an-old-key.md)
 - [K64. Commands for a copy of a cluster's folder went to the original](K64-a-copy-of-a-clusters-folder.md)
+- [K65. An interrupted `cluster up` left a node that no command knew of](K65-a-node-that-nobody-knew-of.md)
 
 ### Access
 
@@ -403,6 +408,9 @@ These pages cover many bugs at once:
 - [S42. A user named `.` or `..` could not be revoked](S42-a-user-who-could-not-be-revoked.md)
 - [S44. A burst of dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md)
 - [S45. One user's renewals kept everybody's requests out](S45-renewals-that-kept-everybody-out.md)
+- [S48. Two users could hold up everybody's uploads, downloads and slow checks](S48-two-users-held-up-the-others.md)
+- [S49. Dry runs through many nodes still came to the leader all at once](S49-dry-runs-through-many-nodes.md)
+- [S51. `cluster up` could not withdraw the last root of a kind](S51-a-root-that-could-not-be-withdrawn.md)
 
 ### Files and maps
 
@@ -447,8 +455,9 @@ These pages cover many bugs at once:
 - [F65. A job replaced a `.zarr` or a `.vrt` whose pixels had been corrected by hand](F65-a-map-corrected-by-hand.md)
 - [F66. A job replaced a map from which a part had been deleted, or into which one had been moved](F66-a-part-deleted-or-moved-there.md)
 - [F67. A node whose memory for opening files was taken refused a job for good](F67-a-busy-node-refused-a-nightly-job.md)
-- [F68, F78. A user's job could not replace a `.vrt` whose statistics GDAL had computed](F68-statistics-in-a-vrt.md)
+- [F68, F81. A user's job could not replace a `.vrt` whose statistics GDAL had computed](F68-statistics-in-a-vrt.md)
 - [F69. Some edits of a map were not seen, so the user's next job replaced it](F69-edits-that-look-like-our-own-work.md)
+- [F78. A command that had to wait before its claim replaced a later command's map](F78-a-command-that-waited-before-its-claim.md)
 - [F79. A node whose memory for opening files was taken gave up a job's output](F79-a-busy-node-gave-up-an-output.md)
 - [F80. A busy node still refused a job for good, if it became free in one instant](F80-a-refusal-in-one-instant.md)
 

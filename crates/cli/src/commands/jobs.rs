@@ -9,7 +9,7 @@ use seamline_node::api::{Error, JobId, JobView, State, Window, printable};
 use serde_json::json;
 
 use super::login::{AWAITED, Cluster};
-use super::results::{Answer, fetch};
+use super::results::{Answer, begin, fetch};
 use crate::failure::Failure;
 use crate::frontend::Frontend;
 use crate::reminder::Reminder;
@@ -121,7 +121,9 @@ impl Command {
     pub fn waits_for(&self) -> Option<&'static str> {
         match self {
             Command::Watch { .. } | Command::Fetch { .. } => None,
-            Command::Drain { .. } => Some("the node to hand over, which takes enough other nodes with working disks"),
+            Command::Drain { .. } => Some(
+                "the node to hand over, which takes enough other nodes with working disks, and three that can run etcd",
+            ),
             _ => Some(AWAITED),
         }
     }
@@ -179,6 +181,8 @@ impl Forget {
             let ended =
                 filter.among(client.confirmed_jobs()?, &client)?.into_iter().filter(|job| job.state.has_ended());
             ended.map(|job| job.job.parse().map_err(Error::Invalid)).collect::<Result<_, _>>()?
+        } else if let (Ok(ids), false) = (self.jobs.iter().map(|word| word.parse()).collect(), self.dry_run) {
+            ids
         } else {
             client.find_to_forget(&self.jobs)?
         };
@@ -190,8 +194,18 @@ impl Forget {
             return list(&self.on, &jobs);
         }
         let mut refusals = Vec::new();
-        for id in ids {
-            match client.forget(id) {
+        for mut id in ids {
+            let mut outcome = client.forget(id);
+            // What is no job's id may be a key.
+            let word = self.jobs.iter().find(|word| word.parse() == Ok(id));
+            if let (Err(Error::NotFound(_)), Some(word)) = (&outcome, word) {
+                match client.find_to_forget(&[word]).map(|found| found[0]) {
+                    Ok(found) if found == id => {}
+                    Ok(found) => (id, outcome) = (found, client.forget(found)),
+                    Err(error) => outcome = Err(error),
+                }
+            }
+            match outcome {
                 Ok(()) if self.on.json => terminal::print(json!({"event": "forgotten", "job": id.to_string()}))?,
                 Ok(()) => terminal::print(format_args!("forgot {id}"))?,
                 Err(Error::Invalid(why) | Error::Forbidden(why) | Error::NotFound(why)) => refusals.push(why),
@@ -274,10 +288,13 @@ impl Job {
     }
 
     fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
+        let mut reporter = Reporter::new(self.on.json);
         let to = Destination { path: output, confidence, window: None };
+        let reminder = Reminder::new(reporter.notes(), format!("looking at {}", to.path.display()));
+        let mut beginning = Some(begin(&to, &reporter));
+        drop(reminder);
         self.or_namesake(self.find_aloud()?, |client, job| {
-            let mut reporter = Reporter::new(self.on.json);
-            let Answer { files, best, .. } = fetch(client, job, to.clone(), window, &mut reporter)?;
+            let Answer { files, best, .. } = fetch(&mut beginning, client, job, to.clone(), window, &mut reporter)?;
             reporter.event(&best.report)?;
             reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))
         })

@@ -198,6 +198,7 @@ These pages cover many bugs at once:
 - [A77. The simulator's check demanded an old disk's cancel, though a survivor's log of etcd has the job as done](A77-an-old-cancel-beside-a-log-that-has-the-job-done.md)
 - [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
 - [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
+- [A88, A89. `cluster recover` did nothing about a damaged value in your own etcd](A88-A89-damage-in-your-own-etcd.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -254,6 +255,10 @@ These pages cover many bugs at once:
 - [R72. A node kept its part of a message of a job that it had forgotten](R72-a-forgotten-message-that-had-half-arrived.md)
 - [R76. A node began two sessions with one ticket, and the leader never read its second report](R76-a-ticket-that-began-two-sessions.md)
 - [R77. A job that was paused or cancelled at a hole lost what lay beyond the hole](R77-a-job-that-pauses-at-a-hole.md)
+- [R80. Lost copies of an upload were not made again if a node had no room](R80-an-upload-and-a-node-without-room.md)
+- [R81. Changing `--replicas` stopped the jobs from before](R81-another-number-of-replicas.md)
+- [R82. Over a thin link, lost copies of an upload were never made again](R82-an-upload-over-a-thin-link.md)
+- [R83. Lost copies of a result were not made again if several nodes had no room](R83-a-result-and-nodes-without-room.md)
 
 ### Promises under faults
 
@@ -323,6 +328,10 @@ These pages cover many bugs at once:
 - [H97. A submission whose input hung was refused for good](H97-a-stall-that-had-ended.md)
 - [H98. Tiles that are made again put off the reason for a standstill (with H104, H105)](H98-tiles-that-put-off-a-reason.md)
 - [H99. A stream's first line waited behind a thawed node's backlog](H99-a-first-line-behind-a-backlog.md)
+- [H108. One node that lost its mount failed a job on a Zarr](H108-a-zarr-out-of-sight.md)
+- [H109. Watching from a round that was yet to come showed a false pause](H109-watching-from-a-round-to-come.md)
+- [H110. `fetch` gave up after 72 s, and not after a minute](H110-a-minute-of-72-seconds.md)
+- [H113. A job that was publishing a confidence failed for good in an upgrade](H113-a-confidence-in-an-upgrade.md)
 
 ### What earlier pages had admitted
 
@@ -370,6 +379,7 @@ These pages cover many bugs at once:
 - [K63. A longer lifetime under an old key was accepted and ignored](K63-a-longer-lifetime-under-an-old-key.md)
 - [K64. Commands for a copy of a cluster's folder went to the original](K64-a-copy-of-a-clusters-folder.md)
 - [K65. An interrupted `cluster up` left a node that no command knew of](K65-a-node-that-nobody-knew-of.md)
+- [K69. `cluster leave` deleted the disk of a node that `cluster up` had just started](K69-leave-beside-up.md)
 
 ### Access
 
@@ -411,6 +421,7 @@ These pages cover many bugs at once:
 - [S48. Two users could hold up everybody's uploads, downloads and slow checks](S48-two-users-held-up-the-others.md)
 - [S49. Dry runs through many nodes still came to the leader all at once](S49-dry-runs-through-many-nodes.md)
 - [S51. `cluster up` could not withdraw the last root of a kind](S51-a-root-that-could-not-be-withdrawn.md)
+- [S55. A revocation that arrived late took the name's next token](S55-a-late-revocation.md)
 
 ### Files and maps
 
@@ -516,6 +527,7 @@ These pages cover many bugs at once:
 - [M70. Without weights, marginals refused a large graph with both kinds of mask](M70-masks-in-a-large-hard-graph.md)
 - [M71. Learned evidence along hard constraints could give wrong beliefs](M71-learned-evidence-along-hard-constraints.md)
 - [M72. Huge entries coarsened a graph's fractions before the weights read them](M72-a-coarse-unit-before-the-weights.md)
+- [M73. Without weights, `label` stalls on a large graph with both kinds of mask](M73-a-large-hard-graph-stalls.md)
 
 ### Learning and Python
 
@@ -559,4 +571,9 @@ These pages cover many bugs at once:
 - [N50. Ordinary images were refused once they had been masked](N50-ordinary-masked-images.md)
 - [N51. A store whose `nodata` was no number could not be read through GDAL](N51-a-nodata-that-is-no-number.md)
 - [N52. Through GDAL, a store's `nodata` can be missed if it is a list with a null](N52-a-list-of-nodata-with-a-null.md)
+- [N54. With weights, marginals were named after the input's bands](N54-classes-named-after-features.md)
+- [N55. A Dataset's variables were stacked in an arbitrary order](N55-the-order-of-a-dataset.md)
+- [N56. A call with arrays could not be repeated under its key or its state folder](N56-repeating-a-call-with-arrays.md)
+- [N57. A conditional write or a deletion that got no answer was not repeated](N57-a-write-without-an-answer.md)
+- [N58. A forked worker was given the saved result of another array](N58-forked-workers-named-arrays-alike.md)
 - [N59. Forked workers labeled each other's pixels](N59-forked-workers-shared-scratch-files.md)

@@ -379,6 +379,8 @@ These pages cover many bugs at once:
 - [K63. A longer lifetime under an old key was accepted and ignored](K63-a-longer-lifetime-under-an-old-key.md)
 - [K64. Commands for a copy of a cluster's folder went to the original](K64-a-copy-of-a-clusters-folder.md)
 - [K65. An interrupted `cluster up` left a node that no command knew of](K65-a-node-that-nobody-knew-of.md)
+- [K66. A job was not found by a key of 16 hexadecimal digits](K66-a-key-like-an-id.md)
+- [K67. A name could mean an earlier job while there was no leader](K67-a-name-in-a-list-that-is-behind.md)
 - [K69. `cluster leave` deleted the disk of a node that `cluster up` had just started](K69-leave-beside-up.md)
 
 ### Access
@@ -471,6 +473,10 @@ These pages cover many bugs at once:
 - [F78. A command that had to wait before its claim replaced a later command's map](F78-a-command-that-waited-before-its-claim.md)
 - [F79. A node whose memory for opening files was taken gave up a job's output](F79-a-busy-node-gave-up-an-output.md)
 - [F80. A busy node still refused a job for good, if it became free in one instant](F80-a-refusal-in-one-instant.md)
+- [F85. Python kept a bucket's first endpoint and keys](F85-the-first-store-for-ever.md)
+- [F86. The least float64 as nodata counted only if it was in every band](F86-the-least-double.md)
+- [F87. A pattern took files whose bands were in different orders](F87-bands-in-another-order.md)
+- [F88. A fetched map did not say how its job had ended](F88-a-fetched-map-without-its-status.md)
 
 ### Bounds, labels and marginals
 
@@ -577,3 +583,8 @@ These pages cover many bugs at once:
 - [N57. A conditional write or a deletion that got no answer was not repeated](N57-a-write-without-an-answer.md)
 - [N58. A forked worker was given the saved result of another array](N58-forked-workers-named-arrays-alike.md)
 - [N59. Forked workers labeled each other's pixels](N59-forked-workers-shared-scratch-files.md)
+- [N62. An xarray with uneven coordinates got a misplaced map](N62-uneven-coordinates.md)
+- [N63. An xarray lost a CRS that was among its attributes](N63-a-crs-among-the-attributes.md)
+- [N64. An xarray's class names did not reach its map](N64-an-xarrays-class-names.md)
+- [N65. A lazy xarray of two dimensions ended in a ValueError](N65-a-lazy-xarray-of-one-band.md)
+- [N66. `learn` left out a scene that had another scene in its folder](N66-a-scene-with-a-scene-in-it.md)

@@ -6,7 +6,8 @@ It took no fault where only three seeds had etcd: draining two of them took the 
 **The cause.** A leaving node waited 20 s for its vote to move, and then went on as if it had.
 
 **The fix.** It waits for as long as it is listed as a member of etcd, keeps that member running, and logs why every 20 s.
+At first it had handed over its work by then. A tester of the fix showed that jobs could pause beside such a node, and that `cluster recover` would not found etcd on it. So the vote now moves first, and a leaving node may be a first voter if no other can.
 
 **The test.** `test_a_voter_stays_until_another_node_can_take_its_vote` in `tests/cluster/test_leaving.py`.
 
-**The cost.** A voter that nobody can replace no longer stops. It has handed over its work by then, so it only votes.
+**The cost.** A voter that nobody can replace no longer stops, but works on. A drain begins to move copies only once the vote has moved, and a node that is then not allowed to go has given up its vote all the same.

@@ -3,11 +3,12 @@ from __future__ import annotations
 
 import os
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any, Literal
 
 from . import _native
 from ._calls import Event, Progress, events, wait
+from ._errors import BadInput
 from ._jobs import checked, rounds_among, say_what_goes_on
 from ._models import Model, Scenes, Stage, window_text
 from ._results import Labeling, Marginals, Result, Weights
@@ -56,8 +57,10 @@ class Client:
         return wait(self._cluster().nodes())
 
     def job(self, name: str) -> Job:
-        """A job that was submitted before, by anybody. Give its name, its key, or the start of its id."""
-        return Job(self, wait(self._cluster().find(name)))
+        """A job that was submitted before, by anybody. Give its name, its key, or the start of its id.
+
+        Another user's job can be cancelled or forgotten only if it was found by its id."""
+        return Job(self, *wait(self._cluster().find(name)))
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}
@@ -73,6 +76,7 @@ class Job:
     client: Client
     name: str
     """Its id."""
+    _objection_to_ending: str | None = field(default=None, repr=False, compare=False)
 
     def status(self) -> Event:
         """Its `state`, with the `reason` if it waits, its `saved_round`, and that round's `report`."""
@@ -88,11 +92,17 @@ class Job:
 
     def cancel(self) -> Event:
         """Stops it, and gives its status. What it has saved can still be fetched."""
+        self._check_may_end()
         return wait(self.client._cluster().cancel(self.name))
 
     def forget(self) -> None:
         """Removes a job that has ended, with its results and its uploaded input."""
+        self._check_may_end()
         wait(self.client._cluster().forget(self.name))
+
+    def _check_may_end(self) -> None:
+        if self._objection_to_ending:
+            raise BadInput(self._objection_to_ending)
 
     def fetch(
         self,

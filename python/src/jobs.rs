@@ -70,7 +70,7 @@ impl Cluster {
         self.call(move |client, _| filter.apply(client))
     }
 
-    /// Its id. The other methods take a whole id for nothing else, so that a job which is gone is never mistaken.
+    /// Its id, and why this word may not end it, if it may not. The other methods take a whole id for nothing else, so that a job which is gone is never mistaken.
     fn find(&self, job: String) -> PyResult<Call> {
         self.call(move |client, _| {
             let status = if job.parse::<seamline_node::api::JobId>().is_ok() {
@@ -78,7 +78,9 @@ impl Cluster {
             } else {
                 client.status(client.find(&job)?)
             };
-            Ok(status?.job)
+            let status = status?;
+            let objection = client.objection_to_ending(&status, &job)?.map(|why| why.to_string());
+            Ok((status.job, objection))
         })
     }
 
@@ -96,7 +98,7 @@ impl Cluster {
 
     fn forget(&self, job: String) -> PyResult<Call> {
         self.call(move |client, _| {
-            Ok(client.forget(job.parse().or_else(|_| client.find_to_forget(&[&job]).map(|ids| ids[0]))?)?)
+            Ok(client.forget(job.parse().or_else(|_| client.find_to_end(&[&job]).map(|ids| ids[0]))?)?)
         })
     }
 

@@ -86,8 +86,11 @@ def test_a_voter_stays_until_another_node_can_take_its_vote(folders):
     os.kill(leaver, signal.SIGUSR1)
     rig.until(lambda: cluster.count_in_logs("stays until its vote has moved") or not rig.processes_in(leaver), "its patience to end")
     assert rig.processes_in(leaver) and not (cluster.disk("n3") / "handed-over").exists()
+    cluster.kill("n4")
+    cluster.ask("label", "mosaic:64x64", "-o", cluster.folder / "x.npy")
 
     launch("n5")
+    cluster.start("n4")
     rig.until(lambda: not rig.processes_in(leaver), "the node to leave")
     assert (cluster.disk("n3") / "handed-over").exists()
     rig.until(lambda: cluster.having("voter") == ["n1", "n2", "n5"], "the vote to have moved")

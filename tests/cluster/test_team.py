@@ -182,8 +182,8 @@ def test_an_operator_who_repeats_forget_takes_no_other_users_job(calm, users):
     operator = {"SEAMLINE_TOKEN": calm.token(), "SEAMLINE_CLUSTER": str(calm.folder)}
     theirs, own = (finish(user, "--name", "twice", "--key", "twice-key") for user in (users["ben"], operator))
     assert [event["job"] for event in ask(operator, "forget", "twice")] == [own]
-    for word in ("twice", "twice-key"):
-        again = jobs.run("forget", word, env=operator)
+    for command, word in (("forget", "twice"), ("forget", "twice-key"), ("cancel", "twice")):
+        again = jobs.run(command, word, env=operator)
         assert again.returncode == 2 and theirs in again.stderr and "belongs to ben" in again.stderr
     assert ask(operator, "status", "twice")[0]["job"] == theirs
     assert [event["job"] for event in ask(operator, "forget", theirs[:8])] == [theirs]

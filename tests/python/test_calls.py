@@ -265,7 +265,7 @@ def test_forked_workers_do_not_read_each_others_pixels(tmp_path):
             return window
         beside = threading.Thread(target=seamline.predict, args=(network, files[0], f"{folder}/p.zarr"), kwargs={"workers": 1})
         beside.start()
-        began.wait()
+        assert began.wait(300)
         try:
             with multiprocessing.get_context("fork").Pool(4) as pool:
                 assert pool.map_async(label, 2 * files, 1).get(300) == 2 * expected
@@ -296,3 +296,16 @@ def test_a_fetched_result_is_saved_as_its_job_would_write_it(cluster, tmp_path):
     job.fetch().save(tmp_path / "saved.tif")
     seamline.label(SMALL, tmp_path / "written.tif")
     assert (tmp_path / "saved.tif").read_bytes() == (tmp_path / "written.tif").read_bytes()
+
+
+def test_another_users_job_is_ended_only_by_its_id(cluster, tmp_path):
+    """K62."""
+    (tmp_path / "token").write_text(rig.succeed("user", "add", "ada", "--cluster", cluster.address))
+    hers = seamline.Client(cluster.address, token_file=tmp_path / "token").submit(SMALL, name="hers")
+    hers.result()
+    for end in (cluster.job("hers").cancel, cluster.job("hers").forget):
+        with pytest.raises(seamline.BadInput, match="belongs to ada"):
+            end()
+    assert cluster.job("hers").status()["state"] == "done"
+    cluster.job(hers.name[:8]).forget()
+    assert hers.name not in [job["job"] for job in cluster.jobs()]

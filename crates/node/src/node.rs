@@ -151,6 +151,8 @@ impl Node {
     }
 
     async fn hand_over(&self) -> Result<(), String> {
+        // The vote goes first, so that a node which cannot be rid of it works on. A recovery may give it a new one meanwhile.
+        self.etcd.leave(REMIND_EVERY).await;
         self.driver.leave().await;
         self.etcd.leave(REMIND_EVERY).await;
         let data = self.data.display();

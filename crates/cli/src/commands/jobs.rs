@@ -184,7 +184,7 @@ impl Forget {
         } else if let (Ok(ids), false) = (self.jobs.iter().map(|word| word.parse()).collect(), self.dry_run) {
             ids
         } else {
-            client.find_to_forget(&self.jobs)?
+            client.find_to_end(&self.jobs)?
         };
         ids.sort_unstable();
         ids.dedup();
@@ -199,7 +199,7 @@ impl Forget {
             // What is no job's id may be a key.
             let word = self.jobs.iter().find(|word| word.parse() == Ok(id));
             if let (Err(Error::NotFound(_)), Some(word)) = (&outcome, word) {
-                match client.find_to_forget(&[word]).map(|found| found[0]) {
+                match client.find_to_end(&[word]).map(|found| found[0]) {
                     Ok(found) if found == id => {}
                     Ok(found) => (id, outcome) = (found, client.forget(found)),
                     Err(error) => outcome = Err(error),
@@ -247,7 +247,14 @@ impl Job {
     }
 
     fn cancel(&self) -> Result<(), Failure> {
-        self.or_namesake(self.find()?, |client, job| self.on.show(&client.cancel(job)?, listing::of_job))
+        let client = self.on.connect()?;
+        let by_word = || client.cancel(client.find_to_end(&[&self.job])?[0]);
+        let status = match self.job.parse().map(|id| client.cancel(id)) {
+            // What is no job's id may be a key.
+            Err(_) | Ok(Err(Error::NotFound(_))) => by_word(),
+            Ok(status) => status,
+        };
+        self.on.show(&status?, listing::of_job)
     }
 
     /// A log is most wanted while there is no leader, so an unconfirmed name will do.

@@ -42,31 +42,40 @@ impl Client {
         }
     }
 
-    /// The jobs that are to be forgotten. Another user's job is found only by its id, since a command that is
+    /// The jobs that are to be cancelled or forgotten. Another user's job is found only by its id, since a command that is
     /// repeated would otherwise pass from the caller's own job to somebody else's of the same name.
-    pub fn find_to_forget(&self, words: &[impl AsRef<str>]) -> Result<Vec<JobId>, Error> {
+    pub fn find_to_end(&self, words: &[impl AsRef<str>]) -> Result<Vec<JobId>, Error> {
         let (jobs, me) = (self.confirmed_jobs()?, self.me()?.name);
         let find = |word: &str| {
             if let Some(id) = word.parse().ok().filter(|&id| !is_alias(&jobs, word, id)) {
                 return Ok(id);
             }
             let job = find_among(&jobs, &me, word)?;
-            if job.user == me || starts_id(job, word) {
-                return id_of(job);
-            }
-            Err(Error::NotFound(format!(
-                "you have no job {word:?}. Job {} is called so, but it belongs to {}, and another user's job is forgotten \
-                 only by its id",
-                job.job, job.user
-            )))
+            check_may_end(job, &me, word).and_then(|()| id_of(job))
         };
         words.iter().map(|word| find(word.as_ref())).collect()
+    }
+
+    /// Why the job that a word has found may not be cancelled or forgotten by that word, if it may not.
+    pub fn objection_to_ending(&self, job: &JobView, word: &str) -> Result<Option<Error>, Error> {
+        Ok(if starts_id(job, word) { None } else { check_may_end(job, &self.me()?.name, word).err() })
     }
 
     /// Every job, as a leader vouches for them. Any other list may lack the job that is meant, and have its namesake.
     pub fn confirmed_jobs(&self) -> Result<Vec<JobView>, Error> {
         self.wait(self.cluster()?.confirmed_jobs())
     }
+}
+
+fn check_may_end(job: &JobView, me: &str, word: &str) -> Result<(), Error> {
+    if job.user == me || starts_id(job, word) {
+        return Ok(());
+    }
+    Err(Error::NotFound(format!(
+        "you have no job {word:?}. Job {} is called so, but it belongs to {}, and another user's job is cancelled or \
+         forgotten only by its id",
+        job.job, job.user
+    )))
 }
 
 fn id_of(job: &JobView) -> Result<JobId, Error> {

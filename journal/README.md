@@ -259,6 +259,7 @@ These pages cover many bugs at once:
 - [R81. Changing `--replicas` stopped the jobs from before](R81-another-number-of-replicas.md)
 - [R82. Over a thin link, lost copies of an upload were never made again](R82-an-upload-over-a-thin-link.md)
 - [R83. Lost copies of a result were not made again if several nodes had no room](R83-a-result-and-nodes-without-room.md)
+- [R90. After a rise of `--replicas`, an older job was archived on too few machines](R90-archived-on-the-old-number.md)
 
 ### Promises under faults
 

@@ -3,6 +3,7 @@
 //! Users take turns, and those who hold nothing go first. If such a user still has to wait, the node hangs up on as few
 //! of the others' requests as make room, and only on ones that it [may](Yields). That is first whatever a user holds beyond
 //! their oldest request. After that it is the youngest, so among any number of slow clients the older ones finish.
+//! It never hangs up on the oldest of all, nor for room that quick requests are about to give back.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -105,6 +106,13 @@ struct Account {
 struct Claim {
     amount: usize,
     line: Option<Line>,
+}
+
+impl Claim {
+    /// One request can have several claims, such as for its body and for each piece of its answer.
+    fn is_on(&self, line: &Line) -> bool {
+        self.line.as_ref().is_some_and(|own| Arc::ptr_eq(&own.waits, &line.waits))
+    }
 }
 
 impl Quota {
@@ -218,35 +226,46 @@ impl Accounts {
         if !self.users[&waiting.user].held.is_empty() {
             return;
         }
+        let all_held = self.users.values().flat_map(|account| account.held.values());
+        let oldest_of_all = all_held.min_by_key(|(_, since)| since).map(|(claim, _)| claim);
+        // Nobody overtakes the one that waits, so it gets whatever comes free.
+        let mut room = self.free;
         let mut candidates = Vec::new();
         for account in self.users.values() {
-            for (age_rank, (claim, since)) in account.held.values().enumerate() {
-                let Some(line) = &claim.line else { continue };
-                let is_oldest = age_rank == 0;
-                let awaits_client = line.waits.load(Relaxed) > 0;
-                let must_yield = match self.yields {
-                    Yields::SlowClients => awaits_client,
-                    Yields::SlowRequests => awaits_client || since.elapsed() > LINGERS_AFTER,
-                    Yields::AllButOneOfEachUser => !is_oldest,
+            let users_oldest = account.held.values().next().map(|(claim, _)| claim);
+            for (claim, since) in account.held.values() {
+                let age = since.elapsed();
+                let Some(line) = &claim.line else {
+                    if age <= LINGERS_AFTER {
+                        room += claim.amount;
+                    }
+                    continue;
                 };
-                let is_sure = since.elapsed() < SURE_FOR;
-                if must_yield || line.hang_up.is_asked() {
-                    let rank = (!line.hang_up.is_asked(), is_oldest, is_sure && !is_oldest, Reverse(*since));
-                    candidates.push((rank, claim.amount, (!is_sure).then_some(line)));
+                let is_users_oldest = users_oldest.is_some_and(|oldest| oldest.is_on(line));
+                let awaits_client = line.waits.load(Relaxed) > 0;
+                let (must_yield, may_end_soon) = match self.yields {
+                    Yields::SlowClients => (awaits_client, age <= LINGERS_AFTER),
+                    Yields::SlowRequests => (awaits_client || age > LINGERS_AFTER, true),
+                    Yields::AllButOneOfEachUser => (!is_users_oldest, false),
+                };
+                let is_worth_waiting_for = if must_yield { age < SURE_FOR } else { may_end_soon };
+                if is_worth_waiting_for || line.hang_up.is_asked() {
+                    room += claim.amount;
+                } else if must_yield && !oldest_of_all.is_some_and(|oldest| oldest.is_on(line)) {
+                    candidates.push(((is_users_oldest, Reverse(*since)), claim.amount, line));
                 }
             }
         }
         candidates.sort_by_key(|&(rank, ..)| rank);
-        let mut room = self.free;
         let mut lines = Vec::new();
         for (_, freed, line) in candidates {
             if room >= amount {
                 break;
             }
             room += freed;
-            lines.extend(line);
+            lines.push(line);
         }
-        // If that is not enough, the node's own work is in the way, and soon ends.
+        // If that is not enough, what is in the way ends by itself.
         if room >= amount {
             for line in lines {
                 line.hang_up.ask();
@@ -307,6 +326,43 @@ mod tests {
         let checks = || Quota::with(4, 2, Yields::AllButOneOfEachUser);
         assert_eq!(hung_up_on(checks(), &["a", "a", "b", "c"], false), [1]);
         assert!(hung_up_on(checks(), &["a", "b", "c", "d"], false).is_empty());
+    }
+
+    /// Says which requests must go for a newcomer. Each has a user, a number, and a share of 1 that is so many seconds old.
+    /// Those whose numbers are in `slow` wait for their clients.
+    fn hung_up_on_among(yields: Yields, held: [(&str, usize, u64); 4], slow: &[usize]) -> Vec<usize> {
+        let quota = Quota::with(4, 2, yields);
+        let lines = [(); 4].map(|()| Line::default());
+        let _waits: Vec<_> = slow.iter().map(|&request| lines[request].await_client()).collect();
+        let _shares = held.map(|(user, request, seconds)| {
+            let share = quota.take_now(Taker { user, line: Some(&lines[request]) }, 1).unwrap();
+            let mut accounts = quota.0.lock().unwrap();
+            let (_, since) = accounts.users.get_mut(user).unwrap().held.get_mut(&share.number).unwrap();
+            *since -= Duration::from_secs(seconds);
+            share
+        });
+        assert!(quota.take_now_or_make_room(own("newcomer"), 1).is_err());
+        (0..4).filter(|&request| lines[request].hang_up.is_asked()).collect()
+    }
+
+    /// S56.
+    #[test]
+    fn no_slow_client_is_cut_off_for_room_that_quick_requests_are_about_to_give_back() {
+        for yields in [Yields::SlowClients, Yields::SlowRequests] {
+            for age in [0, 3] {
+                let held = [("ada", 0, 20), ("ada", 1, 19), ("bob", 2, 18), ("quick", 3, age)];
+                assert_eq!(hung_up_on_among(yields, held, &[0, 1, 2]), [0; 0]);
+            }
+        }
+    }
+
+    /// S56.
+    #[test]
+    fn the_oldest_request_is_never_cut_off() {
+        let beside_long_work = [("ada", 0, 20), ("b", 1, 19), ("c", 2, 18), ("d", 3, 17)];
+        assert_eq!(hung_up_on_among(Yields::SlowClients, beside_long_work, &[0]), [0; 0]);
+        let with_two_shares = [("ada", 0, 20), ("b", 1, 19), ("c", 2, 18), ("ada", 0, 17)];
+        assert_eq!(hung_up_on_among(Yields::SlowRequests, with_two_shares, &[0, 1, 2]), [2]);
     }
 
     /// S48.

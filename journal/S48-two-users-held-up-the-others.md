@@ -8,7 +8,7 @@ Every upload and download of a third user got 503 for as long as they went on. S
 **The fix.** Users now take turns, and one who holds nothing goes first (`crates/node/src/quota/fair.rs`). If that user still has to wait, the node hangs up on as few other requests as make room.
 
 - It picks only requests that have had their share for 3 s and wait for their client, or that have held memory for 8 s.
-- It first picks what a user holds beyond their oldest request, and then the youngest. So the oldest always finishes, however slow its link. At first that failed beside quick requests, which is [S56](S56-quick-users-starved-a-slow-one.md).
+- It first picks what a user holds beyond their oldest request, and then the youngest. So the oldest always finishes, however slow its link. At first that did not hold, as [S56 and S57](S56-quick-users-starved-a-slow-one.md) showed.
 - Of the slow checks it picks only a user's second.
 
 Each user also has four places of their own in which an upload can wait for memory. Two more answers that have been made already, such as lists of jobs, may be sent when others hold all the memory.

@@ -81,7 +81,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - A far client [takes up to 15 s to leave a node that fails](H85-a-client-that-is-far-away.md), in place of 3.
 - A job that has waited 16 s for disk [stays paused for 12 s more](A62-a-pause-for-disk-that-outlasts-a-partition.md) while its surplus copies are dropped, even if room is made meanwhile.
 - A job is also shown as `paused` [while any lost tiles take over 24 s to make again](H98-tiles-that-put-off-a-reason.md). On a busy node, [more streams begin with `waiting`](H99-a-first-line-behind-a-backlog.md).
-- A node whose limits are used up [hangs up on slow clients, and on a user's second slow check](S48-two-users-held-up-the-others.md), to serve a user who has nothing. That user may first [wait up to 8 s for younger requests to end](S56-quick-users-starved-a-slow-one.md). A burst of dry runs or lists of jobs [takes more commits](S49-dry-runs-through-many-nodes.md).
+- A node whose limits are used up [hangs up on slow clients, and on a user's second slow check](S48-two-users-held-up-the-others.md), to serve a user who has nothing. That user may first [wait up to 8 s for younger requests to end](S56-quick-users-starved-a-slow-one.md). Large requests with long checks [may finish only one at a time](S57-long-checks-cut-each-other-off.md). A burst of dry runs or lists of jobs [takes more commits](S49-dry-runs-through-many-nodes.md).
 - More requests take turns: [dry runs](S44-dry-runs-that-deposed-the-leader.md), [renewals of uploads](S45-renewals-that-kept-everybody-out.md), [reads of large blobs](K41-many-blobs-read-at-once.md) and [submissions of a few kilobytes](K43-json-that-grew-when-it-was-parsed.md). A dry run or a submission can get 503 for that, and the program asks again.
   On a busy node, a long check [may have to begin again, once](S41-long-checks-kept-quick-ones-out.md), and an input that is too large [is refused only later](F67-a-busy-node-refused-a-nightly-job.md).
 - A user's job does not replace a `.zarr` or a `.vrt` that [has lost a part, even by accident](F66-a-part-deleted-or-moved-there.md). To tell, it [lists all the parts](F65-a-map-corrected-by-hand.md), and opens them after a `chmod` or a backup by hard links.

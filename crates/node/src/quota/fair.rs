@@ -365,6 +365,14 @@ mod tests {
         assert_eq!(hung_up_on_among(Yields::SlowRequests, with_two_shares, &[0, 1, 2]), [2]);
     }
 
+    /// S57.
+    #[test]
+    fn a_long_check_is_not_cut_off_just_because_it_is_the_first_to_linger() {
+        let held = |[a, b, c, d]: [u64; 4]| [("a", 0, a), ("b", 1, b), ("c", 2, c), ("d", 3, d)];
+        assert_eq!(hung_up_on_among(Yields::SlowRequests, held([10, 9, 3, 2]), &[]), [0; 0]);
+        assert_eq!(hung_up_on_among(Yields::SlowRequests, held([18, 17, 11, 10]), &[]), [3]);
+    }
+
     /// S48.
     #[tokio::test]
     async fn a_user_who_has_nothing_waits_behind_no_backlog_of_the_others() {

@@ -424,6 +424,8 @@ These pages cover many bugs at once:
 - [S49. Dry runs through many nodes still came to the leader all at once](S49-dry-runs-through-many-nodes.md)
 - [S51. `cluster up` could not withdraw the last root of a kind](S51-a-root-that-could-not-be-withdrawn.md)
 - [S55. A revocation that arrived late took the name's next token](S55-a-late-revocation.md)
+- [S56. Quick users starved one on a slow link](S56-quick-users-starved-a-slow-one.md)
+- [S57. Large requests with long checks cut each other off for ever](S57-long-checks-cut-each-other-off.md)
 
 ### Files and maps
 

@@ -55,6 +55,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 ```
 
 ## Availability
+- Without a leader, `watch` and `Client.job` [need a whole id](K67-a-name-in-a-list-that-is-behind.md). Refused now are [mosaics whose bands are named differently](F87-bands-in-another-order.md), [scenes in two layouts](N66-a-scene-with-a-scene-in-it.md), and [arrays with only CF's parameters for a CRS](N63-a-crs-among-the-attributes.md).
 - **A second `cluster recover` lists older cancelled and failed jobs as uncertain** ([A31](A31-a-stopped-job-that-had-been-further.md)).
 - **If the sides of a recovery had different jobs under one key, the clients of both have to ask again by a new id** ([A19](A19-two-sides-of-a-recovery.md)). Before, those of one could go on. While one of the jobs lives, that id is refused [even if the other is forgotten](A38-A40-an-id-that-two-jobs-have-had.md). Large data of etcd that is damaged [is tried twice](A41-a-salvage-that-is-cut-off.md) in a recovery. A stopped job can take the disk of two results for a while after a merge ([A32](A32-a-longer-ledger-without-its-outputs.md)), or that of two logs if it was not archived yet ([A42](A42-a-stopped-job-that-is-not-archived.md)). For that, a ledger on disk and on the wire also says with how many rounds its job ended.
 - **A recovery leaves out rounds that only an old log has, if any survivor knows that the job was stopped before them** ([A52](A52-a-round-that-only-the-last-log-has.md), [A53](A53-a-cancel-in-another-mirror.md)). They can have been confirmed only by an etcd that had gone back in time.
@@ -81,7 +82,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - A far client [takes up to 15 s to leave a node that fails](H85-a-client-that-is-far-away.md), in place of 3.
 - A job that has waited 16 s for disk [stays paused for 12 s more](A62-a-pause-for-disk-that-outlasts-a-partition.md) while its surplus copies are dropped, even if room is made meanwhile.
 - A job is also shown as `paused` [while any lost tiles take over 24 s to make again](H98-tiles-that-put-off-a-reason.md). On a busy node, [more streams begin with `waiting`](H99-a-first-line-behind-a-backlog.md).
-- A node whose limits are used up [hangs up on slow clients, and on a user's second slow check](S48-two-users-held-up-the-others.md), to serve a user who has nothing. A burst of dry runs or lists of jobs [takes more commits](S49-dry-runs-through-many-nodes.md).
+- A node whose limits are used up [hangs up on slow clients, and on a user's second slow check](S48-two-users-held-up-the-others.md), to serve a user who has nothing. That user may first [wait up to 8 s for younger requests to end](S56-quick-users-starved-a-slow-one.md). Large requests with long checks [may finish only one at a time](S57-long-checks-cut-each-other-off.md). A burst of dry runs or lists of jobs [takes more commits](S49-dry-runs-through-many-nodes.md).
 - More requests take turns: [dry runs](S44-dry-runs-that-deposed-the-leader.md), [renewals of uploads](S45-renewals-that-kept-everybody-out.md), [reads of large blobs](K41-many-blobs-read-at-once.md) and [submissions of a few kilobytes](K43-json-that-grew-when-it-was-parsed.md). A dry run or a submission can get 503 for that, and the program asks again.
   On a busy node, a long check [may have to begin again, once](S41-long-checks-kept-quick-ones-out.md), and an input that is too large [is refused only later](F67-a-busy-node-refused-a-nightly-job.md).
 - A user's job does not replace a `.zarr` or a `.vrt` that [has lost a part, even by accident](F66-a-part-deleted-or-moved-there.md). To tell, it [lists all the parts](F65-a-map-corrected-by-hand.md), and opens them after a `chmod` or a backup by hard links.
@@ -125,7 +126,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md).
 - `user revoke` [makes one more request](S55-a-late-revocation.md), to a new route.
 - A leaving voter [stays for as long as nobody can take its vote](A87-a-voter-that-left-with-its-vote.md). `cluster up` has [one more flag](S51-a-root-that-could-not-be-withdrawn.md).
-- `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.
+- `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [cancels or forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.
 - A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
 - The HTTP API has [a new route for renewing uploads](R15-a-slow-upload.md) and [two new events](H6-a-silent-stream.md). A client that insists on HTTP/2 [needs a connection for each request](S7-a-strangers-streams.md).
 - Archiving [waits for a shard's own replicas](R52-archived-on-discarded-results.md), even if other nodes have its result, and [until they have heard of their slots](R57-a-new-replica-with-an-old-order.md). A failed job [keeps its logs](R60-R61-a-job-that-fails-at-a-hole.md) beside a file that has been unreadable ever since a recovery. A read of a log that fails in part [is tried again](R53-a-log-on-a-flaky-disk.md).

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, Literal
 
 from . import _native
 from ._calls import Event, Progress, events, wait
+from ._errors import BadInput
 from ._jobs import checked, places_of, rounds_among, say_what_goes_on
 from ._models import Model, Scenes, Stage, window_text
 from ._results import Labeling, Marginals, Result, Weights
@@ -38,7 +39,7 @@ class Client:
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
             name = wait(_native.run(goal, keywords | {"detach": True}), progress)
-        return Job(self, name, None if output is None else os.path.realpath(output))
+        return Job(self, name, _output=None if output is None else os.path.realpath(output))
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
@@ -57,9 +58,12 @@ class Client:
         return wait(self._cluster().nodes())
 
     def job(self, name: str) -> Job:
-        """A job that was submitted before, by anybody. Give its name, its key, or the start of its id."""
-        status = wait(self._cluster().status(name))
-        return Job(self, status["job"], os.path.realpath(status["output"]["path"]) if "output" in status else None)
+        """A job that was submitted before, by anybody. Give its name, its key, or the start of its id.
+
+        Another user's job can be cancelled or forgotten only if it was found by its id."""
+        job = Job(self, *wait(self._cluster().find(name)))
+        output = job.status().get("output")
+        return replace(job, _output=os.path.realpath(output["path"])) if output else job
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}
@@ -75,6 +79,7 @@ class Job:
     client: Client
     name: str
     """Its id."""
+    _objection_to_ending: str | None = field(default=None, repr=False, compare=False)
     _output: str | None = field(default=None, repr=False, compare=False)
     """The file that the cluster writes for it."""
 
@@ -92,11 +97,17 @@ class Job:
 
     def cancel(self) -> Event:
         """Stops it, and gives its status. What it has saved can still be fetched."""
+        self._check_may_end()
         return wait(self.client._cluster().cancel(self.name))
 
     def forget(self) -> None:
         """Removes a job that has ended, with its results and its uploaded input."""
+        self._check_may_end()
         wait(self.client._cluster().forget(self.name))
+
+    def _check_may_end(self) -> None:
+        if self._objection_to_ending:
+            raise BadInput(self._objection_to_ending)
 
     def fetch(
         self,

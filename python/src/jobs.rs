@@ -113,6 +113,20 @@ impl Cluster {
         self.call(move |client, _| filter.apply(client))
     }
 
+    /// Its id, and why this word may not end it, if it may not. The other methods take a whole id for nothing else, so that a job which is gone is never mistaken.
+    fn find(&self, job: String) -> PyResult<Call> {
+        self.call(move |client, _| {
+            let status = if job.parse::<seamline_node::api::JobId>().is_ok() {
+                client.find_status(&job)
+            } else {
+                client.status(client.find(&job)?)
+            };
+            let status = status?;
+            let objection = client.objection_to_ending(&status, &job)?.map(|why| why.to_string());
+            Ok((status.job, objection))
+        })
+    }
+
     fn status(&self, job: String) -> PyResult<Call> {
         self.call(move |client, _| Ok(client.status(client.find(&job)?)?))
     }
@@ -126,7 +140,9 @@ impl Cluster {
     }
 
     fn forget(&self, job: String) -> PyResult<Call> {
-        self.call(move |client, _| Ok(client.forget(client.find_to_forget(&[&job])?[0])?))
+        self.call(move |client, _| {
+            Ok(client.forget(job.parse().or_else(|_| client.find_to_end(&[&job]).map(|ids| ids[0]))?)?)
+        })
     }
 
     fn watch(&self, job: String, first_round: u32) -> PyResult<Call> {
@@ -146,7 +162,7 @@ impl Cluster {
         let places = places.hand_over();
         self.call(move |client, caller| {
             let beginning = places.map_or_else(|| seamline_cli::begin(&to, caller), |places| places.beginning);
-            seamline_cli::fetch(beginning, client, client.find(&job)?, to, window, caller)
+            seamline_cli::fetch(&mut Some(beginning), client, client.find(&job)?, to, window, caller)
         })
     }
 }

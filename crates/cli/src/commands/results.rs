@@ -1,6 +1,6 @@
 //! Writing a job's result to files.
 
-use seamline_job::{Beginning, Destination, Draft, Task};
+use seamline_job::{Beginning, Destination, Draft};
 use seamline_model::Rect;
 use seamline_node::Client;
 use seamline_node::api::{BestView, JobId, Window};
@@ -27,9 +27,9 @@ pub fn begin(to: &Destination, frontend: &impl Frontend) -> Beginning {
     Beginning::now(to, |withdrawal| frontend.undo_if_interrupted(Some(withdrawal)))
 }
 
-/// Writes the best answer that a job has saved so far, or a window of it.
+/// Writes the best answer that a job has saved so far, or a window of it. `beginning` is taken once the job is found.
 pub fn fetch(
-    beginning: Beginning,
+    beginning: &mut Option<Beginning>,
     client: &Client,
     job: JobId,
     mut to: Destination,
@@ -39,7 +39,6 @@ pub fn fetch(
     let _writing = Reminder::new(frontend.notes(), format!("fetching and writing {}", to.path.display()));
     frontend.while_writing(&to.clone(), |frontend| {
         frontend.undo_if_interrupted(None);
-        let mut beginning = Some(beginning);
         let claim = |best: &BestView| {
             to.window = window.map(|window| window.within(&best.model)).transpose()?;
             Ok::<_, Failure>(match beginning.take() {
@@ -48,12 +47,7 @@ pub fn fetch(
             })
         };
         let (best, draft) = client.write(job, claim, |done| frontend.step("writing", done))?;
-        let mut report = best.report.clone();
-        // A weights file says whether its job converged, which no round's event does.
-        if let (Task::LearnScenes(_) | Task::LearnGraph(_), Some(done)) = (&best.task, &best.status.done) {
-            report["status"] = done["status"].clone();
-        }
-        let files = publish(draft, &report, frontend)?;
+        let files = publish(draft, best.report_for_files(), frontend)?;
         Ok(Answer { files, best, window: to.window })
     })
 }

@@ -480,6 +480,9 @@ These pages cover many bugs at once:
 - [F86. The least float64 as nodata counted only if it was in every band](F86-the-least-double.md)
 - [F87. A pattern took files whose bands were in different orders](F87-bands-in-another-order.md)
 - [F88. A fetched map did not say how its job had ended](F88-a-fetched-map-without-its-status.md)
+- [F93. A refused command deleted a whole `.zarr` in a store](F93-a-refused-command-deleted-a-zarr.md)
+- [F94, F95. Two more ways to wait before the claim, and replace a later map](F94-F95-more-waits-before-the-claim.md)
+- [F96. A submission that had to wait replaces a later command's map](F96-a-submission-that-waited.md)
 
 ### Bounds, labels and marginals
 

@@ -199,6 +199,7 @@ These pages cover many bugs at once:
 - [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
 - [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 - [A88, A89. `cluster recover` did nothing about a damaged value in your own etcd](A88-A89-damage-in-your-own-etcd.md)
+- [A95. A cluster with other credentials took over another's keys in your own etcd](A95-two-clusters-in-your-own-etcd.md)
 
 ### Rounds, replicas, uploads and results
 

@@ -99,6 +99,8 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - Weighted marginals of a graph with forbidden entries [read it once more](M66-a-mask-beside-a-forbidden-pair.md) at submission. If its sums are too large, the job now ends as `no_labeling` after a round or more, where it used to be refused at once.
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
 - With your own etcd, `cluster recover` [first reads all the cluster's keys from every member](A88-A89-damage-in-your-own-etcd.md). A job whose input is gone for good [waits to publish its confidence](H113-a-confidence-in-an-upgrade.md) until it is cancelled.
+- To label a graph with forbidden entries and huge sums [reads it up to twice more](M73-a-large-hard-graph-stalls.md) at submission.
+- Your own etcd [has one more key](A95-two-clusters-in-your-own-etcd.md). After new credentials, a node with an empty disk waits until a node that has them leads, and if every disk is gone, until that key is deleted.
 - A surplus copy that has just changed [goes a heartbeat later](R65-a-segment-that-returns-as-its-node-leaves.md). A node with a file that has been unreadable ever since a recovery [keeps its surplus logs of all older jobs](R77-a-job-that-pauses-at-a-hole.md), and holds up the archiving of cancelled ones.
 - After a recovery, a failed job's rounds [keep their room for longer](R62-a-hole-on-a-full-disk.md), and a merge that undoes an archiving [reads each of that job's results once](A70-a-latecomer-that-never-leaves.md).
 - In Python, a call with arrays and a `key=` or a `state=` [reads them once more, and may wait a minute for another with the same key](N56-repeating-a-call-with-arrays.md). Named variables from a Zarr store [need a legend, or must be stacked](N55-the-order-of-a-dataset.md). A deletion or a conditional write that hangs [is tried for three minutes](N57-a-write-without-an-answer.md).

@@ -623,8 +623,29 @@ def test_a_large_weighted_graph_with_both_kinds_of_mask_converges(tmp_path):
     assert job.done["status"] == "converged" and score <= job.done["score"] <= job.done["bound"] <= score + 10
 
 
-@pytest.mark.known_bug("M73")
 def test_so_does_one_without_weights(tmp_path):
     """M73."""
     arguments, _ = hard_chain(tmp_path, 200_000, -1e9, is_weighted=False)
     assert jobs.label(*arguments).done["status"] == "converged"
+
+
+@pytest.mark.known_bug("M73")
+def test_and_one_in_which_no_label_is_free(tmp_path):
+    """M73. Each label forbids one of the next variable's."""
+    scores = np.random.default_rng(1).normal(size=(200_000, 3))
+    scores[::7, 1] = -1e9
+    table = np.array([[0.5, -np.inf, 0], [0, 0.5, -np.inf], [-np.inf, -0.5, 0.5]])
+    model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(len(scores)), sides_tables=[table])
+    assert jobs.label(model).done["status"] == "converged"
+
+
+@pytest.mark.parametrize("has_free_label", [True, False])
+def test_a_labeling_pays_the_fewest_masks_where_many_conflict(tmp_path, has_free_label):
+    """M73. Neighbours must be equal, unless one has the last label, which is always masked. The first half says 0, and the longer half 1."""
+    scores = np.random.default_rng(1).normal(size=(30_000, 3 if has_free_label else 2))
+    scores[:14_000, 1] = scores[14_000:, 0] = scores[:, 2:] = -1e9
+    table = np.array([[0, -np.inf, 0], [-np.inf, 0, 0], [0, 0, 0]])[: scores.shape[1], : scores.shape[1]]
+    model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(len(scores)), sides_tables=[table])
+    job = jobs.label(model)
+    assert job.done["status"] == "converged"
+    assert (scores[range(len(scores)), job.labels] == -1e9).sum() == (1 if has_free_label else 14_000)

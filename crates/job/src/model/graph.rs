@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use seamline_io::graph::{GraphSource, Options, Precision, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
-use seamline_model::graph::{Graph, Header, Lift, sum_of_spans};
+use seamline_model::graph::{FORBIDDEN, Graph, Header, Lift, Piece, SPAN_MAX, Table, sum_of_spans};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, TileId};
 use seamline_raster::Inputs;
@@ -76,10 +76,52 @@ fn finer_precision(graph: Arc<dyn Graph>, goal: Goal, temperature: f64) -> Resul
         return Ok(None);
     }
     let lift = Lift::of(&*graph, temperature)?;
-    let is_hard = header.hard_span.is_some();
-    let least_bits = if goal == Goal::Marginals && is_hard { Marginals::least_bits(header, temperature) } else { 0 };
+    let least_bits = match goal {
+        _ if header.hard_span.is_none() => 0,
+        Goal::Marginals => Marginals::least_bits(header, temperature),
+        _ => bits_for_local_sums(&*graph, lift.unwrap_or_default())?,
+    };
     let helps = lift.is_some() || least_bits > header.fraction_bits;
     Ok(helps.then_some(Precision { lift: lift.unwrap_or_default(), least_bits, is_for_weights: false }))
+}
+
+/// The fraction bits that a labeling may have if evidence cannot add up along the graph's forbidden entries, or else 0.
+///
+/// It cannot if every variable has a *free* label, which is in no forbidden entry. To give a variable any label then
+/// costs at most what acts on it and on its neighbours, who can fall back on their free labels. This reads every piece.
+fn bits_for_local_sums(graph: &dyn Graph, lift: Lift) -> Result<u32, InputError> {
+    let header = graph.header();
+    let mut neighbours = 0;
+    for tile in (0..header.tiles).map(TileId) {
+        let Some(most) = most_hard_neighbours(&*graph.read(tile)?) else { return Ok(0) };
+        neighbours = neighbours.max(most);
+    }
+    let largest = lift.apply(header.largest.magnitude.div_ceil(1 << header.fraction_bits) as f64).abs();
+    let sum = 2.0 * largest * (header.couplings.degree + 1) as f64 * (neighbours + 1) as f64;
+    Ok(((SPAN_MAX as f64 / sum) as u64).checked_ilog2().unwrap_or(0).min(LABELING_BITS_WANTED))
+}
+
+/// The most neighbours that an own variable has in regions that forbid something. `None` if one has no free label.
+fn most_hard_neighbours(piece: &Piece) -> Option<usize> {
+    let mut is_free: Vec<Vec<bool>> =
+        piece.own_scores().map(|scores| scores.iter().map(|&score| score != FORBIDDEN).collect()).collect();
+    let mut neighbours = vec![0; piece.own];
+    let forbidden: Vec<Vec<usize>> =
+        piece.tables.iter().map(|table| (0..table.len()).filter(|&at| table[at] == FORBIDDEN).collect()).collect();
+    for region in &piece.regions {
+        let Table::Dense(table) = region.table else { continue };
+        let entries = &forbidden[table as usize];
+        let mut stride = 1;
+        for place in region.scope.iter().rev().map(|&place| place as usize) {
+            let labels = piece.variables[place].labels as usize;
+            if place < piece.own && !entries.is_empty() {
+                neighbours[place] += region.scope.len() - 1;
+                entries.iter().for_each(|at| is_free[place][at / stride % labels] = false);
+            }
+            stride *= labels;
+        }
+    }
+    is_free.iter().all(|labels| labels.contains(&true)).then(|| neighbours.into_iter().max().unwrap_or(0))
 }
 
 impl GraphModel {

@@ -1,8 +1,10 @@
 //! Jobs that were stopped, and of which a recovery finds another history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit, audit_mirror};
+use seamline_protocol::{
+    DiskOp, EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit, audit_mirror,
+};
 
 use super::results::submit_other_work;
 use super::{FOR_GOOD, config, job};
@@ -656,4 +658,76 @@ fn an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel() -> Resu
     let verdict = referee.judge(&Request::Status(job.id()), &Reply::Status(done));
     assert!(verdict.is_err_and(|violation| violation.how.starts_with("Cancelled became Done")));
     Ok(())
+}
+
+impl World {
+    /// A copy of each file on a host's disk, by its name.
+    fn files_of(&self, host: usize) -> BTreeMap<String, Vec<u8>> {
+        self.cluster.hosts[host].disk.durable().map(|(name, content)| (name.into(), content.into())).collect()
+    }
+
+    fn remove_files<'a>(&mut self, host: usize, names: impl Iterator<Item = &'a String>) {
+        self.copies.condemn(&self.cluster.hosts, host);
+        for name in names {
+            self.cluster.hosts[host].disk.apply(DiskOp::Delete(name.clone()), &mut self.dice).unwrap();
+        }
+    }
+
+    /// Recovers the cluster. Then the first host restarts with those of these files that it no longer has, as when a
+    /// power cut undoes their deletion. What they add must be merged in.
+    fn recover_and_undelete(&mut self, files: BTreeMap<String, Vec<u8>>) -> Result<(), Violation> {
+        self.run_for(2)?;
+        assert!(self.recover());
+        self.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
+        self.run_for(2)?;
+        self.kill(0, SECOND)?;
+        let disk = &mut self.cluster.hosts[0].disk;
+        for (name, content) in files {
+            if disk.length_of(&name) == 0 {
+                disk.apply(DiskOp::Append(name.clone(), vec![content.into()]), &mut self.dice).unwrap();
+                disk.apply(DiskOp::Sync(name), &mut self.dice).unwrap();
+            }
+        }
+        self.copies.touch(0);
+        self.run_for(15)?;
+        assert!(self.has_reached("a node that a recovery has missed is merged in"));
+        self.pester(5)?;
+        assert_eq!(self.known[0].ending, Some(JobState::Cancelled));
+        self.conclude()
+    }
+}
+
+/// A104, and seed 20290129850. Only a log of etcd has the job, so the recovery drops the note of where it was cancelled.
+#[test]
+fn a_note_of_a_stop_that_turns_up_after_a_recovery_does_not_halt_etcd() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Ours, 3)?;
+    world.cancel_the_job()?;
+    world.run_for(2)?;
+    let files = world.files_of(0);
+    world.kill(0, SECOND)?;
+    world.remove_files(0, files.keys());
+    for host in 1..5 {
+        assert!(world.damage(Fault::Wipe, host, SECOND)?);
+    }
+    world.recover_and_undelete(files)
+}
+
+/// A105. The only copy of a cancel is on a disk that has lost the job's header. The recovery gives it that header.
+#[test]
+fn parts_of_a_ledger_that_a_recovery_could_not_use_do_not_halt_etcd_later() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    let (old_disk, with_header) = (world.cluster.hosts[1].disk.clone(), world.files_of(0));
+    world.kill(0, SECOND)?;
+    world.run_for(10)?;
+    world.cancel_the_job()?;
+    world.run_for(2)?;
+    world.kill(0, SECOND)?;
+    world.remove_files(0, with_header.keys());
+    let with_cancel = world.files_of(0);
+    world.put_in_etcd(MemoryEtcd::default());
+    for host in 2..5 {
+        assert!(world.damage(Fault::Wipe, host, SECOND)?);
+    }
+    world.replace_disk(Fault::OldDisk, 1, old_disk, SECOND)?;
+    world.recover_and_undelete(with_cancel)
 }

@@ -204,3 +204,33 @@ fn a_job_runs_again_when_no_disk_remembers_the_last_recovery() -> Result<(), Vio
     assert!(world.cluster.hosts.iter().any(|host| host.leads() && host.disk.identity != world.cluster.identity));
     world.conclude()
 }
+
+/// A106, and seed 20290186914. Two disks are copied among four voters, and put back when only three are left. They are
+/// then a majority, which is beyond the limit of A18, so no fault may do that. If one does, the check still says so.
+#[test]
+fn no_fault_puts_back_a_majority_of_voters_that_only_another_log_knows() -> Result<(), Violation> {
+    for is_forced in [false, true] {
+        let mut world = with_voters(4)?;
+        let (first, followers) = world.etcd_roles();
+        let (second, lagging, removed) = (followers[0], followers[1], followers[2]);
+        let [first_copy, second_copy] = [first, second].map(|host| world.cluster.hosts[host].disk.clone());
+        world.kill(removed, FOR_GOOD)?;
+        world.run_until(|world| world.log_of(lagging).is_some_and(|it| it.voters.len() == 3 && it.former.is_none()))?;
+        world.kill(lagging, FOR_GOOD)?;
+        let end_of = |world: &World, host| world.log_of(host).map(|log| log.position);
+        world.run_until(|world| end_of(world, first) > end_of(world, lagging))?;
+
+        world.plots.old_disk = Some((first, first_copy));
+        assert!(world.damage(Fault::OldDisk, first, SECOND)?);
+        if is_forced {
+            world.replace_disk(Fault::OldDisk, second, second_copy, SECOND)?;
+            world.apply(Remedy::Start(lagging));
+            assert!(world.run_for(10).is_err_and(|violation| violation.how.contains("lacks a commit")));
+        } else {
+            world.plots.old_disk = Some((second, second_copy));
+            assert!(!world.damage(Fault::OldDisk, second, SECOND)?);
+            world.conclude()?;
+        }
+    }
+    Ok(())
+}

@@ -1,7 +1,6 @@
 //! An array that this process lends to its own jobs. It is read where it lies, and has a name as any raster has.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex};
 
 use seamline_io::Element;
@@ -30,16 +29,26 @@ pub struct Array {
     pub nodata: Option<f64>,
     /// Where it lies.
     pub georef: Georef,
+    /// The name of each band, or none.
+    pub names: Vec<String>,
 }
 
 /// Keeps an array's name good. A job that has opened the array keeps the memory for as long as it needs it.
 pub struct Loan(String);
 
 impl Loan {
-    /// Gives the array a name that no other has had, so that no saved job can take it for its own input.
-    pub fn new(array: Array) -> Loan {
-        let name = format!("{LENT_SCHEME}://{:016x}", RandomState::new().hash_one(()));
-        LENT.lock().unwrap().insert(name.clone(), Arc::new(array));
+    /// Gives the array a name that no different one has had, so that no saved job can take it for its own input.
+    ///
+    /// With a `digest` of all that it holds, it gets the same name each time, unless that is on loan already.
+    pub fn new(array: Array, digest: Option<u128>) -> Loan {
+        let name_of = |number: u128| format!("{LENT_SCHEME}://{number:032x}");
+        // A generator of our own would repeat itself in each forked process.
+        let mut random = [0; 16];
+        getrandom::fill(&mut random).expect("the system has randomness");
+        let mut lent = LENT.lock().unwrap();
+        let name = digest.map(name_of).filter(|name| !lent.contains_key(name));
+        let name = name.unwrap_or_else(|| name_of(u128::from_le_bytes(random)));
+        lent.insert(name.clone(), Arc::new(array));
         Loan(name)
     }
 
@@ -66,6 +75,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
     let mut header = Header::new(Rect { top: 0, left: 0, height, width }, bands, array.element);
     header.has_holes |= array.nodata.is_some();
     header.georef = array.georef.clone().finite();
+    header.names = array.names.clone();
     header.check(place)?;
     let version = Version::confirm(place, Stamp::of(place), known)?;
     Ok(Source {
@@ -111,7 +121,7 @@ impl Values for Arc<Array> {
         };
         pixels.resize(rect, bands);
         pixels.valid.fill(true);
-        self.element.to_floats(&values, &mut pixels.values);
+        Nodata::convert(self.nodata, self.element, &values, &mut pixels.values);
         Nodata::declared(self.nodata, size == 1).mark(pixels, bands);
         Ok(())
     }

@@ -14,6 +14,6 @@ The engine keeps the submission that went further, as [A19](A19-two-sides-of-a-r
 
 The seed did not fail before the changes of A53 to A60. It fails just the same without `drop_returned_ends`, so that is not the cause. Its course on the earlier build was not compared.
 
-**The fix.** See A76. It costs nothing.
+**The fix.** See A76. The log's end may replace the cancel only until the job's status is confirmed after the recovery. It costs nothing.
 
 **The test.** `an_end_in_a_survivors_log_may_replace_an_old_cancel` runs that seed.

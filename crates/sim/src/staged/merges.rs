@@ -636,6 +636,43 @@ fn a_committed_end_in_a_survivors_log_replaces_a_cancel() -> Result<(), Violatio
     Ok(())
 }
 
+/// A76. The same disk. The recovery may keep either end, but once it has confirmed the cancel, the log is no excuse.
+#[test]
+fn an_end_in_a_survivors_log_is_no_excuse_once_the_cancel_is_confirmed() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Ours, 3)?;
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    let (host, _) = world.etcd_roles();
+    let log = world.cluster.hosts[host].disk.member.clone();
+    let done = world.cluster.committed_jobs_in_logs(host).remove(0);
+    world.recover_from(None)?;
+    world.stop_at(2)?;
+    let cancelled = audit_mirror(world.cluster.hosts[host].disk.durable()).0.remove(0);
+    assert!(cancelled.state == JobState::Cancelled && matches!(done.state, JobState::Done(_)));
+    for gone in 0..5 {
+        world.kill(gone, FOR_GOOD)?;
+        world.cluster.hosts[gone].disk.member = None;
+    }
+    world.cluster.hosts[host].disk.former_members.extend(log);
+    world.apply(Remedy::Start(host));
+    assert!(world.recover());
+
+    let job = &world.scenario.jobs[0];
+    let judge = |known: &mut Known, status: &JobStatus, confirmed| {
+        let reply = Reply::Status(JobStatus { confirmed, ..status.clone() });
+        let mut referee = Referee { job, before: &known.clone(), known, host, must_pause: false, blobs_lost: false };
+        referee.judge(&Request::Status(job.id()), &reply)
+    };
+    let mut known = world.known[0].clone();
+    judge(&mut known, &cancelled, false)?;
+    judge(&mut known.clone(), &done, true)?;
+    judge(&mut known, &cancelled, true)?;
+    for confirmed in [false, true] {
+        let verdict = judge(&mut known.clone(), &done, confirmed);
+        assert!(verdict.is_err_and(|violation| violation.how.starts_with("Cancelled became Done")));
+    }
+    Ok(())
+}
+
 /// A76, A53. Here the end is in a log of the etcd that has cancelled the job, which has never committed it.
 #[test]
 fn an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel() -> Result<(), Violation> {

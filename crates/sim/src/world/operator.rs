@@ -154,7 +154,7 @@ impl World {
     }
 
     /// Holds later answers to what is in the survivors' mirrors now. A stop there may still give way to an end that a
-    /// survivor's log of etcd has, but only if that end was committed.
+    /// survivor's log of etcd has, but only if that end was committed, and only until the job's status is confirmed.
     pub(crate) fn expect_what_survivors_hold(&mut self) {
         let (mut held, mut users_version) = (Vec::<JobStatus>::new(), 0);
         let mut logged = Vec::new();
@@ -177,6 +177,7 @@ impl World {
             if round < known.round {
                 self.cluster.chronicle.reach("a recovery loses rounds that were shown");
             }
+            let ended = logged.iter().filter(|status| status.job == job.id() && status.state.has_ended());
             *known = Known {
                 shards: best.map(|status| status.shards),
                 round,
@@ -188,15 +189,15 @@ impl World {
                 may_have_lost: true,
                 is_making_room: false,
                 overtaken: Vec::new(),
+                logged_ends: ended.map(|status| (status.saved_round, status.state.clone())).collect(),
                 ..known.clone()
             };
         }
-        self.note_returned_ends(&logged);
         self.lower_open_questions();
     }
 
-    /// Notes how jobs have ended in a survivor's log, or on the disk of a node that a recovery had missed. While that
-    /// recovery is under way, they are merged in without a word of a latecomer.
+    /// Notes how jobs have ended on the disk of a node that a recovery had missed. If that recovery is still under way,
+    /// they are merged in without a word of a latecomer.
     pub(crate) fn note_returned_ends(&mut self, held: &[JobStatus]) {
         for (job, known) in self.scenario.jobs.iter().zip(&mut self.known).filter(|(_, known)| known.may_have_lost) {
             let ended = held.iter().filter(|status| status.job == job.id() && status.state.has_ended());

@@ -173,6 +173,38 @@ def test_a_submitted_job_writes_its_own_output_in_the_cluster_of_the_environment
     assert (np.load(output) == seamline.label("mosaic:100x100").labels).all()
 
 
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+@pytest.mark.parametrize("call", ["label", "fetch", "result"])
+def test_a_call_that_had_to_wait_leaves_a_later_map_alone(call, name, cluster, logits, tmp_path, monkeypatch):
+    """F94. The later call comes while a lazy array is computed, or while the cluster is being asked."""
+    import dask.array
+
+    out, later, once = tmp_path / name, [], threading.Lock()
+
+    def files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file() and "/.seamline-" not in str(path)}
+
+    def overtake(value):
+        if once.acquire(blocking=False):
+            seamline.label(SMALL, out)
+            later.append(files())
+        return value
+
+    job, connect = cluster.submit(logits, scores="logits"), seamline.Client._cluster
+    job.result()
+    monkeypatch.setattr(seamline.Client, "_cluster", lambda client: overtake(connect(client)))
+    lazy = dask.array.from_array(logits).map_blocks(overtake, meta=np.empty((0, 0, 0), "f4"))
+    with pytest.raises(seamline.Failed):
+        seamline.label(lazy, out, scores="logits") if call == "label" else getattr(job, call)(out)
+    assert later == [files()] and not list(tmp_path.glob(".seamline-*"))
+
+
+def test_a_job_does_not_give_way_to_a_call_that_waits_for_it(cluster):
+    """F94."""
+    out = cluster.address.parent / "out/own.tif"
+    assert cluster.submit(SMALL, output=out).result(out).digest == seamline.label(SMALL).digest
+
+
 def test_a_forked_worker_reads_a_url_that_its_parent_has_read(logits, tmp_path):
     """N17."""
     rasters.write(tmp_path / "logits.tif", logits)
@@ -265,7 +297,7 @@ def test_forked_workers_do_not_read_each_others_pixels(tmp_path):
             return window
         beside = threading.Thread(target=seamline.predict, args=(network, files[0], f"{folder}/p.zarr"), kwargs={"workers": 1})
         beside.start()
-        began.wait()
+        assert began.wait(300)
         try:
             with multiprocessing.get_context("fork").Pool(4) as pool:
                 assert pool.map_async(label, 2 * files, 1).get(300) == 2 * expected
@@ -296,3 +328,16 @@ def test_a_fetched_result_is_saved_as_its_job_would_write_it(cluster, tmp_path):
     job.fetch().save(tmp_path / "saved.tif")
     seamline.label(SMALL, tmp_path / "written.tif")
     assert (tmp_path / "saved.tif").read_bytes() == (tmp_path / "written.tif").read_bytes()
+
+
+def test_another_users_job_is_ended_only_by_its_id(cluster, tmp_path):
+    """K62."""
+    (tmp_path / "token").write_text(rig.succeed("user", "add", "ada", "--cluster", cluster.address))
+    hers = seamline.Client(cluster.address, token_file=tmp_path / "token").submit(SMALL, name="hers")
+    hers.result()
+    for end in (cluster.job("hers").cancel, cluster.job("hers").forget):
+        with pytest.raises(seamline.BadInput, match="belongs to ada"):
+            end()
+    assert cluster.job("hers").status()["state"] == "done"
+    cluster.job(hers.name[:8]).forget()
+    assert hers.name not in [job["job"] for job in cluster.jobs()]

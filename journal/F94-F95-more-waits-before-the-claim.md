@@ -9,4 +9,5 @@ A tester of the fix for [F78](F78-a-command-that-waited-before-its-claim.md) fou
 
 **Tests.** Those that name these IDs in `tests/python/test_calls.py` and `crates/job/src/output/beginning.rs`.
 
-**Cost.** `job.result(OUT)` is a writer of OUT for as long as it waits, so an earlier detached job with that OUT gives way to it. If OUT is that job's own output, the call takes its place only once the job has ended.
+**Cost.** `job.result(OUT)` is a writer of OUT for as long as it waits, so an earlier detached job with that OUT gives way to it. If OUT is that job's own output, the call takes its place only once the job has ended. To know that output, `Client.job()` makes one more request, for the job's status.
+The exception does not cover the job's confidence, nor a `Job` that was constructed by hand. If the call waits at such a raster, the job gives way and both fail. `fetch` can still write the answer.

@@ -125,7 +125,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
 - To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md), and for a `.zarr` [a look at every chunk](S39-S40-a-zarr-under-a-hidden-name.md). Each piece of a `.vrt` [ends in a checksum of 8 bytes](F65-a-map-corrected-by-hand.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). A command [puts its marker before it opens its model](F78-a-command-that-waited-before-its-claim.md), so one that is refused has had a marker for a moment. An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
-- A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md).
+- A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md), and `Client.job()` makes one more request. A submission [fails if a command publishes at its OUT meanwhile](F96-a-submission-that-waited.md), even an earlier one. A certificate's folder [must exist from the start](F105-a-certificate-in-a-late-folder.md).
 - `user revoke` [makes one more request](S55-a-late-revocation.md), to a new route.
 - A leaving voter [stays for as long as nobody can take its vote](A87-a-voter-that-left-with-its-vote.md). `cluster up` has [one more flag](S51-a-root-that-could-not-be-withdrawn.md).
 - `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [cancels or forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.

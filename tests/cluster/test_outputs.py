@@ -185,11 +185,41 @@ def test_commands_that_both_wait_for_their_input_keep_their_order(name, tmp_path
             assert later.wait() == 0 and len(views(out)[0]) == 7
 
 
-@pytest.mark.known_bug("F96")
-def test_a_submission_that_waited_for_its_input_leaves_the_later_map_alone(up, labels, tmp_path):
+def test_a_certificate_in_a_folder_that_was_made_late_replaces_no_later_one(tmp_path):
+    """F105."""
+    proof = tmp_path / "late/proof.npz"
+    with waiting_for_its_input(tmp_path / "web", SCORES, "-o", tmp_path / "earlier.npy", "--certificate", proof) as (earlier, answer):
+        proof.parent.mkdir()
+        succeed("label", LATER, "-o", tmp_path / "later.npy", "--certificate", proof)
+        later = proof.read_bytes()
+        answer()
+        assert earlier.wait() == 2
+    assert proof.read_bytes() == later
+
+
+def test_an_earlier_job_that_publishes_keeps_no_waiting_submission_out(up, tmp_path):
     """F96."""
     (folder := tmp_path / "maps").mkdir()
     cluster, out = up(1, f"--allow-write={folder}"), folder / "map.tif"
+    options = ("--cluster", cluster.folder, "--upload", "--detach", "--key", "last", "-o", out)
+    with waiting_for_its_input(tmp_path / "web", SCORES[:, :7], *options) as (last, answer):
+        cluster.ask("watch", cluster.ask("label", FIRST, "--detach", "-o", out)[0]["job"])
+        answer()
+        assert last.wait() == 0
+    cluster.ask("watch", "last")
+    assert len(views(out)[0]) == 7
+
+
+@pytest.mark.parametrize(
+    ("name", "has_had_a_job"),
+    [*((f"map.{ending}", False) for ending in ("tif", "vrt", "zarr", "npy")), pytest.param("map.tif", True, marks=pytest.mark.known_bug("F96"))],
+)
+def test_a_submission_that_waited_for_its_input_leaves_the_later_map_alone(name, has_had_a_job, up, labels, tmp_path):
+    """F96."""
+    (folder := tmp_path / "maps").mkdir()
+    cluster, out = up(1, f"--allow-write={folder}"), folder / name
+    if has_had_a_job:
+        cluster.ask("watch", cluster.ask("label", FIRST, "--detach", "-o", out)[0]["job"])
     options = ("--cluster", cluster.folder, "--upload", "--detach", "--key", "early", "-o", out)
     with waiting_for_its_input(tmp_path / "web", SCORES, *options) as (earlier, answer):
         succeed("label", LATER, "-o", out)

@@ -148,20 +148,31 @@ impl Order<'_> {
     }
 
     /// Uploads and submits. `progress` is told which part of the model is safe, from 0 to 1.
-    pub fn submit(mut self, mut progress: impl FnMut(f32)) -> Result<JobId, Error> {
+    pub fn submit(self, progress: impl FnMut(f32)) -> Result<JobId, Error> {
+        self.submit_if(|| Ok(()), progress)
+    }
+
+    /// The same, unless `check` fails once the model is safe.
+    pub fn submit_if<E: From<Error>>(
+        mut self,
+        check: impl Fn() -> Result<(), E>,
+        mut progress: impl FnMut(f32),
+    ) -> Result<JobId, E> {
         if self.transfer.as_ref().is_some_and(|transfer| !transfer.unsent().is_empty()) {
             self.check_room()?;
             self.send(&mut progress)?;
         }
         for _ in 0..RESENDS_MAX {
+            check()?;
             match (self.client.submit(&self.request), &self.transfer) {
                 (Err(Error::NotFound(_) | Error::Unreadable(_)), Some(transfer)) => {
                     self.client.wait(transfer.resend(&self.client.place, &mut progress))?;
                 }
-                (outcome, _) => return outcome,
+                (outcome, _) => return Ok(outcome?),
             }
         }
-        self.client.submit(&self.request)
+        check()?;
+        Ok(self.client.submit(&self.request)?)
     }
 
     fn send(&mut self, progress: impl FnMut(f32)) -> Result<(), Error> {

@@ -33,6 +33,10 @@ impl Certificate {
         let labeling = Labeling::new(open_grid(model, "--certificate")?, *config)?.with_isa(seamline_io::chosen_isa()?);
         let file = CertificateFile::create(path, labeling.tiling().shape()).map_err(Failure::from);
         let (file, ()) = Failure::both(file, check_room_to_certify(&labeling, memory))?;
+        if ticket.is_none() {
+            let why = format!("{} could not be written when the command began; run it again", path.display());
+            return Err(Failure::BadInput(why));
+        }
         Ok(Certificate {
             path: path.into(),
             file,

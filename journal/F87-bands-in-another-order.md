@@ -8,4 +8,4 @@
 
 **The test.** The one that names this ID in `tests/python/test_like_its_file.py`.
 
-**The cost.** Files whose bands agree and are only named differently need a VRT.
+**The cost.** Files whose bands agree and are only named differently needed a VRT, until [F100](F100-bands-named-after-their-files.md).

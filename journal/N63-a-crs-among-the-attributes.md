@@ -8,4 +8,4 @@
 
 **The test.** The two that name this ID in `tests/python/test_like_its_file.py`.
 
-**The cost.** An array whose CRS is given only by CF's parameters is refused, as its file is. So is one without coordinates that is registered by its nodes.
+**The cost.** An array without coordinates that is registered by its nodes is refused, as its file is. So was one whose CRS is given only by CF's parameters, until [N69](N69-attributes-that-were-believed.md).

@@ -55,7 +55,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 ```
 
 ## Availability
-- Without a leader, `watch` and `Client.job` [need a whole id](K67-a-name-in-a-list-that-is-behind.md). Refused now are [mosaics whose bands are named differently](F87-bands-in-another-order.md), [scenes in two layouts](N66-a-scene-with-a-scene-in-it.md), and [arrays with only CF's parameters for a CRS](N63-a-crs-among-the-attributes.md).
+- Without a leader, `watch` and `Client.job` [need a whole id](K67-a-name-in-a-list-that-is-behind.md). Refused now are [mosaics](F87-bands-in-another-order.md), [scenes and images for weights](N68-weights-and-the-order-of-bands.md) whose named bands are in different orders, and [scenes in two layouts](N66-a-scene-with-a-scene-in-it.md). An xarray's plain `transform` attribute [is ignored](N69-attributes-that-were-believed.md). A VRT's description has [one more kind of nodata](F102-a-vrts-least-float64.md).
 - **A second `cluster recover` lists older cancelled and failed jobs as uncertain** ([A31](A31-a-stopped-job-that-had-been-further.md)).
 - **If the sides of a recovery had different jobs under one key, the clients of both have to ask again by a new id** ([A19](A19-two-sides-of-a-recovery.md)). Before, those of one could go on. While one of the jobs lives, that id is refused [even if the other is forgotten](A38-A40-an-id-that-two-jobs-have-had.md). Large data of etcd that is damaged [is tried twice](A41-a-salvage-that-is-cut-off.md) in a recovery. A stopped job can take the disk of two results for a while after a merge ([A32](A32-a-longer-ledger-without-its-outputs.md)), or that of two logs if it was not archived yet ([A42](A42-a-stopped-job-that-is-not-archived.md)). For that, a ledger on disk and on the wire also says with how many rounds its job ended.
 - **A recovery leaves out rounds that only an old log has, if any survivor knows that the job was stopped before them** ([A52](A52-a-round-that-only-the-last-log-has.md), [A53](A53-a-cancel-in-another-mirror.md)). They can have been confirmed only by an etcd that had gone back in time.

@@ -40,7 +40,8 @@ impl Call {
         let (sender, events) = mpsc::channel();
         let interrupt = Interrupt::default();
         let mut caller = Caller { events: sender, interrupt: interrupt.clone() };
-        let thread = thread::Builder::new().name("seamline".into()).spawn(move || Ok(json!(work(&mut caller)?)))?;
+        let work = move || seamline_raster::holding_stores(|| Ok(json!(work(&mut caller)?)));
+        let thread = thread::Builder::new().name("seamline".into()).spawn(work)?;
         Ok(Call { events: events.into(), thread: Some(thread).into(), interrupt })
     }
 }

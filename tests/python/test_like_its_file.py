@@ -1,4 +1,6 @@
 """An xarray's map lies where its file's does, and has the same names. Settings and nodata count as they do for the program."""
+import sys
+
 import numpy as np
 import pytest
 import rasterio
@@ -124,7 +126,7 @@ def test_each_call_goes_to_the_store_that_is_set_then(how, tmp_path, monkeypatch
             assert seamline.label(f"{store.url}/in.tif", **READ).digest == seamline.label(tmp_path / f"{number}.tif", **READ).digest
 
 
-@pytest.mark.parametrize("order", [("wfu", "uwf"), ("", "wfu", "fwu"), ("wfu", "wfx")])
+@pytest.mark.parametrize("order", [("wfu", "uwf"), ("", "wfu", "fwu"), ("wfu", "fux"), ("xyz", "wfu", "fwu")])
 def test_a_mosaic_whose_files_have_other_bands_is_refused(order, tmp_path):
     """F87."""
     def write(order):
@@ -152,3 +154,135 @@ def test_no_scene_is_left_out_in_silence(places, tmp_path):
             seamline.Scene(VALUES, annotations).save(tmp_path / place)
     with pytest.raises(seamline.BadInput, match="it is a scene, and cannot be read along with"):
         seamline.learn(tmp_path, labels=3, max_rounds=2)
+
+
+def named(path, names):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with rasterio.open(rasters.write(path, VALUES), "r+") as file:
+        file.descriptions = tuple(names) or (None,) * 3
+    return path
+
+
+def test_a_mosaic_whose_files_have_names_of_their_own_is_read(tmp_path):
+    """F100."""
+    for date in ("t1", "t2"):
+        named(tmp_path / f"{date}.tif", [f"{date}_B{band}" for band in (2, 3, 4)])
+    assert seamline.label(tmp_path / "*.tif", **READ).digest == seamline.label(tmp_path / "t2.tif", **READ).digest
+
+
+@pytest.mark.parametrize("form", ["files", "xarrays"])
+def test_weights_are_not_learned_from_or_used_on_bands_in_another_order(form, tmp_path):
+    """N68."""
+    annotations = VALUES.argmax(0).astype("u1")
+
+    def image(names):
+        return named(tmp_path / f"_{names}.tif", names) if form == "files" else array_of(**(dict(band=list(names)) if names else {}))
+
+    def scenes(*orders):
+        if form == "xarrays":
+            return [seamline.Scene(image(names), annotations) for names in orders]
+        folder = tmp_path / "-".join(orders)
+        for number, names in enumerate(orders):
+            named(folder / str(number) / "features.tif", names)
+            rasters.write(folder / str(number) / "annotations.tif", annotations[None])
+        return folder
+
+    options = dict(labels=3, max_rounds=2, threads=1)
+    with pytest.raises(seamline.BadInput, match="its bands are"):
+        seamline.learn(scenes("xyz", "", "abc", "bca"), **options)
+    with pytest.raises(seamline.BadInput, match="its bands are"):
+        seamline.learn(scenes("abc"), validate=scenes("bca"), **options)
+    weights = seamline.learn(scenes("xyz", "", "abc"), **options).weights
+    for call in (seamline.label, seamline.marginals):
+        with pytest.raises(seamline.BadInput, match='"b" is band 2 of the scenes'):
+            call(image("bca"), weights=weights, threads=1)
+    digests = {seamline.label(image(names), weights=weights, threads=1).digest for names in ("abc", "", "pqr")}
+    del weights["made_from"]
+    assert digests == {seamline.label(image("bca"), weights=weights, threads=1).digest}
+
+
+@pytest.mark.parametrize("layout, beside", [(("images/a", "masks/a"), "other"), (("a/features", "a/annotations"), "lost+found")])
+def test_a_folder_that_cannot_be_read_may_lie_beside_the_scenes(layout, beside, tmp_path):
+    """N70. Not even root can open a link to itself."""
+    for name, values in zip(layout, (VALUES, VALUES.argmax(0).astype("u1")[None])):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        rasters.write(tmp_path / f"{name}.tif", values)
+    (tmp_path / beside).mkdir()
+    (tmp_path / beside / "annotations.npy").symlink_to("annotations.npy")
+    seamline.learn(tmp_path, labels=3, max_rounds=2, threads=1)
+
+
+@pytest.mark.parametrize("library", ["pyproj", "rasterio"])
+@pytest.mark.parametrize("code, text", [
+    *((code, rasterio.CRS.from_epsg(code).to_proj4()) for code in (32633, 3857, 27700, 4326)),
+    (32633, "urn:ogc:def:crs:EPSG::32633"), (32633, "32633"), (4326, "WGS84"), (4326, "OGC:CRS84"),
+])
+def test_any_spelling_of_a_crs_is_compared_with_a_files(code, text, library, tmp_path, monkeypatch):
+    """N69."""
+    if library == "rasterio":
+        monkeypatch.setitem(sys.modules, "pyproj", None)
+    for name, crs in (("same", code), ("other", 32634)):
+        with rasterio.open(rasters.write(tmp_path / f"{name}.tif", VALUES), "r+") as file:
+            file.crs = rasterio.CRS.from_epsg(crs)
+    assert seamline.label(array_of({"crs": text}), guide=tmp_path / "same.tif", **READ).crs
+    with pytest.raises(seamline.BadInput, match="its CRS is"):
+        seamline.label(array_of({"crs": text}), guide=tmp_path / "other.tif", **READ)
+
+
+@pytest.mark.parametrize("attrs", [
+    {"transform": [0.5, 0, 10, 0, -0.25, 50]},
+    {"transform": [10, 0.5, 0, 50, 0, -0.25]},
+    {"proj:transform": [0.5, 0, 10, 0, -0.25, 50], "proj:shape": [200, 30]},
+])
+def test_a_slice_without_coordinates_gets_no_stale_transform(attrs):
+    """N69."""
+    assert seamline.label(array_of(attrs)[:, 50:], **READ).geotransform is None
+
+
+def test_an_array_with_only_cfs_parameters_is_labeled(monkeypatch, caplog):
+    """N69."""
+    parameters = dict(grid_mapping_name="latitude_longitude", semi_major_axis=6371000.0, inverse_flattening=0.0)
+    array = array_of({"grid_mapping": "crs"}, y=LATITUDES, x=LONGITUDES, crs=((), 0, parameters))
+    assert "6371000" in seamline.label(array, **READ).crs
+    monkeypatch.setitem(sys.modules, "pyproj", None)
+    assert seamline.label(array, **READ).crs is None and "the map gets no CRS" in caplog.text
+
+
+@pytest.mark.parametrize("kind", ["SimpleSource", "ComplexSource"])
+@pytest.mark.parametrize("is_stack", [False, True])
+def test_the_least_double_is_nodata_if_only_a_vrt_says_so(kind, is_stack, tmp_path):
+    """F102."""
+    least, values, bands = float(np.finfo("f8").min), VALUES.astype("f8"), ""
+    values[0, :10], values[1, 10:20] = least, -np.inf
+    for band in range(3):
+        file = rasters.write(tmp_path / f"{band * is_stack}.tif", values[band, None] if is_stack else values)
+        source = f"<SourceFilename>{file}</SourceFilename><SourceBand>{1 if is_stack else band + 1}</SourceBand>"
+        source += f"<NODATA>{least}</NODATA>" * (kind == "ComplexSource")
+        bands += f'<VRTRasterBand dataType="Float64" band="{band + 1}"><NoDataValue>{least}</NoDataValue><{kind}>{source}</{kind}></VRTRasterBand>'
+    (tmp_path / "in.vrt").write_text(f'<VRTDataset rasterXSize="30" rasterYSize="200">{bands}</VRTDataset>')
+    is_hole = np.asarray(seamline.label(tmp_path / "in.vrt", **READ).labels) == 255
+    assert is_hole[:10].all() and not is_hole[10:].any()
+
+
+@pytest.mark.parametrize("ending", ["tif", "zarr"])
+def test_a_call_to_another_bucket_leaves_a_running_job_at_its_store(ending, tmp_path, monkeypatch):
+    """F101."""
+    for name in ("AWS_ENDPOINT_URL", "AWS_ENDPOINT", "AWS_S3_ENDPOINT", "AWS_PROFILE"):
+        monkeypatch.delenv(name, raising=False)
+    values, others = np.random.default_rng(0).normal(size=(4, 600, 600)).astype("f4"), []
+
+    def go_to(store):
+        for name, value in store.env().items():
+            monkeypatch.setenv(name, value)
+
+    def call_the_other(event):
+        if event["event"] == "round" and not others:
+            go_to(second)
+            others.append(seamline.label(VALUES[:, :20], f"{second.url}/small.tif", **READ))
+
+    for number in "01":
+        (tmp_path / number).mkdir()
+    with stores.strict_s3("first", tmp_path / "0") as first, stores.strict_s3("second", tmp_path / "1") as second:
+        go_to(first)
+        seamline.label(values, f"{first.url}/map.{ending}", tile=32, tolerance=0, max_rounds=15, progress=call_the_other, **READ)
+        assert {"map.tif", "map.zarr/.zgroup"} & set(first.keys()) and "small.tif" in second.keys()

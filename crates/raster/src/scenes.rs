@@ -14,7 +14,7 @@ use seamline_model::{Image, InputError, Scene};
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
-use crate::{Inputs, Raster, side_by_side};
+use crate::{BandOrder, Inputs, Raster, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
 /// In the order in which they are looked for. A folder of arrays may well keep the pictures that those were made from.
@@ -79,6 +79,17 @@ impl ImageFile {
     /// The raster, if it is one.
     pub fn raster(&self) -> Option<&Raster> {
         if let ImageFile::Raster(raster) = self { Some(raster) } else { None }
+    }
+
+    /// The names of its bands, if it has any.
+    pub fn band_names(&self) -> &[String] {
+        self.raster().map_or(&[], |raster| &raster.header.names)
+    }
+
+    /// Refuses it if one of its bands has a name that was seen in another place.
+    pub fn check_band_order(&self, order: &mut BandOrder) -> Result<(), InputError> {
+        let name = self.name();
+        order.add(&name, self.band_names()).map_err(|why| InputError::Invalid(format!("{name} will not do: {why}")))
     }
 
     /// Checks the array or the raster at a path or a URL.
@@ -220,6 +231,8 @@ impl SceneFiles {
         if scenes.is_empty() {
             return Err(InputError::Invalid(format!("{place} holds no scenes; {LAYOUTS}")));
         }
+        let mut order = BandOrder::default();
+        scenes.iter().try_for_each(|scene| scene.image.features.check_band_order(&mut order))?;
         Ok(SceneFiles { place, scenes, codes })
     }
 
@@ -283,9 +296,9 @@ impl Annotated {
     }
 }
 
-/// Refuses a scene that would be left out in favour of others.
+/// Refuses a scene that would be left out in favour of others. A folder that cannot be looked into is not known to be one.
 fn check_is_no_scene(folder: &Place, others: &str) -> Result<(), InputError> {
-    if ImageFile::locate(folder, "annotations")?.is_some() && ImageFile::locate(folder, "features")?.is_some() {
+    if ["annotations", "features"].iter().all(|stem| matches!(ImageFile::locate(folder, stem), Ok(Some(_)))) {
         let fix = "give each scene that is meant a folder of its own, side by side, and move the rest away";
         return Err(folder.invalid(format!("it is a scene, and cannot be read along with {others}; {fix}")));
     }
@@ -293,6 +306,8 @@ fn check_is_no_scene(folder: &Place, others: &str) -> Result<(), InputError> {
 }
 
 fn in_folders(parent: &Place, mut names: Vec<String>) -> Result<Vec<Annotated>, InputError> {
+    // The top of a volume has this, and only root may read it.
+    names.retain(|name| name != "lost+found");
     names.sort();
     names.dedup();
     let found = side_by_side(&names, SCENES_AT_ONCE, |name| Annotated::in_folder(&parent.join(name)))?;

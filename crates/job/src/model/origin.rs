@@ -2,6 +2,8 @@
 
 use seamline_learn::{LearnConfig, Warm};
 use seamline_model::report::Digest;
+use seamline_raster::BandOrder;
+use serde::Deserialize;
 use serde_json::Value;
 
 /// The `made_from` of a weights file. One that was written by hand, or by an earlier version, may lack any part of it.
@@ -14,6 +16,11 @@ impl Origin {
         Origin(file["made_from"].clone())
     }
 
+    /// The order of the bands that the weights were learned from, as far as those had names.
+    pub fn band_order(&self) -> BandOrder {
+        band_order(&self.0["data"])
+    }
+
     /// The file's weights, which have this `digest`, as a warm start. `None` if they were learned for another `problem`.
     pub fn warm<W>(&self, weights: W, digest: &str, problem: Digest, config: &LearnConfig) -> Option<Warm<W>> {
         let Origin(made_from) = self;
@@ -24,4 +31,14 @@ impl Origin {
             && made_from["config"]["tolerance"].as_f64().is_some_and(|tolerance| tolerance <= config.tolerance);
         (made_from["data"]["problem_digest"] == problem.to_string()).then_some(Warm { weights, has_converged })
     }
+}
+
+/// The same, from the record of the data.
+pub(super) fn band_order(data: &Value) -> BandOrder {
+    let mut order = BandOrder::default();
+    for names in Vec::<Vec<String>>::deserialize(&data["band_names"]).unwrap_or_default() {
+        // Lists that `learn` wrote agree with each other.
+        let _ = order.add("the scenes that the weights are learned from", &names);
+    }
+    order
 }

@@ -1,0 +1,32 @@
+//! Bands are taken by their order. Their names can show that two rasters disagree on it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// Where each name of a band has been seen. Names that merely differ say nothing, since many come from a file or a date.
+#[derive(Default)]
+pub struct BandOrder {
+    /// For a name, and how often its raster had used it before: the band, and that raster.
+    places: HashMap<(String, usize), (usize, Arc<str>)>,
+}
+
+impl BandOrder {
+    /// Notes the names of a raster's bands, or says which of them was in another place before.
+    pub fn add(&mut self, raster: &str, names: &[String]) -> Result<(), String> {
+        // A single band has no order.
+        if names.len() < 2 {
+            return Ok(());
+        }
+        let raster = Arc::<str>::from(raster);
+        let mut uses = HashMap::new();
+        for (band, name) in names.iter().enumerate() {
+            let repeats = *uses.entry(name).and_modify(|count| *count += 1).or_insert(0);
+            let (place, other) = self.places.entry((name.clone(), repeats)).or_insert_with(|| (band, raster.clone()));
+            if *place != band {
+                let fix = "put the bands in one order, as with gdal_translate -b, or rename them if they are in it";
+                return Err(format!("its bands are {names:?}, but {name:?} is band {} of {other}; {fix}", *place + 1));
+            }
+        }
+        Ok(())
+    }
+}

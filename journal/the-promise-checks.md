@@ -83,6 +83,25 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | e2307ebf | 717921 | 7 | Ten kinds out of `voters`, `uploads`, `crashes` and `cuts` | 855 | 28 | 1,092 | 56,161 | None |
 | e2307ebf | 717922 | 5 | `dead_disk`, `long_absence`, `half_frozen`, `long_cut`, `unreadable_files`, `thin_link` | 840 | 14 | 1,098 | 46,226 | None |
 | e2307ebf | 717923 | 7 | `quorum_gone_for_good`, `clock_jump`, `troubled_drain`, `blackout_with_an_old_disk`, `amnesia`, `empty_disk` | 819 | 15 | 983 | 49,260 | H36, without a power cut: one pause |
+| 674c6d0e | 454261 | 7 | Out of `voters`, `uploads`, `crashes` and `cuts` | 849 | 28 | 961 | 50,893 | None |
+| 674c6d0e | 454262 | 5 | Out of `minority`, `slow` and `outages` | 875 | 15 | 1,169 | 47,467 | None |
+| 674c6d0e | 454263 | 7 | Out of `disks`, `harder_disks`, `machines` and `operators` | 869 | 13 | 997 | 54,402 | H36: three pauses |
+| 674c6d0e | 454264 | 7 | `storage` and `authority` | 877 | 11 | 1,385 | 60,690 | A publishing job's reason came 5 s late after a change of leader, which looks like H98 |
+| 674c6d0e | 454265 | 5 | Power cuts | 820 | 38 | 816 | 39,787 | None |
+| 674c6d0e | 454266 | 7 | `merges` and `greed` | 911 | 7 | 1,508 | 63,166 | A19: one job |
+| 674c6d0e | 771201 | 7 | Among others, disk outages, empty disks, clock jumps and needless recoveries | 961 | 18 | 1,346 | 62,589 | H110: a `fetch` gave up after 65 s |
+| 674c6d0e | 771202 | 3 | Power cuts and `voters` | 918 | 38 | 897 | 37,539 | Three silences of over a second |
+| 674c6d0e | 771203 | 4 | Power cuts and `voters` | 916 | 39 | 956 | 42,082 | One such silence. The two of these four that were looked at are H99 |
+| 674c6d0e | 771204 | 7 | `uploads`, `operators`, `poison` and `crashes` | 935 | 29 | 1,390 | 64,405 | None |
+
+## The breaches at 674c6d0e
+
+These are 149 minutes of record, with 236 faults of all 71 kinds and 11,425 jobs, at a load of 130 to 250 on 32 cores. No confirmed job, round or result was lost, and no answer or map was wrong.
+An earlier check of the same engine (seeds 743310, 84832 and 926366; 26 minutes, 28 faults, 5,529 jobs) had seven silent streams, which its checker put down to pauses of the whole machine.
+
+**The record missed what three testers found in the same hour.** They read the core, the clients and the operator's tools, and tried what looked likeliest on real processes. They showed 27 faults, several of which lost confirmed data or gave a wrong answer without any fault:
+among them [R80](R80-an-upload-and-a-node-without-room.md), [F78](F78-a-command-that-waited-before-its-claim.md), [K60](K60-a-folder-that-was-replaced.md) and [N59](N59-forked-workers-shared-scratch-files.md). The check's nodes are all alike, keep their settings, and have no clients in Python.
+Other testers then found more, many of them in the fixes. So a clean record is no proof that few bugs are left.
 
 ## The breaches at e2307ebf
 
@@ -270,6 +289,15 @@ Somebody who wrote none of them has read each, and run it against what it replac
 
 The first two tables of [the tests that failed under load](tests-that-failed-under-load.md) are older, and were not part of this review.
 
+### A review of the changes since 674c6d0e
+
+Each was read by somebody who did not write it.
+
+- **H98's and H99's tests: accepted.** Their limits on silence are unchanged. H98's waits longer for its fault to be staged, and H99's has one more case.
+- **The two tests that strike at a job's first PUT, F69's test, M63's test and the stand-in for Google's store: accepted.** The first two now pass over a writer's marker, and strike at the same request as before. The others demand more than they did.
+- **The simulator's check of A75: accepted.** The old one demanded bytes from a disk that no node can read.
+- **Its checks of A76 and A77: accepted with one change.** An end in a survivor's log must excuse a changed end only until the job's first confirmed status after the recovery. [A76's page](A76-a-check-that-reads-only-mirrors.md) says what became of that.
+
 ## The documents against the frozen list
 
 The README, CONTRACT.md and `docs/` at b6061fe2 were compared with those of 80336a2, line by line. CONTRACT.md is unchanged. Two promises had become weaker without need, and are restored: the 404 of [a repeated `DELETE`](H70-H71-forgetting-twice.md),
@@ -284,7 +312,7 @@ These promises are narrower than they were. Each is the price of a fix, without 
 | 23 | A node that has restarted gives no unconfirmed status until it has caught up | [A17](A17-an-old-disk-answers.md) |
 | 41, 46 | Jobs are also refused when the room for records is full, and a node that is too small for the records ends | [K2](K2-A16-R21-S3-one-budget-for-records.md), [K19](K19-a-node-too-small-for-the-records.md) |
 | 43 | A user's detached job replaces only that user's own files, and fails if something else has written its OUT | [S15](S15-any-job-replaced-any-file.md), [F26](F26-a-detached-job-and-a-later-command.md) |
-| 57 | A node leaves only while three other machines stay | [R22](R22-two-drains-at-once.md) |
+| 57 | A node leaves only while three other machines stay, and a voter only if three others can run etcd | [R22](R22-two-drains-at-once.md), [A87](A87-a-voter-that-left-with-its-vote.md) |
 | 61 | Only the first operator's token can recover. A node that was left out is merged in, and no longer stops | [S5](S5-a-revoked-operator.md), [A5](A5-A6-A7-nobody-is-left-out.md) |
 | 85 | `export` gives a coarser model than its raster, so the checker proves the bound of that model and not the raster's. `tools/audit.py` still checks the raster's own tiles | [M15](M15-the-gap-of-a-raster.md) |
 | 86 | A tolerance below the rounding of a model with fractions ends as `stalled` | [M1](M1-M2-rounding-a-float-grid.md), [M34](M34-rounding-at-any-unit.md) |

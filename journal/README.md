@@ -199,6 +199,7 @@ These pages cover many bugs at once:
 - [A78. A round that was never committed lengthened a cancelled job, if a cancel was logged with it](A78-a-round-and-a-cancel-in-one-transaction.md)
 - [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 - [A88, A89. `cluster recover` did nothing about a damaged value in your own etcd](A88-A89-damage-in-your-own-etcd.md)
+- [A95. A cluster with other credentials took over another's keys in your own etcd](A95-two-clusters-in-your-own-etcd.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -480,6 +481,9 @@ These pages cover many bugs at once:
 - [F86. The least float64 as nodata counted only if it was in every band](F86-the-least-double.md)
 - [F87. A pattern took files whose bands were in different orders](F87-bands-in-another-order.md)
 - [F88. A fetched map did not say how its job had ended](F88-a-fetched-map-without-its-status.md)
+- [F93. A refused command deleted a whole `.zarr` in a store](F93-a-refused-command-deleted-a-zarr.md)
+- [F94, F95. Two more ways to wait before the claim, and replace a later map](F94-F95-more-waits-before-the-claim.md)
+- [F96. A submission that had to wait replaces a later command's map](F96-a-submission-that-waited.md)
 
 ### Bounds, labels and marginals
 

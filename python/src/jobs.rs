@@ -140,9 +140,7 @@ impl Cluster {
     }
 
     fn forget(&self, job: String) -> PyResult<Call> {
-        self.call(move |client, _| {
-            Ok(client.forget(job.parse().or_else(|_| client.find_to_end(&[&job]).map(|ids| ids[0]))?)?)
-        })
+        self.call(move |client, _| Ok(client.forget(client.find_to_end(&[&job])?[0])?))
     }
 
     fn watch(&self, job: String, first_round: u32) -> PyResult<Call> {

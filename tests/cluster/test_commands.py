@@ -165,9 +165,11 @@ def test_a_key_may_look_like_an_id(calm, tmp_path):
     word = "0123456789abcdef"
     job = calm.ask("label", "mosaic:64x64,seed=79", "--detach", "--key", word)[0]["job"]
     assert calm.ask("watch", word)[-1]["event"] == "done" and calm.ask("log", word)
-    assert [calm.ask(command, word)[0]["job"] for command in ("status", "cancel")] == [job, job]
+    # The word may be the id of a job that is gone, so it ends no other.
+    assert [on(calm, command, word).returncode for command in ("cancel", "forget")] == [2, 2]
+    assert calm.ask("status", word)[0]["job"] == job
     calm.ask("fetch", word, "-o", tmp_path / "x.npy")
-    assert calm.ask("forget", word) == [{"event": "forgotten", "job": job}]
+    assert calm.ask("forget", job) == [{"event": "forgotten", "job": job}]
     assert [on(calm, command, word).returncode for command in ("status", "cancel", "forget")] == [2, 2, 2]
 
 

@@ -316,7 +316,7 @@ def test_a_key_may_look_like_an_id(cluster):
     first.forget()
     second = cluster.submit(SMALL, key=first.name)
     assert cluster.job(first.name) == second != first
-    for call in (first.status, first.cancel):
+    for call in (first.status, first.cancel, cluster.job(first.name).cancel, cluster.job(first.name).forget):
         with pytest.raises(seamline.BadInput):
             call()
 

@@ -181,8 +181,6 @@ impl Forget {
             let ended =
                 filter.among(client.confirmed_jobs()?, &client)?.into_iter().filter(|job| job.state.has_ended());
             ended.map(|job| job.job.parse().map_err(Error::Invalid)).collect::<Result<_, _>>()?
-        } else if let (Ok(ids), false) = (self.jobs.iter().map(|word| word.parse()).collect(), self.dry_run) {
-            ids
         } else {
             client.find_to_end(&self.jobs)?
         };
@@ -194,18 +192,8 @@ impl Forget {
             return list(&self.on, &jobs);
         }
         let mut refusals = Vec::new();
-        for mut id in ids {
-            let mut outcome = client.forget(id);
-            // What is no job's id may be a key.
-            let word = self.jobs.iter().find(|word| word.parse() == Ok(id));
-            if let (Err(Error::NotFound(_)), Some(word)) = (&outcome, word) {
-                match client.find_to_end(&[word]).map(|found| found[0]) {
-                    Ok(found) if found == id => {}
-                    Ok(found) => (id, outcome) = (found, client.forget(found)),
-                    Err(error) => outcome = Err(error),
-                }
-            }
-            match outcome {
+        for id in ids {
+            match client.forget(id) {
                 Ok(()) if self.on.json => terminal::print(json!({"event": "forgotten", "job": id.to_string()}))?,
                 Ok(()) => terminal::print(format_args!("forgot {id}"))?,
                 Err(Error::Invalid(why) | Error::Forbidden(why) | Error::NotFound(why)) => refusals.push(why),
@@ -248,13 +236,7 @@ impl Job {
 
     fn cancel(&self) -> Result<(), Failure> {
         let client = self.on.connect()?;
-        let by_word = || client.cancel(client.find_to_end(&[&self.job])?[0]);
-        let status = match self.job.parse().map(|id| client.cancel(id)) {
-            // What is no job's id may be a key.
-            Err(_) | Ok(Err(Error::NotFound(_))) => by_word(),
-            Ok(status) => status,
-        };
-        self.on.show(&status?, listing::of_job)
+        self.on.show(&client.cancel(client.find_to_end(&[&self.job])?[0])?, listing::of_job)
     }
 
     /// A log is most wanted while there is no leader, so an unconfirmed name will do.

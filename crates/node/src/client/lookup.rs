@@ -43,11 +43,15 @@ impl Client {
     }
 
     /// The jobs that are to be cancelled or forgotten. Another user's job is found only by its id, since a command that is
-    /// repeated would otherwise pass from the caller's own job to somebody else's of the same name.
+    /// repeated would otherwise pass from the caller's own job to somebody else's of the same name. For the same
+    /// reason a whole id is never taken for a key.
     pub fn find_to_end(&self, words: &[impl AsRef<str>]) -> Result<Vec<JobId>, Error> {
+        if let Ok(ids) = words.iter().map(|word| word.as_ref().parse()).collect() {
+            return Ok(ids);
+        }
         let (jobs, me) = (self.confirmed_jobs()?, self.me()?.name);
         let find = |word: &str| {
-            if let Some(id) = word.parse().ok().filter(|&id| !is_alias(&jobs, word, id)) {
+            if let Ok(id) = word.parse() {
                 return Ok(id);
             }
             let job = find_among(&jobs, &me, word)?;
@@ -68,6 +72,13 @@ impl Client {
 }
 
 fn check_may_end(job: &JobView, me: &str, word: &str) -> Result<(), Error> {
+    if word.parse::<JobId>().is_ok_and(|id| id.to_string() != job.job) {
+        let why = format!(
+            "there is no job {word}. Job {} has that key, and is cancelled or forgotten only by its id",
+            job.job
+        );
+        return Err(Error::NotFound(why));
+    }
     if job.user == me || starts_id(job, word) {
         return Ok(());
     }

@@ -484,6 +484,9 @@ These pages cover many bugs at once:
 - [F93. A refused command deleted a whole `.zarr` in a store](F93-a-refused-command-deleted-a-zarr.md)
 - [F94, F95. Two more ways to wait before the claim, and replace a later map](F94-F95-more-waits-before-the-claim.md)
 - [F96. A submission that had to wait replaces a later command's map](F96-a-submission-that-waited.md)
+- [F100. A mosaic was refused if each file had names of its own for its bands](F100-bands-named-after-their-files.md)
+- [F101. A call from Python moved a running job to another store](F101-a-call-moved-another-jobs-store.md)
+- [F102. The least float64 counted only in every band, if only a VRT declared it](F102-a-vrts-least-float64.md)
 
 ### Bounds, labels and marginals
 
@@ -595,3 +598,6 @@ These pages cover many bugs at once:
 - [N64. An xarray's class names did not reach its map](N64-an-xarrays-class-names.md)
 - [N65. A lazy xarray of two dimensions ended in a ValueError](N65-a-lazy-xarray-of-one-band.md)
 - [N66. `learn` left out a scene that had another scene in its folder](N66-a-scene-with-a-scene-in-it.md)
+- [N68. `learn` and its weights ignored the names of bands](N68-weights-and-the-order-of-bands.md)
+- [N69. An xarray's attributes were refused, or believed too readily](N69-attributes-that-were-believed.md)
+- [N70. `learn` refused scenes beside a folder that it could not read](N70-an-unreadable-folder-beside-the-scenes.md)

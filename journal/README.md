@@ -487,6 +487,7 @@ These pages cover many bugs at once:
 - [F100. A mosaic was refused if each file had names of its own for its bands](F100-bands-named-after-their-files.md)
 - [F101. A call from Python moved a running job to another store](F101-a-call-moved-another-jobs-store.md)
 - [F102. The least float64 counted only in every band, if only a VRT declared it](F102-a-vrts-least-float64.md)
+- [F105. A certificate in a folder that was made late replaced a later one](F105-a-certificate-in-a-late-folder.md)
 
 ### Bounds, labels and marginals
 

@@ -201,6 +201,19 @@ def test_weights_are_not_learned_from_or_used_on_bands_in_another_order(form, tm
     assert digests == {seamline.label(image("bca"), weights=weights, threads=1).digest}
 
 
+def test_nor_with_a_guide_whose_bands_are_in_another_order():
+    """N68. A guide's order has nothing to do with that of the features."""
+    features, options = array_of(band=list("abc")), dict(labels=3, max_rounds=2, threads=1)
+    guides = [array_of(band=list(names)) for names in ("cba", "abc")]
+    scenes = [seamline.Scene(features, VALUES.argmax(0).astype("u1"), guide) for guide in guides]
+    with pytest.raises(seamline.BadInput, match="its bands are"):
+        seamline.learn(scenes, **options)
+    weights = seamline.learn(scenes[:1], **options)
+    seamline.label(features, guide=guides[0], weights=weights, threads=1)
+    with pytest.raises(seamline.BadInput, match="its bands are"):
+        seamline.label(features, guide=guides[1], weights=weights, threads=1)
+
+
 @pytest.mark.parametrize("layout, beside", [(("images/a", "masks/a"), "other"), (("a/features", "a/annotations"), "lost+found")])
 def test_a_folder_that_cannot_be_read_may_lie_beside_the_scenes(layout, beside, tmp_path):
     """N70. Not even root can open a link to itself."""

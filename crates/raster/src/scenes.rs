@@ -86,8 +86,7 @@ impl ImageFile {
         self.raster().map_or(&[], |raster| &raster.header.names)
     }
 
-    /// Refuses it if one of its bands has a name that was seen in another place.
-    pub fn check_band_order(&self, order: &mut BandOrder) -> Result<(), InputError> {
+    fn check_band_order(&self, order: &mut BandOrder) -> Result<(), InputError> {
         let name = self.name();
         order.add(&name, self.band_names()).map_err(|why| InputError::Invalid(format!("{name} will not do: {why}")))
     }
@@ -184,6 +183,11 @@ impl FeatureFiles {
         [&self.features].into_iter().chain(&self.guide)
     }
 
+    /// Refuses them if a band has a name that was seen in another place. The features have one order, and the guide the other.
+    pub fn check_band_orders(&self, orders: &mut [BandOrder; 2]) -> Result<(), InputError> {
+        self.files().zip(orders).try_for_each(|(file, order)| file.check_band_order(order))
+    }
+
     /// Opens them as one image, if they are still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
         let features = self.features.open()?;
@@ -231,8 +235,8 @@ impl SceneFiles {
         if scenes.is_empty() {
             return Err(InputError::Invalid(format!("{place} holds no scenes; {LAYOUTS}")));
         }
-        let mut order = BandOrder::default();
-        scenes.iter().try_for_each(|scene| scene.image.features.check_band_order(&mut order))?;
+        let mut orders = Default::default();
+        scenes.iter().try_for_each(|scene| scene.image.check_band_orders(&mut orders))?;
         Ok(SceneFiles { place, scenes, codes })
     }
 
@@ -244,6 +248,11 @@ impl SceneFiles {
     /// All that they consist of.
     pub fn files(&self) -> impl Iterator<Item = &ImageFile> {
         self.scenes.iter().flat_map(|scene| scene.image.files().chain([&scene.annotations]))
+    }
+
+    /// Each one's features and guide.
+    pub fn images(&self) -> impl Iterator<Item = &FeatureFiles> {
+        self.scenes.iter().map(|scene| &scene.image)
     }
 
     /// The features of the scene that has this number.

@@ -16,9 +16,9 @@ impl Origin {
         Origin(file["made_from"].clone())
     }
 
-    /// The order of the bands that the weights were learned from, as far as those had names.
-    pub fn band_order(&self) -> BandOrder {
-        band_order(&self.0["data"])
+    /// The orders of the bands that the weights were learned from, as far as those had names.
+    pub fn band_orders(&self) -> [BandOrder; 2] {
+        band_orders(&self.0["data"])
     }
 
     /// The file's weights, which have this `digest`, as a warm start. `None` if they were learned for another `problem`.
@@ -33,12 +33,17 @@ impl Origin {
     }
 }
 
-/// The same, from the record of the data.
-pub(super) fn band_order(data: &Value) -> BandOrder {
-    let mut order = BandOrder::default();
-    for names in Vec::<Vec<String>>::deserialize(&data["band_names"]).unwrap_or_default() {
-        // Lists that `learn` wrote agree with each other.
-        let _ = order.add("the scenes that the weights are learned from", &names);
-    }
-    order
+/// Where the record of the data has the names of the features' bands, and those of the guides'.
+pub(super) const NAMES_KEYS: [&str; 2] = ["band_names", "guide_band_names"];
+
+/// The orders that such a record gives.
+pub(super) fn band_orders(data: &Value) -> [BandOrder; 2] {
+    NAMES_KEYS.map(|key| {
+        let mut order = BandOrder::default();
+        for names in Vec::<Vec<String>>::deserialize(&data[key]).unwrap_or_default() {
+            // Lists that `learn` wrote agree with each other.
+            let _ = order.add("the scenes that the weights are learned from", &names);
+        }
+        order
+    })
 }

@@ -55,7 +55,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 ```
 
 ## Availability
-- Without a leader, `watch` and `Client.job` [need a whole id](K67-a-name-in-a-list-that-is-behind.md). Refused now are [mosaics whose bands are named differently](F87-bands-in-another-order.md), [scenes in two layouts](N66-a-scene-with-a-scene-in-it.md), and [arrays with only CF's parameters for a CRS](N63-a-crs-among-the-attributes.md).
+- Without a leader, `watch` and `Client.job` [need a whole id](K67-a-name-in-a-list-that-is-behind.md). Refused now are [mosaics](F87-bands-in-another-order.md), [scenes and images for weights](N68-weights-and-the-order-of-bands.md) whose named bands are in different orders, and [scenes in two layouts](N66-a-scene-with-a-scene-in-it.md). An xarray's plain `transform` attribute [is ignored](N69-attributes-that-were-believed.md). A VRT's description has [one more kind of nodata](F102-a-vrts-least-float64.md).
 - **A second `cluster recover` lists older cancelled and failed jobs as uncertain** ([A31](A31-a-stopped-job-that-had-been-further.md)).
 - **If the sides of a recovery had different jobs under one key, the clients of both have to ask again by a new id** ([A19](A19-two-sides-of-a-recovery.md)). Before, those of one could go on. While one of the jobs lives, that id is refused [even if the other is forgotten](A38-A40-an-id-that-two-jobs-have-had.md). Large data of etcd that is damaged [is tried twice](A41-a-salvage-that-is-cut-off.md) in a recovery. A stopped job can take the disk of two results for a while after a merge ([A32](A32-a-longer-ledger-without-its-outputs.md)), or that of two logs if it was not archived yet ([A42](A42-a-stopped-job-that-is-not-archived.md)). For that, a ledger on disk and on the wire also says with how many rounds its job ended.
 - **A recovery leaves out rounds that only an old log has, if any survivor knows that the job was stopped before them** ([A52](A52-a-round-that-only-the-last-log-has.md), [A53](A53-a-cancel-in-another-mirror.md)). They can have been confirmed only by an etcd that had gone back in time.
@@ -125,7 +125,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
 - To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md), and for a `.zarr` [a look at every chunk](S39-S40-a-zarr-under-a-hidden-name.md). Each piece of a `.vrt` [ends in a checksum of 8 bytes](F65-a-map-corrected-by-hand.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). A command [puts its marker before it opens its model](F78-a-command-that-waited-before-its-claim.md), so one that is refused has had a marker for a moment. An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
-- A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md).
+- A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md), and `Client.job()` makes one more request. A submission [fails if a command publishes at its OUT meanwhile](F96-a-submission-that-waited.md), even an earlier one. A certificate's folder [must exist from the start](F105-a-certificate-in-a-late-folder.md).
 - `user revoke` [makes one more request](S55-a-late-revocation.md), to a new route.
 - A leaving voter [stays for as long as nobody can take its vote](A87-a-voter-that-left-with-its-vote.md). `cluster up` has [one more flag](S51-a-root-that-could-not-be-withdrawn.md).
 - `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [cancels or forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.

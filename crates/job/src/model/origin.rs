@@ -2,6 +2,8 @@
 
 use seamline_learn::{LearnConfig, Warm};
 use seamline_model::report::Digest;
+use seamline_raster::BandOrder;
+use serde::Deserialize;
 use serde_json::Value;
 
 /// The `made_from` of a weights file. One that was written by hand, or by an earlier version, may lack any part of it.
@@ -14,6 +16,11 @@ impl Origin {
         Origin(file["made_from"].clone())
     }
 
+    /// The orders of the bands that the weights were learned from, as far as those had names.
+    pub fn band_orders(&self) -> [BandOrder; 2] {
+        band_orders(&self.0["data"])
+    }
+
     /// The file's weights, which have this `digest`, as a warm start. `None` if they were learned for another `problem`.
     pub fn warm<W>(&self, weights: W, digest: &str, problem: Digest, config: &LearnConfig) -> Option<Warm<W>> {
         let Origin(made_from) = self;
@@ -24,4 +31,19 @@ impl Origin {
             && made_from["config"]["tolerance"].as_f64().is_some_and(|tolerance| tolerance <= config.tolerance);
         (made_from["data"]["problem_digest"] == problem.to_string()).then_some(Warm { weights, has_converged })
     }
+}
+
+/// Where the record of the data has the names of the features' bands, and those of the guides'.
+pub(super) const NAMES_KEYS: [&str; 2] = ["band_names", "guide_band_names"];
+
+/// The orders that such a record gives.
+pub(super) fn band_orders(data: &Value) -> [BandOrder; 2] {
+    NAMES_KEYS.map(|key| {
+        let mut order = BandOrder::default();
+        for names in Vec::<Vec<String>>::deserialize(&data[key]).unwrap_or_default() {
+            // Lists that `learn` wrote agree with each other.
+            let _ = order.add("the scenes that the weights are learned from", &names);
+        }
+        order
+    })
 }

@@ -98,6 +98,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - With `--weights`, a graph with huge entries [is read several more times](M62-huge-entries-under-weights.md). If they cannot be kept and the answer rests on them, [it is refused or ends as `no_labeling`](M65-masks-under-learned-strengths.md). With many millions of variables, masks in regions must be `-inf`.
 - Weighted marginals of a graph with forbidden entries [read it once more](M66-a-mask-beside-a-forbidden-pair.md) at submission. If its sums are too large, the job now ends as `no_labeling` after a round or more, where it used to be refused at once.
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
+- An xarray whose bands have two possible orders [must be stacked or reordered by the caller](N73-N74-two-orders-of-the-bands.md). `cluster recover` [waits 16 s for a frozen member of your own etcd](A109-a-stale-copy-taken-for-sound.md).
 - With your own etcd, `cluster recover` [first reads all the cluster's keys from every member](A88-A89-damage-in-your-own-etcd.md). A job whose input is gone for good [waits to publish its confidence](H113-a-confidence-in-an-upgrade.md) until it is cancelled.
 - To label a graph with forbidden entries and huge sums [reads it up to twice more](M73-a-large-hard-graph-stalls.md) at submission.
 - Your own etcd [has one more key](A95-two-clusters-in-your-own-etcd.md). After new credentials, a node with an empty disk waits until a node that has them leads, and if every disk is gone, until that key is deleted.

@@ -3,11 +3,13 @@ import base64
 import contextlib
 import http.client
 import json
+import urllib.parse
 
 import pytest
 
 import jobs
 import rig
+import stores
 from vouching import *
 
 PREFIX = b"seamline/seamline/"
@@ -112,6 +114,65 @@ def test_a_recovery_takes_a_sound_copy_from_another_member_and_waits_for_one_tha
     for member in range(3):
         after = values(their_etcd, member)
         assert after[header] == before[header] and not [key for key in after if b"/damaged/" in key]
+
+
+def flip_on(their_etcd, members, value):
+    for member in range(3):
+        values(their_etcd, member)
+    for process in their_etcd.members.values():
+        process.terminate()
+        process.wait()
+    for member in members:
+        flip_in_database(their_etcd, member, value)
+    their_etcd.start(0, 1, 2)
+    for member in range(3):
+        values(their_etcd, member)
+
+
+def test_a_recovery_takes_no_stale_copy_for_a_sound_one(their_etcd, up):
+    """A109. A member whose value of `leader` is damaged applies no more commits."""
+    cluster, job, labels, token = stopped_with_a_job(up, their_etcd)
+    before = values(their_etcd)
+    (leader,) = [key for key in before if key.endswith(b"/leader")]
+    (users,) = [key for key in before if key.endswith(b"/users")]
+    flip_on(their_etcd, [0], before[leader])
+    cluster.start(*cluster.pids)
+    all_serve(cluster, job)
+    rig.succeed("user", "revoke", "ada", "--cluster", cluster.folder)
+    rig.until(lambda: all(call(cluster, name, "GET", "session", token=token, seconds=20)[0] == 401 for name in cluster.pids), "the revocation")
+    cluster.kill(*cluster.pids)
+    latest = values(their_etcd, 1)[users]
+    assert values(their_etcd, 0)[users] == before[users] != latest
+    flip_on(their_etcd, [1, 2], latest)
+    start_until_it_says(cluster, "damaged value")
+
+    assert cluster.recover()["recovered"]
+    all_serve(cluster, job)
+    assert (cluster.fetch(job) == labels).all()
+    assert call(cluster, "n1", "GET", "session", token=token, seconds=60)[0] == 401
+    assert [it for name, it in values(their_etcd, 1).items() if b"/damaged/" in name] == [flipped(latest)]
+
+
+def test_a_recovery_repeats_a_call_that_fails(their_etcd, up):
+    """A109. As calls do during an election. Only the search for damage asks for ranges."""
+    failures = []
+
+    def mischief(_method, path):
+        if path.endswith("kv/range") and failures:
+            return failures.pop()
+
+    with stores.serving(stores.Proxy(urllib.parse.urlsplit(their_etcd.urls[0]).port, mischief)) as port:
+        cluster = up(3, "--etcd", f"http://127.0.0.1:{port}")
+        job = finish(cluster, "n1", "precious")
+        rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")
+        all_serve(cluster, job)
+        cluster.kill(*cluster.pids)
+        ((key, value),) = [pair for pair in values(their_etcd).items() if pair[0].endswith(b"/header")]
+        ask(their_etcd, "put", key=key, value=flipped(value))
+        start_until_it_says(cluster, "damaged value")
+        failures.append("throttle")
+        assert cluster.recover()["recovered"] and not failures
+        all_serve(cluster, job)
 
 
 @pytest.mark.parametrize("keys", [(b"cluster", b"leader", b"state/users"), (b"state/users",)], ids=["all", "some"])

@@ -50,6 +50,22 @@ def test_a_late_request_of_a_tif_leaves_the_later_map_alone(first, labels, s3, t
     assert late
 
 
+@pytest.mark.parametrize("first", [FIRST, LATER], ids=["over another map", "over the same map"])
+def test_a_tif_is_written_though_the_answer_to_its_last_request_is_lost(first, labels, s3, tmp_path):
+    """F104."""
+    url, tries = f"{s3.url}/map.tif", []
+
+    def mischief(method, path):
+        if method == "POST" and "map.tif?uploadId" in path:
+            tries.append(path)
+            return "cut" if len(tries) == 1 else None
+
+    succeed("label", first, "-o", url, env=s3.env())
+    with stores.serving(stores.Proxy(s3.port, mischief)) as port:
+        succeed("label", LATER, "-o", url, env=s3.env(port))
+    assert len(tries) > 1 and holds(s3.download(tmp_path) / "map.tif", labels[LATER])
+
+
 @pytest.mark.parametrize("change", ["grid", "kind"])
 def test_a_late_deletion_leaves_the_later_zarr_alone(change, tmp_path):
     """F9. In a store without conditional deletions. It is fair to refuse such a change there."""

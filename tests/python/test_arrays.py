@@ -126,6 +126,30 @@ def test_named_variables_take_their_order_from_a_legend_and_never_from_a_store(l
     assert seamline.label(opened[names].to_dataarray("class"), **READ).digest == seamline.label(logits, **READ).digest
 
 
+@pytest.mark.parametrize("prefix", ["Band", "band_"])
+def test_numbered_bands_in_a_chosen_order_are_not_put_back(logits, prefix):
+    """N73."""
+    dataset = xarray.Dataset({f"{prefix}{number}": (("y", "x"), band) for number, band in enumerate(logits, 1)})
+    chosen = dataset[list(dataset)[::-1]]
+    for given in (chosen, chosen.chunk()):
+        with pytest.raises(seamline.BadInput, match="out of the order of their numbers"):
+            seamline.label(given, **READ)
+    assert seamline.label(dataset, **READ).digest == seamline.label(logits, **READ).digest
+    assert seamline.label(chosen.to_dataarray("band"), **READ).digest == seamline.label(logits[::-1], **READ).digest
+
+
+@pytest.mark.parametrize("names", ["fbdace", "bacdez"])
+def test_a_legend_never_gives_a_class_the_name_of_another(logits, names):
+    """N74."""
+    array = xarray.DataArray(logits, {"class": list(names)}, ("class", "y", "x"))
+    legend_of = lambda names: {"classes": [{"name": name} for name in names]}
+    for given in (array, array.chunk(), array.transpose("y", "x", "class"), array.to_dataset(name="scores")):
+        with pytest.raises(seamline.BadInput, match="but the legend has"):
+            seamline.label(given, legend=legend_of("abcdef"), **READ)
+    for fitting in (names, "ABCDEF"):
+        assert seamline.label(array, legend=legend_of(fitting), **READ).digest == seamline.label(logits, **READ).digest
+
+
 def test_a_dataset_has_the_scores_in_one_variable_or_one_for_each_class(logits):
     array = xarray.DataArray(logits, {"class": list("abcdef")}, ("class", "y", "x"))
     for dataset in (array.to_dataset(name="scores"), array.to_dataset("class")):

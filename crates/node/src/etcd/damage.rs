@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use seamline_protocol::{EtcdHealth, EtcdReply, IDENTITY_KEY, LEADER_KEY, RECORD_PREFIXES, REPORTS_PREFIX};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::gateway::{CallError, Gateway};
 use super::{Etcd, prefix};
@@ -17,6 +17,10 @@ use super::{Etcd, prefix};
 const SET_ASIDE_PREFIX: &str = "damaged/";
 
 const CALL_LIMIT: Duration = Duration::from_secs(8);
+
+/// A call that fails, as calls do during an election, is made again for so long.
+const RETRIES_LIMIT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A record may take a megabyte, and a report is far smaller.
 const RECORDS_PER_PAGE: usize = 32;
@@ -43,7 +47,7 @@ pub async fn find(etcd: &Etcd) -> Result<Option<Vec<Unsound>>, String> {
     if let Some(refusal) = other_version(etcd).await {
         return Err(refusal);
     }
-    let mut by_key = BTreeMap::new();
+    let mut found = Vec::new();
     for scan in scans {
         let values = scan.map_err(|error| {
             format!(
@@ -51,8 +55,11 @@ pub async fn find(etcd: &Etcd) -> Result<Option<Vec<Unsound>>, String> {
                  start it, or if it is gone for good, restart the nodes without it in --etcd"
             )
         })?;
-        by_key.extend(values.into_iter().map(|value| (value.key.clone(), value)));
+        found.extend(values);
     }
+    // A member whose value of the leader's key is damaged applies no more commits, so the latest value counts.
+    found.sort_by_key(|value| value.revision);
+    let by_key: BTreeMap<_, _> = found.into_iter().map(|value| (value.key.clone(), value)).collect();
     Ok(Some(by_key.into_values().collect()))
 }
 
@@ -65,7 +72,10 @@ pub async fn clear(etcd: &Etcd, damaged: Vec<Unsound>) -> Result<(), CallError> 
     if let Some(value) = damaged.iter().find(|value| value.key == leader_key) {
         clear_one(&members, &prefix, value).await?;
     }
-    halt(&members[0], &prefix).await?;
+    // A member that has fallen behind may still have no sound value to compare.
+    for member in &members {
+        halt(member, &prefix).await?;
+    }
     for value in damaged.iter().filter(|value| value.key != leader_key) {
         clear_one(&members, &prefix, value).await?;
     }
@@ -90,7 +100,7 @@ pub async fn other_version(etcd: &Etcd) -> Option<String> {
     let prefix = prefix(&etcd.cluster);
     let has_none = async |member: &Gateway| {
         for start in [IDENTITY_KEY, LEADER_KEY] {
-            if limited(member, member.read_sound(&prefix, start)).await? != EtcdReply::Values(Vec::new()) {
+            if limited(member, || member.read_sound(&prefix, start)).await? != EtcdReply::Values(Vec::new()) {
                 return Ok(false);
             }
         }
@@ -120,7 +130,7 @@ async fn scan(member: &Gateway, prefix: &str) -> Result<Vec<Unsound>, CallError>
         let limit = if start == REPORTS_PREFIX { REPORTS_PER_PAGE } else { RECORDS_PER_PAGE };
         let mut from = None;
         loop {
-            let (page, next) = limited(member, member.read_unsound_page(prefix, start, from, limit)).await?;
+            let (page, next) = limited(member, || member.read_unsound_page(prefix, start, from.clone(), limit)).await?;
             unsound.extend(page);
             from = next;
             if from.is_none() {
@@ -133,32 +143,45 @@ async fn scan(member: &Gateway, prefix: &str) -> Result<Vec<Unsound>, CallError>
 
 async fn halt(member: &Gateway, prefix: &str) -> Result<(), CallError> {
     let started = Instant::now();
-    while started.elapsed() < CALL_LIMIT {
-        let EtcdReply::Values(values) = limited(member, member.read_sound(prefix, LEADER_KEY)).await? else {
+    loop {
+        let EtcdReply::Values(values) = limited(member, || member.read_sound(prefix, LEADER_KEY)).await? else {
             unreachable!("it was a read")
         };
         let leader = values.iter().find(|(key, _)| key == LEADER_KEY);
         let halting = leader.and_then(|(_, value)| EtcdHealth::halting(value, "it had a damaged value".into()));
         let Some(halting) = halting else { return Ok(()) };
-        if limited(member, member.apply(prefix, &halting)).await?.0 == EtcdReply::Swapped(true) {
+        if started.elapsed() > RETRIES_LIMIT + CALL_LIMIT {
+            return Err(member.unknown("it could not be halted; try again"));
+        }
+        if limited(member, || member.apply(prefix, &halting)).await?.0 == EtcdReply::Swapped(true) {
             return Ok(());
         }
     }
-    Err(member.unknown("it could not be halted; try again"))
 }
 
 async fn clear_one(members: &[Gateway], prefix: &str, value: &Unsound) -> Result<(), CallError> {
     for member in members {
-        if limited(member, member.write_again_if_sound(&value.key)).await? {
+        if limited(member, || member.write_again_if_sound(value)).await? {
             return Ok(());
         }
     }
     let name = String::from_utf8_lossy(&value.key[prefix.len()..]);
     let aside = format!("{prefix}{SET_ASIDE_PREFIX}{}/{name}", value.revision);
     tracing::warn!("no member of etcd has a sound value for {name}, so it is moved to {aside}");
-    limited(&members[0], members[0].set_aside(value, &aside)).await
+    limited(&members[0], || members[0].set_aside(value, &aside)).await
 }
 
-async fn limited<T>(member: &Gateway, call: impl Future<Output = Result<T, CallError>>) -> Result<T, CallError> {
-    timeout(CALL_LIMIT, call).await.unwrap_or_else(|_| Err(member.unknown("no answer in time")))
+/// The call must be safe to repeat.
+async fn limited<T, F>(member: &Gateway, call: impl Fn() -> F) -> Result<T, CallError>
+where
+    F: Future<Output = Result<T, CallError>>,
+{
+    let started = Instant::now();
+    loop {
+        match timeout(CALL_LIMIT, call()).await.unwrap_or_else(|_| Err(member.unknown("no answer in time"))) {
+            Err(CallError::Unknown(..)) if started.elapsed() < RETRIES_LIMIT => {}
+            outcome => return outcome,
+        }
+        sleep(RETRY_PAUSE).await;
+    }
 }

@@ -237,6 +237,7 @@ class Proxy(http.server.ThreadingHTTPServer):
     """
 
     request_queue_size = 128
+    host = "127.0.0.1"
 
     def __init__(self, port, mischief, address=("127.0.0.1", 0)):
         super().__init__(address, Relay)
@@ -268,7 +269,7 @@ class Relay(http.server.BaseHTTPRequestHandler):
             content = f"<Error><Code>{code}</Code><AWSAccessKeyId>{KEY}</AWSAccessKeyId></Error>".encode()
             headers = [("Content-Length", len(content))]
         else:
-            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.server.port)) as connection:
+            with contextlib.closing(http.client.HTTPConnection(self.server.host, self.server.port)) as connection:
                 connection.request(self.command, self.path, body, dict(self.headers))
                 response = connection.getresponse()
                 status, headers, content = response.status, response.getheaders(), response.read()
@@ -276,7 +277,8 @@ class Relay(http.server.BaseHTTPRequestHandler):
                 self.server.passed[mischief] += 1
         self.send_response_only(status)
         for header in headers:
-            self.send_header(*header)
+            if header[0] != "Transfer-Encoding":
+                self.send_header(*header)
         self.end_headers()
         self.wfile.write(content[: len(content) // 2] if mischief == "cut" else content)
 

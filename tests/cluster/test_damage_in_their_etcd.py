@@ -144,7 +144,8 @@ def test_a_recovery_takes_no_stale_copy_for_a_sound_one(their_etcd, up):
     latest = values(their_etcd, 1)[users]
     assert values(their_etcd, 0)[users] == before[users] != latest
     flip_on(their_etcd, [1, 2], latest)
-    start_until_it_says(cluster, "damaged value")
+    cluster.start(*cluster.pids)
+    rig.until(lambda: all(call(cluster, name, "GET", "health")[0] for name in cluster.pids), "the nodes to listen")
 
     assert cluster.recover()["recovered"]
     all_serve(cluster, job)
@@ -161,7 +162,10 @@ def test_a_recovery_repeats_a_call_that_fails(their_etcd, up):
         if path.endswith("kv/range") and failures:
             return failures.pop()
 
-    with stores.serving(stores.Proxy(urllib.parse.urlsplit(their_etcd.urls[0]).port, mischief)) as port:
+    member = urllib.parse.urlsplit(their_etcd.urls[0])
+    proxy = stores.Proxy(member.port, mischief)
+    proxy.host = member.hostname
+    with stores.serving(proxy) as port:
         cluster = up(3, "--etcd", f"http://127.0.0.1:{port}")
         job = finish(cluster, "n1", "precious")
         rig.until(lambda: cluster.count_in_logs(f"job {job} is archived"), "the job to be archived")

@@ -14,7 +14,7 @@ use seamline_model::{Image, InputError, Scene};
 use serde::{Deserialize, Serialize};
 
 use crate::place::Place;
-use crate::{Inputs, Raster, side_by_side};
+use crate::{BandOrder, Inputs, Raster, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
 /// In the order in which they are looked for. A folder of arrays may well keep the pictures that those were made from.
@@ -79,6 +79,16 @@ impl ImageFile {
     /// The raster, if it is one.
     pub fn raster(&self) -> Option<&Raster> {
         if let ImageFile::Raster(raster) = self { Some(raster) } else { None }
+    }
+
+    /// The names of its bands, if it has any.
+    pub fn band_names(&self) -> &[String] {
+        self.raster().map_or(&[], |raster| &raster.header.names)
+    }
+
+    fn check_band_order(&self, order: &mut BandOrder) -> Result<(), InputError> {
+        let name = self.name();
+        order.add(&name, self.band_names()).map_err(|why| InputError::Invalid(format!("{name} will not do: {why}")))
     }
 
     /// Checks the array or the raster at a path or a URL.
@@ -173,6 +183,11 @@ impl FeatureFiles {
         [&self.features].into_iter().chain(&self.guide)
     }
 
+    /// Refuses them if a band has a name that was seen in another place. The features have one order, and the guide the other.
+    pub fn check_band_orders(&self, orders: &mut [BandOrder; 2]) -> Result<(), InputError> {
+        self.files().zip(orders).try_for_each(|(file, order)| file.check_band_order(order))
+    }
+
     /// Opens them as one image, if they are still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
         let features = self.features.open()?;
@@ -220,6 +235,8 @@ impl SceneFiles {
         if scenes.is_empty() {
             return Err(InputError::Invalid(format!("{place} holds no scenes; {LAYOUTS}")));
         }
+        let mut orders = Default::default();
+        scenes.iter().try_for_each(|scene| scene.image.check_band_orders(&mut orders))?;
         Ok(SceneFiles { place, scenes, codes })
     }
 
@@ -231,6 +248,11 @@ impl SceneFiles {
     /// All that they consist of.
     pub fn files(&self) -> impl Iterator<Item = &ImageFile> {
         self.scenes.iter().flat_map(|scene| scene.image.files().chain([&scene.annotations]))
+    }
+
+    /// Each one's features and guide.
+    pub fn images(&self) -> impl Iterator<Item = &FeatureFiles> {
+        self.scenes.iter().map(|scene| &scene.image)
     }
 
     /// The features of the scene that has this number.
@@ -283,9 +305,9 @@ impl Annotated {
     }
 }
 
-/// Refuses a scene that would be left out in favour of others.
+/// Refuses a scene that would be left out in favour of others. A folder that cannot be looked into is not known to be one.
 fn check_is_no_scene(folder: &Place, others: &str) -> Result<(), InputError> {
-    if ImageFile::locate(folder, "annotations")?.is_some() && ImageFile::locate(folder, "features")?.is_some() {
+    if ["annotations", "features"].iter().all(|stem| matches!(ImageFile::locate(folder, stem), Ok(Some(_)))) {
         let fix = "give each scene that is meant a folder of its own, side by side, and move the rest away";
         return Err(folder.invalid(format!("it is a scene, and cannot be read along with {others}; {fix}")));
     }
@@ -293,6 +315,8 @@ fn check_is_no_scene(folder: &Place, others: &str) -> Result<(), InputError> {
 }
 
 fn in_folders(parent: &Place, mut names: Vec<String>) -> Result<Vec<Annotated>, InputError> {
+    // The top of a volume has this, and only root may read it.
+    names.retain(|name| name != "lost+found");
     names.sort();
     names.dedup();
     let found = side_by_side(&names, SCENES_AT_ONCE, |name| Annotated::in_folder(&parent.join(name)))?;

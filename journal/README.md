@@ -200,6 +200,7 @@ These pages cover many bugs at once:
 - [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 - [A88, A89. `cluster recover` did nothing about a damaged value in your own etcd](A88-A89-damage-in-your-own-etcd.md)
 - [A95. A cluster with other credentials took over another's keys in your own etcd](A95-two-clusters-in-your-own-etcd.md)
+- [A109. `cluster recover` took a member's stale copy for a sound one](A109-a-stale-copy-taken-for-sound.md)
 
 ### Rounds, replicas, uploads and results
 
@@ -487,6 +488,7 @@ These pages cover many bugs at once:
 - [F100. A mosaic was refused if each file had names of its own for its bands](F100-bands-named-after-their-files.md)
 - [F101. A call from Python moved a running job to another store](F101-a-call-moved-another-jobs-store.md)
 - [F102. The least float64 counted only in every band, if only a VRT declared it](F102-a-vrts-least-float64.md)
+- [F104. A lost answer failed a command whose map was the same as before](F104-the-same-map-and-a-lost-answer.md)
 - [F105. A certificate in a folder that was made late replaced a later one](F105-a-certificate-in-a-late-folder.md)
 
 ### Bounds, labels and marginals
@@ -602,3 +604,4 @@ These pages cover many bugs at once:
 - [N68. `learn` and its weights ignored the names of bands](N68-weights-and-the-order-of-bands.md)
 - [N69. An xarray's attributes were refused, or believed too readily](N69-attributes-that-were-believed.md)
 - [N70. `learn` refused scenes beside a folder that it could not read](N70-an-unreadable-folder-beside-the-scenes.md)
+- [N73, N74. An xarray's bands were read in another order than the one meant](N73-N74-two-orders-of-the-bands.md)

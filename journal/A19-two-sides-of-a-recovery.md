@@ -10,6 +10,6 @@ Now an id that two jobs have had names neither. Every request by it is refused, 
 The cost is that its clients have to ask again too, and one more flag in a job's fate, on the wire and on disk. `test_an_id_that_two_jobs_have_had_gives_the_answers_of_neither` shows it.
 Until a node has heard of the merge, it still answers for its own side's job.
 
-**What else remains.** A merge keeps every round, but the outputs have to be recomputed, which takes the input, if the shorter side was rewound and the longer is not archived yet.
+**What else remains.** A merge keeps every round, but the outputs have to be recomputed, which takes the input, if the shorter side was rewound and the longer is not archived yet. That is [A100](A100-a-round-that-returns-without-its-copies.md).
 
 **Test.** `test_one_key_is_one_job_while_two_sides_of_a_recovery_are_apart`, which is expected to fail.

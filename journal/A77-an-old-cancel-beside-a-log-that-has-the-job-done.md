@@ -17,3 +17,9 @@ The seed did not fail before the changes of A53 to A60. It fails just the same w
 **The fix.** See A76. It costs nothing.
 
 **The test.** `an_end_in_a_survivors_log_may_replace_an_old_cancel` runs that seed.
+
+**Three more seeds.** A later sweep of a build without that fix failed these. With only the check corrected, each takes the same course and passes.
+
+- In 20290165084 and 20290179325 an old disk's mirror has a cancel at round 0, and a survivor's log has a later submission as done, as clients were last told.
+- In 20290161460 the recovery's own leader fails the job at round 1, and then merges in a log that has it as done at round 2. No client is shown that failure. A disk is wiped meanwhile, so the check reads the mirrors again, and demanded it.
+  It would still do so if the wipe came before the end was committed, which took a few milliseconds there.

@@ -113,6 +113,9 @@ impl<A> Cluster<A> {
     fn note_surplus(&mut self, host: usize, packet: &Packet) {
         let surplus = packet.surplus();
         for job in surplus.iter().map(|&(job, _)| job).collect::<BTreeSet<_>>() {
+            if self.hosts[host].results(job).next().is_none() {
+                continue;
+            }
             let others = self.hosts.iter().enumerate().filter(|&(other, it)| other != host && it.has_usable_disk());
             let copies: BTreeSet<(u32, &str)> =
                 others.flat_map(|(_, other)| other.results(job).map(|shard| (shard, other.machine()))).collect();

@@ -657,3 +657,66 @@ fn an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel() -> Resu
     assert!(verdict.is_err_and(|violation| violation.how.starts_with("Cancelled became Done")));
     Ok(())
 }
+
+/// Round 3 is confirmed, and the power fails before one node's mirror has it. That node alone has a shard of the round.
+/// The cluster is recovered on it, and the job is cancelled at round 2 and archived. Then the other node returns.
+fn cancelled_short_of_a_confirmed_round() -> Result<World, Violation> {
+    let mut job = job("toy", Toy::in_a_row(2, 6), 30 * SECOND);
+    (job.submission.window, job.submission.shards) = (Some(1), Some(2));
+    let mut world = World::staged(config(1), 2, vec![job]);
+    let is_ahead = |world: &World| audit(world.cluster.hosts[0].disk.durable()).iter().any(|held| held.through == 3);
+    world.cluster.hosts[1].hardware.sync = 4 * SECOND;
+    world.run_until(is_ahead)?;
+    world.cluster.hosts[1].hardware.sync = MILLI;
+    assert_eq!(world.known[0].round, 2);
+    let disk = world.cluster.hosts[0].disk.clone();
+    world.run_until(|world| world.known[0].round == 3)?;
+    world.run_for(1)?;
+
+    world.kill(0, FOR_GOOD)?;
+    world.kill(1, FOR_GOOD)?;
+    world.put_in_etcd(MemoryEtcd::default());
+    world.cluster.hosts[0].disk = disk;
+    world.copies.touch(0);
+    world.apply(Remedy::Start(0));
+    world.run_for(2)?;
+    assert!(world.recover());
+    world.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
+    world.cancel_the_job()?;
+    world.run_until(|world| world.has_reached("a job is archived"))?;
+    world.run_for(30)?;
+    assert_eq!(world.known[0].round, 2);
+    world.apply(Remedy::Start(1));
+    Ok(world)
+}
+
+/// A100, and seed 20290120995.
+// known_bug(A100)
+#[test]
+#[should_panic(expected = "was shown, but shard")]
+fn a_round_that_a_latecomer_brings_back_still_has_the_survivors_copies() {
+    cancelled_short_of_a_confirmed_round().unwrap().pester(10).unwrap();
+}
+
+/// A100. What holds all the same: the round is made again, and if the input has changed, the shorter result stays.
+#[test]
+fn a_round_that_a_latecomer_brings_back_is_recomputed_or_leaves_a_spare() -> Result<(), Violation> {
+    for has_changed in [false, true] {
+        let mut world = cancelled_short_of_a_confirmed_round()?;
+        let id = world.scenario.jobs[0].id();
+        if has_changed {
+            world.scenario.jobs[0].source.change();
+        }
+        world.run_for(600)?;
+        if has_changed {
+            let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
+            assert_eq!((world.fewest_copies(id, 3), world.fewest_copies(spare, 2)), (0, 1));
+        } else {
+            assert_eq!(world.fewest_copies(id, 3), 1);
+            world.pester(10)?;
+            assert_eq!(world.known[0].round, 3);
+            world.conclude()?;
+        }
+    }
+    Ok(())
+}

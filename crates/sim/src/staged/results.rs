@@ -875,3 +875,37 @@ fn a_cluster_full_of_ended_jobs_refuses_their_owner_and_forgets_none() -> Result
     assert_eq!(refused, [8]);
     world.conclude()
 }
+
+/// A101. As in R29, but the job is not archived, since it has lost a shard for good. So the surplus result goes by an
+/// order to discard a log. Only that copy may be overlooked by whoever says that the outputs are lost.
+#[test]
+fn only_a_discarded_copy_is_no_proof_against_a_loss_before_a_job_is_archived() -> Result<(), Violation> {
+    let mut world = World::staged(config(3), 7, vec![job("toy", Toy::in_a_row(14, 30), 500 * MILLI)]);
+    world.run_until(|world| world.known[0].round >= 5)?;
+    world.scenario.jobs[0].source.change();
+    world.run_until(|world| world.known[0].ending.is_some())?;
+    let (id, shards, leader) = (world.scenario.jobs[0].id(), world.known[0].shards.unwrap(), world.leader());
+    let mut copies = present(&world.cluster.hosts, id, shards, 0).into_iter();
+    let machines = copies.find(|machines| !machines.contains(world.cluster.hosts[leader].machine())).unwrap();
+    let wiped: Vec<usize> = (0..7).filter(|&host| machines.contains(world.cluster.hosts[host].machine())).collect();
+    for host in wiped {
+        world.damage(Fault::Wipe, host, SECOND)?;
+    }
+    world.run_for(60)?;
+
+    let results = |world: &World, host: usize| Vec::from_iter(world.cluster.hosts[host].results(id));
+    let away = (0..7).find(|&host| host != leader && !results(&world, host).is_empty()).unwrap();
+    let shard = results(&world, away)[0];
+    let holders = |world: &World| Vec::from_iter((0..7).filter(|&host| results(world, host).contains(&shard)));
+    let before = holders(&world);
+    world.kill(away, FOR_GOOD)?;
+    world.run_until(|world| holders(world).len() > before.len())?;
+    let holders = holders(&world);
+    world.calm();
+    world.run_for(30)?;
+    assert!(!world.has_reached("a job is archived"));
+    let (removed, kept): (Vec<usize>, Vec<usize>) =
+        holders.into_iter().partition(|&host| world.cluster.hosts[host].has_removed(id, shard));
+    assert_eq!((removed.len(), kept.len()), (1, 3));
+    Ok(())
+}

@@ -98,6 +98,8 @@ impl Packet {
                 for (run, shards) in &news.surplus {
                     surplus.extend(shards.iter().map(|shard| (run.job, shard)));
                 }
+                // Until a job is archived, a result goes with the surplus copy of its log.
+                surplus.extend(news.discard.iter().map(|of| (of.run.job, of.shard)));
             }
         }
         surplus

@@ -98,6 +98,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - With `--weights`, a graph with huge entries [is read several more times](M62-huge-entries-under-weights.md). If they cannot be kept and the answer rests on them, [it is refused or ends as `no_labeling`](M65-masks-under-learned-strengths.md). With many millions of variables, masks in regions must be `-inf`.
 - Weighted marginals of a graph with forbidden entries [read it once more](M66-a-mask-beside-a-forbidden-pair.md) at submission. If its sums are too large, the job now ends as `no_labeling` after a round or more, where it used to be refused at once.
 - An array with [two values for no data](N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](N39-weights-beside-a-model.md) that a network names.
+- An xarray whose bands have two possible orders [must be stacked or reordered by the caller](N73-N74-two-orders-of-the-bands.md). `cluster recover` [waits 16 s for a frozen member of your own etcd](A109-a-stale-copy-taken-for-sound.md).
 - With your own etcd, `cluster recover` [first reads all the cluster's keys from every member](A88-A89-damage-in-your-own-etcd.md). A job whose input is gone for good [waits to publish its confidence](H113-a-confidence-in-an-upgrade.md) until it is cancelled.
 - To label a graph with forbidden entries and huge sums [reads it up to twice more](M73-a-large-hard-graph-stalls.md) at submission.
 - Your own etcd [has one more key](A95-two-clusters-in-your-own-etcd.md). After new credentials, a node with an empty disk waits until a node that has them leads, and if every disk is gone, until that key is deleted.
@@ -125,7 +126,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - Without such attributes, a plain output's time of modification [is always when its writer began](F46-F48-F49-order-without-the-clock.md). A job's `.tif` in S3 [is completed on a condition](S32-S33-after-the-last-look.md). A few rare rasters that were misread [are refused](F56-F57-F58-more-dialects.md), and so is an output `.zarr` [that its user may not write to](F59-a-protected-zarr.md).
 - To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md), and for a `.zarr` [a look at every chunk](S39-S40-a-zarr-under-a-hidden-name.md). Each piece of a `.vrt` [ends in a checksum of 8 bytes](F65-a-map-corrected-by-hand.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). A command [puts its marker before it opens its model](F78-a-command-that-waited-before-its-claim.md), so one that is refused has had a marker for a moment. An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
-- A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md).
+- A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md), and `Client.job()` makes one more request. A submission [fails if a command publishes at its OUT meanwhile](F96-a-submission-that-waited.md), even an earlier one. A certificate's folder [must exist from the start](F105-a-certificate-in-a-late-folder.md).
 - `user revoke` [makes one more request](S55-a-late-revocation.md), to a new route.
 - A leaving voter [stays for as long as nobody can take its vote](A87-a-voter-that-left-with-its-vote.md). `cluster up` has [one more flag](S51-a-root-that-could-not-be-withdrawn.md).
 - `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [cancels or forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.

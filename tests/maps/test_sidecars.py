@@ -90,14 +90,12 @@ def test_a_job_is_pinned_to_what_its_sidecars_mean(tmp_path, change):
     path, auxiliary = all_beside(tmp_path / "a.tif"), tmp_path / "a.tif.aux.xml"
     before = auxiliary.read_text()
 
-    def change_when_the_output_is_claimed(method, key):
-        # A command puts its marker before it opens its model, and its probe after.
-        is_claimed = method == "PUT" and not key.endswith("/unfinished")
-        if is_claimed and change == "mask":
+    def change_when_the_output_is_claimed(method, _):
+        if method == "PUT" and change == "mask":
             (tmp_path / "a.tif.msk").unlink(missing_ok=True)
-        elif is_claimed and change == "scale":
+        elif method == "PUT" and change == "scale":
             auxiliary.write_text(before.replace("0.03125", "0.5"))
-        elif is_claimed:
+        elif method == "PUT":
             rasterio.open(path).stats()
 
     with stores.s3(uuid.uuid4().hex) as s3, stores.serving(stores.Proxy(s3.port, change_when_the_output_is_claimed)) as port:

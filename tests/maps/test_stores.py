@@ -144,8 +144,7 @@ def test_a_result_that_cannot_be_finished_is_not_published(s3, out, index):
 @pytest.mark.parametrize("model, victim", [("cog.tif", "cog.tif"), ("a.vrt", "parts/100 200.tif"), ("v2.zarr", "v2.zarr/logits/0.1.0")])
 def test_an_input_that_is_replaced_under_a_job_ends_it(files, s3, tmp_path, model, victim):
     def replace_when_the_output_is_claimed(method, path):
-        # A command puts its marker before it opens its model, and its probe after.
-        if method == "PUT" and not path.endswith("/unfinished"):
+        if method == "PUT":
             # A store tells the time only to the second.
             time.sleep(1.1)
             s3.client.put_object(Bucket=s3.bucket, Key=victim, Body=(files / victim).read_bytes() + b" ")

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use seamline_io::leftovers::Leftovers;
 use seamline_io::{OutputError, Staged, Ticket};
-use seamline_raster::{Output, real_name};
+use seamline_raster::{Output, Sight, real_name};
 
 use super::{Destination, is_raster, is_url};
 
@@ -14,6 +14,8 @@ use super::{Destination, is_raster, is_url};
 pub struct Beginning {
     /// Its attempts at the rasters, of whose contents nothing is known yet.
     pub(super) rasters: Vec<Output>,
+    /// The rasters in stores at which it has only looked so far.
+    unmarked: Vec<(Output, Sight)>,
     /// The place of a plain file.
     pub(super) ticket: Option<Ticket>,
     /// What earlier writers had left.
@@ -28,6 +30,20 @@ impl Beginning {
     /// `before_marking` is given what takes it back, for a process that ends without dropping it. An output that cannot be
     /// written gets no place, and is refused at the claim even if it can be written by then.
     pub fn now(to: &Destination, before_marking: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Beginning {
+        Beginning::new(to, before_marking, |_| None)
+    }
+
+    /// The same for a command that has yet to open its model. It writes nothing into a store until its claim, when its input
+    /// is pinned and may no longer be refused. It gives way to any writer that has come there by then.
+    pub fn before_opening(to: &Destination, before_marking: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Beginning {
+        Beginning::new(to, before_marking, Output::sight)
+    }
+
+    fn new(
+        to: &Destination,
+        before_marking: impl FnOnce(Box<dyn FnOnce() + Send>),
+        look_instead: fn(&Output) -> Option<Sight>,
+    ) -> Beginning {
         let mut beginning = Beginning::default();
         // First, so that a folder which appears meanwhile cannot leave an output with neither a place nor a failure.
         beginning.failure = to.paths().filter(|path| !is_url(path)).find_map(|path| {
@@ -44,22 +60,43 @@ impl Beginning {
         }
         let local_paths = to.paths().filter(|path| !is_url(path)).filter_map(|path| real_name(path).ok());
         beginning.leftovers = local_paths.filter_map(|path| Leftovers::find(&path, "").ok()).collect();
-        for mut output in rasters {
-            match output.mark_unchecked() {
-                Err(refusal @ OutputError::Unusable(_)) => {
-                    beginning.refusal = Some(refusal);
-                    break;
-                }
-                // A later writer may have removed its folder, so it must not take another place.
-                Err(failure) => {
-                    beginning.failure = Some(failure);
-                    beginning.rasters.push(output);
-                    break;
-                }
-                Ok(()) => beginning.rasters.push(output),
+        for output in rasters {
+            match look_instead(&output) {
+                Some(sight) => beginning.unmarked.push((output, sight)),
+                None if beginning.mark(output) => {}
+                None => break,
             }
         }
         beginning
+    }
+
+    /// Takes the places at which it had only looked.
+    pub(super) fn mark_the_rest(&mut self) {
+        for (output, sight) in std::mem::take(&mut self.unmarked) {
+            if let Err(failure) = output.check_unchanged_since(&sight) {
+                self.failure.get_or_insert(failure);
+            }
+            if self.refusal.is_some() || self.failure.is_some() || !self.mark(output) {
+                break;
+            }
+        }
+    }
+
+    /// Says whether that has worked.
+    fn mark(&mut self, mut output: Output) -> bool {
+        match output.mark_unchecked() {
+            Ok(()) => {
+                self.rasters.push(output);
+                return true;
+            }
+            Err(refusal @ OutputError::Unusable(_)) => self.refusal = Some(refusal),
+            // A later writer may have removed its folder, so it must not take another place.
+            Err(failure) => {
+                self.failure = Some(failure);
+                self.rasters.push(output);
+            }
+        }
+        false
     }
 }
 

@@ -6,7 +6,7 @@
 //! To *revoke* an attempt is to empty its folder. Its late moves then fail in the storage itself, for want of a source.
 //!
 //! 1. An attempt puts a marker into its folder, and then lists the others. Of any two, the later sees the earlier. A
-//!    command does that first of all, before it opens its model.
+//!    command does that first of all, before it opens its model. In a store it only [looks](super::Sight) until then.
 //! 2. Once it has a result, its owner confirms that it is still wanted, and it revokes those that it has listed.
 //!    A job that a cluster publishes began when it was submitted, so it gives way to a command that has come since.
 //! 3. It writes all its files, checks its marker, and moves them.

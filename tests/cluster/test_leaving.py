@@ -114,3 +114,16 @@ def test_leave_keeps_the_disk_of_a_node_that_has_been_started_again(up):
     _, said = leave.communicate(timeout=rig.HANG_SECONDS)
     starting.communicate(b"\n")
     assert leave.returncode == 1 and "started again" in said and cluster.disk(name).is_dir()
+
+
+def test_a_node_that_may_not_leave_goes_on_voting(up):
+    """A87. Its member is replaced as any other's, so the cluster outlasts the loss of one machine."""
+    cluster = up(3, "--replicas", 2)
+    os.kill(cluster.pids["n3"], signal.SIGUSR1)
+    rig.until(lambda: cluster.count_in_logs("leaving"), "the node to be asked")
+    [member] = rig.processes_running("etcd", cluster.pids["n3"])
+    os.kill(member, signal.SIGKILL)
+    rig.until(lambda: set(rig.processes_running("etcd", cluster.pids["n3"])) - {member}, "a new member")
+    cluster.voters()
+    cluster.kill("n1")
+    cluster.ask("label", "mosaic:64x64", "-o", cluster.folder / "x.npy")

@@ -75,3 +75,10 @@ All were on 32 cores with a load of 55 to 230, so none shows what happens on a q
 At e2307ebf, beside a compiler and a sweep of the simulator, `test_a_node_and_its_children_keep_to_its_memory_after_another_dies` saw 1,902 MiB on a node of 256.
 It went on measuring the node that it had killed, by its process id. That machine has 32,768 ids for all processes and threads, so a stranger can get one within seconds.
 The failure did not say whose id it was, so this cause is inferred. The test now measures the three survivors, with the same limit, time and work. `MemoryLimit` had the same fault, and now leaves an id alone once its process has gone.
+
+## A stream's end that came alone
+
+At f23f10b2, at a load of about 150, `test_an_event_stream_ends_with_its_token` took a stream for open 2 s after its token was revoked.
+Its helper knew the end of a stream only by the last chunk together with the line break before it. If no line had come since the test's first read, that break had been read already.
+The logs fit that: the revocation came 0.6 s after the streams began, so they ended just before their second line was due. The failure did not show the bytes, so this cause is inferred.
+The helper now remembers what came before. The 2 s and the assertions are unchanged.

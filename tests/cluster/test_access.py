@@ -37,9 +37,12 @@ def ending(cluster, job):
 def is_closed(connection):
     """Reads all that has come, and says whether the answer has ended."""
     connection.settimeout(0.1)
+    # The last, empty chunk may be all that has come since an earlier read.
+    seen = b"\r\n"
     try:
         while piece := connection.recv(1 << 16):
-            if piece.endswith(b"\r\n0\r\n\r\n"):
+            seen = seen[-7:] + piece
+            if seen.endswith(b"\r\n0\r\n\r\n"):
                 break
     except TimeoutError:
         return False

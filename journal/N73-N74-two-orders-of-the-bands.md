@@ -10,6 +10,6 @@
 
 **What stays.** A selection from a Dataset that was opened from a Zarr store, or lazily from any file, cannot be told from a store's arbitrary order. Its numbered variables go by their numbers, as [python.md](../docs/python.md) says. A legend names the bands of a file by position, whatever their descriptions.
 
-**The tests.** Those that name these IDs in `tests/python/test_arrays.py`.
+**The tests.** Those that name these IDs in `tests/python/test_arrays.py`. The one of a selection from a store is expected to fail, so N73 is partly open.
 
 **The cost.** The caller must stack or reorder such arrays.

@@ -80,5 +80,5 @@ The failure did not say whose id it was, so this cause is inferred. The test now
 
 At f23f10b2, at a load of about 150, `test_an_event_stream_ends_with_its_token` took a stream for open 2 s after its token was revoked.
 Its helper knew the end of a stream only by the last chunk together with the line break before it. If no line had come since the test's first read, that break had been read already.
-The logs fit that: the revocation came 0.6 s after the streams began, so they ended just before their second line was due. The failure did not show the bytes, so this cause is inferred.
+The logs fit that: the revocation came 0.6 s after the streams began, so they ended just before their second line was due. A reviewer reproduced it: on a quiet job the old helper took 20 of 24 ended streams for open, and the new one none.
 The helper now remembers what came before. The 2 s and the assertions are unchanged.

@@ -87,7 +87,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
   On a busy node, a long check [may have to begin again, once](S41-long-checks-kept-quick-ones-out.md), and an input that is too large [is refused only later](F67-a-busy-node-refused-a-nightly-job.md).
 - A user's job does not replace a `.zarr` or a `.vrt` that [has lost a part, even by accident](F66-a-part-deleted-or-moved-there.md). To tell, it [lists all the parts](F65-a-map-corrected-by-hand.md), and opens them after a `chmod` or a backup by hard links.
 - In a cluster that has been recovered, a node without room for a spare's copy [does not catch up with that job's folded log](A59-a-folded-log-before-the-spare.md). A rival's records without a header [keep their room](R58-R59-records-apart-from-their-header.md) while any file of the logs is unreadable. A new leader there [computes a hash for each forgotten job](A61-a-late-mark-in-a-page.md).
-- After a recovery a node [answers only once the leader has checked it](H42-a-job-denied-during-a-merge.md). If its disk had records that it could not use, [it needs that check again after a restart](A104-A105-what-turns-up-after-a-check.md).
+- After a recovery a node [answers only once the leader has checked it](H42-a-job-denied-during-a-merge.md).
 - `cluster leave` is [refused once](R33-a-volume-that-is-away.md) for a node that has lost a file of its logs, and a node that leaves [waits until the other copies have been read](R32-a-surplus-copy-was-the-last.md), [logs too](R40-a-surplus-log-was-the-last.md).
 - Some input is now refused, such as [rare VRTs](F5-F22-what-a-vrt-says.md), [very low temperatures](M5-a-rasters-temperature.md) and [large text outputs](S11-text-outputs.md). A network that is random [cannot be resumed](N7-N25-another-networks-output.md).
 - A graph with forbidden entries [gets no marginals unless a labeling is found](M17-a-hard-graph-in-parts.md), and one thread reads all of it to find one, [about eight times](M39-dead-ends-in-two-dimensions.md) after a dead end.

@@ -169,6 +169,25 @@ def test_so_it_does_in_a_store(name, tmp_path):
         assert holds(s3.download(tmp_path) / name, jobs.label(*later).labels) and not [key for key in s3.keys() if "unfinished" in key]
 
 
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
+def test_and_one_whose_marker_was_slow(name, tmp_path):
+    """F78."""
+    earlier, later = ((rasters.write(tmp_path / file, scores), *LOGITS) for file, scores in (("a.tif", SCORES), ("b.tif", OTHER)))
+    is_held, may_go = threading.Event(), threading.Event()
+    hold_writes = lambda method, _: (is_held.set() or may_go) if method == "PUT" else None
+    with stores.s3(uuid.uuid4().hex) as s3, stores.serving(stores.Proxy(s3.port, hold_writes)) as port:
+        out, env = f"{s3.url}/{name}", os.environ | s3.env(port) | {"SEAMLINE_STORE_TIMEOUT": str(rig.HANG_SECONDS)}
+        with started(jobs.command("label", *earlier, "-o", out), rig.HANG_SECONDS, env=env, stdout=subprocess.DEVNULL) as process:
+            try:
+                assert is_held.wait(rig.HANG_SECONDS)
+                time.sleep(1)
+                succeed("label", *later, "-o", out, env=s3.env())
+            finally:
+                may_go.set()
+            assert process.wait() == 1
+        assert holds(s3.download(tmp_path / "bucket") / name, jobs.label(*later).labels)
+
+
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
 def test_commands_that_both_wait_for_their_input_keep_their_order(name, tmp_path):
     """F78. One that is stopped while it waits leaves nothing."""

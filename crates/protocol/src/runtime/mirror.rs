@@ -35,9 +35,6 @@ pub struct Mirror {
     pub changed: BTreeSet<JobId>,
     /// What has been found on disk and is in no ledger yet. It may follow on from a segment that cannot be read now.
     found: BTreeMap<(JobId, u32), Parts>,
-    /// Parts on disk that lacked their header or an earlier round, so that no leader has seen them. They may be found
-    /// again at a later start, when the gap has been filled.
-    unseen: BTreeSet<(JobId, u32, PartName)>,
 }
 
 impl Mirror {
@@ -57,8 +54,6 @@ impl Mirror {
             let known = self.ledgers.get(&job).filter(|known| known.nonce == nonce);
             let mut ledger = known.cloned().unwrap_or_else(|| Ledger::new(job, nonce));
             ledger.apply(&Delta { job, nonce, parts: parts.values().cloned().collect() });
-            let unused = parts.keys().filter(|&&part| !holds(&ledger, nonce, part));
-            self.unseen.extend(unused.map(|&part| (job, nonce, part)));
             grown.extend(ledger.version().adds_to(&self.version(job)).then_some(job));
             let rival = self.ledgers.get(&job).filter(|known| known.nonce != nonce).cloned();
             self.merge(storage, &ledger);
@@ -113,18 +108,7 @@ impl Mirror {
                 remove_parts(storage, job, nonce);
             }
         }
-        self.review_unseen();
         grown
-    }
-
-    /// Stops counting as unseen the parts that a ledger has by now, or that it has made needless.
-    fn review_unseen(&mut self) {
-        let mut unseen = std::mem::take(&mut self.unseen);
-        unseen.retain(|&(job, nonce, part)| {
-            let mut ledgers = [job, displaced_id(job, nonce)].into_iter().filter_map(|id| self.ledger(id));
-            !ledgers.any(|ledger| holds(ledger, nonce, part))
-        });
-        self.unseen = unseen;
     }
 
     /// Gives a submission's parts to the job that it has become, if it was displaced. Says whether they add to that.
@@ -207,13 +191,8 @@ impl Mirror {
         let (recoveries, nonce) = identity.rank();
         self.checked_under = Some((recoveries, nonce));
         self.has_caught_up = true;
-        if storage.is_known(&Key::Checked(recoveries, nonce)) {
-            return;
-        }
-        // The check must not outlast this life if the disk has more than it has seen, or a segment that cannot be read.
-        // What turned up later would pass for a commit that this identity's etcd has lost.
-        self.review_unseen();
-        if !storage.is_incomplete() && (recoveries == 0 || self.unseen.is_empty()) {
+        // The check has not seen what is in a segment that cannot be read, so it must not outlast this life.
+        if !storage.is_known(&Key::Checked(recoveries, nonce)) && !storage.is_incomplete() {
             storage.remove_all(Key::Checked(0, 0), Key::Checked(recoveries, nonce));
             storage.put(Key::Checked(recoveries, nonce), bytes::Bytes::new());
         }
@@ -383,11 +362,6 @@ impl Mirror {
 fn may_go_further(storage: &Storage, ledger: &Ledger) -> bool {
     let is_open = ledger.fate.failure.is_some() || ledger.is_stopped() || !ledger.has_ended();
     is_open && storage.has_unread_segment()
-}
-
-/// Whether a ledger has a part of the submission with this nonce, or something that has taken the part's place.
-fn holds(ledger: &Ledger, nonce: u32, part: PartName) -> bool {
-    ledger.fate.forgotten || (ledger.nonce == nonce && ledger.header.is_some() && ledger.has(part))
 }
 
 fn remove_parts(storage: &mut Storage, job: JobId, nonce: u32) {

@@ -11,12 +11,14 @@ But a later start can find more on the disk than that check has seen.
 - **A105.** A disk has parts of a ledger, such as a cancel, but has lost the header or an earlier round. The node cannot use them, and so does not report them. The recovery fills the gap from another survivor, and at the next start they follow on.
 
 **The fix.** A note of a stop is committed with the stop itself, so the lack of the note alone is no sign that etcd has gone backwards.
-And a node does not write down a check while it knows of parts that the check has not seen, just as [while a file cannot be read](R25-files-that-a-recovery-could-not-read.md).
-In both cases the node counts as a [latecomer](A5-A6-A7-nobody-is-left-out.md), and what it brings is merged in.
+The node counts as a [latecomer](A5-A6-A7-nobody-is-left-out.md), and what it brings is merged in.
+
+**A105 is open, and its fix was undone.** A node did not write down a check while it knew of parts that the check had not seen. That passed the test. But a reviewer showed, by reading, that such a node would pass for a latecomer at every start, for all jobs.
+If etcd then really went backwards, the cluster would go on from that node's state instead of halting. The old bug only halts, so it is the lesser. What is left to try is to write the check down with the ids of the jobs that it has not seen, and to excuse only those.
 
 **What is left.** The simulated disk can undo a deletion from an earlier run of the node, which the present run knows nothing of. If that file had more than a note, it would still halt the cluster.
 A real node syncs its folder with the first file that it syncs in each run, so such a deletion is durable before a check is.
 
-**The tests.** `a_note_of_a_stop_that_turns_up_after_a_recovery_does_not_halt_etcd` and `parts_of_a_ledger_that_a_recovery_could_not_use_do_not_halt_etcd_later`, in `crates/sim/src/staged/merges.rs`.
+**The tests.** `a_note_of_a_stop_that_turns_up_after_a_recovery_does_not_halt_etcd` and `parts_of_a_ledger_that_a_recovery_could_not_use_do_not_halt_etcd_later`, in `crates/sim/src/staged/merges.rs`. The second is expected to fail.
 
-**The cost.** A node that has such parts during a recovery has to hear a leader after its next restart, before it answers from its mirror. If etcd really goes backwards just then, what that node knows is merged in, where it would have halted the cluster. No format changes.
+**The cost.** None. No format changes.

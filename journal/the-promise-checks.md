@@ -294,9 +294,12 @@ The first two tables of [the tests that failed under load](tests-that-failed-und
 Each was read by somebody who did not write it.
 
 - **H98's and H99's tests: accepted.** Their limits on silence are unchanged. H98's waits longer for its fault to be staged, and H99's has one more case.
-- **The two tests that strike at a job's first PUT, F69's test, M63's test and the stand-in for Google's store: accepted.** The first two now pass over a writer's marker, and strike at the same request as before. The others demand more than they did.
+- **The two tests that strike at a job's first PUT, F69's test, M63's test and the stand-in for Google's store: accepted.** The first two passed over a writer's marker for a while, and are as they were since F78's second fix. The others demand more than they did.
 - **The simulator's check of A75: accepted.** The old one demanded bytes from a disk that no node can read.
 - **Its checks of A76 and A77: accepted with one change.** An end in a survivor's log must excuse a changed end only until the job's first confirmed status after the recovery. [A76's page](A76-a-check-that-reads-only-mirrors.md) says what became of that.
+- **That change, and the simulator's changes for A101 and A106: accepted.** A106 lets fewer faults strike, and widens the wording of A18.
+- **The helper that knows a stream's end, and K66's test: accepted.** The first missed ends, and the second demanded what made a repeated `forget` unsafe.
+- **Not reviewed:** one case of F87's test, which demanded the refusal that F100 removes, and gave way to two cases of names that have moved.
 
 ## The documents against the frozen list
 

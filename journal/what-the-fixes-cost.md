@@ -18,6 +18,7 @@ More faults need the operator, the README's learned map is a little worse, and a
 
 Four of the jobs were timed again in the same way at e2307ebf, after nearly all fixes. Jobs 2, 3, 4 and 6 took 6.83, 7.74, 10.20 and 12.97 s, against 5.41, 5.68, 8.14 and 11.65 s for 0.2.0 in that run.
 That is 1.26, 1.36, 1.25 and 1.11 times as long. The ranges overlap for jobs 4 and 6.
+At 4560498b, after the testers' bugs were fixed, jobs 2, 3 and 4 took 6.92, 7.11 and 10.08 s, against 5.43, 5.91 and 9.22 s. That is 1.28, 1.20 and 1.09 times as long, and the ranges overlap for job 4.
 
 The fixes were not timed one by one, so these causes are only the likely ones. Floats are [read more often and solved in 32-bit words](M1-M2-rounding-a-float-grid.md), and [screened twice](M51-float-folders-that-stalled.md) (job 1, which took 2.6 s before the second of these). [The first guess at a seam sees further](J1-a-trace-along-the-seams.md),
 which slows round 1, and jobs 1 to 3 end in that round. On a cluster [all work runs in a child process](J2-poison-in-every-tile.md), so the large states of job 4 cross a pipe twice in each round.
@@ -127,6 +128,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - To replace a `.zarr` or a job's file on a disk takes [two more syncs](S38-a-file-under-a-hidden-name.md), and for a `.zarr` [a look at every chunk](S39-S40-a-zarr-under-a-hidden-name.md). Each piece of a `.vrt` [ends in a checksum of 8 bytes](F65-a-map-corrected-by-hand.md). An input whose links lead to one folder in thousands of ways [is refused](F61-F62-F63-mounts-sidecars-and-links.md).
 - A job [reads the `.tif` or `.npy` that it replaces on a disk, and the new one, to their ends](F69-edits-that-look-like-our-own-work.md), and so the parts of a `.zarr` or a `.vrt` after a backup or a `chmod`. Chunks, a Zarr's metadata and the index of a `.vrt` carry checksums, so maps from earlier commits of 0.3.0 must be removed once. A job's `.tif` in Google's store [is uploaded beside its name and then copied](S32-S33-after-the-last-look.md). A command [puts its marker before it opens its model](F78-a-command-that-waited-before-its-claim.md), so one that is refused has had a marker for a moment. An output [waits for memory that others hold](F79-a-busy-node-gave-up-an-output.md).
 - A writer that gives up on a `.zarr` without an index in a store [reads the start of each file before it deletes any](F93-a-refused-command-deleted-a-zarr.md), and may leave chunks for the next writer to remove. Python's `job.result(OUT)` [is a writer of OUT for as long as it waits](F94-F95-more-waits-before-the-claim.md), and `Client.job()` makes one more request. A submission [fails if a command publishes at its OUT meanwhile](F96-a-submission-that-waited.md), even an earlier one. A certificate's folder [must exist from the start](F105-a-certificate-in-a-late-folder.md).
+- In a store, a command [gives way to any writer that comes while it opens its model](F78-a-command-that-waited-before-its-claim.md), even an earlier one.
 - `user revoke` [makes one more request](S55-a-late-revocation.md), to a new route.
 - A leaving voter [stays for as long as nobody can take its vote](A87-a-voter-that-left-with-its-vote.md). `cluster up` has [one more flag](S51-a-root-that-could-not-be-withdrawn.md).
 - `drain` [waits for the node's own word](K61-drain-took-silence-for-a-handover.md), through a new parameter, and fails if that is lost. An operator [cancels or forgets another user's job only by its id](K62-a-repeated-forget.md). A node [looks at its folder around each operation](K60-a-folder-that-was-replaced.md), and stops if another has taken its place.

@@ -41,6 +41,7 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 | d0e64602 | 10,000 from 20280100000 | None |
 | de7594ff | 75,000 from 20280200000 | 4: A62, A70, A71, and one in which the referee was wrong (A74) |
 | e2307ebf | 55,000 from 20280300000 | 4: R72, and three in which the checks are wrong (A75, A76, A77) |
+| 674c6d0e | 100,000 from 20290100000 | 7: A100, A101, A104, A106, and three that were A76 or A77 |
 | f0d27313 | 6,000 from 20290900000 | None |
 
 Etcd has 40 s to come back by itself once the faults have stopped. In the second storm, the check counted them from etcd's last answer instead. So in seed 20270306957 it fired 15 s after the last voter had returned, a quarter of a second before the automatic recovery. It now counts from the end of either storm.

@@ -13,8 +13,18 @@ A sweep of the simulator found it. [A19](A19-two-sides-of-a-recovery.md) had adm
 
 **What holds.** No answer is wrong. The longer round is made again, with the same bits. If the input has changed too, its outputs are lost, and the shorter result [stays as a spare](A42-a-stopped-job-that-is-not-archived.md), which the refusal names.
 
-**Why it is open.** It was found too late for a safe fix, and none was tried. The survivors would have to keep the logs of every recovered job that is stopped, for as long as a missing machine may return, which has no limit.
-Or a merge would have to hide the longer ledger until its round is saved again, which takes that confirmed round back if the input has changed.
+**What was tried.** One change, which failed and is not in the engine. A node was to keep any log that goes further than a job which was recovered and then stopped.
+Such a log was set aside on disk when it gave way to the result, was to become a copy again if a longer ledger came, and otherwise went when the job was forgotten.
+
+With it, both tests below ended as before: the check still found round 3 of shard 0 on no disk. A third test changed the input before the other node returned, and after ten minutes some shard had no copy of round 3.
+So the outputs were still lost. There was time for only one build, and the reason was not found. The attempt does not show that no fix is possible.
+
+**What is left to try.**
+
+- Find out whether that log is never set aside, or is dropped later. The simulator's audit of a disk would also have to see such a log, since it lets a result hide the entries of the same run.
+- Cover the seed's rewind, which the change did not. There the log is of a run that has been replaced, so it would have to be copied to the new run, as a spare's logs are. A node that leaves would have to hand it over too.
+- Or archive no such job while a machine is missing. Its logs would then stay for as long as that machine may return, which has no limit.
+- Or have a merge hide the longer ledger until its round is saved again. That takes the confirmed round back if the input has changed.
 
 **The tests.** `a_round_that_a_latecomer_brings_back_still_has_the_survivors_copies` in the simulator is expected to fail. `a_round_that_a_latecomer_brings_back_is_recomputed_or_leaves_a_spare` shows what holds.
 The simulator's check is unchanged, so a sweep can meet this again. One seed in 100,000 did.

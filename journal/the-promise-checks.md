@@ -93,6 +93,19 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 674c6d0e | 771202 | 3 | Power cuts and `voters` | 918 | 38 | 897 | 37,539 | Three silences of over a second |
 | 674c6d0e | 771203 | 4 | Power cuts and `voters` | 916 | 39 | 956 | 42,082 | One such silence. The two of these four that were looked at are H99 |
 | 674c6d0e | 771204 | 7 | `uploads`, `operators`, `poison` and `crashes` | 935 | 29 | 1,390 | 64,405 | None |
+| 2888f2ca | 800817 | 7 | 20 kinds out of `voters`, `uploads`, `crashes` and `cuts` | 760 | 20 | 682 | 37,479 | None |
+| 2888f2ca | 800818 | 5 | 12 kinds out of `minority`, `slow` and `outages` | 830 | 12 | 765 | 41,057 | None |
+| 2888f2ca | 800819 | 7 | 11 kinds out of `disks`, `harder_disks`, `machines` and `operators` | 815 | 11 | 864 | 40,743 | H36: one pause |
+| 2888f2ca | 800820 | 7 | All seven of `storage` and `authority` | 831 | 10 | 1,021 | 46,690 | A19: 42 sights and two streams of one job |
+| 2888f2ca | 800821 | 5 | The three kinds of power cut | 761 | 28 | 612 | 30,362 | None |
+| 2888f2ca | 800822 | 7 | Four kinds out of `merges` and `greed` | 854 | 4 | 1,025 | 48,002 | None |
+| 2888f2ca | 667132 | 7 | `troubled_drain`, `retire`, `disk_outage`, `unreadable_files`, `empty_disk`, `old_disk` | 803 | 13 | 717 | 40,888 | None |
+| 2888f2ca | 573162 | 7 | Eight kinds that the others had not drawn | 798 | 16 | 882 | 41,402 | None |
+
+## The breaches at 2888f2ca
+
+These are 108 minutes of record, with 114 faults of 65 of the 71 kinds and 6,568 jobs, beside the test suite and at a load of up to 340. The only breaches were of A19 and H36, which are open.
+The engine changed twice after it: by A104's fix, and by a second look after a slow marker (F78).
 
 ## The breaches at 674c6d0e
 

@@ -105,7 +105,7 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 ## The breaches at 2888f2ca
 
 These are 108 minutes of record, with 114 faults of 65 of the 71 kinds and 6,568 jobs, beside the test suite and at a load of up to 340. The only breaches were of A19 and H36, which are open.
-The engine changed twice after it: by A104's fix, and by a second look after a slow marker (F78).
+Only A104's fix came after it. Three more runs had that (seeds 453994, 365543 and 127006; 23 minutes, 21 faults, 4,746 jobs), with a change for F78 that was then undone. Two of their jobs showed A19, and nothing else was breached.
 
 ## The breaches at 674c6d0e
 

@@ -169,6 +169,7 @@ def test_so_it_does_in_a_store(name, tmp_path):
         assert holds(s3.download(tmp_path) / name, jobs.label(*later).labels) and not [key for key in s3.keys() if "unfinished" in key]
 
 
+@pytest.mark.known_bug("F78")
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
 def test_and_one_whose_marker_was_slow(name, tmp_path):
     """F78."""

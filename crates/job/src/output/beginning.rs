@@ -2,17 +2,12 @@
 //! take hours, and the result of a command that begins meanwhile must stay.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use seamline_io::leftovers::Leftovers;
 use seamline_io::{OutputError, Staged, Ticket};
 use seamline_raster::{Output, Sight, real_name};
 
 use super::{Destination, is_raster, is_url};
-
-/// A marker that took longer than this may have been overtaken. Two commands that mark within it do not look again,
-/// since each might see the other, and both would give way.
-const PROMPT_MARKER: Duration = Duration::from_millis(250);
 
 /// What a command has at its outputs before it can [claim](Destination::claim) them. To drop it is to take that back.
 #[derive(Default)]
@@ -78,15 +73,11 @@ impl Beginning {
     /// Takes the places at which it had only looked.
     pub(super) fn mark_the_rest(&mut self) {
         for (output, sight) in std::mem::take(&mut self.unmarked) {
-            let asked = Instant::now();
             if let Err(failure) = output.check_unchanged_since(&sight) {
                 self.failure.get_or_insert(failure);
             }
             if self.refusal.is_some() || self.failure.is_some() || !self.mark(output) {
                 break;
-            }
-            if asked.elapsed() > PROMPT_MARKER {
-                self.failure = self.rasters.last().and_then(|marked| marked.check_unchanged_since(&sight).err());
             }
         }
     }

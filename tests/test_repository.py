@@ -21,7 +21,8 @@ MAY_USE = {
     "learn": {"model", "region-graphs", "grid-marginals"},
     "protocol": {"model"},
     "io": {"model"},
-    "raster": {"model", "io"},
+    "store": {"model", "io"},
+    "raster": {"model", "io", "store"},
     "job": {"learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
     "node": {"model", "protocol", "io", "job"},
     "cli": {"learn", "model", "grid-labeling", "io", "job", "node"},
@@ -38,7 +39,7 @@ WORLD = r"fs|io|net|os|process|env|thread|time::(?!Duration\b)\w+"
 OUT_OF_REACH = dict.fromkeys(PURE, WORLD) | {"io": "net", "job": "net", "python": "net", "sim": "fs|net"}
 # Only these talk over a network.
 SOCKET_LIBRARIES = set("axum hyper hyper-util mio object_store reqwest socket2 tokio tonic".split())
-NETWORKED = {"raster", "node", "cli"}
+NETWORKED = {"store", "node", "cli"}
 
 
 @pytest.fixture(scope="module")

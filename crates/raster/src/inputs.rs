@@ -11,9 +11,8 @@ use base64::prelude::BASE64_STANDARD;
 use seamline_io::graph::{linked_chunks, manifest_beside};
 use seamline_io::{OutputError, access, memory, pulse};
 use seamline_model::InputError;
+use seamline_store::Place;
 use serde::{Deserialize, Serialize};
-
-use crate::place::Place;
 
 /// How long one look at an input is waited for, and how long if an output must be refused without it.
 const PATIENCE: Duration = Duration::from_secs(5);

@@ -2,9 +2,8 @@
 
 use seamline_io::{CodeTable, Codes};
 use seamline_model::{InputError, Label, UNLABELED};
+use seamline_store::Place;
 use serde::{Deserialize, Serialize};
-
-use crate::place::Place;
 
 const NAME_BYTES_MAX: usize = 200;
 const DEPTH_MAX: usize = 8;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use seamline_io::{access, leftovers};
 use seamline_model::InputError;
+use seamline_store::{DatedFile, Object, Place, Stamp};
 
-use crate::place::{DatedFile, Object, Place, Stamp};
 use crate::{Format, verdicts};
 
 /// The endings of the folders that hold a map's parts, and of the files beside a map that change how it is read.

@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use seamline_io::{ArrayFile, Codes};
 use seamline_model::{Image, InputError, Scene};
+use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::place::Place;
 use crate::{BandOrder, Inputs, Raster, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;

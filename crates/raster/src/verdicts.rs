@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
-use crate::place::{Moment, Stamp};
+use seamline_store::{Moment, Stamp};
 
 const REMEMBERED_MAX: usize = 1024;
 

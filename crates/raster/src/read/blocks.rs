@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use seamline_io::{Blob, Element, ahead};
 use seamline_model::{InputError, Pixels, Rect};
+use seamline_store::{Place, ReadAt};
 
 use super::guarded;
 use super::scratch::{BlockStore, ROOM_BYTES_MIN, ScratchBlock};
 use crate::cache::{Room, Value};
 use crate::interleave::interleave;
-use crate::place::{Place, ReadAt};
 use crate::rects;
 
 /// A block must be decoded whole, so one that is larger than this is refused.

@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
+use seamline_store::{LENT_SCHEME, Place, Stamp};
 
 use super::{Header, Source, Values, Version};
-use crate::place::{LENT_SCHEME, Place, Stamp};
 use crate::rects::interleave;
 use crate::{Georef, Nodata};
 

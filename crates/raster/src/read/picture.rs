@@ -7,12 +7,12 @@ use std::sync::Arc;
 use jpeg_decoder::PixelFormat;
 use seamline_io::Element;
 use seamline_model::{InputError, Rect};
+use seamline_store::{Object, Place};
 
 use super::blocks::{Decoded, Decoder, Layout, Packed};
 use super::scratch::BlockStore;
 use super::sidecars::Metadata;
 use super::{Source, Version, file};
-use crate::place::{Object, Place};
 
 /// The size of the image is said within so many bytes, after any thumbnails and colour profiles.
 const HEAD_BYTES: u64 = 4 << 20;

@@ -18,9 +18,8 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use seamline_store::{Listed, Moment, Place};
 use serde::{Deserialize, Serialize};
-
-use crate::place::{Listed, Moment, Place};
 
 /// A file that is in an attempt's folder from its beginning to its end. A machine that sees it also knows that it sees
 /// the same storage as the publisher.

@@ -12,11 +12,11 @@ use std::path::Path;
 
 use seamline_io::access;
 use seamline_model::InputError;
+use seamline_store::{DatedFile, Object, Place, Stamp};
 
 use super::vrt_meaning::Meaning;
 use super::zarr::{self, VARIABLES};
 use super::{vrt, zarr_in_store};
-use crate::place::{DatedFile, Object, Place, Stamp};
 use crate::published::{Proof, main_file, stamp_of_file};
 use crate::verdicts;
 

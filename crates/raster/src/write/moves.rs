@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 
 use super::Attempt;
 use super::attempt::{self, MARKER, Marker};
-use crate::place::{Place, Versions};
+use seamline_store::{Place, Versions};
 
 const PROBE: &str = "unfinished-probe";
 

@@ -3,10 +3,10 @@
 use std::io;
 
 use seamline_io::{access, leftovers};
+use seamline_store::Place;
 
 use super::{Output, attempt};
 use crate::Format;
-use crate::place::Place;
 use crate::read::world_files;
 
 pub(super) const AUXILIARY: &str = ".aux.xml";

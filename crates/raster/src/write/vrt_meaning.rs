@@ -6,10 +6,10 @@
 use quick_xml::escape::unescape;
 use quick_xml::events::{BytesStart, Event};
 use seamline_model::InputError;
+use seamline_store::{Object, Stamp};
 
 use crate::Format;
 use crate::georef::spelling;
-use crate::place::{Object, Stamp};
 
 /// The domain of the metadata that only we read, and its keys.
 const DOMAIN: &str = "seamline";

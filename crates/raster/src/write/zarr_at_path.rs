@@ -6,12 +6,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use seamline_io::{Seen, leftovers};
+use seamline_store::Place;
 
 use super::attempt::{self, MARKER};
 use super::zarr::{self, Separator, check_replaceable, variable};
 use super::{Attempt, Commit, Output, Provenance, corrections};
 use crate::Proof;
-use crate::place::Place;
 
 pub(super) fn folder(store: &Path, attempt: Attempt) -> PathBuf {
     leftovers::hidden_beside(store, &attempt.to_string())

@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Rect};
+use seamline_store::Object;
 use tiff_core::{Compression, PhotometricInterpretation, RasterLayout};
 use tiff_reader::{ByteOrder, TiffFile, filters};
 
 use super::{explain, predictor};
-use crate::place::Object;
 use crate::read::blocks::{Decoded, Decoder, Layout, Packed};
 use crate::rects;
 

@@ -11,12 +11,12 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
+use seamline_store::{Object, Place};
 use tiff_reader::source::TiffSource;
 use tiff_reader::{OpenOptions, TiffError, TiffFile};
 
 use super::scratch::BlockStore;
 use super::{Source, Version, file};
-use crate::place::{Object, Place};
 use image::TiffImage;
 pub(super) use mask::Mask;
 

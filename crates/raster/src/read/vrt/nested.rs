@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use seamline_model::InputError;
+use seamline_store::{Object, Place};
 
 use super::plan::{Alpha, Bands, Demands, Piece, Plan};
 use super::{stream, xml};
-use crate::place::{Object, Place};
 use crate::read::without_links;
 use crate::{Format, Nodata};
 

@@ -1,10 +1,10 @@
 //! Which arrays of a store a name means.
 
 use seamline_model::InputError;
+use seamline_store::Place;
 use serde_json::Value;
 
 use super::variable::{Json, metadata, read_json};
-use crate::place::Place;
 
 /// Each with its metadata: one array, or one for each band as GDAL wrote them before version 3.8. None if there is no store.
 pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Json)>, InputError> {

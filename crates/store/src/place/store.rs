@@ -96,7 +96,7 @@ fn settings() -> u64 {
 
 /// The sites that a piece of work has used, each with a copy of its [`Kept::holders`].
 #[derive(Clone, Default)]
-pub(crate) struct Held(Option<Arc<Mutex<Holds>>>);
+pub struct Held(Option<Arc<Mutex<Holds>>>);
 
 type Holds = HashMap<String, Arc<()>>;
 

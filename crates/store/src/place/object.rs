@@ -20,11 +20,11 @@ use super::{Moment, Place, moment};
 const HEAD_BYTES: u64 = 64 << 10;
 
 /// Fills a buffer from some position.
-pub(crate) type ReadAt<'a> = &'a dyn Fn(u64, &mut [u8]) -> Result<(), InputError>;
+pub type ReadAt<'a> = &'a dyn Fn(u64, &mut [u8]) -> Result<(), InputError>;
 
 /// Recognises a version of a file. It is short, since a mosaic has one for each of thousands of files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stamp(u64);
+pub struct Stamp(u64);
 
 impl Stamp {
     pub fn of(marks: &impl Serialize) -> Stamp {
@@ -61,7 +61,7 @@ impl fmt::Display for Stamp {
     }
 }
 
-pub(crate) struct Object {
+pub struct Object {
     pub place: Place,
     body: Body,
 }

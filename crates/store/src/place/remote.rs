@@ -46,10 +46,10 @@ pub(super) struct Remote {
 }
 
 /// The ETags of the objects under a folder, by their paths.
-pub(crate) type Versions = std::collections::HashMap<String, String>;
+pub type Versions = std::collections::HashMap<String, String>;
 
 /// An object as a listing has shown it.
-pub(crate) struct Listed {
+pub struct Listed {
     /// Its path within the folder that was listed.
     pub name: String,
     pub version: Option<String>,

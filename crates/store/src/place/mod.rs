@@ -1,4 +1,4 @@
-//! A path or a URL. Every byte that this crate reads or writes passes here, and so through [`seamline_io::access`].
+//! A path or a URL. Every byte of a raster passes here, and so through [`seamline_io::access`].
 
 mod object;
 mod once;
@@ -19,36 +19,36 @@ use seamline_io::{Directory, Files, Seen, access};
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use object::{Object, ReadAt, Stamp};
+pub use object::{Object, ReadAt, Stamp};
 pub use once::WriteOnceFolder;
-pub(crate) use remote::{Listed, Versions};
+pub use remote::{Listed, Versions};
 use remote::{Remote, Whole};
-pub(crate) use store::Held;
+pub use store::Held;
 pub use store::{holding_stores, reread_store_settings};
 
 /// A file that is held whole, such as a legend or a Zarr's metadata.
-pub(crate) struct Text {
+pub struct Text {
     pub bytes: Bytes,
     /// Enough for the bytes, and for what a parser makes of them.
     pub reservation: Reservation,
 }
 
 /// The scheme in the name of an array that this process lends to its own jobs.
-pub(crate) const LENT_SCHEME: &str = "array";
+pub const LENT_SCHEME: &str = "array";
 
 /// How GDAL spells our URLs.
 const GDAL_PREFIXES: [(&str, &str); 4] =
     [("/vsis3/", "s3://"), ("/vsigs/", "gs://"), ("/vsiaz/", "az://"), ("/vsicurl/", "")];
 
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
-pub(crate) type Moment = i64;
+pub type Moment = i64;
 
 /// The one rename or request that publishes something.
-pub(crate) type LastStep = Box<dyn FnOnce(Replaced) -> io::Result<()> + Send>;
+pub type LastStep = Box<dyn FnOnce(Replaced) -> io::Result<()> + Send>;
 
 /// What a [`LastStep`] is to replace.
 #[derive(Clone)]
-pub(crate) struct Replaced {
+pub struct Replaced {
     /// The [version](Place::version) of an object.
     pub version: Option<String>,
     /// Its generation in Google's store, if anything else must stay.
@@ -61,7 +61,7 @@ pub(crate) struct Replaced {
 
 /// How often a walk has come to each folder by a link. A few links that fan out could otherwise make it take exponential time.
 #[derive(Default)]
-pub(crate) struct Visits(HashMap<(u64, u64), usize>);
+pub struct Visits(HashMap<(u64, u64), usize>);
 
 impl Visits {
     const MAX: usize = 4096;
@@ -83,7 +83,7 @@ impl Visits {
 }
 
 /// One of the files under a folder.
-pub(crate) struct ListedFile {
+pub struct ListedFile {
     /// Its path from there.
     pub name: String,
     pub size: u64,
@@ -91,7 +91,7 @@ pub(crate) struct ListedFile {
 }
 
 /// One of the files under a folder, with what no tool can set.
-pub(crate) struct DatedFile {
+pub struct DatedFile {
     /// Its path from there.
     pub name: String,
     pub size: u64,
@@ -113,7 +113,7 @@ impl DatedFile {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum Place {
+pub enum Place {
     /// Absolute.
     Path(PathBuf),
     /// Without a password, a query or a last slash.

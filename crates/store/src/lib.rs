@@ -1,0 +1,8 @@
+//! Users' storage: files and folders at a path, on a web server or in an object store, behind one type, [`Place`].
+
+#![forbid(unsafe_code)]
+
+#[allow(missing_docs, reason = "many of its methods are those of a path")]
+mod place;
+
+pub use place::*;

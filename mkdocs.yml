@@ -14,7 +14,7 @@ validation:
   anchors: warn
 
 # The journal has an index of its own.
-not_in_nav: /journal/*.md
+not_in_nav: /journal/
 
 nav:
   - Home:

@@ -1,4 +1,5 @@
 # A crowd of nodes, and links that stay dead
+<!-- The cluster: Why an overloaded leader made more work for itself, and how to get round a dead link -->
 
 **The problem.** With 1,000 nodes on one host, killing the leader and 20 more ended in a collapse, three times of three. The logs showed a leader that took live nodes
 for dead, so the plan was to make it more patient. That was the smallest part. We gave the simulator a price for each packet (`seamline-sim time --crowding`),

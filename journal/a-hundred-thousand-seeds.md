@@ -1,4 +1,5 @@
 # A hundred thousand seeds
+<!-- Checking and measuring: What the rebuilt engine got wrong once in 4,000 runs, and what three more such runs found -->
 
 **The problem.** `make test` runs a few hundred seeds of the simulator. The control plane and the solver had both been rebuilt, so we ran 100,016 fresh
 ones at f850ce2, on 64 cores. **25 of them broke a promise.** None gave a wrong bit.
@@ -69,9 +70,9 @@ Three more runs of 100,352 seeds followed the rebuilt log, the tree and the quic
 |---|---|---|---|
 | 5ceae31 | 1 | 8007155237 | etcd stays paused, and nothing is lost. **Not mended** |
 | 0c03f15 | 2 | 8009154787 | A recovery took back a confirmed cancel. Mended |
-| | | 4009104399 | A node holds 0.7 MB after its jobs are forgotten. Mended since, as [R16](R16-a-refusal-that-did-not-last.md) |
+| | | 4009104399 | A node holds 0.7 MB after its jobs are forgotten. Mended since, as [R16](bugs/R16-a-refusal-that-did-not-last.md) |
 | 9df1392 | 2 | 8011144204 | A recovery never ended. Mended, and no run of this size has followed |
-| | | 1011046164 | A node holds 0.3 MB after its jobs are forgotten. Mended since, as [R23](R23-a-links-queue.md). [R30](R30-R31-a-link-that-crawls.md) and [R39](R39-reads-that-never-end.md) were two more such leaks |
+| | | 1011046164 | A node holds 0.3 MB after its jobs are forgotten. Mended since, as [R23](bugs/R23-a-links-queue.md). [R30](bugs/R30-R31-a-link-that-crawls.md) and [R39](bugs/R39-reads-that-never-end.md) were two more such leaks |
 
 **8007155237** is the case of [seed 7701478](voters-in-doubt.md#a-seed-that-still-fails). We first wrote that no fault had taken a disk, which was wrong: the replay says "n0 loses its disk" at 22.6 s. A voter had missed that a removal was committed, and the removed member's data was gone, so the voter waits for a report
 that cannot come. The operator's guide allows that pause, and `cluster recover` ends it. A removed member could keep its log for reports until it is added again. We did not touch the rule without the time to run its larger models.

@@ -1,4 +1,5 @@
 # A lag that follows the scenes
+<!-- Marginals and learning on grids: How long a lag hides a freeze, and who can afford one -->
 
 **The problem.** With each of 96 machines frozen for 2 s once in 200 rounds, training may take 1.25 times as long. With our lag of 4 it took 1.1 times at 0.9 s a round,
 1.29 at 0.8 s and 1.87 at 0.4 s. We had twice refused a longer lag, because it costs rounds and blending beat nested training by only 3.1 times, against a bar of 3.

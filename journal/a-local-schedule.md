@@ -1,4 +1,5 @@
 # A local schedule
+<!-- Labeling a grid: What replaced the flows, and the switches on a model's size -->
 
 **The problem.** After round 1, everything hung on global switches: a tolerance that was halved for all tiles and came 16 rounds late, four kinds of patience, a budget of state that was
 divided by the model's size, and rules that changed at 22 megapixels and at 1,024 tiles. A cloud in one corner set the cost of the whole job, and tests ran another algorithm than a huge job did.

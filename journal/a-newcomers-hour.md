@@ -1,4 +1,5 @@
 # A newcomer's hour
+<!-- Checking and measuring: Which real image to show, and what following our own guides turned up -->
 
 **The problem.** The README showed only a mosaic that we had made up. A stranger should see a real image, and then find that every guide
 works word for word.

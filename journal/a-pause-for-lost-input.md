@@ -1,4 +1,5 @@
 # A pause for lost input
+<!-- Checking and measuring: When a job that could not read its input has really resumed -->
 
 **The problem.** A job whose upload is lost must pause once and stay paused. `test_waiting` saw a false `resumed` twice, in about ten runs of the whole suite. The
 second time the nodes' logs were kept, and they showed the job going from paused to running and back every four seconds.
@@ -18,4 +19,4 @@ A turn is a pure function of what it is given, so keeping it costs one tile's me
 the same one. `staged::lost_input` loses three tiles of a running job, and fails on the code before.
 
 **What remains.** A node forgets the turn when it restarts. The job then really is tried again, and its clients hear `resumed` and `paused` once more.
-[That was mended later](J3-a-false-resumed.md).
+[That was mended later](bugs/J3-a-false-resumed.md).

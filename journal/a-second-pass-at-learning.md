@@ -1,4 +1,5 @@
 # A second pass at learning
+<!-- Marginals and learning on grids: What was tried for plain RGB, groups, sparse annotations, blending and the guide's defaults -->
 
 [One objective for learning](one-objective-for-learning.md) left five bars unmet or in doubt. This entry lists what was tried for each. `benches/learning_maps.py` gives the final figures.
 

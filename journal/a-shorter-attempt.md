@@ -1,4 +1,5 @@
 # A shorter attempt, and a smaller one
+<!-- Labeling a grid: How weather came to take a third of the rounds and of the state, and what is still missed after round 1 -->
 
 **The problem.** On a cluster, a quarter of the survey (seed 7731) took 73 rounds, and rounds 38 to 71 gained nothing. The whole survey was refused for the state that its flat tiles keep.
 

@@ -1,4 +1,5 @@
 # A stranger's reading
+<!-- Checking and measuring: Which words and steps stopped a reader who knew the fields and not the project -->
 
 **The problem.** Those who wrote Seamline cannot tell which of its words are their own. So somebody who knew MAP inference and replicated logs, and had never seen the project, read
 the README, [one guide](../docs/networks.md), the grid solver's main loop and the commit path, and listed each word and step that stopped them. The code was frozen, so only comments and

@@ -1,4 +1,5 @@
 # A tree for weights and gradients
+<!-- The cluster: How large decisions stay out of etcd, and are still durable -->
 
 **The problem.** Learning was a star. The leader took a gradient from every node, put each round's weights into etcd, and sent them
 to every node. One value in etcd capped a model at 80,000 weights, and the ledger had to *shed* old weights again, in etcd and in

@@ -1,4 +1,5 @@
 # Admission by construction
+<!-- The cluster: How to bound memory for any data without refusing ordinary jobs -->
 
 **The problem.** Admission multiplied worst cases. For the main job on 64 machines of 4 GiB and 8 GiB of disk it asked for 3.0 TiB of
 disk, and the job had run there only with the settings overstated, which also switches the real protection off. The solver's true bounds

@@ -1,4 +1,5 @@
 # Reaching the LP's bound on a region graph, across tiles
+<!-- Region graphs: How to reach the LP's bound across seams -->
 
 **The problem.** The bound must come within 0.2% of the LP's with tiles of 32 variables, on models that we have not seen. Message passing
 at temperature 0 can come to rest above it, and tiles that small put a seam beside every few variables.

@@ -1,13 +1,14 @@
 # Attacking the fixes of learning and the Python package
+<!-- Many bugs at once -->
 
 Somebody who did not write the fixes of N3 to N24 tried to break them.
 
 ## What broke
 
-- [N27](N27-a-small-correction.md): on large scenes a warm start still ignored the correction of a rare class, or of a small part of a class.
-- [N26](N26-scaled-twice-or-not-at-all.md): an xarray that was scaled by hand was scaled again, and one that was split into a `Dataset` was not scaled.
-- [N28](N28-a-blank-probe.md): `predict` could check the network on a window without data.
-- [N29](N29-converged-after-a-bad-step.md): recovering from a bad step passed for convergence.
+- [N27](bugs/N27-a-small-correction.md): on large scenes a warm start still ignored the correction of a rare class, or of a small part of a class.
+- [N26](bugs/N26-scaled-twice-or-not-at-all.md): an xarray that was scaled by hand was scaled again, and one that was split into a `Dataset` was not scaled.
+- [N28](bugs/N28-a-blank-probe.md): `predict` could check the network on a window without data.
+- [N29](bugs/N29-converged-after-a-bad-step.md): recovering from a bad step passed for convergence.
 
 ## What held
 
@@ -32,18 +33,18 @@ Somebody who did not write the fixes of N3 to N24 tried to break them.
 **N25 stays open.** What a function gives in a window shows only by running it there, so the only complete check is to make every stored window again, and then nothing is resumed.
 A digest of its code would miss weights that it loads, and would refuse the same network in another wrapper.
 
-**The lower boundary F of [N4 and N19](N4-N19-training-keeps-its-regularisation.md).** Fitting the prior afresh did not cure N4: nights still swung between 0.50 and 0.72. So a change to the objective was needed.
+**The lower boundary F of [N4 and N19](bugs/N4-N19-training-keeps-its-regularisation.md).** Fitting the prior afresh did not cure N4: nights still swung between 0.50 and 0.72. So a change to the objective was needed.
 By that page's table, the norm alone brings most of the cure, and the decay adds up to 4 points on crops and nothing on whole scenes. Which of the two cost the boundary F was not measured, and only the test scenes show the loss. So both stay: to choose now would be to tune on those.
 
 ## A second attack: N25 to N29, and M35
 
 **What broke.**
 
-- [N31](N31-what-a-network-refers-to.md): of 22 odd objects that a network might refer to, five crashed `predict`, two were copied whole, and one was iterated to its end.
-- [N32](N32-a-blank-probe-with-holes.md): a blank window with a hole passed for one that varies.
-- [N30](N30-a-smaller-correction.md): the small corrections that N27 could miss do get missed. The limit is now about 0.1% of the annotations, and the rest is open.
-- [N34](N34-values-that-look-stored.md): the two kinds of xarray that N26 left were scaled twice, and are now refused.
-- [M50](M50-features-of-a-whole-tile.md): since M35, the marginals of learned weights could take more than `--memory`.
+- [N31](bugs/N31-what-a-network-refers-to.md): of 22 odd objects that a network might refer to, five crashed `predict`, two were copied whole, and one was iterated to its end.
+- [N32](bugs/N32-a-blank-probe-with-holes.md): a blank window with a hole passed for one that varies.
+- [N30](bugs/N30-a-smaller-correction.md): the small corrections that N27 could miss do get missed. The limit is now about 0.1% of the annotations, and the rest is open.
+- [N34](bugs/N34-values-that-look-stored.md): the two kinds of xarray that N26 left were scaled twice, and are now refused.
+- [M50](bugs/M50-features-of-a-whole-tile.md): since M35, the marginals of learned weights could take more than `--memory`.
 
 **What held.**
 
@@ -59,8 +60,8 @@ That test passes unchanged, and the one that is expected to fail now loads its w
 
 ## A third attack: N25, N30 to N34, and twenty nights
 
-**What broke.** [N30](N30-a-smaller-correction.md) could not be cured by any score, so a warm start now needs the same problem. Twenty nights on another set of crops lost 4.8 points ([N40](N40-a-little-more-training-every-night.md)).
-Other kinds of array lost their masks, fill values or coordinates ([N35](N35-masks-on-the-way-to-numpy.md), [N36](N36-every-value-for-no-data.md), [N38](N38-a-result-as-an-argument.md)), and see [N37](N37-saving-a-graph.md) and [N39](N39-weights-beside-a-model.md).
+**What broke.** [N30](bugs/N30-a-smaller-correction.md) could not be cured by any score, so a warm start now needs the same problem. Twenty nights on another set of crops lost 4.8 points ([N40](bugs/N40-a-little-more-training-every-night.md)).
+Other kinds of array lost their masks, fill values or coordinates ([N35](bugs/N35-masks-on-the-way-to-numpy.md), [N36](bugs/N36-every-value-for-no-data.md), [N38](bugs/N38-a-result-as-an-argument.md)), and see [N37](bugs/N37-saving-a-graph.md) and [N39](bugs/N39-weights-beside-a-model.md).
 
 **Twenty warm nights, after those fixes.** Each set is a crop of 64 pixels from each of Dubai's 8 learning scenes, and is scored on rows and columns 100 to 260 of them. Every night started warm, and converged.
 
@@ -80,7 +81,7 @@ Other kinds of array lost their masks, fill values or coordinates ([N35](N35-mas
 
 ## A fourth attack: N25, N30 and N35 to N40
 
-**What broke.** Fetched weights differed from the job's own ([N43](N43-fetched-weights-never-converged.md)). Weights were kept as converged under another prior ([N41](N41-converged-for-another-objective.md)), and were set aside in silence ([N42](N42-set-aside-in-silence.md)).
+**What broke.** Fetched weights differed from the job's own ([N43](bugs/N43-fetched-weights-never-converged.md)). Weights were kept as converged under another prior ([N41](bugs/N41-converged-for-another-objective.md)), and were set aside in silence ([N42](bugs/N42-set-aside-in-silence.md)).
 
 **What held.**
 
@@ -88,7 +89,7 @@ Other kinds of array lost their masks, fill values or coordinates ([N35](N35-mas
 - 45 sets of scenes and graphs, with up to 180 classes and both objectives. All 41 that converged were kept by a warm start, which converged too. Its estimate of the objective was at most 0.013 higher, and at most 0.025 lower.
 - Warm starts on four nodes, with the leader killed or all of them: the reports and the weights of one process, both where those are kept and where they are trained further, and on a graph.
 - Planning's extra read goes through the raster cache, one window at a time. Planning took 5 to 65% more processor time, on one thread, and up to 37 MB more of a large allowance, or 5 MB more under `--memory 64MiB`. It has no progress bar, only the reminder after 25 s.
-- 1,200 xarrays: 12 kinds of file, opened in four ways, and put through the operations of xarray and rioxarray. N36 refused none. The only refusals were those of [N34](N34-values-that-look-stored.md), for scaled floats and a whole scale.
+- 1,200 xarrays: 12 kinds of file, opened in four ways, and put through the operations of xarray and rioxarray. N36 refused none. The only refusals were those of [N34](bugs/N34-values-that-look-stored.md), for scaled floats and a whole scale.
   `rio.reproject(nodata=...)` can fill the holes with the new value and still state the old one. Such an array is read as it states.
 
 **What was left.** A warm start is set aside, which costs only time, if the default objective is spelt out on one night only, or if a graph gets another `--tile`. After a change in the legend's order it can be too, since the hidden units depend on that order.
@@ -99,8 +100,8 @@ All those cases and the new tests fail with the earlier code, except the one of 
 
 ## A fifth attack: N25, N41 to N43, and new variants of N1 to N19
 
-**What broke.** Masks on single bands made holes ([N44](N44-a-mask-on-each-band.md)), and a network's output lost its own through GDAL ([N45](N45-a-networks-output-through-gdal.md)).
-N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.md), [N47](N47-a-night-that-was-removed.md) and [N48](N48-a-code-that-was-not-declared.md). N25 was [tried again](N7-N25-another-networks-output.md), and stays open.
+**What broke.** Masks on single bands made holes ([N44](bugs/N44-a-mask-on-each-band.md)), and a network's output lost its own through GDAL ([N45](bugs/N45-a-networks-output-through-gdal.md)).
+N10, N18 and N15 each had a sibling: [N46](bugs/N46-a-legend-for-weights-without-one.md), [N47](bugs/N47-a-night-that-was-removed.md) and [N48](bugs/N48-a-code-that-was-not-declared.md). N25 was [tried again](bugs/N7-N25-another-networks-output.md), and stays open.
 
 **What held.**
 
@@ -114,7 +115,7 @@ N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.
 
 ## A sixth attack: N44 to N48, and K47
 
-**What broke.** The fix of N44 gave [wrong classes](N49-values-under-a-mask.md) and [refused ordinary images](N50-ordinary-masked-images.md), so it is undone. That of N45 failed on [a `nodata` that is no number](N51-a-nodata-that-is-no-number.md).
+**What broke.** The fix of N44 gave [wrong classes](bugs/N49-values-under-a-mask.md) and [refused ordinary images](bugs/N50-ordinary-masked-images.md), so it is undone. That of N45 failed on [a `nodata` that is no number](bugs/N51-a-nodata-that-is-no-number.md).
 
 **What held.**
 
@@ -123,7 +124,7 @@ N10, N18 and N15 each had a sibling: [N46](N46-a-legend-for-weights-without-one.
   The other two are single bands with the values 0, 1 and 1000, or 0, 2019 and 2020, which the fix does not touch. Their accuracies were 0.94 and 0.75.
 - N46, N47 and K47, by reading and by their tests. N46 refuses only a legend whose codes are exactly 0, 1 and so on in another order. None of the new tests depends on timing or on an unseeded draw.
 
-**What was left.** By reading, a publisher tries three times, so a mosaic's output is given up if the node's memory for opening files stays taken for about 8 s. The job then says why, and its result can still be fetched. That became [F79](F79-a-busy-node-gave-up-an-output.md).
+**What was left.** By reading, a publisher tries three times, so a mosaic's output is given up if the node's memory for opening files stays taken for about 8 s. The job then says why, and its result can still be fetched. That became [F79](bugs/F79-a-busy-node-gave-up-an-output.md).
 
 ## A review of the undoing of N44
 

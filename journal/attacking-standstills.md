@@ -1,14 +1,15 @@
 # Attacking the fixes for standstills
+<!-- Many bugs at once -->
 
 Somebody who did not write the fixes of H2, H4 to H6, H8, H9, J2, J3, K6, K11, K13, R7, R11, R13, R22, S8, S13 and S14 tried to break them.
 
 **What broke.**
 
-- [H10](H10-one-sick-machine.md): one machine that kills its processes failed a good job. J2's fix had caused that.
-- [H11](H11-a-stream-that-only-waits.md): a client stayed for ever with a node whose protocol was stuck. H6's fix had caused that.
-- [H12](H12-an-upgrade-under-a-node.md): a node of the wheel could start no child once the package had been replaced. J2's fix had caused that.
-- [H13](H13-an-output-that-hangs-for-the-leader.md): an output whose storage hung only for the leader went to no other node.
-- [H14](H14-a-root-that-hangs.md): one root that hung kept jobs from opening files under the others.
+- [H10](bugs/H10-one-sick-machine.md): one machine that kills its processes failed a good job. J2's fix had caused that.
+- [H11](bugs/H11-a-stream-that-only-waits.md): a client stayed for ever with a node whose protocol was stuck. H6's fix had caused that.
+- [H12](bugs/H12-an-upgrade-under-a-node.md): a node of the wheel could start no child once the package had been replaced. J2's fix had caused that.
+- [H13](bugs/H13-an-output-that-hangs-for-the-leader.md): an output whose storage hung only for the leader went to no other node.
+- [H14](bugs/H14-a-root-that-hangs.md): one root that hung kept jobs from opening files under the others.
 - `tools/history` and `benches/local_cluster.py` read only the memory of the node's own process. They now add its children, by `tools/footprint.py`.
 
 **What held,** on real processes.
@@ -44,13 +45,13 @@ Somebody else then attacked the fixes of H10, H11, H12, H14 and H20, and ran wha
 
 | Attacked | What broke |
 |---|---|
-| The child | [The node opened the input too](H24-a-node-opened-its-input.md), and [stalled calls held memory](H26-the-memory-of-stalled-calls.md) |
-| H10 | [A sick node refused good input](H25-a-sick-node-refused-good-input.md), and [two sick machines failed a job](H28-two-sick-machines.md) |
+| The child | [The node opened the input too](bugs/H24-a-node-opened-its-input.md), and [stalled calls held memory](bugs/H26-the-memory-of-stalled-calls.md) |
+| H10 | [A sick node refused good input](bugs/H25-a-sick-node-refused-good-input.md), and [two sick machines failed a job](bugs/H28-two-sick-machines.md) |
 | H11 | Nothing, by reading: the question whether a node is alive passes through the protocol's thread |
-| H12 | [A child that never starts](H29-a-child-that-cannot-start.md) |
-| H14 | [A home folder that hangs, and a root behind a link](H30-a-home-folder-that-hangs.md) |
-| H20 | [Nothing](H20-two-waits-for-one-token.md) |
-| Outputs and commands | [Painters that hung for good](H27-a-piece-that-hangs.md), and [commands that waited in silence](H31-commands-that-waited-in-silence.md) |
+| H12 | [A child that never starts](bugs/H29-a-child-that-cannot-start.md) |
+| H14 | [A home folder that hangs, and a root behind a link](bugs/H30-a-home-folder-that-hangs.md) |
+| H20 | [Nothing](bugs/H20-two-waits-for-one-token.md) |
+| Outputs and commands | [Painters that hung for good](bugs/H27-a-piece-that-hangs.md), and [commands that waited in silence](bugs/H31-commands-that-waited-in-silence.md) |
 
 ## The third attack
 
@@ -58,9 +59,9 @@ Somebody else again attacked the fixes of H13, H23 to H32, H35, H38 and H39. All
 
 | Attacked | What broke |
 |---|---|
-| H38 | [A scene behind a link](H50-a-scene-out-of-sight.md), [more errors taken for absence](H51-more-errors-taken-for-absence.md), and [a cluster's own files](H53-own-files-taken-for-absent.md) |
-| H30 | [A home folder that gives errors](H52-a-home-folder-that-gives-errors.md). One that hangs opens nothing, unless the node's own account changes the link meanwhile |
-| H13 | [Another job's disk](H54-another-jobs-disk.md), and [endless handovers](H55-endless-handovers.md) |
+| H38 | [A scene behind a link](bugs/H50-a-scene-out-of-sight.md), [more errors taken for absence](bugs/H51-more-errors-taken-for-absence.md), and [a cluster's own files](bugs/H53-own-files-taken-for-absent.md) |
+| H30 | [A home folder that gives errors](bugs/H52-a-home-folder-that-gives-errors.md). One that hangs opens nothing, unless the node's own account changes the link meanwhile |
+| H13 | [Another job's disk](bugs/H54-another-jobs-disk.md), and [endless handovers](bugs/H55-endless-handovers.md) |
 | H24 | Nothing |
 
 **What held.**
@@ -87,10 +88,10 @@ Somebody else again attacked the fixes of H40 to H43 and H50 to H55, and what th
 
 | Attacked | What broke |
 |---|---|
-| H41 | [Its margin](H60-a-late-line-from-a-new-leader.md) |
-| H51 | [A link that gives errors](H61-a-link-that-gave-errors.md) |
-| H40, H55 | [The reason's clock](H62-a-reason-that-began-again.md), [one slow step](H64-a-slow-step-and-endless-handovers.md), and [a hidden folder](H65-a-hidden-folder-left-behind.md) |
-| H43, H5 | [A confidence of slow input](H63-a-confidence-of-slow-input.md), and [a check that came back](H66-a-check-that-came-back.md) |
+| H41 | [Its margin](bugs/H60-a-late-line-from-a-new-leader.md) |
+| H51 | [A link that gives errors](bugs/H61-a-link-that-gave-errors.md) |
+| H40, H55 | [The reason's clock](bugs/H62-a-reason-that-began-again.md), [one slow step](bugs/H64-a-slow-step-and-endless-handovers.md), and [a hidden folder](bugs/H65-a-hidden-folder-left-behind.md) |
+| H43, H5 | [A confidence of slow input](bugs/H63-a-confidence-of-slow-input.md), and [a check that came back](bugs/H66-a-check-that-came-back.md) |
 | H42, H50, H52 to H54 | Nothing, by reading |
 
 **What held.**
@@ -109,8 +110,8 @@ Somebody else again attacked the fixes of H60 to H66, H70 and H71, and ran varia
 
 | Attacked | What broke |
 |---|---|
-| H61 | [An output waited for its input](H67-an-output-that-waited-for-its-input.md), and [no node would take one over](H68-no-heir-while-the-input-gave-errors.md) |
-| H63 | [A hung read that was kept for ever](H69-a-hung-read-that-was-kept-for-ever.md) |
+| H61 | [An output waited for its input](bugs/H67-an-output-that-waited-for-its-input.md), and [no node would take one over](bugs/H68-no-heir-while-the-input-gave-errors.md) |
+| H63 | [A hung read that was kept for ever](bugs/H69-a-hung-read-that-was-kept-for-ever.md) |
 | H60 | Nothing. The program never prints a `waiting` line, and every other reader of a stream skips them |
 | H62, H64 to H66 | Nothing, by reading |
 
@@ -123,7 +124,7 @@ Somebody else again attacked the fixes of H60 to H66, H70 and H71, and ran varia
 - Five nodes of eight were frozen or killed, the leader among them, also with one replica and under marginals. No job was silent for over 25 s.
 - With nodes 0.9 s apart each way, jobs ended, also uploaded ones, and a user was served by every node.
 
-**What we left.** A *client* that was 0.9 s away each way could not fetch a confidence: it took each node for silent, and gave up after a minute with that reason. At 0.45 s it could. That is now [H85](H85-a-client-that-is-far-away.md).
+**What we left.** A *client* that was 0.9 s away each way could not fetch a confidence: it took each node for silent, and gave up after a minute with that reason. At 0.45 s it could. That is now [H85](bugs/H85-a-client-that-is-far-away.md).
 If a painter's read hangs for good after the model has been opened, that node keeps it for as long as it is asked every 5 s. So a job's own confidence waits, with a reason, if that happens on every node.
 
 | Changed | Verdict |
@@ -180,7 +181,7 @@ Somebody who wrote none of these fixes tried them.
 | ID | Verdict |
 |---|---|
 | H76 | It holds. A status is unconfirmed only on a node that has long had no leader, and a forget needs a leader anyway. A forget still frees a cluster that is full of descriptions, rounds or uploads, or whose etcd is full |
-| H77 | It held only for a job of one tile (H94), and could show a healthy job as `paused` (H95). [Both are fixed](H94-H95-tiles-across-a-change-of-leader.md). Jobs that had been queued for minutes got no false reason, through many changes of leader or a restart of all nodes. After such a restart, however short, a job whose last round is over 24 s old is `paused` until its first tile is done. Its unsaved tiles are indeed lost, so we left that |
+| H77 | It held only for a job of one tile (H94), and could show a healthy job as `paused` (H95). [Both are fixed](bugs/H94-H95-tiles-across-a-change-of-leader.md). Jobs that had been queued for minutes got no false reason, through many changes of leader or a restart of all nodes. After such a restart, however short, a job whose last round is over 24 s old is `paused` until its first tile is done. Its unsaved tiles are indeed lost, so we left that |
 | H87 | It holds, by reading, by its test, and by the tests of hangs and of lost copies on real nodes |
 | H85, H93 | They hold. We froze each of four nodes under `watch`. Events stopped for at most 3.5 s, or 4.2 s for the leader, and with all nodes frozen the pause was told within 13 s. The figures were no worse after 25 s with a round trip of 3.4 s, or after four freezes in a row. By reading, a node keeps its longer limit only until its next quick answer |
 

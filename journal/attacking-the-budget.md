@@ -1,4 +1,5 @@
 # Attacking the budget
+<!-- Many bugs at once -->
 
 Somebody who did not write the fixes of K1, K2, K8 to K10, K12, A16, R17 to R19, S1, S3, S6, S9 to S12, S16 and S17 tried to break them, on real processes.
 
@@ -11,8 +12,8 @@ Somebody who did not write the fixes of K1, K2, K8 to K10, K12, A16, R17 to R19,
 
 **What broke.**
 
-- [K16 and K17](K16-K17-two-limits-as-promised.md): two promised limits had been widened. Both are restored.
-- [K18](K18-etcds-own-log.md) and [K19](K19-a-node-too-small-for-the-records.md) were found, and [K15](K15-marks-of-forgotten-jobs.md) was known. All three have been fixed since.
+- [K16 and K17](bugs/K16-K17-two-limits-as-promised.md): two promised limits had been widened. Both are restored.
+- [K18](bugs/K18-etcds-own-log.md) and [K19](bugs/K19-a-node-too-small-for-the-records.md) were found, and [K15](bugs/K15-marks-of-forgotten-jobs.md) was known. All three have been fixed since.
 - With etcd's quota lowered below what it holds, there is no leader, and `forget` gets 503 with "database space exceeded". The quota has to be raised again.
 
 **Not tried** until the second attack, below: a graph's piece that decodes to many times its size, and 10,000 ended jobs at once.
@@ -27,7 +28,7 @@ Somebody who did not write the fixes of K1, K2, K8 to K10, K12, A16, R17 to R19,
 
 ## A second attack
 
-**What broke.** [Two kinds of input expanded beyond what was counted](K20-K21-input-that-expands.md), and [a restart undid K17's limit](K22-a-second-share-of-uploads.md). No way past K16's limit was found, by reading.
+**What broke.** [Two kinds of input expanded beyond what was counted](bugs/K20-K21-input-that-expands.md), and [a restart undid K17's limit](bugs/K22-a-second-share-of-uploads.md). No way past K16's limit was found, by reading.
 
 **Each fix was taken out**, to see its test fail.
 
@@ -61,7 +62,7 @@ On 64 real nodes of 2400 MiB and 7 GiB of disk, a dry run admits `mosaic:200000x
 
 Somebody who wrote none of them tried to break the fixes of K15 and K18 to K22.
 
-**What broke.** [A page of marks forgot a rival](K23-a-page-and-a-rival.md), and [each new leader made more room in etcd's memory](K24-a-new-leader-and-etcds-log.md). Both are fixed.
+**What broke.** [A page of marks forgot a rival](bugs/K23-a-page-and-a-rival.md), and [each new leader made more room in etcd's memory](bugs/K24-a-new-leader-and-etcds-log.md). Both are fixed.
 The HTTP API's page said that a repeated `forget` gets 404. An operator has always got 200, and the page now says so.
 
 **What held.**
@@ -96,7 +97,7 @@ Somebody who wrote none of these changes read them.
 
 ## A fourth attack
 
-**What broke.** Three earlier suspicions were right: [weights were not counted](K28-the-weights-of-an-open-job.md), [rounds could end a small node](K26-rounds-that-ended-a-small-node.md), and [restarts added up to a larger share of uploads](K27-a-sixteenth-for-each-restart.md). All are fixed.
+**What broke.** Three earlier suspicions were right: [weights were not counted](bugs/K28-the-weights-of-an-open-job.md), [rounds could end a small node](bugs/K26-rounds-that-ended-a-small-node.md), and [restarts added up to a larger share of uploads](bugs/K27-a-sixteenth-for-each-restart.md). All are fixed.
 
 **What held,** by reading. K24: every claim to lead carries the count on, whether it wins or not. A leader that dies takes only its last transaction's bytes with it.
 
@@ -115,8 +116,8 @@ Nothing was found in K25 to K28. `test_budget.py`, `test_keeping.py`, `test_limi
 
 Somebody who wrote none of the fixes sent 400 requests at once to each of fifteen routes of a node of 256 MiB. One client waited without reading, and another hung up. The jobs had large descriptions, 1,200 rounds, or a large result in one shard.
 
-**What broke.** [Blobs that were read at once](K41-many-blobs-read-at-once.md), [requests for pictures](K42-a-description-for-each-waiting-request.md) and [JSON that grows](K43-json-that-grew-when-it-was-parsed.md) each took a node past its memory.
-[Dry runs deposed the leader](S44-dry-runs-that-deposed-the-leader.md), and [renewals kept the operator out](S45-renewals-that-kept-everybody-out.md). All are fixed, and no node then held over 62 MiB in the same floods.
+**What broke.** [Blobs that were read at once](bugs/K41-many-blobs-read-at-once.md), [requests for pictures](bugs/K42-a-description-for-each-waiting-request.md) and [JSON that grows](bugs/K43-json-that-grew-when-it-was-parsed.md) each took a node past its memory.
+[Dry runs deposed the leader](bugs/S44-dry-runs-that-deposed-the-leader.md), and [renewals kept the operator out](bugs/S45-renewals-that-kept-everybody-out.md). All are fixed, and no node then held over 62 MiB in the same floods.
 
 **What held.** Event streams, logs, progress, tiles, usage, small uploads and submissions, and refused submissions beside 3,000 jobs. So did five users who uploaded blobs of 8 MiB through five nodes. The highest peak was 105 MiB.
 
@@ -126,8 +127,8 @@ Somebody who wrote none of the fixes sent 400 requests at once to each of fiftee
 
 | Case | Why it failed as written |
 |---|---|
-| M12 | It is [open](M12-a-proof-that-tiles-cost.md) |
-| R14 | Its 20 MiB are less than the process itself takes, so [K12's fix](K12-what-one-process-needs.md) refuses the job. It passes with 58 MiB |
+| M12 | It is [open](bugs/M12-a-proof-that-tiles-cost.md) |
+| R14 | Its 20 MiB are less than the process itself takes, so [K12's fix](bugs/K12-what-one-process-needs.md) refuses the job. It passes with 58 MiB |
 | H5, on input | Its bystander converges in round 4, and the silence after that is counted. It passes with a bystander that has no end |
 | M11 in tiles of 2, and N4 | They ran out of time on that machine. M11 takes 19 s of a processor, and passed unchanged in a second run. N4 passed with a longer limit |
 

@@ -1,12 +1,13 @@
 # Attacking the quorum's fixes
+<!-- Many bugs at once -->
 
 Somebody who did not write the fixes of A1 to A9, A11 to A15, A17, H1, S5 and R6 tried to break them. The 24 cases that first showed those bugs pass on the merged build.
 
 ## What broke
 
-- [A20](A20-merged-owners.md): merging the owners of files could halt the cluster. Fixed.
-- [A21](A21-a-log-without-a-vote.md): a cold start waited for the operator when a member that was being removed had the newest log. Fixed.
-- [A22](A22-cancelled-on-one-side.md): a job that one side cancelled can lose the other side's rounds. Fixed later.
+- [A20](bugs/A20-merged-owners.md): merging the owners of files could halt the cluster. Fixed.
+- [A21](bugs/A21-a-log-without-a-vote.md): a cold start waited for the operator when a member that was being removed had the newest log. Fixed.
+- [A22](bugs/A22-cancelled-on-one-side.md): a job that one side cancelled can lose the other side's rounds. Fixed later.
 
 ## What held
 
@@ -50,11 +51,11 @@ The check of the promises no longer excuses, or wipes, a node that exits with th
 
 Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etcd's files.
 
-- **The merge** lost more than A22 said: [A23](A23-two-jobs-under-one-key.md), [A24](A24-lifetimes-after-a-merge.md) and [A28](A28-the-rivals-program.md).
-- **A20** holds, also for three sides that meet in any order, which its unit test now checks. Beside it was [A27](A27-a-map-that-both-sides-replaced.md).
+- **The merge** lost more than A22 said: [A23](bugs/A23-two-jobs-under-one-key.md), [A24](bugs/A24-lifetimes-after-a-merge.md) and [A28](bugs/A28-the-rivals-program.md).
+- **A20** holds, also for three sides that meet in any order, which its unit test now checks. Beside it was [A27](bugs/A27-a-map-that-both-sides-replaced.md).
 - **A21** held by reading. Recoveries from members that start from a snapshot were run for the first time, and passed. A learner that starts from one was not run.
 - **Damaged files.** In 108 runs, a power cut damaged some or all of one to five voters: a zeroed page, a truncated or missing file, a flipped bit or a wrong header, in the database or the log, and in some the snapshot.
-  Six runs ended with members that disagreed for good: [A25](A25-a-voter-that-lost-a-key.md) and [A26](A26-logs-that-lost-their-ends.md). Both are fixed, and their kinds of damage are now tests. All other runs served the same reports again.
+  Six runs ended with members that disagreed for good: [A25](bugs/A25-a-voter-that-lost-a-key.md) and [A26](bugs/A26-logs-that-lost-their-ends.md). Both are fixed, and their kinds of damage are now tests. All other runs served the same reports again.
   They needed `cluster recover` if a voter's log or snapshot could not be read at all, or if several databases were damaged.
 - **Old, lagging and empty disks together.** In 28 runs on three to seven nodes, the one sure witness of a job came back 25 s after the others. No node denied the job. Five runs needed `cluster recover`, all with an empty disk.
 - **Bursts of kills, freezes and restarts** of three to six real nodes left no lasting pause: 520 before these fixes, and 505 after all but the last change to A25's. The longest pause was 9 s.
@@ -76,7 +77,7 @@ Somebody who wrote neither attacked the fixes of A20 and A21, the merge, and etc
 
 Somebody who wrote none of them attacked the fixes of A22 to A28.
 
-- **The merge** broke in four places: [A29](A29-a-round-that-was-never-committed.md), [A30](A30-a-rival-during-a-fetch.md) and [A31](A31-a-stopped-job-that-had-been-further.md) are fixed, and [A32](A32-a-longer-ledger-without-its-outputs.md) was fixed later. Pages of marks forgot rivals, which is [K23](K23-a-page-and-a-rival.md). Three sides were not run with real nodes.
+- **The merge** broke in four places: [A29](bugs/A29-a-round-that-was-never-committed.md), [A30](bugs/A30-a-rival-during-a-fetch.md) and [A31](bugs/A31-a-stopped-job-that-had-been-further.md) are fixed, and [A32](bugs/A32-a-longer-ledger-without-its-outputs.md) was fixed later. Pages of marks forgot rivals, which is [K23](bugs/K23-a-page-and-a-rival.md). Three sides were not run with real nodes.
 - **The comparison of voters** (A25) harmed no healthy cluster. Three and five nodes went through 39 power cuts and 91 starts of a member on its own data, with freezes, while clients submitted, cancelled and forgot 5,900 jobs. No member was taken for damaged.
   Two voters of three that had lost their last revisions served the same report again, in both of two runs. If their damage is equal it goes unnoticed, since they agree, and only the mirrors then guard what was confirmed.
 - **A24's test** fails without its fix. A27's was only read: with one record for a name, the higher serial wins, and the test fails.
@@ -92,7 +93,7 @@ Somebody who wrote none of them attacked the fixes of A22 to A28.
 | The referee lets a stopped job gain rounds | **Too wide.** One latecomer excused any number of gains for ever. Now each excuses one change |
 
 One check was wrong. In seed 20270210991 the survivors of a third recovery held two confirmed ends of one job, a cancel and a failure. Only one can stay, and the referee expected whichever it had read last.
-It now expects the cancel, as [the table of the merge](A22-cancelled-on-one-side.md) has it, and lets a latecomer's cancel take the place of a failure.
+It now expects the cancel, as [the table of the merge](bugs/A22-cancelled-on-one-side.md) has it, and lets a latecomer's cancel take the place of a failure.
 
 ## The attackers' own changes to tests
 
@@ -109,7 +110,7 @@ Somebody who wrote none of these changes read them.
 
 Somebody who wrote none of them attacked the fixes of A29 to A31 and K23, and tried again what had been left.
 
-- **What broke:** [A33](A33-a-forgotten-rival.md), [A34](A34-forgotten-on-both-sides.md), [A35](A35-a-rival-without-its-ledger.md), [A36](A36-all-reports-at-once.md) and [A37](A37-a-rival-that-only-a-log-has.md). All are fixed, and so are [A32](A32-a-longer-ledger-without-its-outputs.md) and the wrong answer after a merge in [A19](A19-two-sides-of-a-recovery.md). `mark_stopped_jobs` held, by reading.
+- **What broke:** [A33](bugs/A33-a-forgotten-rival.md), [A34](bugs/A34-forgotten-on-both-sides.md), [A35](bugs/A35-a-rival-without-its-ledger.md), [A36](bugs/A36-all-reports-at-once.md) and [A37](bugs/A37-a-rival-that-only-a-log-has.md). All are fixed, and so are [A32](bugs/A32-a-longer-ledger-without-its-outputs.md) and the wrong answer after a merge in [A19](bugs/A19-two-sides-of-a-recovery.md). `mark_stopped_jobs` held, by reading.
 - **Three sides.** Nine real nodes were recovered in three groups, each of which finished another job under one key, and the inputs were removed. In four runs, with up to six kills of one, three or all nodes during the merge, every result was served with the same bits, also after a power cut.
 - **Kills in the middle of a recovery,** in six runs with the cluster's own etcd or the user's, needed no second recovery and denied no job.
 - **Two running jobs under one key,** each with an output of its own, were both published after the merge, as arrays and as GeoTIFFs.
@@ -118,14 +119,14 @@ Somebody who wrote none of them attacked the fixes of A29 to A31 and K23, and tr
 
 | Changed test | Why |
 |---|---|
-| `a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand` | It looked for a round whose outputs no machine had. [A32's page](A32-a-longer-ledger-without-its-outputs.md) has its successor |
+| `a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand` | It looked for a round whose outputs no machine had. [A32's page](bugs/A32-a-longer-ledger-without-its-outputs.md) has its successor |
 | The two tests of R43 | Their client may now be refused the id that two jobs have had, which is A19's fix. The referee allows that only where a test has staged such a rival |
 
 ## A fifth attack
 
 Somebody who wrote none of them attacked the fixes of A32 to A37, K35, K36, and the refusal of an id that two jobs have had.
 
-- **What broke:** [A38 to A40](A38-A40-an-id-that-two-jobs-have-had.md), [A41](A41-a-salvage-that-is-cut-off.md) and [A42](A42-a-stopped-job-that-is-not-archived.md), which are fixed.
+- **What broke:** [A38 to A40](bugs/A38-A40-an-id-that-two-jobs-have-had.md), [A41](bugs/A41-a-salvage-that-is-cut-off.md) and [A42](bugs/A42-a-stopped-job-that-is-not-archived.md), which are fixed.
 - **The refused id.** Clients that followed both sides' running jobs ended with the refusal, and so did `status`, `watch`, `fetch`, `cancel` and `forget`. Both jobs went on under their new ids. Python and the page in a browser were not tried.
 - **Salvage** restored all reports of a job of 4,200 rounds from one member's data, also when the node was killed in the middle.
 - **Marks in two pages** (A34) kept two old disks from bringing their jobs back, in runs with real nodes. There is still no test of that.
@@ -166,24 +167,24 @@ It takes only a recovery and a disk that returns. The old quorum need not have l
 - **R53** was read. Each further try needs a gain, so a reading ends. Values come once each, in the order of their keys.
 - **A42** keeps no logs in a cluster that was never recovered, except until a node that did not know its identity has heard from the leader.
   But the copy of a log for a spare did not ask for room, so in seed 20270703219 a node went beyond its `--disk`. That was the only failure in 3,400 seeds from 20270700000.
-  That is [A54](A54-a-copy-that-did-not-ask-for-room.md), and it is fixed.
+  That is [A54](bugs/A54-a-copy-that-did-not-ask-for-room.md), and it is fixed.
 
 ## An attack on A42, A52, A54 and A55
 
 | Fix | Verdict |
 |---|---|
-| A42 | It kept a node from folding a log that a spare needs, but not from taking a folded one, and only once the node knew of the spare: [A59](A59-a-folded-log-before-the-spare.md) |
-| A52 | It held for its case. By reading, it trusted any stop in a mirror that was last checked under the log's identity, even one that a later, unfinished merge had put there. [A53](A53-a-cancel-in-another-mirror.md) has replaced it |
+| A42 | It kept a node from folding a log that a spare needs, but not from taking a folded one, and only once the node knew of the spare: [A59](bugs/A59-a-folded-log-before-the-spare.md) |
+| A52 | It held for its case. By reading, it trusted any stop in a mirror that was last checked under the log's identity, even one that a later, unfinished merge had put there. [A53](bugs/A53-a-cancel-in-another-mirror.md) has replaced it |
 | A54 | It held, by reading. But it lets a log wait for long, which made A59 likelier |
-| A55 | It mended one of several gaps in how a node merged its log: [A56](A56-a-longer-ledger-in-a-log.md), [A57](A57-a-losing-rival-in-a-log.md) and [A58](A58-other-work-in-a-log.md) |
+| A55 | It mended one of several gaps in how a node merged its log: [A56](bugs/A56-a-longer-ledger-in-a-log.md), [A57](bugs/A57-a-losing-rival-in-a-log.md) and [A58](bugs/A58-other-work-in-a-log.md) |
 
-The forgotten job that stayed under its new id, which the fifth attack had left, is [A60](A60-a-mark-that-comes-late.md).
+The forgotten job that stayed under its new id, which the fifth attack had left, is [A60](bugs/A60-a-mark-that-comes-late.md).
 The referee's `returned_ends` (A51) no longer outlive an operator's recovery, unless some disk still has that end. Within one recovery an end cannot be used twice, since ends change in only one direction.
 
 ## A38 to A41, attacked in turn
 
 Nothing was found in A38, A40 and A41, by reading. The tests of A40 and A41 were run with their fixes taken out, and both failed.
-A39 had left out [the check of a user's output](A63-a-repeat-with-an-edited-output.md), which is fixed. A repeat whose upload is on no node that is up still gets the refusal that names both jobs, and not its own job.
+A39 had left out [the check of a user's output](bugs/A63-a-repeat-with-an-edited-output.md), which is fixed. A repeat whose upload is on no node that is up still gets the refusal that names both jobs, and not its own job.
 
 ## An attack on A53 and A56 to A60
 
@@ -193,7 +194,7 @@ A39 had left out [the check of a user's output](A63-a-repeat-with-an-edited-outp
 | A53's limit | By reading, a round that was never committed still counts if no mirror has the cancel, and the mirror beside the older log lacks the job altogether. It did so before the fix too. It adds a correct round to a cancelled job, and loses nothing |
 | A58 | It held, by reading. It refuses an id only if two different jobs were submitted under its key. A repeated submission of the same work never makes an id contested |
 | A59 | It held, by reading and in those seeds |
-| A60 | It missed a mark in a page: [A61](A61-a-late-mark-in-a-page.md) |
+| A60 | It missed a mark in a page: [A61](bugs/A61-a-late-mark-in-a-page.md) |
 
 These changes to tests were checked by somebody who had not made them.
 
@@ -207,14 +208,14 @@ These changes to tests were checked by somebody who had not made them.
 `test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again` had failed once on an overloaded machine, and its traceback was lost. It then passed 30 times of 30, five at once, so the cause is not known.
 By reading, one request in it was not repeated: `rivals` asked once for the list of jobs, which is rightly refused while the leader changes. It now waits for that answer.
 
-A sweep of 40,000 further seeds had two failures, and neither is caused by how logs are salvaged. Seed 20280232753 is [A62](A62-a-pause-for-disk-that-outlasts-a-partition.md).
+A sweep of 40,000 further seeds had two failures, and neither is caused by how logs are salvaged. Seed 20280232753 is [A62](bugs/A62-a-pause-for-disk-that-outlasts-a-partition.md).
 In seed 20280233046, which failed before A53 too, the referee appears to be wrong. A recovery has one survivor, whose disk is then replaced by an older one, so that no node has the newest identity. The three nodes of the identity before it regain their quorum, and rightly run the job.
 The referee counts only the newest identity's etcd as usable, and demands a pause. It was left as it is.
-That check has since been changed ([A74](A74-a-recovery-that-no-disk-remembers.md)), and the change was reviewed, by reading, by someone who did not write it.
+That check has since been changed ([A74](bugs/A74-a-recovery-that-no-disk-remembers.md)), and the change was reviewed, by reading, by someone who did not write it.
 It is right. It excuses a pause only if no disk at all has the newest identity, and the newest that is left has a leader and is not halted. No node could tell that from a cluster that was never recovered.
 Each recovery has a number of its own, so there is no tie. The new code draws no random numbers, and sets only `last_usable`, on which only the demand for a pause depends. The checks of answers, durability and progress are as they were.
 
-[A70](A70-a-latecomer-that-never-leaves.md) held, by reading: a result is listed only if it is still held and goes further than the copy once it is read, so none is deleted or brought back. A read beyond the 4,096 that may be out at once is only started at the job's next change.
+[A70](bugs/A70-a-latecomer-that-never-leaves.md) held, by reading: a result is listed only if it is still held and goes further than the copy once it is read, so none is deleted or brought back. A read beyond the 4,096 that may be out at once is only started at the job's next change.
 
 ## A reading of A61
 

@@ -1,4 +1,5 @@
 # Attacking the fixes of bounds, gaps and beliefs
+<!-- Many bugs at once -->
 
 Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 
@@ -8,13 +9,13 @@ Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 - Models of whole numbers have exact marginals at temperatures from 1e-6 to 1e5, and none is refused.
 - The checker as it was before the fixes accepts the reports and certificates of 25 random integer grids, with tables and up to 65 labels.
 - Bounds with `--weights` are true against dynamic programming (now in `test_fractions.py`).
-- Pins on float folders give the right labels and beliefs. A pin on a class that had no chance added a constant to the score and the bound, which became [M23](M23-a-pin-without-a-chance.md).
+- Pins on float folders give the right labels and beliefs. A pin on a class that had no chance added a constant to the score and the bound, which became [M23](bugs/M23-a-pin-without-a-chance.md).
 
-**What broke, and is fixed.** [A raster's bound](M15-the-gap-of-a-raster.md) was false for large logits. [Rasters were refused](M18-a-raster-at-a-low-temperature.md) at a temperature of 0.01. [One huge entry](M19-M20-large-scores-in-a-graph.md) hid a graph's gap.
+**What broke, and is fixed.** [A raster's bound](bugs/M15-the-gap-of-a-raster.md) was false for large logits. [Rasters were refused](bugs/M18-a-raster-at-a-low-temperature.md) at a temperature of 0.01. [One huge entry](bugs/M19-M20-large-scores-in-a-graph.md) hid a graph's gap.
 
-**What broke, and was left open then.** [M20](M19-M20-large-scores-in-a-graph.md), [M21](M21-learned-penalties.md) and [M22](M22-M24-high-temperatures.md). In all three the bound was true, and all have since been fixed.
+**What broke, and was left open then.** [M20](bugs/M19-M20-large-scores-in-a-graph.md), [M21](bugs/M21-learned-penalties.md) and [M22](bugs/M22-M24-high-temperatures.md). In all three the bound was true, and all have since been fixed.
 
-**A second attack**, on the fixes of M18 and M19, found [M34](M34-rounding-at-any-unit.md) and [M35](M35-rounding-in-a-flat-area.md). Before it, 10,050 fresh cases of the fuzzer had found nothing, since they had neither tiny graphs nor a check of a graph's gap.
+**A second attack**, on the fixes of M18 and M19, found [M34](bugs/M34-rounding-at-any-unit.md) and [M35](bugs/M35-rounding-in-a-flat-area.md). Before it, 10,050 fresh cases of the fuzzer had found nothing, since they had neither tiny graphs nor a check of a graph's gap.
 
 **The changed tests.**
 
@@ -33,9 +34,9 @@ Somebody who did not write the fixes of M1 to M14 and J1 tried to break them.
 Somebody who did not write the fixes of M15 and M21 to M26 compared them with the program before them, on a real network's scores.
 There were ten kinds of input: floats, bytes, a sigmoid, sharp and weak scores, and clouds. Each was labeled with and without a guide, at smoothings from 1 to 30, and with pins and a legend.
 
-**What broke, and is fixed.** About a third of those jobs [no longer converged](M27-rounding-took-the-whole-tolerance.md), among them `--guide` with every default. Some [no longer fitted into their memory](M28-rasters-refused-for-memory.md).
+**What broke, and is fixed.** About a third of those jobs [no longer converged](bugs/M27-rounding-took-the-whole-tolerance.md), among them `--guide` with every default. Some [no longer fitted into their memory](bugs/M28-rasters-refused-for-memory.md).
 
-**What is open.** A learned table can still [take the whole tolerance](M29-cheap-borders-of-a-learned-table.md), in a map that was made to show it.
+**What is open.** A learned table can still [take the whole tolerance](bugs/M29-cheap-borders-of-a-learned-table.md), in a map that was made to show it.
 
 **What held.** Weights learned from real scenes, with and without a table, converge on new scenes and on flat areas. So do marginals at temperatures from 0.01 to 100,000.
 An export is a coarser model than its raster, which the page on checking a proof now says too.
@@ -55,7 +56,7 @@ An export is a coarser model than its raster, which the page on checking a proof
 
 Somebody who did not write them attacked the fixes of M16, M17, M20, M33, M34, M36 and M37, mostly by comparing with the program before them.
 
-**What broke, and is fixed.** Marginals were refused [if -1e9 stood for "forbidden"](M38-a-huge-number-for-forbidden.md), even for whole numbers. [Large hard lattices with evidence](M39-dead-ends-in-two-dimensions.md) got none. The search [reserved too much memory](M40-the-memory-of-the-search.md). And [in a tree](M41-rounding-in-a-tree.md) rounding still moved a belief by 0.37.
+**What broke, and is fixed.** Marginals were refused [if -1e9 stood for "forbidden"](bugs/M38-a-huge-number-for-forbidden.md), even for whole numbers. [Large hard lattices with evidence](bugs/M39-dead-ends-in-two-dimensions.md) got none. The search [reserved too much memory](bugs/M40-the-memory-of-the-search.md). And [in a tree](bugs/M41-rounding-in-a-tree.md) rounding still moved a belief by 0.37.
 
 **What held.**
 - The UAI competition's models get the same labels and beliefs as before, bit for bit. Their gaps rise by less than 1e-8. Stalling at `--tolerance 0` is right, since such a gap is not proven to be 0.
@@ -88,8 +89,8 @@ Somebody who wrote none of these changes read them.
 
 Somebody who did not write them attacked the fixes of M27, M38, M39 and M41, and widened the fuzzers.
 
-**What broke, and is fixed.** [Folders of floats stalled](M51-float-folders-that-stalled.md) as rasters had. Marginals were refused for [huge entries of several sizes](M52-huge-entries-of-several-sizes.md), and failed on [an error-correcting code](M54-a-code-without-marginals.md).
-[A large penalty](M53-a-penalty-times-a-rounding.md) spoiled a folder's beliefs, and [a pin beside a near tie](M55-a-pin-beside-a-near-tie.md) scored a quantum too much.
+**What broke, and is fixed.** [Folders of floats stalled](bugs/M51-float-folders-that-stalled.md) as rasters had. Marginals were refused for [huge entries of several sizes](bugs/M52-huge-entries-of-several-sizes.md), and failed on [an error-correcting code](bugs/M54-a-code-without-marginals.md).
+[A large penalty](bugs/M53-a-penalty-times-a-rounding.md) spoiled a folder's beliefs, and [a pin beside a near tie](bugs/M55-a-pin-beside-a-near-tie.md) scored a quantum too much.
 
 **What held.**
 - By reading, the search by patches cannot claim a false witness, since a search that fails changes no label. It finds colourings of planar graphs and of sparse random ones.
@@ -108,7 +109,7 @@ After them, 13,000 cases with seed 3930 found no false bound, gap, belief or sta
 
 Somebody who did not write them attacked the fixes of M28, M29, M40 and M50 to M55, and took up the three things that the fourth attack had left.
 
-**What broke, and is fixed.** M53 [refused tables that forbid a pair, and still let a belief be wrong](M56-a-costly-pair-that-is-likely.md). What had been left became [M57](M57-a-labeling-beside-a-huge-number.md), [M58](M58-tiny-scores-in-a-folder.md) and [M59](M59-a-raster-is-read-as-float32.md).
+**What broke, and is fixed.** M53 [refused tables that forbid a pair, and still let a belief be wrong](bugs/M56-a-costly-pair-that-is-likely.md). What had been left became [M57](bugs/M57-a-labeling-beside-a-huge-number.md), [M58](bugs/M58-tiny-scores-in-a-folder.md) and [M59](bugs/M59-a-raster-is-read-as-float32.md).
 
 **What held.**
 - 200 learned tables of every steepness have true bounds on a row, and none that converged before M29's change stalls now. Nor did any of about 50 ordinary folders of floats end worse than before M51.
@@ -132,9 +133,9 @@ Somebody who did not write them attacked the fixes of M56 to M59, and tried new 
 
 | Fix | Verdict |
 |---|---|
-| M56 | Held, on rows and small grids with penalties of up to 2^20. A folder just within the contract's limit [was refused](M61-a-fractional-strength-at-the-limit.md), for an older reason |
-| M57 | A job's scores, bounds and gaps held against exact fractions. But it [broke `export`](M60-an-export-of-a-lifted-graph.md), and it had two siblings under weights, [M62](M62-huge-entries-under-weights.md) and [M63](M63-the-gap-of-a-weighted-graph.md) |
-| M58 | Held. The checker [rejected one right certificate](M64-the-checkers-own-rounding.md) for its own rounding |
+| M56 | Held, on rows and small grids with penalties of up to 2^20. A folder just within the contract's limit [was refused](bugs/M61-a-fractional-strength-at-the-limit.md), for an older reason |
+| M57 | A job's scores, bounds and gaps held against exact fractions. But it [broke `export`](bugs/M60-an-export-of-a-lifted-graph.md), and it had two siblings under weights, [M62](bugs/M62-huge-entries-under-weights.md) and [M63](bugs/M63-the-gap-of-a-weighted-graph.md) |
+| M58 | Held. The checker [rejected one right certificate](bugs/M64-the-checkers-own-rounding.md) for its own rounding |
 | M59 | Held. Python's arrays of eleven types, as logits and as a `Grid`, have true reports and beliefs for the values that they say they read |
 
 **What else held.** About 750 trees of up to 900 variables and 30 labels, in chunks, with every kind of region, hard constraints, padding and any scale, have true reports and exact beliefs.
@@ -155,14 +156,14 @@ Somebody who did not write them attacked the fixes of M60 to M63, above all for 
 |---|---|
 | M60 | Held, on over 100 chains with huge entries of several sizes |
 | M61 | Held |
-| M62 | It [refused masks under learned strengths](M65-masks-under-learned-strengths.md), which had worked |
-| M63 | Held. It has one more cost. A weighted graph of 810,000 variables, with `-inf` in its regions *and* -1e9 in its scores, is read at a coarse unit, and stalls at a gap of 0.8%. That gap counts the rounding, as it must. It became [M72](M72-a-coarse-unit-before-the-weights.md) |
-| M64 | The old check was wrong. The new one was looser than it had to be, and [has been tightened](M64-the-checkers-own-rounding.md) |
+| M62 | It [refused masks under learned strengths](bugs/M65-masks-under-learned-strengths.md), which had worked |
+| M63 | Held. It has one more cost. A weighted graph of 810,000 variables, with `-inf` in its regions *and* -1e9 in its scores, is read at a coarse unit, and stalls at a gap of 0.8%. That gap counts the rounding, as it must. It became [M72](bugs/M72-a-coarse-unit-before-the-weights.md) |
+| M64 | The old check was wrong. The new one was looser than it had to be, and [has been tightened](bugs/M64-the-checkers-own-rounding.md) |
 
 ## The eighth attack
 
 M65 held. We compared about 300 weighted graphs with the enumeration of their labelings. They had up to 7 variables, with or without cycles, tables or Potts costs, and masks from 2e6 to 4e9 or `-inf`. Every bound and gap was true, and so were the marginals of trees.
-No job ended for its clamp unless the best labeling paid a mask. But marginals [refused a mask beside a forbidden pair](M66-a-mask-beside-a-forbidden-pair.md).
+No job ended for its clamp unless the best labeling paid a mask. But marginals [refused a mask beside a forbidden pair](bugs/M66-a-mask-beside-a-forbidden-pair.md).
 
 | Changed test | Verdict |
 |---|---|

@@ -1,20 +1,21 @@
 # Attacking what is saved
+<!-- Many bugs at once -->
 
 Somebody who did not write the fixes read [every place that deletes](what-may-be-deleted.md) in a node's `files` folder, and ran the original tests on the merged code.
 
-**What broke.** [R25](R25-files-that-a-recovery-could-not-read.md), [R26 and R27](R26-R27-appends-and-handovers.md), and [R28](R28-a-file-without-a-size.md). All are fixed.
+**What broke.** [R25](bugs/R25-files-that-a-recovery-could-not-read.md), [R26 and R27](bugs/R26-R27-appends-and-handovers.md), and [R28](bugs/R28-a-file-without-a-size.md). All are fixed.
 
 **What held.** 33 of the 34 original cases pass. R14's is refused at 20 MiB. That is right: its job peaks at 42 MiB, or 48 with a GeoTIFF, so the 58 that admit it are a fifth more than it can need.
 
-**Suspected, and since shown and fixed.** [A surplus result that was the last](R32-a-surplus-copy-was-the-last.md), [a volume that is away when its node leaves](R33-a-volume-that-is-away.md), and [a repeat after 4,096 refusals](R34-more-refusals-than-are-remembered.md).
+**Suspected, and since shown and fixed.** [A surplus result that was the last](bugs/R32-a-surplus-copy-was-the-last.md), [a volume that is away when its node leaves](bugs/R33-a-volume-that-is-away.md), and [a repeat after 4,096 refusals](bugs/R34-more-refusals-than-are-remembered.md).
 
-**The fixes above were attacked in turn.** R25's had [a hole](R35-two-sets-of-users-of-one-length.md). None was found in those of R26, R27 and R30, by reading.
+**The fixes above were attacked in turn.** R25's had [a hole](bugs/R35-two-sets-of-users-of-one-length.md). None was found in those of R26, R27 and R30, by reading.
 
 **The simulator.** Of 1,500 seeds from 7310000000, one failed. In 7310000077 eight disks of ten are wiped, and a client is told that outputs are lost. The check finds them all on one disk, but two of those results had been removed as surplus a minute before, and only their bytes were left in a segment.
-So the check is wrong there: it cannot tell a removed value from a held one. [R29](R29-the-bytes-of-a-surplus-result.md) replaces it.
+So the check is wrong there: it cannot tell a removed value from a held one. [R29](bugs/R29-the-bytes-of-a-surplus-result.md) replaces it.
 
 Of 1,500 seeds from 7320000000, with these fixes, 7320000491 and 7320001212 fail, as they do without them. Both have `LongLinks` and states of 300 kB, and a node holds about 350 kB, of the 256 KiB allowed, six seconds after the last job was forgotten.
-That is one message still in a link: see [R30 and R31](R30-R31-a-link-that-crawls.md).
+That is one message still in a link: see [R30 and R31](bugs/R30-R31-a-link-that-crawls.md).
 
 **Changed tests.**
 
@@ -28,7 +29,7 @@ That is one message still in a link: see [R30 and R31](R30-R31-a-link-that-crawl
 
 ## R28 and R31 to R39, attacked in turn
 
-**What broke.** R32 had left out [logs](R40-a-surplus-log-was-the-last.md). An upload's confirmation [could be a late one](R41-a-late-confirmation.md). R37 [missed shorter rivals, and dropped the results of displaced jobs](R42-R43-the-results-of-rivals.md). All are fixed.
+**What broke.** R32 had left out [logs](bugs/R40-a-surplus-log-was-the-last.md). An upload's confirmation [could be a late one](bugs/R41-a-late-confirmation.md). R37 [missed shorter rivals, and dropped the results of displaced jobs](bugs/R42-R43-the-results-of-rivals.md). All are fixed.
 
 **What held.** Nothing was found in R28, R33, R34, R36, R38 and R39, by reading and by their tests.
 R31 does no harm on real thin links. With `benches/thin_links.py --seed 41 --runs 1`, on a busy host, no node was taken for dead and the lead never changed.
@@ -64,14 +65,14 @@ Somebody who wrote none of these changes read them.
 
 ## R40 to R43, attacked in turn
 
-**What broke.** R43 had [four siblings](R45-R48-more-of-a-displaced-job.md), three of which lost data, and R25 had left out [uploads](R49-the-upload-of-an-unreadable-job.md). All are fixed.
+**What broke.** R43 had [four siblings](bugs/R45-R48-more-of-a-displaced-job.md), three of which lost data, and R25 had left out [uploads](bugs/R49-the-upload-of-an-unreadable-job.md). All are fixed.
 
 **What held,** by reading. R40: a log that has lost an entry is not vouched for until the leader knows its new length, and a read that fails or hangs gives no proof and frees its place.
 R41: a confirmation needs the request's own number, and comes only after a write or a read. Every call that removes a file was held against [the list](what-may-be-deleted.md), which lacked only results with too few rounds.
 
 ## R44 to R49, attacked in turn
 
-**What broke.** A displaced job [lost its logs](R50-the-logs-of-a-displaced-job.md), and R49 [kept far too much](R51-results-beside-an-unreadable-file.md), which one of 1,000 fresh seeds showed. Both are fixed.
+**What broke.** A displaced job [lost its logs](bugs/R50-the-logs-of-a-displaced-job.md), and R49 [kept far too much](bugs/R51-results-beside-an-unreadable-file.md), which one of 1,000 fresh seeds showed. Both are fixed.
 
 **What held,** by reading. R45 and A33 agree wherever both apply, and so do renaming and A32's spares. Nothing was found in `Mirror::assemble`.
 R44 only shortens the wait for a message whose sender has sent all of it. A message is still put together by its own number and given out once, so the worst is that one whose last fragment is a heartbeat late is asked for again.
@@ -85,11 +86,11 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 
 | Fix | Verdict |
 |---|---|
-| R50 | Nothing was found in `LogCopy::covers`. But its test mends a hole as soon as the node has started. With random jobs and longer holes, records and logs were lost: [R58 and R59](R58-R59-records-apart-from-their-header.md), [R60 and R61](R60-R61-a-job-that-fails-at-a-hole.md). Those are fixed, and so by now is [R62](R62-a-hole-on-a-full-disk.md) |
+| R50 | Nothing was found in `LogCopy::covers`. But its test mends a hole as soon as the node has started. With random jobs and longer holes, records and logs were lost: [R58 and R59](bugs/R58-R59-records-apart-from-their-header.md), [R60 and R61](bugs/R60-R61-a-job-that-fails-at-a-hole.md). Those are fixed, and so by now is [R62](bugs/R62-a-hole-on-a-full-disk.md) |
 | R51 | Nothing was found, by reading |
-| R52 | It left out [a node that becomes a replica again](R57-a-new-replica-with-an-old-order.md) with the order still on its way. That is fixed |
+| R52 | It left out [a node that becomes a replica again](bugs/R57-a-new-replica-with-an-old-order.md) with the order still on its way. That is fixed |
 | R53 | Nothing was found, by reading, or with flaky disks in those random cases |
-| R55 | It holds in the protocol. On a real disk, [the sync on which it relies could succeed in vain](R56-a-second-sync-that-succeeds.md). That is fixed |
+| R55 | It holds in the protocol. On a real disk, [the sync on which it relies could succeed in vain](bugs/R56-a-second-sync-that-succeeds.md). That is fixed |
 
 ## R56 to R61 and A63, attacked in turn
 
@@ -98,7 +99,7 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 | R56 | Nothing was found, by reading. The cut goes back to the file's length at its last good sync, or to its length before this process first appended. Segments and blobs count only after a sync, and a file that this process has not appended to is never cut |
 | R57 | Nothing was found, by reading. Every report carries its node's view, and a new leader starts both numbers afresh, so the wait ends a heartbeat after the slots last changed |
 | R58, R59 | Nothing was found. What they keep is looked at again when a segment with records returns, and at each start. A file that never returns keeps those records for good, but they are no more than the disk held at the start |
-| R60, R61 | They held only while the node stayed a replica ([R62](R62-a-hole-on-a-full-disk.md)), and not if the hole was at round 0 ([R63](R63-a-rewind-with-nothing-to-reach.md)). Both are fixed. Each segment was tried with a disk that is full, a node that is down, restarts or leaves, the loss of another node, and an input that is still there. Forgetting the job frees the logs that they keep, by reading |
+| R60, R61 | They held only while the node stayed a replica ([R62](bugs/R62-a-hole-on-a-full-disk.md)), and not if the hole was at round 0 ([R63](bugs/R63-a-rewind-with-nothing-to-reach.md)). Both are fixed. Each segment was tried with a disk that is full, a node that is down, restarts or leaves, the loss of another node, and an input that is still there. Forgetting the job frees the logs that they keep, by reading |
 | A63 | Nothing was found, by reading. The excuse holds only for the user's own key, and the owner is checked again when the output is published |
 
 ## A71 and H96, attacked by reading
@@ -113,7 +114,7 @@ R44 only shortens the wait for a message whose sender has sent all of it. A mess
 
 | Fix | Verdict |
 |---|---|
-| R62 | What its page admits is real, and has since been fixed as [R65](R65-a-segment-that-returns-as-its-node-leaves.md). Nothing else was found, by reading |
+| R62 | What its page admits is real, and has since been fixed as [R65](bugs/R65-a-segment-that-returns-as-its-node-leaves.md). Nothing else was found, by reading |
 | R63 | Nothing was found, by reading. It only puts off the dropping of the earlier run's logs |
 | R64 | Nothing was found, by reading. The error is cleared by the next listing that succeeds, and only a process without a cluster looks at it |
 | The change to `is_done_once_any_segment_returns` | As strict. Both older tests keep their 120 s, the full disk still lasts from second 24 to 120, and the cases and assertions are the same |

@@ -1,4 +1,5 @@
 # Auditing an answer that is too large for a certificate
+<!-- Checking and measuring: How to check a proof of 115 TB -->
 
 The main job's certificate would take 115 TB, and its tiles keep no messages. We wanted to check any one tile from
 outside, at any time after the job, and at no cost to the job.

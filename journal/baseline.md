@@ -1,4 +1,5 @@
 # The baseline
+<!-- Checking and measuring: What real machines showed -->
 
 The tag `baseline` is commit `d801515`, the first that we ran from start to finish on separate machines. Later versions are measured against it.
 

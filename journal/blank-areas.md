@@ -1,4 +1,5 @@
 # Blank areas
+<!-- Labeling a grid: How the right label crosses a cloud -->
 
 **The problem.** In a cloud or a hole all labels cost the same, and the right one is decided by a *flow* from the shore to whatever decoy lies
 inside. It must cross tiles that have no slack of their own, and where the decoy only just loses it must fill nearly every edge. The first outside run

@@ -1,4 +1,5 @@
 # Coarse to fine
+<!-- Labeling a grid: What replaced the flows, and the switches on a model's size -->
 
 **The problem.** `tools/survey.py` at 8192 x 8192 cost 5,318 CPU seconds with weather on a tenth of its area, and 101 without. Messages cross
 a flat area at a few pixels a sweep, and the [flows](flows-through-blanks.md) that were meant for this did not even run on it.

@@ -1,4 +1,5 @@
 # Counting numbers on grids
+<!-- Marginals and learning on grids: Which entropy is exact on chains, bounds log Z, and ignores the tiles -->
 
 **The problem.** One family of entropies must be exact on chains, bound log Z on grids, give a gradient that is exact while inference is
 unfinished, and not depend on the tiles, or split and unsplit training would have different optima.

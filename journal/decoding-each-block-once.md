@@ -1,4 +1,5 @@
 # Decoding each block once
+<!-- Data in and out: Why real files cost three to twelve times the mosaic, and what waits where now -->
 
 **The problem.** The headline was measured on scores that are made in memory. The clear survey (180 bands of bytes in Zarr chunks of 512 pixels, with a guide)
 cost 3.4 times as much with 1 GiB of scratch space. Here it took 85 CPU seconds at 8192 x 8192, against 18 to 21 for the mosaic, and 39 of them were in the kernel.

@@ -1,4 +1,5 @@
 # Districts: one set of rules for region graphs of any size
+<!-- Region graphs: How a graph of 200,000 variables gets the search that one of 200 does -->
 
 **The problem.** A graph of up to 65,536 variables was read whole, and got an exact local search, cycles across tiles, and mini-buckets. A larger one got none of them, and a very
 large one kept no messages either. Padded with isolated variables, a Grids model ended 72 nats short instead of 0, and a Segmentation model's bound on log Z was 18 too high instead of 0.6.

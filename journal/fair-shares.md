@@ -1,4 +1,5 @@
 # Fair shares
+<!-- For its users: Why small jobs waited behind a huge one -->
 
 We want the slowest 1% of small jobs, beside a huge one, within 3 times their idle time plus 5 s. Nodes already took
 turns between *jobs*, so a user with ten got ten shares. The benchmark, `benches/fair_shares.py`, showed something worse.

@@ -1,4 +1,5 @@
 # Fencing a late writer
+<!-- Checking and measuring: Why a result is moved into place from a folder that its successor can empty -->
 
 **The problem.** [Publishing without a client](publishing-without-a-client.md) left a hole. A publisher checked its marker and then sent a request, and it could freeze in between.
 If it woke after a later job had published to the same OUT, its index named pieces that were gone, or its chunk landed in the later map, which then held wrong labels and gave no error.
@@ -24,5 +25,5 @@ So each is deleted with `If-Match` and the ETag that it was listed with, and eve
 `object_store` has no conditional deletion. We add the header after signing, which only S3 allows.
 At first we deleted all the same in other stores, and listed that as a risk. But it could lose a later map's chunks without any error. So a probe now asks the store to delete a file in a version that it does not have, and unless that is refused, the old chunks stay.
 
-**What remained** has since been closed: [late deletions and the last request of a `.tif`](F8-F9-F10-F11-F13-late-requests.md), and [an upload and its copy that are both late](F27-stores-without-conditional-copies.md).
+**What remained** has since been closed: [late deletions and the last request of a `.tif`](bugs/F8-F9-F10-F11-F13-late-requests.md), and [an upload and its copy that are both late](bugs/F27-stores-without-conditional-copies.md).
 We also assume that a store's copy is atomic against a deletion of its source, and that Azure copies within an account at once. The conditional deletion was tested against moto, and not against Amazon.

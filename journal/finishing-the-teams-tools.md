@@ -1,4 +1,5 @@
 # Finishing the team's tools
+<!-- Checking and measuring: The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one -->
 
 ## The guide under the map
 The node that serves the page reads the guide at full resolution and sends every n-th pixel. A picture therefore costs as much as the area that it spans, and none is

@@ -1,4 +1,5 @@
 # Flows through blanks
+<!-- Labeling a grid: How the right label crosses a cloud -->
 
 **The problem.** [Sweeps alone](blank-areas.md) left three channels unsolved, and one of them with wrong labels after 1,000 rounds. In a blank the dual is
 a flow that must fill nearly every edge over hundreds of pixels. Sweeps move it by diffusion, inside a tile and between tiles, and four ways of tuning

@@ -1,4 +1,5 @@
 # Gradients and weights: large sums, large verdicts, dense state
+<!-- The cluster: How a runtime made for small tallies carries large sums and dense state -->
 
 **The problem.** The runtime was built for labeling: a tally of a few hundred bytes, a verdict smaller still, tiles that sleep and keep little.
 Learning wants a gradient of 10,000 to 50,000 wide integers from every tile in every round, sends weights as large back, and keeps hundreds of

@@ -1,4 +1,5 @@
 # Hostile input
+<!-- Data in and out: How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write -->
 
 **The problem.** Trials from outside took a node to 3.1 GiB with 23 KB of nested VRTs, and to 1 GiB with one Zarr chunk. Admission bounds what a job's tiles use,
 but a model is parsed before there is anything to admit, and decompressors believed the compressed bytes. We wrote 22 such inputs (`tests/test_hostile_input.py`).

@@ -1,4 +1,5 @@
 # From beliefs to a labeling, across tiles
+<!-- Region graphs: How to find one when ties and forbidden entries span tiles -->
 
 **The problem.** Where the LP is tight the job must find the optimum itself, and where entries are forbidden it must find *something*. A tile
 that rounds its own beliefs does neither reliably: ties fall differently on the two sides of a seam, and a pedigree's constraints run through

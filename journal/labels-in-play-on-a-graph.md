@@ -1,4 +1,5 @@
 # Few labels in play on a region graph
+<!-- Region graphs: How 9 kB a variable fit into 1.3 -->
 
 **The problem.** 100 million variables with 180 labels have about 6 ports each, so dense messages are about 9 kB a variable. A machine
 of 4 GiB has 1.3 kB for each of its own. Messages cannot be kept, and making them again in each round must be cheap.

@@ -1,4 +1,5 @@
 # Learning on region graphs
+<!-- Region graphs: What to learn when a factor is any table, and how much entropy it has -->
 
 **The problem.** The judge that learns grids knows only a vector of weights, so it could be used as it is. What had to be decided is
 what the weights mean when a factor is any table. All figures train on `regions:N,seed=1` and score `regions:20000,seed=2`; each is one run.

@@ -1,4 +1,5 @@
 # Making marginals converge
+<!-- Marginals and learning on grids: What goes wrong when all tiles step at once -->
 
 **The problem.** Inside a tile, each step minimises the dual over one pixel's multiplier, so it cannot go wrong. But all tiles step at
 once against stale borders, which can; and at the default T = 1 an int16 model is nearly a linear program, where such steps crawl.

@@ -1,4 +1,5 @@
 # Making the mosaic
+<!-- Data in and out: How to make 7 trillion scores on the clock -->
 
 **The problem.** In the main job the scores are made on the clock: 4 x 10^10 pixels, each with 16 features and 180
 scores. The plain twin, a pixel at a time as in `tools/mosaic.py`, takes about 1,000 ns a pixel. That is several times what we

@@ -1,4 +1,5 @@
 # Marginals on a region graph: which entropy
+<!-- Region graphs: Which entropy is accurate, and still a bound -->
 
 **The problem.** The marginals should be as accurate as they can be while `log_z_bound` stays true in every round. Counting numbers of 1 give a
 bound but are wrong even on a chain. Bethe's are exact on trees and bound nothing.

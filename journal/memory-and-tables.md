@@ -1,4 +1,5 @@
 # A band that stays in the cache, and tables that skip their rows
+<!-- Labeling a grid: Why all cores were slow together, and what makes a class tree cheap -->
 
 **The problem.** The mosaic had to take 0.8 of the time of 9374bb4, and class trees of two and three levels at most 3 and 4 times
 the time of Potts, where they took 6 to 9. `benches/pixel_cost.py` prints these figures.

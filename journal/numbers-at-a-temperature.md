@@ -1,4 +1,5 @@
 # Numbers at a temperature
+<!-- Marginals and learning on grids: How floats can be fast, true, and the same on every processor -->
 
 **The problem.** Learning wants the fastest pass there is, on edges of a few nats. `marginals` must also take an edge of 2^20 at T = 1, and
 be exact on a chain whose scores of 30,000 cancel. Both must give the same bits on every processor, and a bound that rounding cannot break.

@@ -1,4 +1,5 @@
 # One objective for learning
+<!-- Marginals and learning on grids: Why two inferences replaced the likelihood and its cap, how the scale is fixed, and what each setting was chosen on -->
 
 **The problem.** On a U-Net's logits over Dubai, the likelihood drove all 36 edge strengths to their cap. The maps were boxes, and their borders were worse than with no edges
 (a boundary F of 0.39 against 0.51). On Indian Pines the learner knew its annotations by heart. A prototype had shown that the difference of two inferences, with soft evidence,

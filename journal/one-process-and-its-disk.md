@@ -1,4 +1,5 @@
 # One process alone, and a node's disk
+<!-- The cluster: Why a laptop runs the cluster's code -->
 
 ## One path
 

@@ -1,4 +1,5 @@
 # One SIMD layer
+<!-- Labeling a grid: Which library the kernels are written in, and what stays apart -->
 
 **The problem.** Vector code had grown in six places, each with its own way to ask the processor, to enter a function with wider instructions, and to wrap intrinsics:
 grid labeling, grid marginals, the matrix product of learning, the mosaic's classifier, and in `raster` the transposition of planes and the sparse bytes. Together they

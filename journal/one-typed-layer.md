@@ -1,4 +1,5 @@
 # One typed layer, one controller, and why four seam protocols stay
+<!-- Checking and measuring: What six programs can share, and why four seam protocols stay apart -->
 
 **The problem.** `Program` is all bytes, which suits the runtime. But each of six programs encoded and decoded its own borders, notes, states
 and sums, so nothing checked that a writer and a reader agreed. Five controllers each decided endings in their own way, and built their

@@ -1,4 +1,5 @@
 # Palettes: a few labels in play, and a bound for all of them
+<!-- Labeling a grid: How to work on a few labels of 180, and keep the bound true for all -->
 
 **The problem.** A pass over 180 labels touches 1,150 bytes a pixel, and a tile's messages (75 MB) fit no cache. Yet a
 16 x 16 block of the mosaic has about 11 labels that matter. Dropping the others is not allowed: the bound must hold for

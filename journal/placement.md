@@ -1,4 +1,5 @@
 # Placement
+<!-- The cluster: Who runs and who holds each shard -->
 
 **The problem.** 611,524 tiles on 400 machines that die, return with old or empty disks, and differ twofold in speed, with
 nobody talking to everybody. The choices here were reasoned and then simulated as a whole; the alternatives were not built.

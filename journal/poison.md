@@ -1,6 +1,7 @@
 # Poison
+<!-- The cluster: How to tell a tile that kills its node from bad luck -->
 
-This describes 0.2.0. Tiles now [always run in a child](J2-poison-in-every-tile.md).
+This describes 0.2.0. Tiles now [always run in a child](bugs/J2-poison-in-every-tile.md).
 
 **The problem.** A round of a tile is a pure function, so a tile that kills one node kills whichever takes over. With a planted panic
 outside the one wrapper that caught them, seven nodes fell to two in 25 s while the job said `running`. A tile that aborts, overflows

@@ -1,4 +1,5 @@
 # What publishing and cold reads cost
+<!-- Data in and out: Where the time of a huge map's publishing goes, and why cold files still miss their bar -->
 
 Three figures were left from [publishing without a client](publishing-without-a-client.md) and [decoding each block once](decoding-each-block-once.md). All runs here were on a machine with one to three times more work than cores, so wall times are rough.
 

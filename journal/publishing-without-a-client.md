@@ -1,4 +1,5 @@
 # Publishing without a client
+<!-- Data in and out: Who makes the confidence and the blocks, and why a new leader may simply start again -->
 
 The headline stopped before the map was written. `--confidence` read the whole input again on one thread of the client, at 0.85 µs a pixel against the solver's 0.34. One thread compressed every block of a `.tif`.
 And `--detach` wrote nothing, so somebody had to keep a laptop open.

@@ -1,4 +1,5 @@
 # Python runs the program's own commands
+<!-- For its users: How a library gives the same bits as the program -->
 
 **The problem.** The wheel must give the same bits as the program, for three jobs and some forty settings that were still
 being added as it was written. It must also release the interpreter's lock, honour Ctrl-C, and take arrays of any stride.

@@ -1,4 +1,5 @@
 # Reading model folders, and writing results
+<!-- Data in and out: How to read a tile of a file that is larger than memory -->
 
 **The problem.** A folder may be far larger than memory, and hundreds of nodes each want a few tiles of it. A tile is
 not contiguous: it is 256 runs of 92 KB, and the solver asks for it in patches as narrow as 16 pixels. Each byte should

@@ -1,4 +1,5 @@
 # Reading rasters whose blocks are not our tiles
+<!-- Data in and out: What to do when a file's blocks are not our tiles -->
 
 The solver reads a tile of 256 x 256 in patches of 16 x 128, in every round in which it is awake, and reads strips of its neighbours too. A file's
 unit is something else. rasterio's default is strips across the whole width, so a compressed strip of a raster 16,384 wide belongs to 64 tiles.

@@ -1,4 +1,5 @@
 # Reading what GDAL reads
+<!-- Data in and out: Sidecars, and the files that we misread without a word -->
 
 **The problem.** Our tests fed the reader files that GDAL wrote, but only of kinds that we had thought of. The documents said that sidecars were ignored, as if that were a limit.
 It was a wrong answer: a scale or a mask that lay only in one was lost, and the job ended well.

@@ -1,4 +1,5 @@
 # Round 1, a percent at a time
+<!-- Labeling a grid: What made the mosaic, bytes and floats quicker, and why their bars are still missed -->
 
 **The problem.** The main job is all round 1, and on one thread it took 0.95 of the time of 9374bb4, against a bar of 0.8. The old solver also stops at a gap of 0.077%, and this one
 at 0.065%, since the clear ground must leave room for a survey's weather. Floats and a network's logits missed their bars too.

@@ -1,4 +1,5 @@
 # From messages to a labeling
+<!-- Labeling a grid: How to get from messages to a labeling -->
 
 **The problem.** On the mosaic, after eight sweeps, about two thirds of a tile's gap is the labeling's fault and not the bound's. In blanks
 and among ties it is all of it. Two tiles that round at the same time may also break a tie in different ways.

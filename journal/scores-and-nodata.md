@@ -1,4 +1,5 @@
 # Scores without a survey, and pixels without data
+<!-- Data in and out: How to round logits without a survey, and drop a pixel from the graph -->
 
 ## The scale
 

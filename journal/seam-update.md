@@ -1,4 +1,5 @@
 # The seam update
+<!-- Labeling a grid: How two tiles agree, when either may be asleep -->
 
 **The problem.** Two tiles must agree on the multipliers of the edges between them, from two immutable records, while either may
 be asleep. How they do it decides how fast belief crosses a seam, and whether the bound can ever be false.

@@ -1,4 +1,5 @@
 # Separators: marginals that are as good in a large graph as alone
+<!-- Region graphs: How marginals stay as good in a graph of 200,000 variables as in one of 200 -->
 
 **The problem.** [Districts](districts.md) missed one bar. Each district had 524,288 entries for its clusters, so a model of 230 variables had them all, and 28 joined
 copies shared them. Their bound on log Z was up to seven times as loose, and three of seven cases did not finish in ten minutes. We had concluded that matching a lone

@@ -1,4 +1,5 @@
 # The simplifying pass
+<!-- Checking and measuring: What a second reading removed, and the bugs that it found -->
 
 Every crate was read line by line, as by someone who must maintain it. No result changed by a bit.
 

@@ -1,4 +1,5 @@
 # Six seeds of a hundred thousand
+<!-- Checking and measuring: Where a node held memory that nobody counted -->
 
 **The problem.** [Seven seeds failed](the-simulator.md#the-hundred-thousand-again-on-the-finished-engine) at 9374bb4, and the cause of most was
 not known. Six are here. A seed changes its course with every change of the protocol, so each is now a scenario written out by hand

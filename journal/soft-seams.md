@@ -1,4 +1,5 @@
 # Soft seams
+<!-- Marginals and learning on grids: How 180 dense numbers cross a seam in 120 bytes -->
 
 **The problem.** The tree-reweighted bound is a sum over whole rows and columns, and a tile sees only a piece of each. It must still
 give its part of a true bound in every round, from borders that are a round old and at most 120 bytes for 180 dense numbers.

@@ -1,4 +1,5 @@
 # The solver's speed on one thread
+<!-- Labeling a grid: Where one thread's time goes -->
 
 **The problem.** One thread must be 100 times faster than two cycles of alpha-expansion, a full 180 x 180 table must cost
 at most 10 times Potts, and a cut edge at most 24 bytes a round. At first the mosaic cost about 320, 450, 1,030 and 3,400 ns

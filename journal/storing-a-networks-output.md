@@ -1,4 +1,5 @@
 # Storing a network's output, and lazy arrays
+<!-- For its users: Why a network and a lazy array are computed once, into a store -->
 
 **The problem.** The team's network could be connected only by storing its float logits, 14 TB for the full survey. A Dask array was loaded whole: 5.8 GB for a lazy 2.9 GB
 under a limit of 512 MiB. Both have one cause. The engine reads a tile's scores several times, on any node, and promises the same bits each time. Neither a network nor a lazy

@@ -1,4 +1,5 @@
 # Stragglers
+<!-- The cluster: How not to wait for the slowest machine -->
 
 **The problem.** Round 1 is nearly all of the main job, machines differ twofold, and a hot spot makes some tiles several
 times dearer. The round ends when the last tile does. Long jobs have the opposite trouble: hundreds of short rounds, in

@@ -1,4 +1,5 @@
 # Testing the solver from outside
+<!-- Checking and measuring: How to know the right answer to a hard scene -->
 
 **The problem.** The mosaic is easy: the first solver closed it to 0.1% in one round. The promise is about scenes that we have
 not seen, and is stated against "unsplit TRW-S after 400 sweeps". So we needed that yardstick, and scenes whose right answer is known.

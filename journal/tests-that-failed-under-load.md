@@ -1,4 +1,5 @@
 # Tests that failed under load
+<!-- Many bugs at once -->
 
 With six of pytest's workers on three busy cores, about ten tests failed in each run. None of the causes was in the engine. No limit was lengthened, and no test is retried.
 
@@ -19,10 +20,10 @@ Two more failed once in a run of the whole suite beside a second one, after the 
 
 | Test | Cause | Fix |
 |---|---|---|
-| `test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key`, once, on a fast and quiet machine | The engine lost a job. It is [K35](K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md) | In the engine. The test is unchanged |
+| `test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key`, once, on a fast and quiet machine | The engine lost a job. It is [K35](bugs/K35-a-mirror-made-a-mark-for-a-job-that-nobody-forgot.md) | In the engine. The test is unchanged |
 | The property test `messages_between_lanes_are_the_least_over_their_labels`, in 2 of about 160,000 cases, which is one run in 300 | The test's definition was wrong. Under Potts the solver charges nothing between two blocks' rest lanes, on purpose, even if they share no label. To charge less keeps the bound true. The test demanded the least over real pairs of labels, which differs if those lanes share none and the sender's is its cheapest | The definition has that rule too, and the test still demands equality, on the same inputs. A fixed case beside it reaches the rule in every run |
 | `taking_over_by_a_stale_read_is_caught`, which never failed | It searched 7,605 seeds, and any change of the protocol could have made it search all 40,000 in vain | It is removed. `a_leader_that_believes_a_stale_read_is_caught` plants the same bug, demands the same broken promise, and needs no luck. After [a review](the-promise-checks.md#a-review-of-four-changes-since-b6061fe2) it was put back, with a search that begins at 7,600 |
-| `test_the_next_leader_publishes`, which did not fail again | Since [F50](F50-a-piece-that-landed-late.md) a piece that lands late is removed by its node a moment later. The test could count the files in that moment | It still allows no other file too many, even for a moment, and waits only for the held piece to go |
+| `test_the_next_leader_publishes`, which did not fail again | Since [F50](bugs/F50-a-piece-that-landed-late.md) a piece that lands late is removed by its node a moment later. The test could count the files in that moment | It still allows no other file too many, even for a moment, and waits only for the held piece to go |
 
 ## Set-ups that relied on luck
 
@@ -42,7 +43,7 @@ Somebody who wrote none of them compared these three, and two more in `test_budg
 |---|---|---|
 | The flipped bit | Stricter. The fault and the demands are the same, and the damaged member must now have run | We found no way. n3's log is the oldest, so n1 always starts, and nobody has a quorum without it |
 | The lost key | Stricter, in the same way | Very rarely, by reading. If only n2 or only n3 has etcd's last entry, n1 may rightly sit out the cold start, and the set-up then fails. That needs a commit in the instant in which the nodes are frozen |
-| Submissions that come back | Yes. Each key has stalled exactly once, as was meant, and the demands are the same | **Yes, through the engine and not the change.** With an earlier build, one of the four got 422 in place of 503. By reading, they stall together, the first to be answered ends the child that they share, and `Subject::explain` then no longer finds another's call stalled. The test is right to demand 503. That is fixed as [H97](H97-a-stall-that-had-ended.md) |
+| Submissions that come back | Yes. Each key has stalled exactly once, as was meant, and the demands are the same | **Yes, through the engine and not the change.** With an earlier build, one of the four got 422 in place of 503. By reading, they stall together, the first to be answered ends the child that they share, and `Subject::explain` then no longer finds another's call stalled. The test is right to demand 503. That is fixed as [H97](bugs/H97-a-stall-that-had-ended.md) |
 | S44's burst of dry runs | For that bug it is stricter: a build without the fix answered 400 in 6 commits, and failed. It no longer demands that the leader stay, and its two limits are averages, so it would miss a single long stall with another cause | We found no way. Each answer waits for a commit that begins after its question, and only two are asked at once, at any speed |
 | S45's renewals | Yes. It only asks once who leads. A build without the fix failed it | We found no way. On a very slow machine it could pass without having filled the queue |
 
@@ -67,7 +68,7 @@ All were on 32 cores with a load of 55 to 230, so none shows what happens on a q
 
 | Test | Cause | Fix |
 |---|---|---|
-| `test_a_description_that_names_millions_of_inputs_fills_no_node` | The engine had become fourteen times slower at it. That is [F64](F64-a-look-at-the-output-for-every-url.md) | In the engine. The test is unchanged |
+| `test_a_description_that_names_millions_of_inputs_fills_no_node` | The engine had become fourteen times slower at it. That is [F64](bugs/F64-a-look-at-the-output-for-every-url.md) | In the engine. The test is unchanged |
 | `test_a_damaged_state_of_a_job_that_has_ended_costs_only_time` | Its set-up was wrong. It damaged the first shard that it found, and demanded that its log be folded. Logs are folded in the background, and the process had ended with eight of nine done | It damages the first shard whose log is folded. The job, the damage and the demands are the same. Somebody else has read it, and agrees |
 
 ## A dead node's process id

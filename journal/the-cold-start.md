@@ -1,6 +1,7 @@
 # The cold start: restarting etcd when one disk may be old
+<!-- Checking and measuring: How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule -->
 
-*Release 0.3.0 replaced this rule by [a stricter one](A3-A4-every-voters-log.md).*
+*Release 0.3.0 replaced this rule by [a stricter one](bugs/A3-A4-every-voters-log.md).*
 
 **The problem.** With etcd as [the one authority](one-authority.md), nothing behind it can make good a rollback. Raft
 assumes that a voter never forgets, and etcd cannot tell a restored disk from a restart. While a quorum lives that is

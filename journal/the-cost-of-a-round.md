@@ -1,4 +1,5 @@
 # The cost of a round
+<!-- The cluster: States as a cache, records as patches, and what a sleeping shard still costs -->
 
 **The problem.** On a quarter of the survey with weather, round 1 took 153 s on 64 machines, and the 72 later rounds took 400 s,
 although at most a sixth of the tiles were awake in them. The whole survey was refused for want of disk. At `--tolerance 0.0001`

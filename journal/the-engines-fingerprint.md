@@ -1,4 +1,5 @@
 # The engine's fingerprint
+<!-- The cluster: How a half-upgraded cluster gives the answer of one build, and not of neither -->
 
 **The problem.** Two nodes of 543535b and two of 9374bb4 labeled one mosaic together, and the labels depended on `--shards`. Nothing named the solver's version, no test
 pinned a digest, and the wire version had stayed at 3 while four fields were added. A second leak was of the same kind: a border's *compressed* length decided how many

@@ -1,4 +1,5 @@
 # The figures behind the guides
+<!-- Checking and measuring: How the same pages serve GitHub and MkDocs, and the runs that used to stand in them -->
 
 These runs used to stand in the guides, where they stopped a reader who had a task. They were moved here unchanged when the documents became a site, and each guide keeps a short summary.
 Those of labeling grids are on [the benchmarks page](../docs/performance.md).

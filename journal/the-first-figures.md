@@ -1,4 +1,5 @@
 # The figures of 0.1.0
+<!-- Checking and measuring: What was measured before the solver and the control plane were rebuilt -->
 
 This was the page on performance before the solver, admission and the control plane were rebuilt. [The present figures](../docs/performance.md) are elsewhere.
 

@@ -1,4 +1,5 @@
 # The first release
+<!-- Checking and measuring: The wheel, the licences, the dependencies and the OpenAPI file -->
 
 ## The wheel
 A wheel that is linked on this machine needs its glibc, 2.36. The usual cure is to build in a `manylinux` container, and we have no container engine. Zig, which PyPI has, compiles the

@@ -1,4 +1,5 @@
 # The full job
+<!-- Checking and measuring: What real machines showed -->
 
 **The plan** was 16 machines, then 64, then 400. The latest figures are in [docs/performance.md](../docs/performance.md).
 

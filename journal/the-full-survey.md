@@ -1,4 +1,5 @@
 # The full survey
+<!-- Checking and measuring: What made it fit, and where the time went under faults -->
 
 **The problem.** The survey with weather had never run at 200000 x 200000. It was refused for want of disk, and a quarter of it suggested 24 minutes on 100 machines, against a bar of 15.
 [The figures](../docs/performance.md#on-a-cluster) are on the benchmarks page. This entry says what we learned from them.
@@ -18,7 +19,7 @@ The digest was the same, but the job took 1,088 s against 629. That is 1.73 time
 | Seconds lost | To what |
 |---|---|
 | About 50 | The freezes, and a ninth of the machines, in round 1 |
-| About 90 | The last 0.3% of round 1, which stood nearly still from 260 s until the power cut. [H32](H32-the-stall-of-the-full-survey.md) is the likely cause |
+| About 90 | The last 0.3% of round 1, which stood nearly still from 260 s until the power cut. [H32](bugs/H32-the-stall-of-the-full-survey.md) is the likely cause |
 | 214 | After the power cut. The nodes were back in 5 s, but every shard first replayed round 1 of its flat tiles, in quarantine. That cannot be lent, so most machines idled while the slowest finished |
 | 118 | Round 15, after [false alarms of stuttering](crashes-and-stutters.md) had moved the shards of some nodes. Mended since, and not run again |
 

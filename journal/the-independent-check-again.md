@@ -1,4 +1,5 @@
 # The independent check, again
+<!-- Checking and measuring: The same on the final build, with published maps, and a verdict on each changed test -->
 
 **The problem.** A day after [the last check](the-independent-check-of-one-authority.md), much of what it had tested was replaced. The log holds patches and quiet
 entries, and seldom states. A refused connection is taken for a crash. A recovery restores reports, a lost result gets a final refusal, publishers are fenced, and

@@ -1,4 +1,5 @@
 # The independent check of one authority
+<!-- Checking and measuring: What an hour of faults on separate machines showed, and whether the replaced fault tests are as strict -->
 
 **The problem.** In one day the second consensus protocol [was removed](one-authority.md), a [cold-start rule](the-cold-start.md) and `cluster recover` took its
 place, and ended jobs became immutable results. Their authors also replaced the fault tests that would have judged them. So somebody who wrote none of that code

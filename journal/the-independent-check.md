@@ -1,4 +1,5 @@
 # The independent check
+<!-- Checking and measuring: What somebody found who did not read the code -->
 
 The cluster's tests were written by the people who wrote the cluster. This check was written by somebody who did not
 read it: from the five promises, CONTRACT.md and docs/. The list is [docs/guarantees.md](../docs/guarantees.md), and the

@@ -1,4 +1,5 @@
 # etcd under the leader: seats, and a store that can be lost
+<!-- The cluster: Who commits, and what happens when it or its store is lost -->
 
 **The problem.** The leader is one key of etcd, and every commit compares it. So the cluster is exactly as sound and as
 available as its store, and the store runs on machines that die. Three things were asked of it: no acknowledged write

@@ -1,4 +1,5 @@
 # The leader
+<!-- The cluster: Who commits, and what happens when it or its store is lost -->
 
 **The problem.** Somebody must add up the tallies, commit rounds and place shards. That node may be killed, frozen or cut
 off like any other; it must manage 1,000 nodes on one core that also computes; and the store under it may come back

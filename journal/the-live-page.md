@@ -1,4 +1,5 @@
 # The live page
+<!-- For its users: How to pan over 40 gigapixels that lie on other machines -->
 
 **The problem.** Show the map of a saved round, to pan and zoom, from any node, when the result is 40 GB in 611,524
 tiles on other machines. And work offline, from a plain `cargo build`.

@@ -1,4 +1,5 @@
 # The locked door
+<!-- For its users: How to be secure with no step for each machine -->
 
 Thirty people share a cluster that Slurm, Ray or Kubernetes starts on machines that nobody knows in advance. Security
 that takes a step for each machine would be switched off. [docs/security.md](../docs/security.md) has the result.

@@ -1,4 +1,5 @@
 # The lost result, and what an ended job shrinks to
+<!-- The cluster: Why an old disk took away a finished job, and what an ended job shrinks to -->
 
 **The problem.** A trial from outside lost a finished job, once. Minutes after it had ended in round 50, a node came back on an older
 copy of its disk. A tenth of a second later the leader logged "the input has changed: round 50 gave different records when run

@@ -1,4 +1,5 @@
 # The nightly run and the first screen
+<!-- Checking and measuring: How a night publishes, where a warm start fails, and what the README may claim -->
 
 ## How a night publishes
 `label` replaces its output whole, so the obvious script labels straight to the published path. But a job that stalls also writes its output and exits with 0,

@@ -1,4 +1,5 @@
 # The promise checks
+<!-- Many bugs at once -->
 
 `make promises` holds a cluster under load and faults against the frozen list of 109 promises, `tools/promise_check/PROMISES.md`.
 [The guarantees](../docs/guarantees.md#checking-every-promise-on-one-machine) say how it works. Somebody who did not write the code runs it on new seeds, and
@@ -75,7 +76,7 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | d0e64602 | 651819 | 7 | `recovery_beside_a_quorum`, `troubled_merge`, after H89's correction | 429 | 2 | 866 | 35,961 | None |
 | d0e64602 | 893488 | 5 | `quorum_gone_for_good`, `amnesia`, `old_disk`, `rolling_power_cut` | 467 | 8 | 723 | 26,622 | None |
 | e2307ebf | 717908 | 7 | All 25 of `voters`, `uploads`, `crashes` and `cuts` | 816 | 27 | 928 | 50,071 | None |
-| e2307ebf | 717909 | 5 | 15 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 846 | 15 | 1,079 | 44,934 | [H99](H99-a-first-line-behind-a-backlog.md): two late first lines after a thaw |
+| e2307ebf | 717909 | 5 | 15 kinds out of `minority`, `slow`, `outages` and `hung_disk_and_power_cut` | 846 | 15 | 1,079 | 44,934 | [H99](bugs/H99-a-first-line-behind-a-backlog.md): two late first lines after a thaw |
 | e2307ebf | 717910 | 7 | All 16 of `disks`, `harder_disks`, `machines`, `operators`, `quorum_gone_for_good` and `poison` | 849 | 18 | 1,103 | 55,160 | H36: two pauses |
 | e2307ebf | 717911 | 7 | All seven of `storage` and `authority` | 924 | 14 | 1,465 | 66,806 | A19: 100 sights and three streams. H98: one late reason |
 | e2307ebf | 717912 | 5 | The three kinds of power cut | 782 | 40 | 795 | 36,083 | None |
@@ -113,7 +114,7 @@ These are 149 minutes of record, with 236 faults of all 71 kinds and 11,425 jobs
 An earlier check of the same engine (seeds 743310, 84832 and 926366; 26 minutes, 28 faults, 5,529 jobs) had seven silent streams, which its checker put down to pauses of the whole machine.
 
 **The record missed what three testers found in the same hour.** They read the core, the clients and the operator's tools, and tried what looked likeliest on real processes. They showed 27 faults, several of which lost confirmed data or gave a wrong answer without any fault:
-among them [R80](R80-an-upload-and-a-node-without-room.md), [F78](F78-a-command-that-waited-before-its-claim.md), [K60](K60-a-folder-that-was-replaced.md) and [N59](N59-forked-workers-shared-scratch-files.md). The check's nodes are all alike, keep their settings, and have no clients in Python.
+among them [R80](bugs/R80-an-upload-and-a-node-without-room.md), [F78](bugs/F78-a-command-that-waited-before-its-claim.md), [K60](bugs/K60-a-folder-that-was-replaced.md) and [N59](bugs/N59-forked-workers-shared-scratch-files.md). The check's nodes are all alike, keep their settings, and have no clients in Python.
 Other testers then found more, many of them in the fixes. So a clean record is no proof that few bugs are left.
 
 ## The breaches at e2307ebf
@@ -121,71 +122,71 @@ Other testers then found more, many of them in the fixes. So a clean record is n
 These are 127 minutes of record, with 178 faults of all 71 kinds, 9,955 jobs and 474,503 requests, beside the full test suite and at a load of up to 400 on 32 cores.
 No confirmed job, round or result was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. No breach was the check's own.
 
-- **[A19](A19-two-sides-of-a-recovery.md):** three jobs were cancelled on the quorum's side of a recovery, and were done after the merge.
-- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and after a blackout in which a voter got a copy from before it voted. It named the machine and the command. `cluster recover` took 17 and 32 s, and lost nothing.
+- **[A19](bugs/A19-two-sides-of-a-recovery.md):** three jobs were cancelled on the quorum's side of a recovery, and were done after the merge.
+- **[H36](bugs/H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and after a blackout in which a voter got a copy from before it voted. It named the machine and the command. `cluster recover` took 17 and 32 s, and lost nothing.
 - **H36 needs no power cut of the whole cluster.** Under `amnesia`, three voters of five were killed and one of them lost its disk. The other two had been frozen for 6 s, but never stopped.
-  With all seven machines back, the cluster stayed paused for the minute that it was given. That follows from [the same rule](A3-A4-every-voters-log.md). `cluster recover` took 15 s, and lost nothing.
+  With all seven machines back, the cluster stayed paused for the minute that it was given. That follows from [the same rule](bugs/A3-A4-every-voters-log.md). `cluster recover` took 15 s, and lost nothing.
 - **Two late first lines, which are new,** break promise 30. Of the 40,633 streams that the tap timed, two waited 1.36 and 1.25 s for their first line. They were asked for 0.35 and 0.02 s after their node was thawed from a freeze of 42 s.
-  The node was answering over a hundred other connections meanwhile, and both streams then went on. The likely cause is that this backlog delays a request before the 0.5 s of [H60](H60-a-late-line-from-a-new-leader.md) begin to count, or delays their timer.
-- **[H98](H98-tiles-that-put-off-a-reason.md), which is new:** one late reason breaks promise 17. A partition took the leader and every copy of two shards of a job, which the next leader rewound. The job was `running` without a reason until 33 s after the cut, where 30 s are allowed.
-  So its 24 s were counted from 9 s after the cut, in spite of [H77's fix](H77-a-new-leader-counts-afresh.md). The likely cause is that `Job::note_standstill` took tiles of the unfinished round for progress, which no client was shown.
+  The node was answering over a hundred other connections meanwhile, and both streams then went on. The likely cause is that this backlog delays a request before the 0.5 s of [H60](bugs/H60-a-late-line-from-a-new-leader.md) begin to count, or delays their timer.
+- **[H98](bugs/H98-tiles-that-put-off-a-reason.md), which is new:** one late reason breaks promise 17. A partition took the leader and every copy of two shards of a job, which the next leader rewound. The job was `running` without a reason until 33 s after the cut, where 30 s are allowed.
+  So its 24 s were counted from 9 s after the cut, in spite of [H77's fix](bugs/H77-a-new-leader-counts-afresh.md). The likely cause is that `Job::note_standstill` took tiles of the unfinished round for progress, which no client was shown.
 
 ## The breaches at d0e64602
 
 The first eight runs are 132 minutes of record, with 113 faults of all 71 kinds, 7,374 jobs and 233,360 requests, beside the full test suite and at a load of up to 320 on 32 cores.
 No confirmed job, round or result was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. No stream that the tap timed was silent for a second. H78 did not show again under `failing_input`.
 
-- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command. `cluster recover` took 20 s, and lost nothing.
-- **[H77](H77-a-new-leader-counts-afresh.md):** a partition took every copy of some shards of two jobs, and 20 s later the lead changed. The new leader counted afresh, so they had no reason after 30 s.
-- **[H87](H87-a-rewound-job-gives-no-reason.md), which is new:** that leader then rewound both jobs, and they had no reason while they caught up either. Both bugs have since been fixed.
-- **[H86, H88 and H89](H86-H88-H89-three-faults-of-the-check.md)** were the check's own. With its correction, the record of H86 shows no breach.
+- **[H36](bugs/H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command. `cluster recover` took 20 s, and lost nothing.
+- **[H77](bugs/H77-a-new-leader-counts-afresh.md):** a partition took every copy of some shards of two jobs, and 20 s later the lead changed. The new leader counted afresh, so they had no reason after 30 s.
+- **[H87](bugs/H87-a-rewound-job-gives-no-reason.md), which is new:** that leader then rewound both jobs, and they had no reason while they caught up either. Both bugs have since been fixed.
+- **[H86, H88 and H89](bugs/H86-H88-H89-three-faults-of-the-check.md)** were the check's own. With its correction, the record of H86 shows no breach.
 
 ## The breaches at 23772af8
 
 These are 96 minutes of record, with 126 faults, 12,397 jobs and 328,002 requests, beside the full test suite and at a load of up to 200 on 32 cores. `hung_disk_and_power_cut` was not drawn.
 No confirmed job, round or result was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. None of the 46,470 streams that the tap timed was silent for a second.
 
-- **[A19](A19-two-sides-of-a-recovery.md):** in two runs, at least three jobs were cancelled on one side of a recovery and finished on the other, and so were done after the merge. That breaks promise 26, as it did at b6061fe2.
-- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command.
-- **[H76](H76-a-repeated-forget-after-a-cut.md), which is new:** a repeated `DELETE` got 200 as a partition ended.
-- **[H77](H77-a-new-leader-counts-afresh.md), which is new:** under a new leader, a job that was resumed in vain had no reason for 83 ms.
-- **[H78](H78-one-node-refused-for-all.md), which H61's fix caused:** under `failing_input`, uploads could not replace their maps. It has since been fixed.
+- **[A19](bugs/A19-two-sides-of-a-recovery.md):** in two runs, at least three jobs were cancelled on one side of a recovery and finished on the other, and so were done after the merge. That breaks promise 26, as it did at b6061fe2.
+- **[H36](bugs/H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`, and named the machine and the command.
+- **[H76](bugs/H76-a-repeated-forget-after-a-cut.md), which is new:** a repeated `DELETE` got 200 as a partition ended.
+- **[H77](bugs/H77-a-new-leader-counts-afresh.md), which is new:** under a new leader, a job that was resumed in vain had no reason for 83 ms.
+- **[H78](bugs/H78-one-node-refused-for-all.md), which H61's fix caused:** under `failing_input`, uploads could not replace their maps. It has since been fixed.
 
 ## The breaches at b6061fe2 and f9432928
 
 These are 128 minutes of record, with 140 faults, 13,549 jobs and 441,068 requests, at a load of 100 to 230 on 32 cores. The first five runs had the check as it was, and the others have [what is new in it](#what-changed-in-the-check).
 No data was lost, no answer or map was wrong, and no round went back. In nine merges no cancel, forget or result of either side was lost.
 
-- **[H70](H70-H71-forgetting-twice.md):** an operator's repeated `DELETE` got 200. It is fixed in f9432928.
-- **[A19](A19-two-sides-of-a-recovery.md):** the quorum cancelled a job at round 25 while the hidden side finished it, so after the merge it was done. That breaks promise 26, and cannot be helped: [either side's end may have been seen](A22-cancelled-on-one-side.md).
-- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`. `cluster recover` took 19 s, and lost nothing.
-- **[H62](H62-a-reason-that-began-again.md):** while no node could read its files, the leader was restarted. The next one counted its 20 s afresh, so a job that was publishing gave its reason after 34 s.
-- **[H73](H73-a-false-alarm-after-a-recovery.md), and [H74 and H75](H74-H75-two-more-false-alarms.md),** were the check's own. With its corrections, the records of H73 and H74 show no breach of those promises.
+- **[H70](bugs/H70-H71-forgetting-twice.md):** an operator's repeated `DELETE` got 200. It is fixed in f9432928.
+- **[A19](bugs/A19-two-sides-of-a-recovery.md):** the quorum cancelled a job at round 25 while the hidden side finished it, so after the merge it was done. That breaks promise 26, and cannot be helped: [either side's end may have been seen](bugs/A22-cancelled-on-one-side.md).
+- **[H36](bugs/H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `old_and_empty`. `cluster recover` took 19 s, and lost nothing.
+- **[H62](bugs/H62-a-reason-that-began-again.md):** while no node could read its files, the leader was restarted. The next one counted its 20 s afresh, so a job that was publishing gave its reason after 34 s.
+- **[H73](bugs/H73-a-false-alarm-after-a-recovery.md), and [H74 and H75](bugs/H74-H75-two-more-false-alarms.md),** were the check's own. With its corrections, the records of H73 and H74 show no breach of those promises.
 
 ## The breaches at 0acdb7e4
 
 These are 67 minutes of record, with 112 faults, 7,544 jobs and 197,127 requests, beside the full test suite and at a load of up to 250 on 32 cores.
 No data was lost, no answer or map was wrong, no round went back, and no power cut made anything be recomputed. H40, H42 and H43 did not show again, though the faults behind them struck.
 
-- **[H36](H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `slow_return` and after `old_and_empty`. The nodes named the machine and the command. `cluster recover` took 15 and 18 s, and lost nothing.
-- **[H60](H60-a-late-line-from-a-new-leader.md), which is new:** one first line of 28,995 took 1.014 s. No later line was late.
+- **[H36](bugs/H36-a-pause-with-every-machine-back.md):** the cluster stayed paused after `slow_return` and after `old_and_empty`. The nodes named the machine and the command. `cluster recover` took 15 and 18 s, and lost nothing.
+- **[H60](bugs/H60-a-late-line-from-a-new-leader.md), which is new:** one first line of 28,995 took 1.014 s. No later line was late.
 - **A false alarm,** for the third time. Under `quorum_gone_for_good`, a job that was publishing gave its reason from the 11th second until a leader took it up again, 48 s after the fault.
-  It then had no reason for 1.5 s, and in that time its map was written. The check counts a standstill until the job's end is seen, less 2 s, and `cluster recover` had not yet returned. [H23](H23-resumed-in-vain.md) describes the same case.
+  It then had no reason for 1.5 s, and in that time its map was written. The check counts a standstill until the job's end is seen, less 2 s, and `cluster recover` had not yet returned. [H23](bugs/H23-resumed-in-vain.md) describes the same case.
 
 ## The breaches from ae21630 to 1ed84653
 
 No data was lost, no answer or map was wrong, and no round went back. H37 and H38 did not show again once they were fixed. Since H35's fix three first lines of 30,117 have been late, by at most 0.14 s, and no later line has.
-That is [H41](H41-no-margin-for-the-first-line.md). [H40](H40-pieces-for-a-node-that-hangs.md), [H42](H42-a-job-denied-during-a-merge.md) and [H43](H43-a-worker-that-keeps-its-work.md) were new too, and all four have since been fixed. H23 is the false alarm that is described under 258e3d7.
+That is [H41](bugs/H41-no-margin-for-the-first-line.md). [H40](bugs/H40-pieces-for-a-node-that-hangs.md), [H42](bugs/H42-a-job-denied-during-a-merge.md) and [H43](bugs/H43-a-worker-that-keeps-its-work.md) were new too, and all four have since been fixed. H23 is the false alarm that is described under 258e3d7.
 
 ## The breaches at 726e734
 
 These are 65 minutes of record with 91 faults, at a load of up to 230 on 32 cores. The first two runs had the check as it was, and the others have [what is new in it](#what-changed-in-the-check). No data was lost, no answer or map was wrong, and no round went back.
 
-- **[H35](H35-two-looks-at-one-token.md):** a stream's first line took up to 1.6 s.
-- **[H36](H36-a-pause-with-every-machine-back.md):** the pause until `cluster recover`, which earlier runs counted as the cost of A3 and A4. It breaks promises 10 and 50, so it now has an ID and a test.
-- **[H37](H37-a-map-published-by-both-sides.md):** after a recovery beside a quorum, both sides published one job. Jobs of the quorum's failed for that, and one of them was `done` after the merge.
-- **[H38](H38-an-error-taken-for-a-file.md):** a node whose input gave errors called right submissions invalid.
-- **[H39](H39-a-slow-way-out-of-a-hung-input.md)** and **H13:** jobs stood still for over 30 s, with a reason, while an input or an output hung for the leader alone.
+- **[H35](bugs/H35-two-looks-at-one-token.md):** a stream's first line took up to 1.6 s.
+- **[H36](bugs/H36-a-pause-with-every-machine-back.md):** the pause until `cluster recover`, which earlier runs counted as the cost of A3 and A4. It breaks promises 10 and 50, so it now has an ID and a test.
+- **[H37](bugs/H37-a-map-published-by-both-sides.md):** after a recovery beside a quorum, both sides published one job. Jobs of the quorum's failed for that, and one of them was `done` after the merge.
+- **[H38](bugs/H38-an-error-taken-for-a-file.md):** a node whose input gave errors called right submissions invalid.
+- **[H39](bugs/H39-a-slow-way-out-of-a-hung-input.md)** and **H13:** jobs stood still for over 30 s, with a reason, while an input or an output hung for the leader alone.
 - **In the check itself,** a client sent one submission to two nodes, took one's 422 for the answer, and never followed the job that the other had made. It now asks again. And etcd is now filled through all its voters at once.
 
 ### The silent streams
@@ -203,7 +204,7 @@ These are 59 minutes of record, with 133 faults of every kind, beside the full t
 No data was lost, no answer was wrong, nothing went back, and no power cut made anything be recomputed. Every job ended.
 
 - **One pause** followed `old_and_empty`, and lasted until `cluster recover`, which took 16 s and lost nothing. The nodes named the machine and the command.
-  That still breaks promises 10 and 50 as they were frozen, and is [the cost of A3 and A4](A3-A4-every-voters-log.md).
+  That still breaks promises 10 and 50 as they were frozen, and is [the cost of A3 and A4](bugs/A3-A4-every-voters-log.md).
 - **Seven streams** of 39,071 were silent for 1.5 to 2.0 s. Five fell into the same 25 s in two clusters, and two into the final audit of a third. Each time, requests to the other nodes were slow too.
   In five the recorder read the first line 0.4 to 0.9 s after the headers, though a node sends them together, so that much was probably the recorder's own delay. None ended with the `waiting` of a node that knows that it is late.
   That points to the load, but does not prove it: **promise 30 still needs a run on a quiet machine.** H20 did not show again, since no headers came late from one node alone.
@@ -211,7 +212,7 @@ No data was lost, no answer was wrong, nothing went back, and no power cut made 
   - Under `disk_outage`, one full disk took a write again, probably because jobs had been forgotten. The leader resumed the jobs, and paused them 55 ms later with the reason. Three were reported.
   - Under `quorum_gone_for_good`, a job went on publishing 4 s before `cluster recover` returned, and was done 5 s later. The check dates a deed by its end.
 
-  Promise 16 allows 30 s to tell of a pause, so neither was taken for a fault of the engine at the time. [The first has since been fixed](H23-resumed-in-vain.md). The check stays as it is: if `resumed` restarted its clock, it would pass a job that resumes for ever and never moves.
+  Promise 16 allows 30 s to tell of a pause, so neither was taken for a fault of the engine at the time. [The first has since been fixed](bugs/H23-resumed-in-vain.md). The check stays as it is: if `resumed` restarted its clock, it would pass a job that resumes for ever and never moves.
 
 `quorum_gone_for_good` struck three times, and `cluster recover` took 14 to 21 s. The poison struck four times. All four users published their uploads in every run. No node held more than 266 MiB with its children, of 1,024.
 
@@ -228,7 +229,7 @@ The last two minutes of each record are idle, because of H21.
   That is every breach of `good_requests_are_served`. So these runs hardly tried uploads that publish a confidence. Each user needs an OUT of their own.
 - **H22, in the check.** Under `long_dead_links` a job was followed only at a node that was cut off from the leader, and which said so for 30 s. The job itself ended after 8 s.
   `a_minority_costs_only_time` takes such a node's word that a job has not moved. The program leaves such a node, but the recorder does not.
-- **Two pauses** followed `old_and_empty` and `slow_return`, in which all machines stop and a voter loses its disk. That breaks promises 10 and 50 as they were frozen, and is [the cost of A3 and A4](A3-A4-every-voters-log.md).
+- **Two pauses** followed `old_and_empty` and `slow_return`, in which all machines stop and a voter loses its disk. That breaks promises 10 and 50 as they were frozen, and is [the cost of A3 and A4](bugs/A3-A4-every-voters-log.md).
   Nodes and streams named the machine and `cluster recover`. That took 15 to 16 s, and lost no job, round or revocation.
 
 The poison struck three times, and failed its job with the tile named. The hung input struck too. `quorum_gone_for_good` did not: the leader, whom it takes first, was no voter, so a quorum lived.
@@ -242,7 +243,7 @@ The first three rows of the table are from before the check joined the project. 
 - Two checks are new: `a_needless_recovery_changes_nothing` for promise 61, and `no_token_is_on_a_disk` for promise 76.
 - `fetch` must give up within 63.5 s, and not 75 s. That is the promised minute, the 3 s of a last try, and the recorder's half second.
 - The usual runs now draw from every kind. They had lacked `quorum_gone_for_good` and `hung_disk_and_power_cut`.
-- Since e40afa5, [each user has an OUT of their own](H21-one-out-for-several-users.md), and [every node is asked about slow jobs](H22-the-word-of-a-cut-off-node.md). `quorum_gone_for_good` takes three voters, whoever leads, and a node's memory includes its children's.
+- Since e40afa5, [each user has an OUT of their own](bugs/H21-one-out-for-several-users.md), and [every node is asked about slow jobs](bugs/H22-the-word-of-a-cut-off-node.md). `quorum_gone_for_good` takes three voters, whoever leads, and a node's memory includes its children's.
 - Since 726e734, nine kinds of fault are new. `failing_input`, `hung_output_of_one` and `store_out_of_reach` harm one or two machines only. The others are `troubled_store`, `power_cut_with_the_outputs`, `full_etcd`, `recovery_beside_a_quorum`, `flood` and `full_room`.
 - Every run now has an S3 server, from which jobs read and to which they publish, and the clients of `errands.py`. `tests/cluster/test_promise_check.py` shows with forged records that each new check can fail.
 - Since b6061fe2, three kinds of fault are new: `troubled_merge`, `swapped_disks` and `unreadable_files`. The usual runs have a sixth, for merges.
@@ -309,34 +310,34 @@ Each was read by somebody who did not write it.
 - **H98's and H99's tests: accepted.** Their limits on silence are unchanged. H98's waits longer for its fault to be staged, and H99's has one more case.
 - **The two tests that strike at a job's first PUT, F69's test, M63's test and the stand-in for Google's store: accepted.** The first two passed over a writer's marker for a while, and are as they were since F78's second fix. The others demand more than they did.
 - **The simulator's check of A75: accepted.** The old one demanded bytes from a disk that no node can read.
-- **Its checks of A76 and A77: accepted with one change.** An end in a survivor's log must excuse a changed end only until the job's first confirmed status after the recovery. [A76's page](A76-a-check-that-reads-only-mirrors.md) says what became of that.
+- **Its checks of A76 and A77: accepted with one change.** An end in a survivor's log must excuse a changed end only until the job's first confirmed status after the recovery. [A76's page](bugs/A76-a-check-that-reads-only-mirrors.md) says what became of that.
 - **That change, and the simulator's changes for A101 and A106: accepted.** A106 lets fewer faults strike, and widens the wording of A18.
 - **The helper that knows a stream's end, and K66's test: accepted.** The first missed ends, and the second demanded what made a repeated `forget` unsafe.
 - **Not reviewed:** one case of F87's test, which demanded the refusal that F100 removes, and gave way to two cases of names that have moved.
 
 ## The documents against the frozen list
 
-The README, CONTRACT.md and `docs/` at b6061fe2 were compared with those of 80336a2, line by line. CONTRACT.md is unchanged. Two promises had become weaker without need, and are restored: the 404 of [a repeated `DELETE`](H70-H71-forgetting-twice.md),
-and that 10,000 ended jobs keep out only users with eight or more. Promise 90 had never held [at its upper end](H72-the-highest-temperature.md), and now does.
+The README, CONTRACT.md and `docs/` at b6061fe2 were compared with those of 80336a2, line by line. CONTRACT.md is unchanged. Two promises had become weaker without need, and are restored: the 404 of [a repeated `DELETE`](bugs/H70-H71-forgetting-twice.md),
+and that 10,000 ended jobs keep out only users with eight or more. Promise 90 had never held [at its upper end](bugs/H72-the-highest-temperature.md), and now does.
 
 These promises are narrower than they were. Each is the price of a fix, without which the wider one gave a wrong answer or lost something.
 
 | Promise | What is narrower | Why |
 |---|---|---|
-| 10, 50 | After a majority of the voters have stopped at once, as in a power cut, every voter must be back with its disk, or the operator must recover | [H36](H36-a-pause-with-every-machine-back.md) |
-| 22 | If the two sides of a recovery took different jobs under one key, both get new ids when they meet. A request by the old id is refused, and the refusal names both. Before, one job kept the id, and the other's clients were given its answers | [A19](A19-two-sides-of-a-recovery.md) |
-| 23 | A node that has restarted gives no unconfirmed status until it has caught up | [A17](A17-an-old-disk-answers.md) |
-| 41, 46 | Jobs are also refused when the room for records is full, and a node that is too small for the records ends | [K2](K2-A16-R21-S3-one-budget-for-records.md), [K19](K19-a-node-too-small-for-the-records.md) |
-| 43 | A user's detached job replaces only that user's own files, and fails if something else has written its OUT | [S15](S15-any-job-replaced-any-file.md), [F26](F26-a-detached-job-and-a-later-command.md) |
-| 57 | A node leaves only while three other machines stay, and a voter only if three others can run etcd | [R22](R22-two-drains-at-once.md), [A87](A87-a-voter-that-left-with-its-vote.md) |
-| 61 | Only the first operator's token can recover. A node that was left out is merged in, and no longer stops | [S5](S5-a-revoked-operator.md), [A5](A5-A6-A7-nobody-is-left-out.md) |
-| 85 | `export` gives a coarser model than its raster, so the checker proves the bound of that model and not the raster's. `tools/audit.py` still checks the raster's own tiles | [M15](M15-the-gap-of-a-raster.md) |
-| 86 | A tolerance below the rounding of a model with fractions ends as `stalled` | [M1](M1-M2-rounding-a-float-grid.md), [M34](M34-rounding-at-any-unit.md) |
-| 90 | A model with fractions refuses a temperature that is too low for its rounding | [M5](M5-a-rasters-temperature.md) |
-| 95 | A warm start is set aside, with a warning, whenever the annotations, the pixels near them or the objective's settings have changed. Training then starts afresh, and saves no time. No score could tell a small correction from chance, so a warm start had ignored one and said `converged` | [N30](N30-a-smaller-correction.md) |
-| 99 | Rare dialects that were misread are refused | [F5](F5-F22-what-a-vrt-says.md), [F23](F23-F24-places-nodata-and-scales.md) |
-| 101 | In a store, a `.zarr` is not replaced by one on another grid. Some stores also refuse another kind of result, or a map with a `.ovr` or a `.msk` | [F17](F17-F18-replacing-a-zarr-in-a-store.md), [F36](F36-F37-late-deletions-of-sidecars.md) |
-| 106 | A network whose output is random cannot be resumed | [N7](N7-N25-another-networks-output.md) |
+| 10, 50 | After a majority of the voters have stopped at once, as in a power cut, every voter must be back with its disk, or the operator must recover | [H36](bugs/H36-a-pause-with-every-machine-back.md) |
+| 22 | If the two sides of a recovery took different jobs under one key, both get new ids when they meet. A request by the old id is refused, and the refusal names both. Before, one job kept the id, and the other's clients were given its answers | [A19](bugs/A19-two-sides-of-a-recovery.md) |
+| 23 | A node that has restarted gives no unconfirmed status until it has caught up | [A17](bugs/A17-an-old-disk-answers.md) |
+| 41, 46 | Jobs are also refused when the room for records is full, and a node that is too small for the records ends | [K2](bugs/K2-A16-R21-S3-one-budget-for-records.md), [K19](bugs/K19-a-node-too-small-for-the-records.md) |
+| 43 | A user's detached job replaces only that user's own files, and fails if something else has written its OUT | [S15](bugs/S15-any-job-replaced-any-file.md), [F26](bugs/F26-a-detached-job-and-a-later-command.md) |
+| 57 | A node leaves only while three other machines stay, and a voter only if three others can run etcd | [R22](bugs/R22-two-drains-at-once.md), [A87](bugs/A87-a-voter-that-left-with-its-vote.md) |
+| 61 | Only the first operator's token can recover. A node that was left out is merged in, and no longer stops | [S5](bugs/S5-a-revoked-operator.md), [A5](bugs/A5-A6-A7-nobody-is-left-out.md) |
+| 85 | `export` gives a coarser model than its raster, so the checker proves the bound of that model and not the raster's. `tools/audit.py` still checks the raster's own tiles | [M15](bugs/M15-the-gap-of-a-raster.md) |
+| 86 | A tolerance below the rounding of a model with fractions ends as `stalled` | [M1](bugs/M1-M2-rounding-a-float-grid.md), [M34](bugs/M34-rounding-at-any-unit.md) |
+| 90 | A model with fractions refuses a temperature that is too low for its rounding | [M5](bugs/M5-a-rasters-temperature.md) |
+| 95 | A warm start is set aside, with a warning, whenever the annotations, the pixels near them or the objective's settings have changed. Training then starts afresh, and saves no time. No score could tell a small correction from chance, so a warm start had ignored one and said `converged` | [N30](bugs/N30-a-smaller-correction.md) |
+| 99 | Rare dialects that were misread are refused | [F5](bugs/F5-F22-what-a-vrt-says.md), [F23](bugs/F23-F24-places-nodata-and-scales.md) |
+| 101 | In a store, a `.zarr` is not replaced by one on another grid. Some stores also refuse another kind of result, or a map with a `.ovr` or a `.msk` | [F17](bugs/F17-F18-replacing-a-zarr-in-a-store.md), [F36](bugs/F36-F37-late-deletions-of-sidecars.md) |
+| 106 | A network whose output is random cannot be resumed | [N7](bugs/N7-N25-another-networks-output.md) |
 
 The documents also admit two limits that they had not stated. A file's own holes stay holes in a VRT that overrules its nodata value, unlike in GDAL (99). And GDAL does not find the transform of a rotated `.zarr` (100).
 

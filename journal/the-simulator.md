@@ -1,4 +1,5 @@
 # The simulator
+<!-- Checking and measuring: How to meet rare faults, and replay them -->
 
 **The problem.** The five promises must hold through faults that real processes meet too seldom, and never twice in the
 same order. `crates/protocol` has no clock, socket or file, so one thread can play a whole cluster from a seed.

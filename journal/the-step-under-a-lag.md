@@ -1,4 +1,5 @@
 # The weights' step under a lag
+<!-- Marginals and learning on grids: How to move the weights on a gradient that is four rounds old -->
 
 **The problem.** A frozen machine must not stall a step, so weights take `lag` rounds to reach the tiles. The gradient is that old, its
 messages have not converged, and nobody may be asked for a learning rate.

@@ -1,4 +1,5 @@
 # The time of `make test`
+<!-- Checking and measuring: Where it goes -->
 
 A clean clone builds three times: for clippy, for the Rust tests and for release. We suspected one culprit, such as the
 kernels, which are compiled for four instruction sets and two words. `cargo build --timings` and the symbol table show

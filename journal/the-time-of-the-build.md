@@ -1,4 +1,5 @@
 # The time of the build
+<!-- Checking and measuring: Why a newcomer waited five minutes -->
 
 **The problem.** A stranger should get from a clone to a picture in five minutes, and `pip install .` alone took that long on eight busy threads.
 We aimed at half. **We got a third off the wait and a quarter off the work**, which is enough for the five minutes on four cores.

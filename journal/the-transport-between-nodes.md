@@ -1,4 +1,5 @@
 # The transport between nodes
+<!-- The cluster: How a frozen peer delays nobody else -->
 
 The protocol asks little of the network: packets may be lost, late or doubled. What it does need is that sending never
 blocks, that a dead or frozen peer delays nobody else, and that a heartbeat does not wait behind records. The design

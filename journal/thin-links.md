@@ -1,4 +1,5 @@
 # Thin links, and clients that ask for too much
+<!-- The cluster: Why two thirds of the traffic were repeats, and how to limit what a client holds -->
 
 ## The problem
 On a link of 10 Mbit/s, a learning job of 2.4 s took 275 s and sent 312 MB for 3.5 MB of borders, and the lead kept changing hands. We blamed the snapshots, and

@@ -1,4 +1,5 @@
 # Three flow controls
+<!-- The cluster: Why our own congestion window stays -->
 
 **The problem.** A message passes our own fragments and congestion windows, then HTTP/2's windows, then TCP's. Could a library do it
 all, so that ours could go?

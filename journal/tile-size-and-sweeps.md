@@ -1,4 +1,5 @@
 # Tile size, sweeps a round, sleeping blocks and strips
+<!-- Labeling a grid: How to end in round 1 -->
 
 **The problem.** An ordinary job should end in its first round: a second one reads the model again and starts from empty
 messages. So the question behind every choice here is how cheaply round 1 gets safely under 0.1%.

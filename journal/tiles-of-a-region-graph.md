@@ -1,4 +1,5 @@
 # The tiles of a region graph
+<!-- Region graphs: Who cuts a graph, what a tile reads of it, and what only a large run showed -->
 
 **The problem.** A grid's tile is a rectangle, and every machine can work out its own. A graph's tiles have to be found, every machine
 must have the same ones, and no machine may need the whole graph to learn what its tile holds.

@@ -1,4 +1,5 @@
 # Trying to break the users' tool
+<!-- For its users: What odd files and hostile requests found -->
 
 Rasters, security and Python each passed their authors' tests. Then somebody who had written none of it fed them about 90 files that rasterio, GDAL and xarray
 wrote with unusual options, the North Carolina scenes as they are published, and about 4,000 submissions in which one field was wrong. This is what broke.

@@ -1,4 +1,5 @@
 # Typed bindings
+<!-- Checking and measuring: How one struct became both a flag and a keyword, and why that added code -->
 
 [At first](python-runs-the-commands.md) Python built a command line, ran the command on a thread, and parsed the lines that it printed.
 That gave the program's bits cheaply, but it showed. Errors went through two regular expressions, a command found its host in a

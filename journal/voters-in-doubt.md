@@ -1,4 +1,5 @@
 # Voters in doubt, and pauses that came late
+<!-- Checking and measuring: Why etcd stayed down in six seeds, and a pause came late in four -->
 
 **The problem.** Ten of [the hundred thousand seeds](a-hundred-thousand-seeds.md) were ours. In six, etcd stayed down although the
 checks said that it should start by itself. In four, a client was told that a job was running when it could not be. We replayed them at

@@ -1,4 +1,5 @@
 # Watching a running job, and telling jobs apart
+<!-- Checking and measuring: Where progress comes from, what Ctrl-C means, and how the page may cancel -->
 
 A newcomer who tried the system found that a large job is invisible. It ends in round 1, so for all its life the page
 showed one percentage, no map and "0.00 s". The program also refused the short ids that the page showed, and Ctrl-C left a

@@ -1,4 +1,5 @@
 # What a saved round consists of
+<!-- The cluster: What must be on disk before a client may see a round -->
 
 **The problem.** A client may see a round only once the job could resume from it after any crash that spares a majority
 of each shard's replicas. Saving everything that a tile has is out of the question: a tile's record is about 14 KB, but

@@ -1,4 +1,5 @@
 # What a tile keeps between rounds
+<!-- Labeling a grid: How 1,000 bytes a pixel fit into 43 -->
 
 **The problem.** Dense scores and messages are over 1,000 bytes a pixel, and a machine of the main job has 43 of memory and, with
 three replicas, 28 of disk. Admission must hold for the worst data.

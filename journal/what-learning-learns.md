@@ -1,4 +1,5 @@
 # What learning learns: a prior, a limit and a screen around the likelihood
+<!-- Marginals and learning on grids: Why the likelihood alone made the model worse -->
 
 **The problem.** The first version minimised the tree-reweighted likelihood with a weak ridge, from a start made by linear discriminant
 analysis (6dfd91a). On 180-class scenes with 5% wrong polygons the objective fell from 0.385 to 0.137 in 40 rounds, and held-out accuracy

@@ -1,4 +1,5 @@
 # When a job ends
+<!-- Labeling a grid: Why a small gap is not enough -->
 
 **The problem.** The global gap is not enough. A decoy that loses by 2% of its boundary can cover 25,000 pixels inside a gap of 0.07%. But where the
 relaxation is loose, no local gap need ever close, and a job of 600,000 tiles must not wait long for one of them.

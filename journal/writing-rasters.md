@@ -1,4 +1,5 @@
 # Writing a map that is larger than memory
+<!-- Data in and out: How to write a COG that is larger than memory -->
 
 ## One COG
 

@@ -15,6 +15,7 @@ import pytest
 
 import commands
 import jobs
+import journal_index
 
 ROOT = Path(__file__).resolve().parent.parent
 EXAMPLE = re.compile(r"^```(sh|python)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
@@ -54,7 +55,7 @@ def anchors(page):
     return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
 
 
-@pytest.mark.parametrize("page", sorted({*ROOT.glob("*.md"), *ROOT.glob("[dj]*/*.md")}), ids=lambda page: page.name)
+@pytest.mark.parametrize("page", sorted({*ROOT.glob("*.md"), *ROOT.glob("[dj]*/**/*.md")}), ids=lambda page: page.name)
 def test_links_lead_somewhere(page):
     for name, heading in re.findall(r"\]\((?!https?://)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
         target = page.parent / name if name else page
@@ -71,6 +72,11 @@ def test_the_reference_of_the_commands_is_their_help():
 def test_the_index_has_every_page(folder):
     index = (ROOT / folder / "README.md").read_text()
     assert not [page.name for page in ROOT.glob(f"{folder}/*.md") if page.name != "README.md" and f"({page.name})" not in index]
+
+
+def test_the_journals_indexes_are_up_to_date():
+    for path, text in journal_index.indexes().items():
+        assert path.read_text() == text, "run `python tools/journal_index.py`"
 
 
 def test_the_http_api_has_every_route():

@@ -20,6 +20,7 @@ Size = Union[int, str]
 class Options(TypedDict, total=False):
     # How to read the model
     weights: Union[Place, Weights, dict[str, Any]]
+    trust_input: bool
     # What decides the answer
     tolerance: float
     max_rounds: int

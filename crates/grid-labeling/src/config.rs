@@ -15,7 +15,7 @@ pub struct LabelConfig {
     /// The height and width of a tile, in pixels.
     pub tile: u64,
     // `false` is off by default, since the labels then show the seams, and no gain from it was measured. It is only for
-    // the control of a test. See journal/J1-a-trace-along-the-seams.md.
+    // the control of a test. See journal/bugs/J1-a-trace-along-the-seams.md.
     /// `false` leaves the tiles unconnected. It is there to show what the multipliers are worth.
     pub multipliers: bool,
 }

@@ -64,7 +64,7 @@ pub struct LearnConfig {
     pub class_weights: Vec<f64>,
     // Off by default, since inference takes up to L times as long. Its gain in accuracy was not measured, so turn it on
     // only if held-out scenes show one. No journal entry covers the choice;
-    // journal/M29-cheap-borders-of-a-learned-table.md covers an open fault.
+    // journal/bugs/M29-cheap-borders-of-a-learned-table.md covers an open fault.
     /// Whether to learn a penalty for each pair of classes.
     pub learn_penalty: bool,
 }

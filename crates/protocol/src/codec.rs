@@ -8,10 +8,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The version of what nodes send each other. A node refuses packets of any other.
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 
 /// The version of what nodes and etcd keep. A node refuses a disk of any other.
-pub const DISK_VERSION: u8 = 4;
+pub const DISK_VERSION: u8 = 5;
 
 pub fn encode(value: &impl Serialize) -> Bytes {
     let mut bytes = Vec::with_capacity(encoded_len(value));

@@ -116,7 +116,7 @@ pub struct Trial {
     /// Makes that the leader.
     #[arg(long, requires = "stutter")]
     pub of_leader: bool,
-    // See journal/H32-the-stall-of-the-full-survey.md.
+    // See journal/bugs/H32-the-stall-of-the-full-survey.md.
     /// Has the machines of killed nodes refuse connections, as after a crash. Otherwise they fall silent.
     #[arg(long)]
     pub refusals: bool,

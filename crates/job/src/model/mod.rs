@@ -38,7 +38,7 @@ pub struct Reading {
     // For `learn` this is a warm start, which is off by default since it needs earlier weights and saves time only if
     // nothing has changed. On 12 sets that had gained a scene it took 191 rounds against 200, and it is now set aside
     // there. Turn it on for a nightly run, so that a night without changes keeps its weights. See
-    // journal/N30-a-smaller-correction.md.
+    // journal/bugs/N30-a-smaller-correction.md.
     /// Weights that `learn` wrote. MODEL then holds features for them to score
     #[arg(long, value_name = "W.json", alias = "warm-start")]
     pub weights: Option<PathBuf>,
@@ -46,6 +46,12 @@ pub struct Reading {
     /// Observed labels of a UAI model, in the competitions' format
     #[arg(long, value_name = "FILE")]
     pub evidence: Option<PathBuf>,
+
+    // Off by default, since such values nearly always come from a mistake, which would give a wrong map. It gains
+    // only that unusual data is taken. Turn it on once you have checked the input. See journal/refusing-by-look.md.
+    /// Take the input as it is, even if its values look like a mistake
+    #[arg(long)]
+    pub trust_input: bool,
 
     /// The most memory for a model that has to be read whole. It is the reader's to say, and decides no answer.
     #[arg(skip)]

@@ -44,7 +44,7 @@ impl Drain {
 pub(super) struct Wanted {
     /// Answer only once the node has left, and with an error unless it has handed everything over.
     // Off by default, since this request has always answered at once. Turn it on before you retire a disk: it gains the only
-    // proof of a handover that another machine can have. No time was measured. See journal/K61-drain-took-silence-for-a-handover.md.
+    // proof of a handover that another machine can have. No time was measured. See journal/bugs/K61-drain-took-silence-for-a-handover.md.
     #[serde(default)]
     wait: bool,
 }

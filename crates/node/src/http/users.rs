@@ -58,7 +58,7 @@ pub(super) async fn count_tokens(
 pub(super) struct Known {
     /// Refuse if the user has been given more tokens than so many.
     // Absent by default, since it takes a request of its own to learn. Give it if a new token may follow the revocation.
-    // There is no gain in time to measure. See journal/S55-a-late-revocation.md.
+    // There is no gain in time to measure. See journal/bugs/S55-a-late-revocation.md.
     tokens: Option<usize>,
 }
 

@@ -57,7 +57,7 @@ pub struct Options {
 
     // Off by default, since somebody must then run and compact that etcd. It saves the nodes their own members, which
     // was not measured. Turn it on if you run a reliable etcd already. No journal entry covers the choice;
-    // journal/A9-a-restored-snapshot.md and journal/K18-etcds-own-log.md cover what differs with it.
+    // journal/bugs/A9-a-restored-snapshot.md and journal/bugs/K18-etcds-own-log.md cover what differs with it.
     /// Use your own etcd, at these client URLs, and start none
     #[arg(long, value_name = "URL,...", value_delimiter = ',', value_parser = etcd_url)]
     pub etcd: Vec<String>,

@@ -150,7 +150,7 @@ pub struct OnCluster {
 
     // Off by default, since only the caller knows which commands are the same job. It saves a second run of that job,
     // which was not measured. Turn it on in a script that may be run again. No journal entry covers the choice;
-    // journal/A23-two-jobs-under-one-key.md covers a fault.
+    // journal/bugs/A23-two-jobs-under-one-key.md covers a fault.
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long)]
     key: Option<String>,

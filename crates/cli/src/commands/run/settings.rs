@@ -40,7 +40,7 @@ pub struct Label {
     tighten: bool,
 
     // Off by default, since the labels then show the seams. It gains a user nothing, and the time that it saves was not
-    // measured. Turn it on only as the control of a test of the seams. See journal/J1-a-trace-along-the-seams.md.
+    // measured. Turn it on only as the control of a test of the seams. See journal/bugs/J1-a-trace-along-the-seams.md.
     /// Leave the tiles unconnected, to show what the seams are worth
     #[arg(long = "no-multipliers", hide = true, num_args = 0, default_missing_value = "false")]
     multipliers: Option<bool>,
@@ -100,7 +100,7 @@ pub struct Learn {
     // Off by default, since inference takes up to L times as long, and a map can then stall. It lets some pairs of
     // classes border on each other more cheaply than others; what that gains in accuracy was not measured. Turn it on
     // if there are few classes and `--validate` shows a gain. No journal entry covers the choice, but
-    // journal/M21-learned-penalties.md and journal/M29-cheap-borders-of-a-learned-table.md cover its faults.
+    // journal/bugs/M21-learned-penalties.md and journal/bugs/M29-cheap-borders-of-a-learned-table.md cover its faults.
     /// Also learn a penalty for each pair of neighbouring classes. An edge then takes L times as long
     #[arg(long)]
     #[serde(default, skip_serializing_if = "Not::not")]

@@ -1,0 +1,158 @@
+//! What an array's dimensions, attributes and coordinates mean, by the conventions of CF, xarray, rioxarray, GDAL and
+//! GeoZarr. One set of rules serves a Zarr store and an array that Python lends.
+
+mod axes;
+mod coding;
+mod crs;
+mod transform;
+
+use std::collections::BTreeMap;
+
+use seamline_io::Element;
+use seamline_model::Rect;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::Header;
+use super::doubts::{Doubts, Unplaced};
+use crate::Georef;
+pub use axes::Axes;
+pub use coding::Coding;
+pub(super) use transform::PLACES_OF_PIXELS;
+
+/// All that is said about an array, besides its values. NaN and the infinities are given as text.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ArrayMetadata {
+    /// The length of each dimension.
+    pub shape: Vec<u64>,
+    /// Their names, as far as they have any.
+    pub dimensions: Vec<String>,
+    /// Its own attributes.
+    pub attributes: Value,
+    /// What a Zarr array holds where nothing was written.
+    pub fill_value: Value,
+    /// The attributes of its group or Dataset, and then those of the groups above that.
+    pub group_attributes: Vec<Value>,
+    /// Those of its dimensions, its grid mapping, and any that give the place of each pixel.
+    pub coordinates: BTreeMap<String, Coordinate>,
+}
+
+/// An array that describes another.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Coordinate {
+    /// The length of each dimension.
+    pub shape: Vec<u64>,
+    /// Its attributes.
+    pub attributes: Value,
+    /// All of them, or if it has two dimensions, its first column and then its first row.
+    pub values: CoordinateValues,
+}
+
+/// What a coordinate holds, before any scale.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CoordinateValues {
+    /// Integers or doubles.
+    Numbers(Vec<f64>),
+    /// Numbers that their type has rounded.
+    Float32(Vec<f64>),
+    /// Names.
+    Texts(Vec<String>),
+    /// Dates or durations.
+    Times,
+    /// Nothing that counts.
+    #[default]
+    Other,
+}
+
+/// An array as a raster.
+#[derive(Clone, Debug)]
+pub struct Meaning {
+    /// Which dimension is which.
+    pub axes: Axes,
+    /// The type that the values mean, which has the size of the one that they are stored as.
+    pub element: Element,
+    /// How the numbers stand for values.
+    pub coding: Coding,
+    /// Where it lies.
+    pub georef: Georef,
+    /// The name of each band, or none.
+    pub names: Vec<String>,
+    /// What is left in doubt.
+    pub doubts: Doubts,
+}
+
+impl ArrayMetadata {
+    /// What an array of such numbers means, or why it cannot be read and what to do about that.
+    pub fn interpret(&self, stored: Element) -> Result<Meaning, String> {
+        let axes = self.axes()?;
+        let (element, coding) = self.coding(stored)?;
+        let crs = crs::of(self)?;
+        let (georef, unplaced) = match transform::of(self, axes)? {
+            Ok(transform) => (Georef { transform, crs, keys: None }.finite(), None),
+            // Without a CRS, coordinates need not be those of a place at all.
+            Err(why) => (Georef::default(), (crs.is_some() || why == Unplaced::ControlPoints).then_some(why)),
+        };
+        let doubts = Doubts {
+            series: axes.band.filter(|&band| self.is_series(band)).map(|band| self.dimension(band).to_owned()),
+            may_have_classes_last: self.may_have_classes_last(axes),
+            unplaced,
+            valid_range: coding.scaled_range(),
+        };
+        Ok(Meaning { axes, element, coding, georef, names: self.band_names(axes), doubts })
+    }
+
+    /// The part of that which its own attributes settle: the type that the values mean, and how they are coded.
+    pub fn coding(&self, stored: Element) -> Result<(Element, Coding), String> {
+        let element = coding::element(stored, &self.attributes);
+        Ok((element, Coding::of(self, element)?))
+    }
+
+    /// The name of the coordinate that holds its CRS.
+    pub fn grid_mapping(&self) -> &str {
+        // CF's long form is `NAME: COORDINATE ...`, and a name may be a path.
+        let stated = self.attributes["grid_mapping"].as_str().and_then(|it| it.split(':').next()?.rsplit('/').next());
+        stated.unwrap_or("spatial_ref")
+    }
+
+    /// The name of a dimension, or "".
+    pub(super) fn dimension(&self, axis: usize) -> &str {
+        self.dimensions.get(axis).map_or("", String::as_str)
+    }
+
+    fn coordinate_of(&self, axis: usize) -> Option<&Coordinate> {
+        self.coordinates.get(self.dimension(axis)).filter(|it| it.shape == [self.shape[axis]])
+    }
+
+    /// The attributes that may say where it lies, the most binding first, up to so many groups above it.
+    fn placing_attributes(&self, groups: usize) -> impl Iterator<Item = &Value> {
+        let mapping = self.coordinates.get(self.grid_mapping()).map(|it| &it.attributes);
+        mapping.into_iter().chain([&self.attributes]).chain(self.group_attributes.iter().take(groups))
+    }
+
+    fn band_names(&self, axes: Axes) -> Vec<String> {
+        match axes.band.and_then(|band| self.coordinate_of(band)) {
+            Some(Coordinate { values: CoordinateValues::Texts(names), .. }) => names.clone(),
+            // A plain Zarr array has no place for coordinates.
+            _ => Vec::deserialize(&self.attributes["seamline:band_names"]).unwrap_or_default(),
+        }
+    }
+}
+
+impl Meaning {
+    /// The header of the array, which has this shape.
+    pub fn header(&self, shape: &[u64]) -> Header {
+        let Axes { y, x, band } = self.axes;
+        let extent = Rect { top: 0, left: 0, height: shape[y] as usize, width: shape[x] as usize };
+        let plain = Header::new(extent, band.map_or(1, |band| shape[band] as usize), self.element);
+        Header {
+            has_holes: plain.has_holes || self.coding.marks_holes(),
+            georef: self.georef.clone(),
+            names: self.names.clone(),
+            doubts: self.doubts.clone(),
+            ..plain
+        }
+    }
+}

@@ -11,8 +11,25 @@ const NAMES_OF_BAND: [&str; 8] = ["band", "bands", "class", "classes", "label", 
 
 /// The last word in the name of a dimension along which one quantity is repeated. It may be in the plural.
 const NAMES_OF_SERIES: [&str; 19] = [
-    "t", "time", "date", "datetime", "timestamp", "timestep", "hour", "day", "doy", "dayofyear", "week", "month",
-    "season", "year", "batch", "sample", "member", "ensemble", "realization",
+    "t",
+    "time",
+    "date",
+    "datetime",
+    "timestamp",
+    "timestep",
+    "hour",
+    "day",
+    "doy",
+    "dayofyear",
+    "week",
+    "month",
+    "season",
+    "year",
+    "batch",
+    "sample",
+    "member",
+    "ensemble",
+    "realization",
 ];
 
 /// An array with fewer rows or columns than this would be no image.

@@ -6,8 +6,17 @@ use super::ArrayMetadata;
 
 /// The attributes that may hold a CRS: CF's and rioxarray's, GDAL's, GeoZarr's, and those that people write by hand.
 const POINTERS: [&str; 11] = [
-    "/crs_wkt", "/spatial_ref", "/_CRS/wkt", "/_CRS/url", "/proj:code", "/proj:wkt2", "/proj:epsg", "/crs", "/epsg",
-    "/_CRS/projjson", "/proj:projjson",
+    "/crs_wkt",
+    "/spatial_ref",
+    "/_CRS/wkt",
+    "/_CRS/url",
+    "/proj:code",
+    "/proj:wkt2",
+    "/proj:epsg",
+    "/crs",
+    "/epsg",
+    "/_CRS/projjson",
+    "/proj:projjson",
 ];
 
 /// What may stand before an EPSG code, besides `EPSG:`.

@@ -41,7 +41,8 @@ pub(super) fn of(variable: &Variable, axes: Axes) -> Result<(ArrayMetadata, Rese
     let listed = variable.attributes["coordinates"].as_str().unwrap_or_default().split_whitespace();
     let (rows, columns) = (shape[axes.y], shape[axes.x]);
     for name in listed.filter(|name| PLACES_OF_PIXELS.as_flattened().contains(name)) {
-        let shapes: &[&[u64]] = if PLACES_OF_PIXELS[0].contains(&name) { &[&[rows, columns], &[columns, rows]] } else { &[] };
+        let shapes: &[&[u64]] =
+            if PLACES_OF_PIXELS[0].contains(&name) { &[&[rows, columns], &[columns, rows]] } else { &[] };
         inherit(&mut array, name, shapes)?;
     }
     Ok((array, reservation))

@@ -1,0 +1,28 @@
+"""The `predict` stores of earlier releases can be read and resumed. tests/corpus has them."""
+
+import numpy as np
+import pytest
+
+import corpus
+import seamline
+
+
+REFUSED = pytest.mark.xfail(strict=True, reason="0.2.0 took another digest of an array, so the image seems changed")
+
+
+@pytest.mark.parametrize("release", [pytest.param("0.2.0", marks=REFUSED), *corpus.RELEASES[1:]])
+@pytest.mark.parametrize("kind", ["function", "onnx"])
+@pytest.mark.parametrize("state", ["partial", "finished"])
+def test_the_call_that_began_an_old_store_finishes_it_and_keeps_its_chunks(release, kind, state, tmp_path):
+    expected = corpus.unpack(release, "predict", tmp_path)[kind]
+    store, image = tmp_path / f"predict/{kind}-{state}.zarr", np.load(tmp_path / "predict/image.npy")
+    chunks = {path: path.stat().st_mtime_ns for path in store.rglob("[0-9]*") if path.is_file()}
+    assert len(chunks) == 9 if state == "finished" else 0 < len(chunks) < 9
+
+    network = corpus.network if kind == "function" else tmp_path / "predict/network.onnx"
+    name = seamline.predict(network, image, store, corpus.WINDOW, corpus.HALO)
+
+    assert corpus.digest_of_file(store) == expected["digest"]
+    assert {path: path.stat().st_mtime_ns for path in chunks} == chunks
+    labels = seamline.label(name, scores="probabilities", smoothing=0).labels
+    assert (labels == image.argmax(0)).mean() > 0.99

@@ -1,0 +1,46 @@
+"""The corpus: what earlier releases have stored, for tests that it still opens. See tests/corpus/README.md."""
+
+import hashlib
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+FOLDER = Path(__file__).resolve().parent.parent / "tests/corpus"
+RELEASES = sorted(path.name for path in FOLDER.iterdir() if path.is_dir())
+
+# The settings of every `predict` store.
+WINDOW, HALO = 32, 8
+
+
+def unpack(release: str, part: str, folder: Path) -> Any:
+    """Unpacks a part as `folder/part`, and gives what that release said and computed when it made it."""
+    folder.mkdir(parents=True, exist_ok=True)
+    archive = FOLDER / release / f"{part}.tar.xz"
+    subprocess.run(["tar", "--extract", "--xattrs", "--no-same-owner", "--file", archive, "-C", folder], check=True)
+    return json.loads((folder / f"{part}.json").read_text())
+
+
+def digest(array: NDArray[Any]) -> str:
+    """Covers an array's shape, type and values."""
+    return hashlib.sha256(f"{array.shape} {array.dtype}".encode() + array.tobytes()).hexdigest()[:32]
+
+
+def digest_of_file(path: Path) -> str:
+    """That of the values in a `.npy` file or a raster, or of a weights file's bytes."""
+    if path.suffix == ".npy":
+        return digest(np.load(path))
+    if path.suffix == ".json":
+        return digest(np.fromfile(path, np.uint8))
+    import rasterio
+
+    with rasterio.open(path) as raster:
+        return digest(raster.read())
+
+
+def network(window: NDArray[np.float32]) -> NDArray[np.float32]:
+    """The function that made the `predict` stores. Their `network.onnx` computes the same."""
+    return window / np.float32(64)

@@ -1,0 +1,384 @@
+"""Has a release store one of everything, and packs that into tests/corpus/RELEASE.
+
+    PYTHON tools/make_corpus.py PROGRAM [PART ...]
+
+PROGRAM is that release's `seamline`, and PYTHON imports its package and `onnx`. All inputs are made up here.
+"""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import rasterio
+
+import corpus
+
+PROGRAM = sys.argv[1]
+RELEASE = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
+# Stored data names the paths of its inputs, so it is made in a folder that tells nothing of this machine.
+ROOT = Path("/var/corpus") / RELEASE
+
+RASTER = "inputs/features.tif --scores logits --legend inputs/legend.json --tile 64"
+SCENE = "inputs/scenes/a/features.tif"
+ENDLESS = "--tile 16 --tolerance 0 --max-rounds 100000 --patience 100000"
+NODES = "--threads 1 --memory 1GiB --disk 4GiB"
+ETCD = "http://127.83.0.1:2379"
+
+
+def attempt(line: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([PROGRAM, *line.split()], capture_output=True, text=True, timeout=300, check=False)
+
+
+def run(line: str) -> str:
+    process = attempt(line)
+    if process.returncode:
+        raise RuntimeError(f"seamline {line}: {process.stderr}")
+    return process.stdout
+
+
+def events(line: str) -> list[Any]:
+    return [it for it in map(json.loads, run(f"{line} --json").splitlines()) if it.get("event") != "progress"]
+
+
+def until(condition: Callable[[], Any]) -> Any:
+    deadline = time.monotonic() + 180
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError
+        time.sleep(0.1)
+    return value
+
+
+def pack(part: str, expected: Any) -> None:
+    Path(f"{part}.json").write_text(json.dumps(expected, indent=1))
+    # etcd's logs are mostly zeros.
+    for log in [*Path(part).rglob("*.wal"), *Path(part).rglob("wal/*.tmp")]:
+        subprocess.run(["fallocate", "--dig-holes", log], check=True)
+    archive = corpus.FOLDER / RELEASE / f"{part}.tar.xz"
+    archive.parent.mkdir(exist_ok=True)
+    options = ["--sparse", "--xattrs", "--numeric-owner", "--sort=name", "--exclude=logs", "--exclude=pids"]
+    subprocess.run(["tar", "--create", "--xz", *options, "--file", archive, part, f"{part}.json"], check=True)
+
+
+def write_scene(folder: Path, side: int, seed: int) -> None:
+    random = np.random.default_rng(seed)
+    truth = random.integers(3, size=(side // 16,) * 2).repeat(16, 0).repeat(16, 1)
+    logits = 2 * (truth == np.arange(3)[:, None, None]) + np.round(4 * random.normal(size=(3, side, side))) / 4
+    where = {"crs": "EPSG:32633", "transform": rasterio.Affine(0.5, 0, 500000, 0, -0.5, 4100000)}
+    folder.mkdir(parents=True, exist_ok=True)
+    for name, bands in [("features", logits.astype(np.float32)), ("annotations", truth.astype(np.uint8)[None])]:
+        with rasterio.open(folder / f"{name}.tif", "w", "GTiff", side, side, len(bands), dtype=bands.dtype, **where) as file:
+            file.write(bands)
+
+
+def write_frustrated(folder: Path, side: int, seed: int) -> None:
+    """A grid whose gap never closes."""
+    draw = np.random.default_rng(seed).integers
+    arrays = {
+        "scores": draw(0, 100, (side, side, 4)),
+        "right": draw(0, 4, (side, side - 1)),
+        "down": draw(0, 4, (side - 1, side)),
+        "penalty": draw(0, 60, (4, 4)) + 60 * np.eye(4),
+    }
+    folder.mkdir()
+    for name, values in arrays.items():
+        np.save(folder / f"{name}.npy", values.astype(np.int16))
+
+
+def inputs() -> Any:
+    write_scene(Path("inputs"), 160, 0)
+    write_scene(Path("inputs/scenes/a"), 48, 1)
+    write_scene(Path("inputs/scenes/b"), 48, 2)
+    write_frustrated(Path("inputs/frustrated"), 32, 1)
+    colors = {"water": "#2166ac", "oak": "#1b7837", "grass": "#a6dba0"}
+    classes = [{"name": name, "color": color} for name, color in colors.items()]
+    Path("inputs/legend.json").write_text(json.dumps({"classes": classes}))
+    Path("inputs/chain.uai").write_text("MARKOV\n3\n2 2 3\n3\n1 0\n2 0 1\n2 1 2\n2 .3 .7\n4 2 1 1 2\n6 1 2 3 4 2 0\n")
+    return {}
+
+
+def written(line: str, output: str) -> Any:
+    return {"report": events(f"{line} -o {output}")[-1], "digest": corpus.digest_of_file(Path(output))}
+
+
+def weights() -> Any:
+    learn = "learn inputs/scenes --legend inputs/legend.json"
+    lines = {
+        "grid.json": learn,
+        "penalty.json": f"{learn} --learn-penalty --objective likelihood --max-rounds 30",
+        "graph.json": "learn regions:300,seed=1,labels=6 --labels 6 --max-rounds 20",
+    }
+    for name, model in [("grid", SCENE), ("penalty", SCENE), ("graph", "regions:300,seed=2,labels=6")]:
+        for goal in ("label", "marginals"):
+            lines[f"{name}-{goal}.npy"] = f"{goal} {model} --weights weights/{name}.json"
+    return {name: {"command": line} | written(line, f"weights/{name}") for name, line in lines.items()}
+
+
+def maps() -> Any:
+    expected = {}
+    for goal, model in [("label", RASTER), ("marginals", f"{SCENE} --scores logits")]:
+        for ending in ("tif", "vrt", "zarr", "npy"):
+            name, confidence = f"{goal}.{ending}", f"{goal}-confidence.{ending}"
+            extra = "" if ending == "npy" else f"--confidence maps/{confidence}"
+            expected[name] = {"command": f"{goal} {model}"} | written(f"{goal} {model} {extra}", f"maps/{name}")
+            if extra:
+                expected[confidence] = {"digest": corpus.digest_of_file(Path("maps", confidence))}
+            if goal == "label":
+                expected[name]["evaluation"] = events(f"evaluate maps/{name} inputs/annotations.tif")[0]
+    return expected | {"label.png": {"command": f"label {RASTER}"} | written(f"label {RASTER}", "maps/label.png")}
+
+
+def predict() -> Any:
+    import onnx.parser
+
+    import seamline
+
+    assert seamline.__version__ == RELEASE
+    text = """<ir_version: 8, opset_import: ["": 13]>
+        network (float[1, 3, H, W] x) => (float[1, 3, H, W] y) <float c = {64.0}> { y = Div(x, c) }"""
+    onnx.save(onnx.parser.parse_model(text), "predict/network.onnx")
+    image = np.random.default_rng(0).integers(0, 256, (3, 20, 24), np.uint8).repeat(4, 1).repeat(4, 2)
+    np.save("predict/image.npy", image)
+
+    def interrupt(event: Any) -> None:
+        if event["done"] > 0.3:
+            raise KeyboardInterrupt
+
+    expected = {}
+    for kind, network in [("function", corpus.network), ("onnx", "predict/network.onnx")]:
+        finished, partial = f"predict/{kind}-finished.zarr", f"predict/{kind}-partial.zarr"
+        seamline.predict(network, image, finished, corpus.WINDOW, corpus.HALO)
+        with contextlib.suppress(KeyboardInterrupt):
+            seamline.predict(network, image, partial, corpus.WINDOW, corpus.HALO, workers=1, progress=interrupt)
+        expected[kind] = {"digest": corpus.digest_of_file(Path(finished))}
+    return expected
+
+
+def state() -> Any:
+    lines = {
+        "label": "label mosaic:96x96,seed=1 --tile 32",
+        "marginals": "marginals regions:60,seed=1,labels=6",
+        "raster": f"label {RASTER}",
+    }
+    expected = {name: {"command": it} | written(f"{it} --state state/{name}", "state.npy") for name, it in lines.items()}
+    line = "marginals mosaic:20x20,seed=1 --tile 16 --temperature 100 --tolerance 0 --max-rounds 100000"
+    words = f"{line} --state state/unfinished --json -o state.npy".split()
+    with subprocess.Popen([PROGRAM, *words], stdout=subprocess.PIPE) as process:
+        rounds = []
+        for event in map(json.loads, process.stdout or ()):
+            rounds += [event] * (event["event"] == "round")
+            if len(rounds) == 5:
+                process.kill()
+    assert process.returncode == -signal.SIGKILL
+    # A few more rounds may have been saved than were shown.
+    shorter = {n: line.replace("--max-rounds 100000", f"--max-rounds {n}") for n in range(1, len(rounds) + 20)}
+    by_round = {n: written(it, "state.npy") for n, it in shorter.items()}
+    return expected | {"unfinished": {"command": line, "shown": len(rounds), "by_round": by_round}}
+
+
+class Cluster:
+    def __init__(self, part: str) -> None:
+        self.part, self.folder = part, f"{part}/cluster"
+
+    @contextlib.contextmanager
+    def up(self, options: str) -> Iterator[None]:
+        try:
+            run(f"cluster up {self.folder} {NODES} {options}")
+            yield
+        finally:
+            run(f"cluster down {self.folder}")
+
+    def line(self, line: str, user: str | None = None) -> str:
+        return f"{line} --cluster {self.folder}" + (f" --token-file {self.part}/{user}.token" if user else "")
+
+    def add_user(self, name: str, options: str = "") -> None:
+        Path(self.part, f"{name}.token").write_text(run(self.line(f"user add {name} {options}")))
+
+    def submit(self, name: str, line: str, user: str | None = None, key: str | None = None) -> Any:
+        return events(self.line(f"{line} --name {name} --key {key or 'key-' + name} --detach", user))[0]["job"]
+
+    def finish(self, name: str, line: str, user: str | None = None, key: str | None = None) -> None:
+        job = self.submit(name, line, user, key)
+        run(self.line(f"watch {job}"))
+        self.await_archiving(job)
+
+    def forget(self, name: str) -> None:
+        run(self.line(f"watch {self.submit(name, 'label mosaic:8x8')}"))
+        run(self.line(f"forget {name}"))
+
+    def await_archiving(self, job: str) -> None:
+        until(lambda: any(f"job {job} is archived" in log.read_text() for log in Path(self.folder).glob("logs/*")))
+
+    def status(self, job: str) -> Any:
+        return json.loads(until(lambda: attempt(self.line(f"status {job} --json")).stdout))
+
+    def await_round(self, job: str, number: int) -> None:
+        until(lambda: self.status(job)["saved_round"] >= number)
+
+    def recover_with(self, *names: str) -> None:
+        run(f"cluster down {self.folder}")
+        for name in names:
+            run(f"cluster start {self.folder} {name}")
+        run(f"cluster recover {self.folder}")
+
+    def result(self, job: str, goal: str) -> Any:
+        return written(self.line(f"fetch {job}"), f"{self.part}-fetched.{'json' if goal == 'learn' else 'npy'}")
+
+    def contents(self, without_result: tuple[str, ...] = ()) -> Any:
+        """All that clients can learn from it."""
+        jobs = {}
+        for listed in events(self.line("jobs")):
+            job = jobs[listed["name"]] = {"status": self.status(listed["job"])}
+            if listed["name"] not in without_result:
+                job |= self.result(listed["job"], listed["goal"])
+            if listed["state"] == "done":
+                job["events"] = events(self.line(f"watch {listed['job']}"))
+        return {"users": events(self.line("user list")), "jobs": jobs}
+
+
+def cluster() -> Any:
+    it = Cluster("cluster")
+    Path("cluster/maps").mkdir()
+    with it.up(f"--nodes 3 --allow-read {ROOT}/inputs --allow-write {ROOT}/cluster/maps"):
+        it.add_user("user", "--priority high")
+        it.add_user("viewer", "--role viewer")
+        it.add_user("revoked")
+        it.finish("of-revoked", "label mosaic:16x16,seed=3", "revoked")
+        run(it.line("user revoke revoked"))
+        lines = {
+            "mosaic": "label mosaic:200x300,seed=1 --tile 64 --shards 3",
+            "window": f"label {RASTER} --window 16,32,64x80 --guide inputs/features.tif --forget-after 36500d",
+            "pins": f"label {RASTER} --pins inputs/annotations.tif",
+            "folder": "label inputs/frustrated --tile 16 --max-rounds 9",
+            "weighted": f"label {SCENE} --weights weights/grid.json",
+            "marginals": f"marginals {SCENE} --scores logits --tile 32",
+            "learn": "learn inputs/scenes --legend inputs/legend.json --max-rounds 12",
+            "graph": "label regions:300,seed=1,labels=6 --tile 100",
+            "graph-weighted": "label regions:300,seed=2,labels=6 --weights weights/graph.json",
+            "graph-marginals": "marginals inputs/chain.uai",
+            "graph-learn": "learn regions:300,seed=1,labels=6 --labels 6 --max-rounds 8",
+            "uploaded-raster": f"label {SCENE} --scores logits --legend inputs/legend.json --upload",
+            "uploaded-folder": "label inputs/frustrated --max-rounds 3 --upload",
+            "uploaded-graph": "label inputs/chain.uai --upload",
+            "uploaded-scenes": "learn inputs/scenes --labels 3 --max-rounds 6 --upload",
+        }
+        for end in ("tif", "vrt", "zarr"):
+            lines[f"detached-{end}"] = f"label {RASTER} -o cluster/maps/map.{end} --confidence cluster/maps/sure.{end}"
+        for name, line in lines.items():
+            it.finish(name, line, "user")
+        # So many that their tombstones are packed into a page.
+        for number in range(40):
+            it.forget(f"forgotten-{number}")
+
+        damaged = Path("cluster/maps/damaged.tif")
+        with rasterio.open("inputs/features.tif") as source:
+            with rasterio.open(damaged, "w", **(source.profile | {"compress": "deflate"})) as file:
+                file.write(source.read())
+        content = damaged.read_bytes()
+        damaged.write_bytes(content[:20000] + bytes(2000) + content[22000:])
+        it.submit("failed", f"label {damaged} --scores logits")
+        until(lambda: it.status("failed")["state"] == "failed")
+        damaged.unlink()
+
+        job = it.submit("cancelled", f"label inputs/frustrated {ENDLESS}", "user")
+        it.await_round(job, 3)
+        run(it.line("cancel cancelled"))
+        it.await_archiving(job)
+        unfinished = {
+            "unfinished-learn": "learn scenes:1x32x32,seed=1,labels=24 --labels 24 --tolerance 0 --max-rounds 2000",
+            "unfinished": f"label inputs/frustrated {ENDLESS} --upload --shards 2 -o cluster/maps/never.npy",
+        }
+        for name, line in unfinished.items():
+            it.submit(name, line, "user")
+        for name in unfinished:
+            it.await_round(name, 5)
+        # With two nodes the jobs pause, so that their saved rounds can be noted. The third's disk is a little behind.
+        nodes = events(f"cluster status {it.folder}")[0]["nodes"]
+        os.killpg(next(node["pid"] for node in nodes if not node["leader"]), signal.SIGKILL)
+        until(lambda: all(it.status(name)["state"] == "paused" for name in unfinished))
+        time.sleep(3)
+        return it.contents(without_result=("failed",)) | {"commands": lines | unfinished}
+
+
+def begin(it: Cluster) -> None:
+    it.add_user("user")
+    it.add_user("revoked")
+    run(it.line("user revoke revoked"))
+    it.finish("before", "label mosaic:64x64,seed=1 --tile 32", "user")
+    it.forget("forgotten-0")
+
+
+def own_etcd() -> Any:
+    it = Cluster("own_etcd")
+    urls = f"--listen-client-urls {ETCD} --advertise-client-urls {ETCD} --listen-peer-urls http://127.83.0.1:2380"
+    with subprocess.Popen(["etcd", "--data-dir=own_etcd/etcd", *urls.split()], stderr=subprocess.DEVNULL) as etcd:
+        try:
+            with it.up(f"--nodes 3 --etcd {ETCD}"):
+                begin(it)
+                it.finish("weighted", f"label {SCENE} --weights weights/grid.json", "user")
+                return it.contents() | {"etcd": urls}
+        finally:
+            etcd.terminate()
+
+
+def recovered() -> Any:
+    """n4 and n5 were missed by the recovery, and have not run since."""
+    it = Cluster("recovered")
+    with it.up("--nodes 5"):
+        begin(it)
+        it.recover_with("n1", "n2", "n3")
+        it.finish("after", "label inputs/frustrated --max-rounds 3", "user")
+        return it.contents()
+
+
+def merged() -> Any:
+    """Two halves were recovered apart, and have met. They had two jobs under one key, and one job has a spare."""
+    it = Cluster("merged")
+    write_frustrated(Path("merged/model"), 32, 2)
+    with it.up(f"--nodes 6 --allow-read {ROOT}/merged/model"):
+        begin(it)
+        job = it.submit("split", f"label merged/model {ENDLESS} --shards 1")
+        it.await_round(job, 2)
+        it.recover_with("n1", "n2", "n3")
+        run(it.line(f"cancel {job}"))
+        it.await_archiving(job)
+        end = it.status(job)["saved_round"]
+        it.finish("first-rival", "label mosaic:16x16", "user", key="one-key")
+        it.recover_with("n4", "n5", "n6")
+        it.finish("second-rival", "label mosaic:32x32", "user", key="one-key")
+        it.await_round(job, end + 40)
+        run(f"cluster down {it.folder}")
+        # The later rounds are now known only to etcd, and their outputs cannot be made again.
+        shutil.rmtree("merged/model")
+        for segment in Path(it.folder).glob("n[456]/files/*.log"):
+            segment.unlink()
+        run(f"cluster up {it.folder}")
+        pattern = rf"as of round {end} can be fetched as job (\w+)"
+        spare = until(lambda: re.search(pattern, attempt(it.line(f"fetch {job} -o merged.npy")).stderr))[1]
+        until(lambda: attempt(it.line("jobs --json")).stdout.count("-rival") == 2)
+        return it.contents(without_result=("split",)) | {"spare": {"job": spare} | it.result(spare, "label")}
+
+
+def main() -> None:
+    parts = [inputs, weights, maps, predict, state, cluster, own_etcd, recovered, *[merged] * (RELEASE == "0.3.0")]
+    ROOT.mkdir(parents=True, exist_ok=True)
+    os.chdir(ROOT)
+    for make in parts:
+        if make.__name__ in sys.argv[2:] or not sys.argv[2:]:
+            shutil.rmtree(make.__name__, ignore_errors=True)
+            Path(make.__name__).mkdir()
+            pack(make.__name__, make())
+
+
+if __name__ == "__main__":
+    main()

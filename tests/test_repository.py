@@ -20,18 +20,19 @@ MAY_USE = {
     "grid-marginals": {"model"},
     "learn": {"model", "region-graphs", "grid-marginals"},
     "protocol": {"model"},
+    "import": {"protocol"},
     "io": {"model"},
     "store": {"model", "io"},
     "raster": {"model", "io", "store"},
     "job": {"learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
-    "node": {"model", "protocol", "io", "job"},
+    "node": {"model", "protocol", "import", "io", "job"},
     "cli": {"learn", "model", "grid-labeling", "io", "job", "node"},
     "python": {"model", "io", "raster", "job", "node", "cli"},
-    "sim": {"model", "grid-labeling", "protocol", "io", "job"},
+    "sim": {"model", "grid-labeling", "protocol", "import", "io", "job"},
 }
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
-PURE = ("model", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol")
+PURE = ("model", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol", "import")
 PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand fearless_simd postcard serde serde_json thiserror twox-hash zstd".split())
 
 # What a crate's own code may not reach in the standard library. A `Duration` is a number, not a clock.

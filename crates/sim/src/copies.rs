@@ -35,6 +35,15 @@ impl Copies {
         self.touch(host);
     }
 
+    /// Takes note that these copies may now be under the ids of their jobs' twins.
+    pub fn excuse(&mut self, host: usize, holdings: Vec<Holding>) {
+        for holding in holdings {
+            if !self.destroyed.contains(&(host, holding)) {
+                self.destroyed.push((host, holding));
+            }
+        }
+    }
+
     /// Takes note that a node has stopped. Its next life answers for what is really on the disk.
     pub fn end_life(&mut self, hosts: &mut [Host], host: usize) {
         if hosts[host].disk.originals().next().is_some() {
@@ -48,7 +57,10 @@ impl Copies {
         if self.unconfessed.contains(&host) && hosts[host].is_admitted() {
             self.unconfessed.remove(&host);
             for (_, holding) in self.destroyed.iter_mut().filter(|(loser, _)| *loser == host) {
-                let decided = jobs.iter().find(|job| job.id() == holding.job).map_or(0, |job| job.source.decided());
+                // A job whose submission has not been answered yet may be any of them.
+                let is_unknown = jobs.iter().all(|job| job.id() != holding.job);
+                let candidates = jobs.iter().filter(|job| is_unknown || job.id() == holding.job);
+                let decided = candidates.map(|job| job.source.decided()).max().unwrap_or(0);
                 holding.through = holding.through.min(decided);
             }
         }
@@ -74,7 +86,7 @@ impl Copies {
 
 /// For each shard of a job, the machines whose disks could resume it from a round now. Nothing is excused.
 pub fn present(hosts: &[Host], job: JobId, shards: u32, round: Round) -> Vec<BTreeSet<&str>> {
-    let on_disk = |host: usize| audit(hosts[host].disk.durable()).into_iter().map(move |held| (host, held));
+    let on_disk = |host: usize| audit(hosts[host].disk.present()).into_iter().map(move |held| (host, held));
     let readable = (0..hosts.len()).filter(|&host| hosts[host].has_usable_disk());
     machines(hosts, readable.flat_map(on_disk), job, shards, round)
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::{Config, DiskOp, Input, JobId, Node, audit};
+use seamline_protocol::{Config, DiskOp, Epoch, Input, JobId, Node, audit};
 
 use crate::agenda::{Micros, SECOND};
+use crate::cluster::Importer;
 use crate::disk::Disk;
 use crate::input::Mount;
 use crate::member::Running;
@@ -104,6 +105,9 @@ pub struct Process {
     pub tasks: u32,
     /// Its member of etcd, if that runs.
     pub member: Option<Running>,
+    /// Its importer, and the epoch for which one is to start once the node has taken in its identity.
+    pub importer: Option<Importer>,
+    pub import_due: Option<Epoch>,
     /// Clients' requests that it has not answered.
     pub tickets: BTreeSet<u64>,
     /// The jobs and shards whose results it was rightly ordered to remove, and has not written since.
@@ -156,9 +160,9 @@ impl Host {
         !self.retired && self.disk.can_be_read()
     }
 
-    /// The shards of a job whose results are on its disk.
+    /// The shards of a job whose results are on its disk, and not from before a recovery.
     pub fn results(&self, job: JobId) -> impl Iterator<Item = u32> {
-        let holdings = audit(self.disk.durable()).into_iter();
+        let holdings = audit(self.disk.present()).into_iter();
         holdings.filter(move |held| held.job == job && held.has_result).map(|held| held.shard)
     }
 
@@ -196,6 +200,8 @@ impl Process {
             hung_ops: Vec::new(),
             tasks: 0,
             member: None,
+            importer: None,
+            import_due: None,
             tickets: BTreeSet::new(),
             surplus: BTreeSet::new(),
         }

@@ -7,9 +7,9 @@ mod admission;
 mod authority;
 mod budget;
 mod decisions;
+mod imports;
 mod lost_input;
 mod marks;
-mod merges;
 mod old_seeds;
 mod poison;
 mod refusals;
@@ -19,13 +19,14 @@ mod replica_count;
 mod reports;
 mod results;
 mod sick_disks;
+mod sources;
 mod standstills;
 mod voters;
 
 use std::sync::Arc;
 
 use seamline_model::Program;
-use seamline_protocol::{Claim, Config, Mode, Outline, Profile, Submission};
+use seamline_protocol::{Claim, Config, JobId, Mode, Outline, Profile, Submission};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
@@ -76,6 +77,7 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
     };
     Job {
         submission,
+        id: JobId(0),
         blobs: Vec::new(),
         source: Source::new(Arc::new(program), Box::new(move |_, _| cost)),
         work: cost * u64::from(outline.tiles * (truth.last_round() + 1)),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use seamline_grid_labeling::{LabelConfig, Labeling};
 use seamline_model::{Lockstep, Needs, Program, Round, Shape, TileId, Tiling};
 use seamline_protocol::{
-    Config, Cursor, JobId, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
+    Config, Cursor, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
 };
 
 use crate::agenda::{MILLI, Micros, SECOND};
@@ -359,16 +359,16 @@ impl Course<'_> {
     fn follow(&mut self) -> Result<String, Violation> {
         loop {
             let reply = self.next_reply()?;
-            let (asked, job) = (self.request.take().expect("one request is open"), JobId::of(&self.submission.key));
+            let asked = self.request.take().expect("one request is open");
             match reply {
                 Reply::Refused(Refusal::Unavailable(_)) => self.cluster.alarm(100 * MILLI, Alarm::Ask(asked)),
-                Reply::Status(_) => self.cluster.alarm(0, Alarm::Ask(Request::Watch(job, Cursor::default()))),
+                Reply::Status(status) => self.cluster.alarm(0, Alarm::Ask(Request::Watch(status.job, Cursor::default()))),
                 Reply::Update(update) => {
                     self.note(&update);
                     if let JobState::Done(ending) = update.status.state {
                         return Ok(ending);
                     }
-                    self.cluster.alarm(MILLI, Alarm::Ask(Request::Watch(job, update.cursor)));
+                    self.cluster.alarm(MILLI, Alarm::Ask(Request::Watch(update.status.job, update.cursor)));
                 }
                 other => return Err(Violation { promise: Promise::Admission, how: format!("{other:?}") }),
             }
@@ -379,7 +379,7 @@ impl Course<'_> {
         loop {
             match self.cluster.advance() {
                 Notice::Alarm(alarm) => self.ring(alarm)?,
-                Notice::Did(..) | Notice::Latecomer | Notice::Returned(_) | Notice::LostACommit(_) => {}
+                Notice::Did(..) | Notice::NotImported(_) | Notice::GivenToTwins(..) | Notice::LostACommit(_) => {}
                 Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
                 Notice::Hangup(_) => return Ok(Reply::Refused(Refusal::Unavailable(String::new()))),
                 Notice::Reply(_, reply) => return Ok(*reply),

@@ -164,6 +164,9 @@ pub struct JobView {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u32>)]
     pub recovered_at: Option<Round>,
+    /// It is the job with this id, as the other side of a recovery left it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub twin_of: Option<String>,
     /// The `round` event of the last saved round.
     pub report: Option<Value>,
     /// The `done` event.
@@ -253,6 +256,7 @@ impl From<JobStatus> for JobView {
             progress: super::events::progress(&status),
             confirmed: status.confirmed,
             recovered_at: status.recovered_at,
+            twin_of: status.twin_of.map(|job| job.to_string()),
             report: status.report.as_deref().map(super::events::parse),
             done: super::events::done(&status),
             tiles: status.tiles,

@@ -7,47 +7,89 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use seamline_protocol::{ClusterIdentity, EtcdReply, Input, Node, RECORD_PREFIXES, REPORTS_PREFIX};
+use bytes::Bytes;
+use seamline_protocol::{EtcdReply, LEADER_KEY, RECORD_PREFIXES, REPORTS_PREFIX};
+use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
 use super::directory::client_url;
 use super::gateway::{CallError, Gateway};
 use super::supervisor::Supervisor;
 use super::wal::Wal;
-use crate::driver::Driver;
 use crate::machine::random;
 
 const LIMIT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// Gives the protocol the keys under `prefix` after every entry in the log of the member whose data is in `data`, which
-/// stays untouched. Damaged values are left out: other survivors have the same.
-pub async fn salvage(
-    supervisor: &Supervisor,
-    http: &reqwest::Client,
-    prefix: &str,
-    data: &Path,
-    is_outdated: bool,
-    driver: &Driver,
-) -> io::Result<()> {
-    let original = data.to_owned();
-    let copy = tokio::task::spawn_blocking(move || {
-        let copy = tempfile::tempdir_in(original.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
-        copy_folder(&original, &copy.path().join("data"))?;
-        Wal::read(&copy.path().join("data"))?.prepare_to_run_alone()?;
-        io::Result::Ok(copy)
-    });
-    let copy = copy.await??;
+/// A member that runs alone on a copy of a former member's data, after every entry in its log, until this is dropped.
+/// Damaged values are left out of what it gives: other survivors have the same.
+pub struct OldMember {
+    child: Child,
+    gateway: Gateway,
+    /// What all of the cluster's keys begin with.
+    prefix: String,
+    /// The reports that have been read and not given, and the key at which the next page begins.
+    reports: Vec<(String, Bytes)>,
+    next_page: Option<String>,
+    has_read_all_reports: bool,
+    _copy: tempfile::TempDir,
+}
 
-    let address = unused_address()?;
-    let mut child = supervisor.spawn_alone(&copy.path().join("data"), &address)?;
-    let gateway = Gateway::new(http, &client_url(&address));
-    let outcome = tokio::select! {
-        outcome = pass_on(&gateway, prefix, data.parent().and_then(nonce_of), is_outdated, driver) => outcome,
-        exit = child.wait() => Err(io::Error::other(format!("etcd cannot use that data, and ended with {}", exit?))),
-    };
-    let _ = child.kill().await;
-    outcome
+impl OldMember {
+    /// `data` stays untouched.
+    pub async fn start(
+        supervisor: &Supervisor,
+        http: &reqwest::Client,
+        prefix: String,
+        data: &Path,
+    ) -> io::Result<OldMember> {
+        let original = data.to_owned();
+        let copy = tokio::task::spawn_blocking(move || {
+            let copy = tempfile::tempdir_in(original.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
+            copy_folder(&original, &copy.path().join("data"))?;
+            Wal::read(&copy.path().join("data"))?.prepare_to_run_alone()?;
+            io::Result::Ok(copy)
+        });
+        let copy = copy.await??;
+        let address = unused_address()?;
+        Ok(OldMember {
+            child: supervisor.spawn_alone(&copy.path().join("data"), &address)?,
+            gateway: Gateway::new(http, &client_url(&address)),
+            prefix,
+            reports: Vec::new(),
+            next_page: None,
+            has_read_all_reports: false,
+            _copy: copy,
+        })
+    }
+
+    /// The keys and values that make its [records](seamline_protocol::Records::of_etcd).
+    pub async fn records(mut self) -> io::Result<Vec<(String, Bytes)>> {
+        let mut values = Vec::new();
+        for start in RECORD_PREFIXES.into_iter().chain([LEADER_KEY]) {
+            let read = || self.gateway.read_sound(&self.prefix, start);
+            if let EtcdReply::Values(records) = persist(&mut self.child, read).await? {
+                values.extend(records);
+            }
+        }
+        Ok(values)
+    }
+
+    /// All the reports of the next few jobs. Together they may be more than the node's memory holds.
+    pub async fn next_reports(&mut self) -> io::Result<Option<Vec<(String, Bytes)>>> {
+        if self.has_read_all_reports {
+            return self.child.kill().await.map(|()| None);
+        }
+        let read = || self.gateway.read_sound_page(&self.prefix, REPORTS_PREFIX, self.next_page.as_deref());
+        let (page, next) = persist(&mut self.child, read).await?;
+        self.reports.extend(page);
+        // The last job may have more reports on the next page.
+        let last_job = self.reports.last().filter(|_| next.is_some()).map(|(key, _)| job_of(key));
+        let whole = self.reports.partition_point(|(key, _)| Some(job_of(key)) != last_job);
+        self.has_read_all_reports = next.is_none();
+        self.next_page = next;
+        Ok(Some(self.reports.drain(..whole).collect()))
+    }
 }
 
 /// Repeats a salvage for some time after its first failure, however late that comes. A timeout has had its time.
@@ -66,49 +108,13 @@ pub async fn retry<Attempt: Future<Output = io::Result<()>>>(
     }
 }
 
-/// The records come first. The reports may be more than the node's memory holds, so they follow a few jobs at a time.
-async fn pass_on(
-    gateway: &Gateway,
-    prefix: &str,
-    cluster: Option<u64>,
-    is_outdated: bool,
-    driver: &Driver,
-) -> io::Result<()> {
-    let mut values = Vec::new();
-    for start in RECORD_PREFIXES {
-        if let EtcdReply::Values(records) = persist(|| gateway.read_sound(prefix, start)).await? {
-            values.extend(records);
-        }
-    }
-    driver.input(Input::Salvaged { values, cluster, is_outdated });
 
-    let mut reports = Vec::new();
-    let mut from = None;
-    loop {
-        let (page, next) = persist(|| gateway.read_sound_page(prefix, REPORTS_PREFIX, from.as_deref())).await?;
-        reports.extend(page);
-        // The last job may have more reports on the next page.
-        let last_job = reports.last().filter(|_| next.is_some()).map(|(key, _)| job_of(key));
-        let whole = reports.partition_point(|(key, _)| Some(job_of(key)) != last_job);
-        if whole > 0 {
-            while driver.look(Node::is_taking_salvage).await == Some(true) {
-                sleep(RETRY_AFTER / 10).await;
-            }
-            driver.input(Input::Salvaged { values: reports.drain(..whole).collect(), cluster, is_outdated });
-        }
-        if next.is_none() {
-            return Ok(());
-        }
-        from = next;
-    }
-}
-
-/// What the keys of one submission's reports have in common.
+/// What the keys of one job's reports have in common.
 fn job_of(key: &str) -> &str {
     key.rsplit_once('/').map_or(key, |(job, _round)| job)
 }
 
-async fn persist<T, Read: Future<Output = Result<T, CallError>>>(read: impl Fn() -> Read) -> io::Result<T> {
+async fn persist<T, Read: Future<Output = Result<T, CallError>>>(member: &mut Child, read: impl Fn() -> Read) -> io::Result<T> {
     let tries = async {
         loop {
             if let Ok(answer) = read().await {
@@ -117,24 +123,15 @@ async fn persist<T, Read: Future<Output = Result<T, CallError>>>(read: impl Fn()
             sleep(RETRY_AFTER).await;
         }
     };
-    timeout(LIMIT, tries)
-        .await
-        .map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "etcd does not answer on that data"))
+    tokio::select! {
+        answer = timeout(LIMIT, tries) => {
+            answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "etcd does not answer on that data"))
+        }
+        exit = member.wait() => Err(io::Error::other(format!("etcd cannot use that data, and ended with {}", exit?))),
+    }
 }
 
-/// Whether the recovery that made this identity has found a newer log than the one in a former member's folder.
-pub async fn is_outdated(identity: &ClusterIdentity, home: &Path) -> bool {
-    let nonce = nonce_of(home);
-    let data = home.join("data");
-    let log = tokio::task::spawn_blocking(move || Wal::read(&data)?.log()).await;
-    let (Some(nonce), Ok(Ok(log))) = (nonce, log) else { return false };
-    identity.knows_a_newer_log(nonce, log.position.last_term)
-}
 
-/// The nonce of the identity to which a member's folder belongs.
-fn nonce_of(home: &Path) -> Option<u64> {
-    u64::from_str_radix(home.file_name()?.to_str()?, 16).ok()
-}
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     std::fs::create_dir(to)?;

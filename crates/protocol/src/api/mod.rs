@@ -2,15 +2,18 @@
 
 mod config;
 mod identity;
+mod import;
 mod owners;
 mod publication;
 mod reason;
 mod requests;
 mod share;
 mod users;
+mod version;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
-pub use identity::{ClusterIdentity, Meeting};
+pub use identity::{ClusterIdentity, Epoch, Meeting};
+pub use import::{Extent, FormerCopy, ImportReply, ImportRequest, ImportStage, Offer, Receipt, Source};
 pub use owners::{Deed, FileVersion, Ownership};
 pub use publication::Publication;
 pub use reason::shortened;
@@ -18,3 +21,4 @@ pub(crate) use reason::with_short_reason;
 pub use requests::*;
 pub use share::{Claim, Priority, Uploader};
 pub use users::{Users, UsersVersion};
+pub(crate) use version::Version;

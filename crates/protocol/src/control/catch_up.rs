@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::api::{Address, JobId};
-use crate::job::ledger::{Delta, Version};
+use crate::api::{Address, JobId, Version};
+use crate::job::ledger::Delta;
 use crate::runtime::context::Context;
 use crate::runtime::mirror::Mirror;
 use crate::transport::message::Message;
@@ -53,7 +53,7 @@ pub fn beyond(mirror: &Mirror, versions: Vec<(JobId, Version)>) -> Vec<Delta> {
     let mut room = Delta::BYTES;
     for (job, ledger) in &mirror.ledgers {
         let known = versions.get(job).copied().unwrap_or_default();
-        if room > 0 && ledger.version().adds_to(&known) {
+        if room > 0 && !known.covers(&ledger.version()) {
             let mut delta = ledger.since(&known);
             room = room.saturating_sub(delta.truncate(room));
             deltas.push(delta);

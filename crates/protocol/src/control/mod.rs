@@ -4,6 +4,7 @@ pub mod audit;
 pub mod catch_up;
 pub mod election;
 pub mod follower;
+pub mod former;
 pub mod leader;
 pub mod leadership;
 pub mod stalls;

@@ -8,7 +8,8 @@ use std::ops::Add;
 
 use crate::api::Profile;
 use crate::codec::encoded_len;
-use crate::job::ledger::{Header, Ledger, PackedMark, SavedRound};
+use crate::job::ledger::{Header, Ledger, SavedRound};
+use crate::job::state::Tombstone;
 
 /// A node may hold a ledger so many times: in its mirror, as the leader, and on the way to or from a disk or etcd.
 const COPIES_IN_MEMORY: u64 = 3;
@@ -21,7 +22,7 @@ const MARK_MEMORY_BYTES: u64 = 2 << 10;
 const KEY_BYTES: u64 = 128;
 /// What a mark takes at most in a [page](crate::job::marks) that is stored.
 const ENCODED_MARK_BYTES: u64 = 25;
-/// What a header and a fate have besides their texts.
+/// What a header and a state have besides their texts.
 const FIXED_BYTES: u64 = 256;
 
 /// So much of the records' memory is part of what the driver keeps back for the process itself.
@@ -44,18 +45,18 @@ pub struct Footprint {
 impl Footprint {
     /// That of a forgotten job in a [page of marks](crate::job::marks).
     pub const PACKED_MARK: Footprint =
-        Footprint { memory: COPIES_IN_MEMORY * size_of::<PackedMark>() as u64, stored: ENCODED_MARK_BYTES };
+        Footprint { memory: COPIES_IN_MEMORY * size_of::<Tombstone>() as u64, stored: ENCODED_MARK_BYTES };
 
     /// That of one job, in a cluster of so many nodes. Each of its rounds is taken to be as large as the last.
     pub fn of(ledger: &Ledger, nodes: usize) -> Footprint {
         let Some(header) = &ledger.header else {
-            let packed = ledger.fate.marks.len() as u64;
+            let packed = ledger.packed().len() as u64;
             let memory = MARK_MEMORY_BYTES + packed * Footprint::PACKED_MARK.memory;
             return Footprint { memory, stored: KEY_BYTES + packed * Footprint::PACKED_MARK.stored };
         };
         let last = ledger.last_round();
         let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);
-        let reasons = encoded_len(&ledger.fate.failure) + encoded_len(&ledger.fate.publication);
+        let reasons = encoded_len(&ledger.failure()) + encoded_len(&ledger.state().publication);
         // The summary of an archived job takes the place of its rounds. It has the last one, and the best one's report.
         let rounds = if ledger.is_archived() { 1 } else { u64::from(ledger.len()) };
         let bytes = header_bytes(header) + reasons as u64 + rounds * round_bytes + last.map_or(0, report_bytes);

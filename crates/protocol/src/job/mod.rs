@@ -5,7 +5,7 @@
 //! | [`plan`] | How its tiles are cut into shards, and what those need |
 //! | [`entry`], [`patch`] | What one shard made in one round |
 //! | [`result`] | What is left of a shard once the job has ended |
-//! | [`ledger`] | All that etcd has committed about it |
+//! | [`ledger`], [`state`] | All that etcd has committed about it |
 //! | [`footprint`] | What it costs to remember that |
 //! | [`view`] | Which nodes are up, and which run and keep each shard |
 //! | [`tree`] | The way by which its sums reach the leader, and its decisions the nodes |
@@ -18,5 +18,7 @@ pub mod marks;
 pub mod patch;
 pub mod plan;
 pub mod result;
+pub mod state;
 pub mod tree;
 pub mod view;
+pub mod watermark;

@@ -30,15 +30,19 @@ pub fn reports_prefix(job: JobId) -> String {
     format!("{REPORTS_PREFIX}{job}/")
 }
 
-pub fn report_key(job: JobId, nonce: u32, round: Round) -> String {
-    format!("{}{nonce:08x}/{round:010}", reports_prefix(job))
+pub fn report_key(job: JobId, round: Round) -> String {
+    format!("{}{round:010}", reports_prefix(job))
+}
+
+pub fn job_of_report(key: &str) -> Option<JobId> {
+    key.strip_prefix(REPORTS_PREFIX)?.split_once('/')?.0.parse().ok()
 }
 
 /// The report of every round of a job, from round 0, if these keys and values of etcd have them all.
-pub fn reports_in(etcd: &BTreeMap<String, Bytes>, ledger: &Ledger) -> Option<Vec<String>> {
+pub fn reports_in(etcd: &BTreeMap<String, Bytes>, job: JobId, rounds: Round) -> Option<Vec<String>> {
     let mut reports = vec![String::new()];
-    for round in 1..ledger.len() {
-        let report = etcd.get(&report_key(ledger.job, ledger.nonce, round))?;
+    for round in 1..rounds {
+        let report = etcd.get(&report_key(job, round))?;
         reports.push(String::from_utf8_lossy(report).into_owned());
     }
     Some(reports)
@@ -47,9 +51,9 @@ pub fn reports_in(etcd: &BTreeMap<String, Bytes>, ledger: &Ledger) -> Option<Vec
 /// The name of a result with no outputs, in which a survivor of a recovery keeps an ended job's reports until the new
 /// etcd has them. It has found them in its member of the old etcd, or in a mirror that had not heard of the archiving.
 ///
-/// No job has that shard, and the run comes before the job's first, so no later run replaces it.
+/// No job has that shard or that run, so no later run replaces it.
 pub fn rescued_reports(ledger: &Ledger) -> ShardId {
-    RunId { job: ledger.job, attempt: ledger.nonce.wrapping_sub(1) }.shard(RESCUED_SHARD)
+    RunId { job: ledger.job, attempt: u32::MAX }.shard(RESCUED_SHARD)
 }
 
 /// The shard under which a survivor keeps the reports that it has rescued.
@@ -67,7 +71,8 @@ pub struct ShardResult {
 impl ShardResult {
     /// Encodes [rescued reports](rescued_reports).
     pub fn seal_reports(of: ShardId, reports: Vec<String>) -> Entry {
-        let head = Head { since: 0, round: 0, kind: Kind::Results, parent: 0, mark: Mark::default() };
+        let round = (reports.len() as Round).saturating_sub(1);
+        let head = Head { since: 0, round, kind: Kind::Results, parent: 0, mark: Mark::default() };
         ShardResult { best_round: 0, outputs: BTreeMap::new(), reports }.seal(of, head)
     }
 

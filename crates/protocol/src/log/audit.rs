@@ -27,7 +27,7 @@ pub struct Holding {
 
 /// The frames of a file, if it is a segment.
 fn frames(name: &str, content: &[u8]) -> Vec<frame::Frame> {
-    segment_of(name).map_or_else(Vec::new, |segment| frame::all(segment.salt, &Bytes::copy_from_slice(content)))
+    segment_of(name).map_or_else(Vec::new, |(_, segment)| frame::all(segment.salt, &Bytes::copy_from_slice(content)))
 }
 
 /// What a node would find on a disk with these files. For checking from outside that saved rounds are durable.
@@ -67,15 +67,15 @@ pub fn audit_decisions<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>)
     rounds
 }
 
-/// The jobs, and the version of the users, that a node would find in the mirror on a disk with these files.
+/// The jobs, and the version of the users, that a node would find in the mirror in these files, which are of one epoch.
 pub fn audit_mirror<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8])>) -> (Vec<JobStatus>, u64) {
     let mut parts = BTreeMap::new();
     let mut users_version = 0;
     for (name, content) in files {
         for frame in frames(name, content) {
             match (frame.key, decode::<Part>(&frame.value)) {
-                (Key::Ledger { job, nonce, part: name }, Some(part)) => {
-                    parts.insert((job, nonce, name), Delta { job, nonce, parts: vec![part] });
+                (Key::Ledger { job, part: name }, Some(part)) => {
+                    parts.insert((job, name), Delta { job, parts: vec![part] });
                 }
                 (Key::Users(rows, _), _) => users_version = users_version.max(rows),
                 _ => {}

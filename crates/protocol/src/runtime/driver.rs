@@ -33,17 +33,9 @@ pub enum Input {
     Disk(u64, Result<DiskReply, String>),
     /// The outcome of the [`Output::Etcd`] with this number. After an error a transaction may still take effect.
     Etcd(u64, Result<EtcdReply, String>),
-    /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part.
+    /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part. If it stems from a
+    /// recovery, the driver must now run an [importer](crate::ImportRequest), and the node waits for that.
     Identity(ClusterIdentity),
-    /// The keys and values that a voter's old etcd holds. A survivor gives them before the recovery's identity.
-    Salvaged {
-        /// What its log would make, were every entry committed: all the records, or later all the reports of some jobs.
-        values: Vec<(String, Bytes)>,
-        /// The nonce of the identity whose etcd it was, if that is known.
-        cluster: Option<u64>,
-        /// Whether another survivor [has a newer log](ClusterIdentity::knows_a_newer_log).
-        is_outdated: bool,
-    },
     /// The nodes that run the voters of the cluster's own etcd, as far as this node knows.
     Voters(Vec<Address>),
     /// What the driver waits for, if it has long got no further with an [output](crate::Node::unpublished).

@@ -1,20 +1,16 @@
 //! What a node believes about the cluster and its jobs.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use seamline_model::Round;
 
-use crate::api::{BlobId, JobId, Refusal};
+use crate::api::{BlobId, ImportStage, JobId};
 use crate::job::footprint::Footprint;
 use crate::job::headway::Headway;
-use crate::job::ledger::{Ledger, LogName, resolve};
+use crate::job::ledger::Ledger;
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
-use crate::runtime::context::Context;
 use crate::runtime::decisions::Decisions;
 use crate::runtime::mirror::Mirror;
-use crate::runtime::storage::Storage;
 
 #[derive(Default)]
 pub struct World {
@@ -23,10 +19,7 @@ pub struct World {
     /// This node's place in the view.
     pub me: Option<Place>,
     pub mirror: Mirror,
-    /// What its logs of earlier etcds have, and only a leader can judge: rounds and stops that may never have been
-    /// committed, and ledgers that conflict with the mirror's. The driver keeps those logs until a leader
-    /// has checked the mirror.
-    pub held_back: BTreeMap<LogName, Ledger>,
+    pub import: ImportStage,
     pub decisions: Decisions,
 }
 
@@ -35,33 +28,10 @@ impl World {
         self.mirror.ledger(job)
     }
 
-    /// See [`resolve`].
-    pub fn resolve(&self, asked: JobId) -> Result<JobId, Refusal> {
-        resolve(asked, self.ledger(asked), self.mirror.ledgers.values())
-    }
 
-    /// Whether some results are due to a job that has another id by now.
-    pub fn has_heir(&self, run: RunId, rounds: Round) -> bool {
-        self.mirror.ledgers.values().any(|ledger| ledger.inherits(run, rounds))
-    }
 
-    /// Whether a run is the first of the very submission that was forgotten, and so no rival's.
-    pub fn is_known_to_be_forgotten(&self, run: RunId) -> bool {
-        let Some(ledger) = self.ledger(run.job).filter(|ledger| ledger.fate.forgotten) else { return false };
-        run.attempt == ledger.mark_of(run.job).map_or(ledger.nonce, |mark| mark.nonce)
-    }
 
-    /// Whether a job has failed or was cancelled, and a segment that cannot be read since a recovery may show that it had
-    /// got further.
-    pub fn may_have_stopped_early(&self, cx: &Context, storage: &Storage, job: JobId) -> bool {
-        let is_stopped = self.ledger(job).is_some_and(|it| it.fate.failure.is_some() || it.is_stopped());
-        is_stopped && self.predates_recovery(cx, job) && self.mirror.may_lack_a_job(storage, cx.identity.as_ref())
-    }
 
-    /// Whether a job is from before the last recovery.
-    pub fn predates_recovery(&self, cx: &Context, job: JobId) -> bool {
-        self.ledger(job).is_some_and(|it| it.recoveries_before() < cx.recoveries())
-    }
 
     pub fn plan(&self, job: JobId) -> Option<&Plan> {
         Some(&self.ledger(job)?.header.as_ref()?.plan)

@@ -1,3 +1,2 @@
 mod formats;
-mod merges;
 mod sampler;

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Address, BlobId, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion};
+use crate::api::{Address, BlobId, ImportStage, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion, Version};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
-use crate::job::ledger::{DecisionBody, Delta, LogName, Version};
+use crate::job::ledger::{DecisionBody, Delta};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::result::ShardSet;
 use crate::job::view::Place;
+use crate::job::watermark::Watermark;
 
 /// Each pair of nodes uses two connections, so that heartbeats never queue behind data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -40,16 +41,14 @@ pub enum Message {
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
-    Parcel(u64, Delta),
+    Parcel(u64, Watermark, Delta),
     /// The users, for a node that has another version, and the session's ticket.
-    Users(u64, Users),
-    /// In a recovery, a survivor's users, for a leader that lacks some of their rows.
-    OfferUsers(Users),
+    Users(u64, Watermark, Users),
     /// A node that has started and finds no leader asks a voter for what its mirror has beyond these versions. The
     /// number is the asker's incarnation.
     WantMirror(u64, Vec<(JobId, Version)>),
     /// Some of that, or nothing once the asker has it all.
-    Mirror(u64, Vec<Delta>),
+    Mirror(u64, Vec<Watermark>, Vec<Delta>),
     /// A client's request that only the leader can answer: the leader's term, a number for the request, and the request.
     Ask(u64, u64, Box<Request>),
     Answer(u64, Box<Reply>),
@@ -231,18 +230,13 @@ pub struct Report {
     pub view: Option<u64>,
     pub ledgers: Vec<(JobId, Version)>,
     pub users_version: UsersVersion,
-    /// See [`Mirror::predates`](crate::runtime::mirror::Mirror::predates).
-    pub predates_recovery: bool,
+    pub watermarks: Vec<Watermark>,
+    pub import: ImportStage,
     /// The number of replicas that the node was started with.
     pub replicas: u32,
-    /// In a recovery, what the node knows of jobs and the leader does not.
-    pub offers: Vec<Delta>,
-    /// All the ledgers that it [holds back](crate::runtime::world::World::held_back), and the parts that it was asked for.
-    pub held_back: Vec<(LogName, Version)>,
-    pub held_back_offers: Vec<(LogName, Delta)>,
     pub copies: Vec<CopyReport>,
-    /// All the results that it has of each of these runs, and after how many rounds they were made.
-    pub results: Vec<(RunId, Round, ShardSet)>,
+    /// All the results that it has of each of these runs.
+    pub results: Vec<(RunId, ShardSet)>,
     /// All the rounds whose decisions' bodies it has on disk.
     pub decisions: Vec<(RunId, Range<Round>)>,
     pub loads: Vec<(RunId, Load)>,
@@ -347,6 +341,7 @@ pub struct News {
     pub report: u64,
     /// That of the last transaction that the leader knows to be committed.
     pub serial: u64,
+    pub watermark: Watermark,
     /// Whether the leader still takes what survivors hold.
     pub is_recovering: bool,
     pub users_version: UsersVersion,
@@ -355,10 +350,6 @@ pub struct News {
     pub ledgers: Vec<Delta>,
     /// Whether the node has reported the submission of every job that the leader has.
     pub knows_every_job: bool,
-    /// The leader's versions of ledgers of which the node has more.
-    pub lacking: Vec<(JobId, Option<Version>)>,
-    /// The same for the ledgers that the node holds back.
-    pub lacking_held_back: Vec<(LogName, Option<Version>)>,
     pub view: Option<ViewNews>,
     /// A node that could use help.
     pub lender: Option<(RunId, Place)>,
@@ -445,8 +436,8 @@ impl Message {
         match self {
             Message::Report(_) => Subject::Report,
             Message::News(_) => Subject::News,
-            Message::Parcel(_, delta) => Subject::Parcel(delta.job),
-            Message::Users(..) | Message::OfferUsers(_) => Subject::Users,
+            Message::Parcel(.., delta) => Subject::Parcel(delta.job),
+            Message::Users(..) => Subject::Users,
             Message::WantMirror(..) => Subject::WantMirror,
             Message::Mirror(..) => Subject::Mirror,
             Message::Sums(sums) => Subject::Sums(sums.run, sums.round, sums.shards.first().copied()),
@@ -482,7 +473,7 @@ impl Message {
             Message::Sums(Sums { run, .. }) | Message::WantSums(SumsRequest { run, .. }) => return Some(run.job),
             Message::Subtotal(sums) => return Some(sums.run.job),
             Message::Decision(body, _) => return Some(body.run.job),
-            Message::Parcel(_, delta) => return Some(delta.job),
+            Message::Parcel(.., delta) => return Some(delta.job),
             _ => return None,
         };
         Some(of.run.job)

@@ -12,8 +12,7 @@ use crate::runtime::world::World;
 
 impl Worker {
     pub fn tile_progress(&self, world: &World) -> Vec<(JobId, TileProgress)> {
-        let public_id = |job| world.ledger(job).map_or(job, |ledger| ledger.public_id());
-        self.runs.iter().map(|(&job, run)| (public_id(job), progress_in(run, world.view.frontier(run.id)))).collect()
+        self.runs.iter().map(|(&job, run)| (job, progress_in(run, world.view.frontier(run.id)))).collect()
     }
 }
 

@@ -1,8 +1,7 @@
 //! What a driver does about etcd and the cluster's identity: creating, joining, recovering, and each operation.
 
 use seamline_protocol::{
-    ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, JobStatus, LEADER_KEY, Meeting, MemoryEtcd, audit_etcd,
-    audit_mirror,
+    ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd,
 };
 
 use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
@@ -10,7 +9,7 @@ use crate::agenda::MILLI;
 use crate::chronicle::Detail;
 use crate::etcd::{Etcd, Happening};
 use crate::host::Host;
-use crate::store::{Health, pairs, value_of};
+use crate::store::{Health, value_of};
 
 impl<A> Cluster<A> {
     /// The operator's `cluster create`. The nodes that are up are its seeds.
@@ -26,9 +25,7 @@ impl<A> Cluster<A> {
         let addresses = survivors.iter().map(|&host| self.hosts[host].config.profile.address.clone()).collect();
         let random = self.dice.among(1..=u64::MAX);
         let old = self.identity.as_ref().expect("the cluster was created");
-        let mut identity = old.successor(random, addresses);
-        let logs = survivors.iter().flat_map(|&host| &self.hosts[host].disk.member);
-        identity.note_logs(old.nonce, logs.filter(|data| data.cluster == old.nonce).map(|data| data.last.term));
+        let identity = old.successor(random, addresses);
         self.tell(format_args!("RECOVER on {survivors:?}"));
         self.found(identity, survivors);
     }
@@ -61,7 +58,6 @@ impl<A> Cluster<A> {
                 let Host { disk, config, .. } = &self.hosts[host];
                 if disk.identity.is_some() && !other.survivors.contains(&config.profile.address) {
                     self.chronicle.reach("a node that a recovery has missed joins");
-                    self.notices.push_back(Notice::Returned(self.jobs_on_disk(host)));
                 }
                 self.process(host).member = None;
                 self.hosts[host].disk.directory = Default::default();
@@ -73,42 +69,16 @@ impl<A> Cluster<A> {
         }
     }
 
-    /// Gives a node the identity on its disk, and before it whatever older members have left there.
+    /// Gives a node the identity on its disk, and an importer if that stems from a recovery.
     pub(super) fn tell_identity(&mut self, host: usize) {
         let Some(identity) = self.hosts[host].disk.identity.clone() else { return };
-        for data in self.hosts[host].disk.former_members.clone() {
-            let is_outdated = identity.knows_a_newer_log(data.cluster, data.last.term);
-            let (values, cluster) = (pairs(data.content()), Some(data.cluster));
-            self.give(host, Input::Salvaged { values, cluster, is_outdated });
-        }
+        let process = self.process(host);
+        process.importer = None;
+        process.import_due = (identity.recoveries > 0).then(|| identity.epoch());
         self.give(host, Input::Identity(identity));
     }
 
-    /// The jobs in a host's mirror, and in its logs of etcd.
-    pub fn jobs_on_disk(&self, host: usize) -> Vec<JobStatus> {
-        let disk = &self.hosts[host].disk;
-        let (mut jobs, _) = audit_mirror(disk.durable());
-        let logs = disk.member.iter().chain(&disk.former_members);
-        jobs.extend(logs.flat_map(|data| audit_etcd(&pairs(data.content()))));
-        jobs
-    }
 
-    /// The jobs in a host's logs of etcd, where the etcd of that log has committed them in the same state and round.
-    pub fn committed_jobs_in_logs(&self, host: usize) -> Vec<JobStatus> {
-        let disk = &self.hosts[host].disk;
-        let mut jobs = Vec::new();
-        for log in disk.member.iter().chain(&disk.former_members) {
-            let content = self.store.members.as_ref().and_then(|members| members.content(log.cluster));
-            let committed = audit_etcd(&content.map(pairs).unwrap_or_default());
-            for logged in audit_etcd(&pairs(log.content())) {
-                let gist = |status: &JobStatus| (status.job, status.saved_round, status.state.clone());
-                if committed.iter().any(|status| gist(status) == gist(&logged)) {
-                    jobs.push(logged);
-                }
-            }
-        }
-        jobs
-    }
 
     /// The members of the cluster's own etcd, if it has one.
     fn etcd(&mut self) -> Option<Etcd<'_>> {
@@ -127,10 +97,6 @@ impl<A> Cluster<A> {
     pub fn tend_etcd(&mut self) -> Option<usize> {
         let mut stuck = None;
         for host in 0..self.hosts.len() {
-            let Host { process, disk, .. } = &mut self.hosts[host];
-            if process.as_ref().zip(disk.identity.as_ref()).is_some_and(|(it, own)| it.node.has_merged_into(own)) {
-                disk.former_members.clear();
-            }
             let other = self.dice.below(self.hosts.len());
             if let Some(identity) = self.hosts[other].disk.identity.clone().filter(|_| self.can_call(host, other)) {
                 self.meet(host, &identity);

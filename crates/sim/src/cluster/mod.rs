@@ -4,6 +4,7 @@
 //! and the promises to whoever calls [`Cluster::advance`].
 
 mod agreement;
+mod importer;
 mod outputs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,9 +14,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seamline_protocol::{
-    Address, ClusterIdentity, DiskOp, EtcdOp, Finished, Input, JobStatus, Lane, Node, Output, Reply, Request,
+    Address, ClusterIdentity, DiskOp, EtcdOp, Finished, Holding, Input, JobId, Lane, Node, Output, Reply, Request,
 };
 
+pub use self::importer::Importer;
 use crate::agenda::{Agenda, Micros};
 use crate::chronicle::{Chronicle, Detail};
 use crate::dice::Dice;
@@ -56,6 +58,9 @@ pub struct Cluster<A> {
     pub tamper: Option<Tamper>,
     /// While there are fewer machines up than replicas, the time since when.
     pub last_enough: Micros,
+    /// The jobs that any client has asked to forget.
+    forgetting: BTreeSet<JobId>,
+    import_tickets: u64,
     agenda: Agenda<Event<A>>,
     notices: VecDeque<Notice<A>>,
     numbers: BTreeMap<Address, usize>,
@@ -72,10 +77,10 @@ pub enum Notice<A> {
     Hangup(u64),
     /// A host has done something.
     Did(usize, Deed),
-    /// A leader has met a node that the last recovery missed, and that has something new.
-    Latecomer,
-    /// A node that a recovery has missed has joined, with these jobs in its mirror and in its log of the old etcd.
-    Returned(Vec<JobStatus>),
+    /// An importer deletes something that it has not imported.
+    NotImported(String),
+    /// A host's importer may have moved these copies to the twins of their jobs.
+    GivenToTwins(usize, Vec<Holding>),
     /// This host's member leads etcd, and lacks an entry that was committed.
     LostACommit(usize),
     /// A node broke its contract with the driver.
@@ -131,6 +136,9 @@ enum Local {
     Timer,
     Input(Input),
     Disk(u64, DiskOp),
+    /// The disk has done all that was asked of it under an earlier identity.
+    StartImporter(seamline_protocol::Epoch),
+    Import(u64, importer::Answer),
     /// A task would be finished, had no time been stolen since it began.
     Finish {
         finished: Finished,
@@ -151,6 +159,8 @@ impl<A> Cluster<A> {
             chronicle: Chronicle { detail, ..Chronicle::default() },
             tamper: None,
             last_enough: 0,
+            forgetting: BTreeSet::new(),
+            import_tickets: 0,
             agenda: Agenda::new(),
             notices: VecDeque::new(),
             numbers: BTreeMap::new(),
@@ -238,6 +248,9 @@ impl<A> Cluster<A> {
 
     /// Gives a node a client's request.
     pub fn ask(&mut self, host: usize, ticket: u64, request: Request) {
+        if let Request::Forget(job) = request {
+            self.forgetting.insert(job);
+        }
         match &mut self.hosts[host].process {
             Some(process) => _ = process.tickets.insert(ticket),
             None => self.notices.push_back(Notice::Hangup(ticket)),
@@ -303,6 +316,8 @@ impl<A> Cluster<A> {
                 if now < process.tick_at { self.set_timer(host) } else { self.give(host, Input::Tick) }
             }
             Local::Input(input) => self.give(host, input),
+            Local::StartImporter(epoch) => self.start_importer(host, epoch),
+            Local::Import(ticket, answer) => self.resume_importer(host, ticket, Some(answer)),
             Local::Disk(number, op) => self.use_disk(host, number, op),
             Local::Finish { finished, stolen } if stolen < stolen_now => {
                 self.schedule(host, now + stolen_now - stolen, Local::Finish { finished, stolen: stolen_now });
@@ -339,6 +354,10 @@ impl<A> Cluster<A> {
         process.busy_until = now + spent;
         process.stolen += spent;
         process.tick_at = now + (process.node.wake_after().as_micros() as Micros).max(1);
+        if let Some(epoch) = process.import_due.take() {
+            let time = process.disk_free_at.max(now) + 1;
+            self.schedule(host, time, Local::StartImporter(epoch));
+        }
         self.set_timer(host);
     }
 

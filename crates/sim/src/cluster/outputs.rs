@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet, audit};
 
+use super::importer::{Answer, FIRST_TICKET};
 use super::{Cluster, Deed, Event, Local, Notice};
 use crate::agenda::{MILLI, Micros};
 use crate::disk::Ailment;
@@ -15,6 +16,9 @@ impl<A> Cluster<A> {
         let now = self.now();
         match output {
             Output::Send { to, lane, packet } => self.send(host, &to, lane, packet),
+            Output::Reply(ticket @ FIRST_TICKET.., reply) => {
+ self.resume_importer(host, ticket, Some(Answer::Reply(Box::new(reply))))
+ }
             Output::Reply(ticket, reply) => {
                 if !self.process(host).tickets.remove(&ticket) {
                     return self.breach(host, format_args!("an answer that nobody waits for: {reply:?}"));
@@ -60,7 +64,6 @@ impl<A> Cluster<A> {
             Output::TooSmall(reason) => self.breach(host, reason),
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
-                self.notices.extend(line.contains("the last recovery has missed").then_some(Notice::Latecomer));
                 self.tell(format_args!("n{host}: {line}"));
             }
         }
@@ -136,7 +139,7 @@ impl<A> Cluster<A> {
         }
     }
 
-    fn disk_time(&mut self, host: usize, op: &DiskOp) -> Micros {
+    pub(super) fn disk_time(&mut self, host: usize, op: &DiskOp) -> Micros {
         let hardware = self.hosts[host].hardware;
         let moving = |bytes: u64| 10 + bytes.saturating_mul(1_000_000) / hardware.disk_bytes_per_second;
         match op {

@@ -109,7 +109,7 @@ fn a_recovery_rebuilds_what_the_replicas_hold_before_it_answers() -> Result<(), 
 
 /// Every disk is emptied, the cluster is recovered without the job, and then one survivor gets its old disk back.
 #[test]
-fn what_a_recovery_lost_is_merged_in_from_a_survivors_old_disk() -> Result<(), Violation> {
+fn what_a_recovery_lost_is_imported_from_a_survivors_old_disk() -> Result<(), Violation> {
     let mut world = under_way()?;
     // Its owner has gone by then, and so does not submit it again.
     world.run_until(|world| !world.has_clients())?;
@@ -123,7 +123,6 @@ fn what_a_recovery_lost_is_merged_in_from_a_survivors_old_disk() -> Result<(), V
     world.run_until(|world| world.cluster.etcd_health() == EtcdHealth::Serving)?;
     world.replace_disk(Fault::OldDisk, 0, old_disk, 0)?;
     world.run_for(10)?;
-    assert!(world.has_reached("a node that a recovery has missed is merged in"));
     assert!(world.has_reached("a job is restored from a survivor"));
     assert_eq!(world.cluster.etcd_health(), EtcdHealth::Serving);
     world.conclude()
@@ -131,7 +130,7 @@ fn what_a_recovery_lost_is_merged_in_from_a_survivors_old_disk() -> Result<(), V
 
 /// A24. The old disk brings a job that ended late by the old clock, and the new clock had started from zero.
 #[test]
-fn a_merge_makes_no_job_older_than_it_is() -> Result<(), Violation> {
+fn an_import_makes_no_job_older_than_it_is() -> Result<(), Violation> {
     let starting_at = |key, seconds| Job { start: seconds * SECOND, ..job(key, Toy::in_a_row(3, 2), MILLI) };
     let mut world = World::staged(config(3), 3, vec![starting_at("old", 300), starting_at("new", 350)]);
     world.run_for(330)?;

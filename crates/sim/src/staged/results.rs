@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use seamline_protocol::{BlobId, Config, JobId, JobState, Request, audit, audit_mirror};
+use seamline_protocol::{BlobId, Config, JobState, Request, audit, audit_mirror};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, Micros, SECOND};
@@ -24,15 +24,20 @@ use crate::world::{Alarm, IDLE_MEMORY_BYTES, World};
 /// entry did not follow the results, so the leader took the input for changed and never served the job again.
 #[test]
 fn a_node_that_has_missed_the_end_of_a_job_does_it_no_harm() -> Result<(), Violation> {
-    // Ledgers are sent in the order of their ids, so this one comes last.
-    let key = (0..1000).map(|number| format!("labeling {number}")).max_by_key(|key| JobId::of(key)).unwrap();
-    let mut jobs = vec![job(&key, fifty_rounds_of_labeling(20, 25, 5), 100 * MILLI)];
+    let mut jobs = vec![job("labeling", fifty_rounds_of_labeling(20, 25, 5), 100 * MILLI)];
     assert_eq!(jobs[0].truth.last_round(), 50);
     for number in 0..40 {
         let mut other = job(&format!("other {number}"), Toy::in_a_row(1, 8), MILLI);
         other.start = 100 * SECOND;
         jobs.push(other);
     }
+    // Ledgers are sent in the order of their ids, so this one comes last. A world is the same each time it is staged.
+    let id_for = |key: &String| {
+        let mut world = World::staged(config(3), 5, vec![job(key, Toy::in_a_row(1, 1), MILLI)]);
+        world.run_until(|world| world.known[0].shards.is_some()).unwrap();
+        world.scenario.jobs[0].id()
+    };
+    jobs[0].submission.key = (0..1000).map(|number| format!("labeling {number}")).max_by_key(id_for).unwrap();
     let mut world = World::staged(config(3), 5, jobs);
 
     world.run_until(|world| world.known[0].round >= 40)?;
@@ -42,6 +47,7 @@ fn a_node_that_has_missed_the_end_of_a_job_does_it_no_harm() -> Result<(), Viola
     world.run_until(|world| !world.has_clients())?;
     world.run_for(60)?;
 
+    assert!(world.scenario.jobs.iter().all(|job| job.id() <= world.scenario.jobs[0].id()));
     world.damage(Fault::OldDisk, old_node, 100 * MILLI)?;
     let (leader, now) = (world.leader(), world.cluster.now());
     world.cluster.network.jam(leader, now + 2 * SECOND);
@@ -262,7 +268,7 @@ fn give_the_key_to_other_work(world: &mut World, cost: Micros) -> Result<(), Vio
     submit_other_work(world, cost)
 }
 
-pub(super) fn submit_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
+fn submit_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
     world.scenario.jobs[0].source.change();
 
     let mut other = job("toy", Toy::in_a_row(4, 2), cost);
@@ -270,15 +276,14 @@ pub(super) fn submit_other_work(world: &mut World, cost: Micros) -> Result<(), V
     world.cluster.sources.insert(other.submission.spec.clone(), other.source.clone());
     world.employ(0, Client::owner(0, &other));
     (world.scenario.jobs[0], world.known[0]) = (other, Default::default());
-    world.known[0].has_rival = true;
     world.run_for(40)
 }
 
-/// How many results of the displaced job are on some disk under its new id.
-fn renamed_results(world: &World) -> u32 {
-    let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.durable()));
-    let renamed = holdings.filter(|held| held.has_result && held.job != world.scenario.jobs[0].id());
-    renamed.map(|held| held.shard).collect::<BTreeSet<_>>().len() as u32
+/// How many results of the displaced job have been imported.
+fn imported_results(world: &World) -> u32 {
+    let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.present()));
+    let imported = holdings.filter(|held| held.has_result && held.job != world.scenario.jobs[0].id());
+    imported.map(|held| held.shard).collect::<BTreeSet<_>>().len() as u32
 }
 
 /// R43.
@@ -288,7 +293,7 @@ fn a_node_that_leaves_as_it_returns_hands_over_the_results_of_a_displaced_job() 
     world.cluster.start(0);
     world.cluster.ask_to_leave(0);
     world.run_until(|world| world.cluster.hosts[0].retired)?;
-    assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    assert_eq!(imported_results(&world), DISPLACED_SHARDS);
     Ok(())
 }
 
@@ -306,7 +311,7 @@ fn a_node_that_leaves_keeps_the_results_of_a_rival_whose_ledger_it_cannot_read()
     let id = world.scenario.jobs[0].id();
     world.cluster.start(0);
     world.run_for(60)?;
-    assert!(world.cluster.hosts[0].results(id).next().is_some() && renamed_results(&world) == 0);
+    assert!(world.cluster.hosts[0].results(id).next().is_some() && imported_results(&world) == 0);
 
     world.cluster.ask_to_leave(0);
     world.run_until(|world| world.cluster.hosts[0].process.as_ref().is_some_and(|it| it.node.has_left()))?;
@@ -320,11 +325,11 @@ fn a_node_that_leaves_keeps_the_results_of_a_rival_whose_ledger_it_cannot_read()
 fn a_restart_loses_no_result_of_a_displaced_job() -> Result<(), Violation> {
     let mut world = about_to_be_displaced(100 * SECOND)?;
     world.cluster.start(0);
-    world.run_until(|world| renamed_results(world) > 0)?;
-    assert!(renamed_results(&world) < DISPLACED_SHARDS && world.known[0].ending.is_none());
+    world.run_until(|world| imported_results(world) > 0)?;
+    assert!(imported_results(&world) < DISPLACED_SHARDS && world.known[0].ending.is_none());
     world.kill(0, SECOND)?;
     world.run_for(60)?;
-    assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    assert_eq!(imported_results(&world), DISPLACED_SHARDS);
     Ok(())
 }
 
@@ -347,11 +352,11 @@ fn a_displaced_job_keeps_its_results_although_its_rival_is_forgotten() -> Result
         assert_eq!(keys.iter().all(|(key, _)| !key.ends_with(&id.to_string())), is_packed);
 
         world.cluster.start(0);
-        world.run_until(|world| renamed_results(world) > 0)?;
-        assert!(renamed_results(&world) < DISPLACED_SHARDS);
+        world.run_until(|world| imported_results(world) > 0)?;
+        assert!(imported_results(&world) < DISPLACED_SHARDS);
         world.kill(0, SECOND)?;
         world.run_for(60)?;
-        assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+        assert_eq!(imported_results(&world), DISPLACED_SHARDS);
         let node = &world.cluster.hosts[0].process.as_ref().unwrap().node;
         assert!((0..DISPLACED_SHARDS).all(|shard| !node.holds_result(id, shard)));
     }
@@ -368,10 +373,10 @@ fn results_that_can_be_read_again_go_to_their_displaced_job() -> Result<(), Viol
     world.cluster.hosts[0].disk.ailment = Some(Ailment::Dead);
     world.run_for(60)?;
     assert!(!world.cluster.hosts[0].process.as_ref().unwrap().node.holds_result(world.scenario.jobs[0].id(), 999));
-    assert_eq!(renamed_results(&world), 0);
+    assert_eq!(imported_results(&world), 0);
     world.cluster.hosts[0].disk.ailment = None;
     world.run_for(60)?;
-    assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+    assert_eq!(imported_results(&world), DISPLACED_SHARDS);
     Ok(())
 }
 
@@ -381,7 +386,7 @@ fn displaced_before_it_has_results(config: Config, cost: Micros) -> Result<World
     world.run_until(|world| world.known[0].ending.is_some())?;
     world.run_for(1)?;
     world.kill(0, FOR_GOOD)?;
-    assert!(world.known[0].shards == Some(4) && world.cluster.hosts[0].results(JobId::of("toy")).next().is_none());
+    assert!(world.known[0].shards == Some(4) && world.cluster.hosts[0].results(world.scenario.jobs[0].id()).next().is_none());
     recover_without_n0(&mut world)?;
     submit_other_work(&mut world, cost)?;
     Ok(world)
@@ -416,7 +421,7 @@ fn a_displaced_job_keeps_its_logs() -> Result<(), Violation> {
             world.cluster.hosts[0].disk.unreadable.clear();
             world.cluster.hosts[0].disk.ailment = None;
             world.run_for(120)?;
-            assert_eq!(renamed_results(&world), 4, "the rival {rival}, and n0 {n0}");
+            assert_eq!(imported_results(&world), 4, "the rival {rival}, and n0 {n0}");
 
             world.cluster.ask_to_leave(0);
             world.run_until(|world| world.cluster.hosts[0].retired)?;
@@ -439,7 +444,7 @@ fn a_displaced_job_keeps_the_parts_of_its_logs_that_can_be_read() -> Result<(), 
         world.run_for(20)?;
         world.cluster.hosts[0].disk.unreadable.clear();
         world.run_for(300)?;
-        assert_eq!(renamed_results(&world), 4, "at {eighths} eighths");
+        assert_eq!(imported_results(&world), 4, "at {eighths} eighths");
     }
     Ok(())
 }
@@ -455,7 +460,7 @@ fn a_displaced_job_that_cannot_go_on_keeps_its_saved_rounds() -> Result<(), Viol
     submit_other_work(&mut world, MILLI)?;
     world.cluster.start(0);
     world.run_for(300)?;
-    assert_eq!(renamed_results(&world), 4);
+    assert_eq!(imported_results(&world), 4);
     Ok(())
 }
 
@@ -526,7 +531,7 @@ fn an_upload_stays_while_its_job_may_be_in_a_file_that_cannot_be_read() -> Resul
     world.cluster.start(0);
     world.run_for(3800)?;
     assert!(
-        world.cluster.hosts[0].is_admitted() && !world.has_reached("a node that a recovery has missed is merged in")
+        world.cluster.hosts[0].is_admitted() && !world.has_reached("a job is restored from a survivor")
     );
     assert!(world.cluster.hosts[0].disk.has_blob(blob));
 
@@ -571,13 +576,13 @@ fn a_job_whose_files_come_back_after_its_rival_is_known_is_displaced() -> Result
         world.cluster.start(0);
         world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
         world.run_for(10)?;
-        assert!(!world.has_reached("a node that a recovery has missed is merged in"));
+        assert!(!world.has_reached("a job is restored from a survivor"));
         if is_restarted {
             world.kill(0, SECOND)?;
         }
         world.cluster.hosts[0].disk.unreadable.clear();
         world.run_for(120)?;
-        assert_eq!(renamed_results(&world), DISPLACED_SHARDS);
+        assert_eq!(imported_results(&world), DISPLACED_SHARDS);
         for process in world.cluster.hosts.iter().flat_map(|host| &host.process) {
             assert_eq!(process.node.confirmed().len(), 2);
         }
@@ -623,7 +628,7 @@ fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> R
             world.run_for(10)?;
             give_the_key_to_other_work(&mut world, MILLI)?;
             if is_forgotten {
-                world.employ(0, Client { job: 0, request: Request::Forget(JobId::of("toy")), role: Role::Owner });
+                world.employ(0, Client { job: 0, request: Request::Forget(world.scenario.jobs[0].id()), role: Role::Owner });
                 world.run_until(|world| world.known[0].forgotten)?;
             }
             let disk = &mut world.cluster.hosts[0].disk;
@@ -638,10 +643,10 @@ fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> R
             world.run_for(120)?;
 
             let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
-            let displaced = jobs.iter().find(|job| job.title.contains("was job")).unwrap();
+            let displaced = jobs.iter().find(|job| job.job != world.scenario.jobs[0].id() && job.saved_round == 2).unwrap();
             let case = format!("forgotten: {is_forgotten}, header first: {is_header_first}");
             assert!(matches!(displaced.state, JobState::Done(_)), "{case}");
-            assert_eq!(renamed_results(&world), 4, "{case}");
+            assert_eq!(imported_results(&world), 4, "{case}");
         }
     }
     Ok(())
@@ -747,7 +752,7 @@ fn a_node_keeps_the_logs_of_a_paused_job_beside_an_unreadable_segment() -> Resul
             world.cluster.hosts[0].disk.unreadable.clear();
             world.run_for(90)?;
 
-            let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.durable()));
+            let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.present()));
             let results = holdings.filter(|held| held.has_result && held.through == 4);
             let shards: BTreeSet<_> = results.map(|held| held.shard).collect();
             assert_eq!(shards.len(), 2, "{readable} segments could be read, leaving: {is_leaving}");
@@ -812,7 +817,7 @@ fn is_done_once_any_segment_returns(meanwhile: impl Fn(&mut World) -> Result<(),
             let case = format!("segment {segment} of {rounds} rounds, displaced: {is_displaced}");
             let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
             let done = jobs.iter().find(|job| job.saved_round == rounds).expect(&case);
-            let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.durable()));
+            let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.present()));
             let results = holdings.filter(|held| held.job == done.job && held.has_result && held.through == rounds);
             assert_eq!(results.map(|held| held.shard).collect::<BTreeSet<_>>().len(), 2, "{case}");
         }

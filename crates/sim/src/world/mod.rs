@@ -7,7 +7,7 @@ mod scars;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{BlobId, JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, shards_with_reports};
+use seamline_protocol::{BlobId, JobId, JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, shards_with_reports};
 
 use self::drift::Drift;
 use self::faults::Plots;
@@ -65,6 +65,8 @@ pub struct World {
     pub uploads_lost_at: Micros,
     questions: BTreeMap<u64, Question>,
     tickets: u64,
+    /// Clients who have last had an answer before this time ask no more.
+    dismissed_at: Micros,
     /// The events before the present period.
     earlier_events: u64,
 }
@@ -90,6 +92,8 @@ pub enum Alarm {
     Drift(Drift),
     Visitor,
     Ask(Box<Client>),
+    /// A client goes on from the answer that it had at this time.
+    GoOn(Box<Client>, Micros),
     /// The client with this ticket stops waiting.
     Impatience(u64),
 }
@@ -157,6 +161,7 @@ impl World {
             uploads_lost_at: 0,
             questions,
             tickets,
+            dismissed_at: 0,
             earlier_events: 0,
         };
         for number in 0..world.known.len() {
@@ -170,6 +175,14 @@ impl World {
     pub fn employ(&mut self, delay: Micros, client: Client) {
         self.owners += 1;
         self.cluster.alarm(delay, Alarm::Ask(Box::new(client)));
+    }
+
+    /// Has all clients give up.
+    #[cfg(test)]
+    pub fn dismiss_clients(&mut self) {
+        self.questions.values_mut().for_each(|question| question.awaited = false);
+        self.dismissed_at = self.cluster.now() + 1;
+        self.owners = 0;
     }
 
     /// Whether an owner has not finished, or a request has not been answered.
@@ -189,8 +202,8 @@ impl World {
                     self.questions.remove(&ticket);
                 }
                 Notice::Did(host, deed) => self.watch(host, deed)?,
-                Notice::Latecomer => self.expect_latecomer()?,
-                Notice::Returned(held) => self.note_returned_ends(&held),
+                Notice::NotImported(how) => return Err(Violation { promise: Promise::Durability, how }),
+                Notice::GivenToTwins(host, holdings) => self.copies.excuse(host, holdings),
                 Notice::LostACommit(host) => {
                     return Err(Violation {
                         promise: Promise::Durability,
@@ -263,8 +276,9 @@ impl World {
             }
             Alarm::Remedy(remedy) => self.apply(remedy),
             Alarm::Ask(client) => self.ask(*client),
+            Alarm::GoOn(client, answered) if answered >= self.dismissed_at => self.ask(*client),
             Alarm::Impatience(ticket) => self.give_up(ticket),
-            Alarm::Inspection | Alarm::Fault | Alarm::Ambush(_) | Alarm::Drift(_) | Alarm::Visitor => {}
+            Alarm::Inspection | Alarm::Fault | Alarm::Ambush(_) | Alarm::Drift(_) | Alarm::Visitor | Alarm::GoOn(..) => {}
         }
         Ok(())
     }
@@ -382,7 +396,7 @@ impl World {
         let host = self.dice.pick((0..hosts.len()).filter(|&host| hosts[host].process.is_some())).unwrap_or(0);
         let known = &mut self.known[client.job];
         known.cancelling |= matches!(client.request, Request::Cancel(_)) && client.role != Role::Vandal;
-        known.forgetting |= matches!(client.request, Request::Forget(_));
+        known.forgetting |= matches!(client.request, Request::Forget(_)) && client.role != Role::Vandal;
         self.tickets += 1;
         self.cluster.ask(host, self.tickets, client.request.clone());
         self.cluster.alarm(PATIENCE, Alarm::Impatience(self.tickets));
@@ -418,9 +432,10 @@ impl World {
         let must_pause = self.must_pause(host, asked);
         let (blobs_lost, shown) = (self.blobs_lost(), self.known[client.job].round);
         let is_bygone = self.is_recovering() || self.cluster.hosts[host].disk.identity != self.cluster.identity;
+        let id = self.identify(&client, reply, is_bygone)?;
         let (job, known) = (&self.scenario.jobs[client.job], &mut self.known[client.job]);
-        if is_bygone && known.may_have_lost {
-            // What a node says of the cluster as it was must be true, but binds nobody.
+        if id != job.id() || (is_bygone && known.may_have_lost) {
+            // What a node says of the cluster as it was, or of a submission that was lost, must be true, but binds nobody.
             let mut aside = Known {
                 round: 0,
                 ending: None,
@@ -429,16 +444,16 @@ impl World {
                 round_before_recovery: 0,
                 ..known.clone()
             };
-            Referee { job, before: &aside.clone(), known: &mut aside, host, must_pause, blobs_lost }
+            Referee { job, before: &aside.clone(), known: &mut aside, id, must_pause, blobs_lost }
                 .judge(&client.request, reply)?;
             known.blobs = aside.blobs;
         } else {
-            Referee { job, before: &before, known, host, must_pause, blobs_lost }.judge(&client.request, reply)?;
+            Referee { job, before: &before, known, id, must_pause, blobs_lost }.judge(&client.request, reply)?;
         }
         if self.known[client.job].round > shown {
             self.check_durable(client.job)?;
         }
-        if matches!(reply, Reply::Refused(Refusal::Lost(_))) && !matches!(client.request, Request::RenewBlob(_)) {
+        if matches!(reply, Reply::Refused(Refusal::Lost(_))) && id == self.scenario.jobs[client.job].id() && !matches!(client.request, Request::RenewBlob(_)) {
             self.check_lost(&client, asked)?;
         }
         if let Reply::Stored(blob) = *reply {
@@ -449,6 +464,30 @@ impl World {
             self.go_on(client, Some(reply));
         }
         Ok(())
+    }
+
+    /// The id that an answer is about. Clients learn a job's id from the answer to its submission, and may be given another
+    /// only if a recovery has lost the job.
+    fn identify(&mut self, client: &Client, reply: &Reply, is_bygone: bool) -> Result<JobId, Violation> {
+        use Request::{Cancel, Fetch, Forget, Outputs, Status, Watch};
+        let (keys, known) = (self.known.len(), &self.known[client.job]);
+        let job = &mut self.scenario.jobs[client.job];
+        match (&client.request, reply) {
+            (Status(id) | Cancel(id) | Forget(id) | Fetch(id) | Watch(id, _) | Outputs(id, ..), _) => return Ok(*id),
+            (Request::Submit(_), Reply::Status(status)) => {
+                if known.shards.is_none() && !(is_bygone && known.may_have_lost) {
+                    job.id = status.job;
+                }
+                require!(status.job == job.id || known.may_have_lost, Durability, "one key has made two jobs");
+                return Ok(status.job);
+            }
+            (_, Reply::Jobs(jobs)) => {
+                let count = jobs.iter().filter(|status| status.twin_of.is_none()).count();
+                require!(count <= keys || known.may_have_lost, Durability, "{keys} keys have made {count} jobs");
+            }
+            _ => {}
+        }
+        Ok(job.id)
     }
 
     fn go_on(&mut self, client: Client, reply: Option<&Reply>) {
@@ -463,7 +502,7 @@ impl World {
             Some(Reply::Best(_)) if client.role == Role::Visitor => self.dice.scale(100..=20 * SECOND),
             Some(_) => self.dice.scale(100..=20 * MILLI),
         };
-        self.cluster.alarm(delay, Alarm::Ask(Box::new(Client { request, ..client })));
+        self.cluster.alarm(delay, Alarm::GoOn(Box::new(Client { request, ..client }), self.cluster.now()));
     }
 
     fn count(&mut self, reply: &Reply, must_pause: bool) {

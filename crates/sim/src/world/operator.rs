@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use seamline_protocol::voters::MemberId;
-use seamline_protocol::{EtcdHealth, JobState, JobStatus, Mode, audit_mirror};
+use seamline_protocol::{Epoch, EtcdHealth, JobState, JobStatus, Mode, Records};
 
 use crate::agenda::{Micros, SECOND};
 use crate::member::Data;
 use crate::referee::{Known, Violation, require};
+use crate::store::pairs;
 use crate::world::World;
 
 /// How long the operator watches a cluster without an etcd, once faults have stopped. Clients are owed a reason by then.
@@ -134,7 +135,6 @@ impl World {
             return false;
         }
         cluster.chronicle.reach("the cluster is recovered");
-        self.drop_returned_ends();
         self.begin_recovery(survivors);
         self.expect_what_survivors_hold();
         true
@@ -153,31 +153,30 @@ impl World {
         !self.operator.survivors.is_empty() && self.cluster.etcd_health() != EtcdHealth::Serving
     }
 
-    /// Holds later answers to what is in the survivors' mirrors now. A stop there may still give way to an end that a
-    /// survivor's log of etcd has, but only if that end was committed, and only until the job's status is confirmed.
+    /// Holds later answers to what is in the survivors' mirrors now. Of a job's histories, the latest that any survivor
+    /// knows of counts. An end in an earlier one is kept by a twin, which the check of the importers sees to.
     pub(crate) fn expect_what_survivors_hold(&mut self) {
-        let (mut held, mut users_version) = (Vec::<JobStatus>::new(), 0);
-        let mut logged = Vec::new();
+        let (mut held, mut users_version) = (Vec::<(Epoch, JobStatus)>::new(), 0);
+        let mut others = Vec::new();
         for &host in self.operator.survivors.iter().filter(|host| !self.operator.with_another_disk.contains(host)) {
-            let (jobs, version) = audit_mirror(self.cluster.hosts[host].disk.durable());
-            held.extend(jobs);
-            logged.extend(self.cluster.committed_jobs_in_logs(host));
-            users_version = users_version.max(version);
+            let disk = &self.cluster.hosts[host].disk;
+            for (epoch, (jobs, version)) in disk.mirrors() {
+                held.extend(jobs.into_iter().map(|status| (epoch, status)));
+                users_version = users_version.max(version);
+            }
+            let logs = disk.member.iter().chain(&disk.former_members);
+            others.extend(logs.map(|data| Records::of_etcd(&pairs(data.content()))));
         }
         for (job, known) in self.scenario.jobs.iter().zip(&mut self.known) {
-            let copies = held.iter().filter(|status| status.job == job.id());
-            let best = copies.clone().max_by_key(|status| (status.saved_round, status.state.has_ended()));
-            // One side of an earlier recovery may have cancelled a job that has failed on the other. Only one end can stay.
-            let is_cancelled = copies.clone().any(|status| status.state == JobState::Cancelled);
-            let ending = best.map(|status| match &status.state {
-                JobState::Failed(_) if is_cancelled => JobState::Cancelled,
-                state => state.clone(),
-            });
+            let copies = held.iter().filter(|(_, status)| status.job == job.id());
+            let logged = others.iter().filter(|it| it.jobs().any(|id| id == job.id())).map(|it| it.source.epoch).max();
+            let best = copies.max_by_key(|(epoch, status)| (epoch, status.saved_round, status.state.has_ended()));
+            let best = best.filter(|(epoch, _)| Some(*epoch) >= logged).map(|(_, status)| status);
+            let ending = best.map(|status| status.state.clone());
             let round = best.map_or(0, |status| status.saved_round);
             if round < known.round {
                 self.cluster.chronicle.reach("a recovery loses rounds that were shown");
             }
-            let ended = logged.iter().filter(|status| status.job == job.id() && status.state.has_ended());
             *known = Known {
                 shards: best.map(|status| status.shards),
                 round,
@@ -188,40 +187,12 @@ impl World {
                 was_recovered: true,
                 may_have_lost: true,
                 is_making_room: false,
-                overtaken: Vec::new(),
-                logged_ends: ended.map(|status| (status.saved_round, status.state.clone())).collect(),
                 ..known.clone()
             };
         }
         self.lower_open_questions();
     }
 
-    /// Notes how jobs have ended on the disk of a node that a recovery had missed. If that recovery is still under way,
-    /// they are merged in without a word of a latecomer.
-    pub(crate) fn note_returned_ends(&mut self, held: &[JobStatus]) {
-        for (job, known) in self.scenario.jobs.iter().zip(&mut self.known).filter(|(_, known)| known.may_have_lost) {
-            let ended = held.iter().filter(|status| status.job == job.id() && status.state.has_ended());
-            known.returned_ends.extend(ended.map(|status| (status.saved_round, status.state.clone())));
-        }
-    }
 
-    /// An end that a node has brought earlier excuses nothing after this recovery, unless some disk still has it.
-    fn drop_returned_ends(&mut self) {
-        let held: Vec<JobStatus> =
-            (0..self.cluster.hosts.len()).flat_map(|host| self.cluster.jobs_on_disk(host)).collect();
-        for (job, known) in self.scenario.jobs.iter().zip(&mut self.known) {
-            known.returned_ends.retain(|(round, state)| {
-                held.iter().any(|status| (status.job, status.saved_round, &status.state) == (job.id(), *round, state))
-            });
-        }
-    }
 
-    /// A node has brought what the last recovery had lost, and the next leader will merge it in.
-    pub(crate) fn expect_latecomer(&mut self) -> Result<(), Violation> {
-        let has_recovered = self.cluster.identity.as_ref().is_some_and(|identity| identity.recoveries > 0);
-        require!(has_recovered, Contract, "a node is merged in, though the cluster was never recovered");
-        self.cluster.chronicle.reach("a node that a recovery has missed is merged in");
-        self.known.iter_mut().for_each(|known| known.latecomers += 1);
-        Ok(())
-    }
 }

@@ -11,6 +11,7 @@ use crate::api::{Address, JobId};
 use crate::control::follower::gap;
 use crate::job::ledger::Delta;
 use crate::job::view::Place;
+use crate::job::watermark::Watermark;
 use crate::runtime::context::Context;
 use crate::transport::message::{Message, News, ViewNews};
 
@@ -141,38 +142,23 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     let Situation { jobs, committer, backlogs, .. } = situation;
     let lender = backlogs.lender_for(peer);
     peer.has_lender = lender.is_some();
-    let lacking = super::recovery::lacking(peer, jobs);
-    let mut kept: Vec<JobId> = lacking.iter().map(|&(id, _)| id).collect();
-    // A mark makes the node drop the results of a job that it has displaced, unless the node knows of their heir.
-    let is_heir =
-        |id: &&JobId| jobs.get(**id).is_some_and(|job| job.draft.displaced_from().is_some() && job.draft.has_ended());
-    if peer.unequal.iter().filter(is_heir).any(|&id| !peer.known(id).covers(&jobs.version(id))) {
-        kept.extend(peer.unequal.iter().filter(|&&id| jobs.version(id).is_forgotten()));
-    }
-    if committer.leadership.is_merging() {
-        // The node's may be the only copy of a rival or a spare, until all that the merge has made of it is committed.
-        let is_rival = |id: &JobId| peer.known(*id).is_lost_in(*id, &jobs.version(*id));
-        // A page of marks would make the node drop such a rival too.
-        let is_page = |id: &JobId| jobs.get(*id).is_some_and(|job| job.committed.is_page());
-        kept.extend(peer.unequal.iter().copied().filter(|id| is_rival(id) || is_page(id)));
-    }
-    let ledgers = ledger_news(cx, peer, to, jobs, &kept);
+    let watermark = committer.confirmed_watermark;
+    let ledgers = ledger_news(cx, peer, to, jobs, watermark);
     if peer.users_version != jobs.users.version() && jobs.users.version().rows > 0 {
-        cx.send(to, Message::Users(peer.ticket, jobs.users.clone()));
+        cx.send(to, Message::Users(peer.ticket, watermark, jobs.users.clone()));
     }
-    let is_known = |&id: &JobId| jobs.get(id).is_none_or(|job| peer.known(id).has_submission_of(&job.draft.version()));
+    let is_known = |&id: &JobId| jobs.get(id).is_none_or(|job| peer.known(id).header || job.draft.header.is_none());
     let knows_every_job = situation.is_leading && peer.unequal.iter().all(is_known);
     let news = News {
         ticket: peer.ticket,
         report: peer.report,
         serial: committer.confirmed_serial,
-        is_recovering: committer.leadership.is_merging(),
+        watermark,
+        is_recovering: committer.leadership.recovering,
         users_version: jobs.users.version(),
         replicas: committer.leadership.replicas,
         ledgers,
         knows_every_job,
-        lacking,
-        lacking_held_back: super::recovery::lacking_held_back(peer, jobs),
         view,
         lender,
         discard: std::mem::take(&mut peer.discard),
@@ -182,18 +168,13 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
     cx.send(to, Message::News(Box::new(news)));
 }
 
-/// Gives the parts of ledgers that a node lacks, as far as they fit in the news, and sends the others as parcels. The
-/// node's ledgers of the `kept` jobs are left as they are.
-fn ledger_news(cx: &mut Context, peer: &mut Peer, to: &Address, jobs: &Jobs, kept: &[JobId]) -> Vec<Delta> {
+/// Gives the parts of ledgers that a node lacks, as far as they fit in the news, and sends the others as parcels.
+fn ledger_news(cx: &mut Context, peer: &mut Peer, to: &Address, jobs: &Jobs, watermark: Watermark) -> Vec<Delta> {
     peer.parcels.retain(|_, (_, sent)| cx.since(*sent) < 2 * cx.config.heartbeat);
     let mut deltas = Vec::new();
     let mut room = NEWS_BYTES_MAX;
     for id in std::mem::take(&mut peer.unequal) {
         let known = peer.known(id);
-        if kept.contains(&id) {
-            peer.unequal.insert(id);
-            continue;
-        }
         let Some(job) = jobs.get(id) else { continue };
         // A page of marks that stands in for the job is sent under its own name.
         if known.covers(&job.committed.version()) || job.committed.job != id {
@@ -214,7 +195,7 @@ fn ledger_news(cx: &mut Context, peer: &mut Peer, to: &Address, jobs: &Jobs, kep
             room = left;
         } else {
             peer.parcels.insert(id, (known, cx.now));
-            cx.send(to, Message::Parcel(peer.ticket, delta));
+            cx.send(to, Message::Parcel(peer.ticket, watermark, delta));
         }
     }
     deltas

@@ -57,7 +57,7 @@ impl Budget {
         for ledger in ledgers {
             least_memory += Footprint::least_memory(ledger);
             let mut footprint = Footprint::of(ledger, nodes.up.len());
-            if ledger.fate.forgotten && !ledger.is_page() && loose_marks < LOOSE_MARKS_ALLOWED {
+            if ledger.is_forgotten() && !ledger.is_page() && loose_marks < LOOSE_MARKS_ALLOWED {
                 loose_marks += 1;
                 footprint = Footprint::PACKED_MARK;
             }

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::api::{JobId, Users};
+use crate::api::{JobId, Users, Version};
 use crate::codec::{decode, encode, encoded_len};
-use crate::control::leadership::{LEADER_KEY, Leadership};
+use crate::control::leadership::{LEADER_KEY, Leadership, TERMS_KEY};
 use crate::job::ledger::{Delta, Ledger, Part, assemble};
 use crate::job::result::{report_key, reports_prefix};
+use crate::job::watermark::{Terms, Watermark};
 use crate::runtime::context::Context;
 use crate::runtime::driver::{EtcdOp, EtcdReply};
 
@@ -34,13 +35,18 @@ const BYTES_MAX: usize = 256 << 10;
 pub struct Snapshot {
     pub ledgers: Vec<Ledger>,
     pub users: Users,
+    pub terms: Terms,
 }
 
 impl Snapshot {
     pub fn decode(values: &[(String, Bytes)]) -> Snapshot {
         let parts = values.iter().filter(|(key, _)| key.starts_with(JOBS_PREFIX) || key.starts_with(LARGE_PREFIX));
-        let users = values.iter().find(|(key, _)| key == USERS_KEY).and_then(|(_, value)| decode(value));
-        Snapshot { ledgers: assemble(parts.filter_map(|(_, value)| decode(value))), users: users.unwrap_or_default() }
+        let mut ledgers = assemble(parts.filter_map(|(_, value)| decode(value)));
+        // A value may have been left out for damage.
+        ledgers.retain(|ledger| ledger.version() != Version::default());
+        let value = |wanted| values.iter().find(|(key, _)| key == wanted).map(|(_, value)| &value[..]);
+        let (users, terms) = (value(USERS_KEY).and_then(decode), value(TERMS_KEY).and_then(decode));
+        Snapshot { ledgers, users: users.unwrap_or_default(), terms: terms.unwrap_or_default() }
     }
 }
 
@@ -80,9 +86,11 @@ enum Step {
 
 pub struct Committer {
     pub leadership: Leadership,
-    /// The leadership's value in etcd, and the serial that it holds.
+    /// The leadership's value in etcd, and the serial and the watermark that it holds.
     stored: Bytes,
     pub confirmed_serial: u64,
+    pub confirmed_watermark: Watermark,
+    pub terms: Terms,
     step: Option<Step>,
     /// The operation that is out for the step, and when it was sent.
     op: Option<u64>,
@@ -96,6 +104,8 @@ impl Committer {
     pub fn new(cx: &Context, leadership: Leadership) -> Committer {
         Committer {
             confirmed_serial: leadership.serial,
+            confirmed_watermark: leadership.watermark,
+            terms: Terms::default(),
             stored: encode(&leadership),
             leadership,
             step: None,
@@ -120,10 +130,6 @@ impl Committer {
         self.leadership.clock + cx.since(self.began.0)
     }
 
-    /// Sets the cluster's clock forward to a time that it is known to have shown.
-    pub fn catch_up_with(&mut self, cx: &Context, time: Duration) {
-        self.leadership.clock += time.saturating_sub(self.clock(cx));
-    }
 
     /// Whether one step has gone on for so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
@@ -149,8 +155,13 @@ impl Committer {
             self.step = Some(Step::Save { changes, is_begun: false });
             return;
         }
+        let mut deltas = deltas.filter(|delta| !delta.parts.is_empty()).peekable();
+        let mut put = Vec::new();
+        if users.is_some() || deltas.peek().is_some() {
+            put.extend(self.raise_watermark());
+        }
         let leadership = encode(&self.leadership);
-        let mut put = vec![(LEADER_KEY.to_owned(), leadership.clone())];
+        put.push((LEADER_KEY.to_owned(), leadership.clone()));
         put.extend(users.as_ref().map(|users| (USERS_KEY.to_owned(), encode(users))));
         let mut bytes = users.as_ref().map_or(0, encoded_len);
         bytes += reports.iter().map(|(_, report)| report.len()).sum::<usize>();
@@ -158,25 +169,25 @@ impl Committer {
         let delete = needless_marks.iter().copied().map(mark_key).collect();
         let changes = Changes { deltas: Vec::new(), users, needless_marks };
         let mut transaction = Transaction { leadership, put, delete, changes };
-        'fill: for Delta { job, nonce, parts } in deltas {
+        'fill: for Delta { job, parts } in deltas {
             for part in parts {
-                let key = key(job, nonce, &part);
+                let key = key(job, &part);
                 let dropped = match &part {
-                    Part::Fate(_, fate) if fate.forgotten => {
+                    Part::State(_, state) if state.revision == Version::FORGOTTEN => {
                         vec![format!("{JOBS_PREFIX}/{job}/"), format!("{LARGE_PREFIX}{job}/"), reports_prefix(job)]
                     }
-                    Part::Fate(_, fate) if fate.summary.is_some() => {
-                        vec![format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/")]
+                    Part::State(_, state) if state.summary.is_some() => {
+                        vec![format!("{JOBS_PREFIX}/{job}/round/")]
                     }
                     _ => Vec::new(),
                 };
                 let report = match &part {
                     Part::Round(round, saved) => {
-                        saved.decision.report.clone().map(|it| (report_key(job, nonce, *round), it.into()))
+                        saved.decision.report.clone().map(|it| (report_key(job, *round), it.into()))
                     }
                     _ => None,
                 };
-                let delta = Delta { job, nonce, parts: vec![part] };
+                let delta = Delta { job, parts: vec![part] };
                 let value = encode(&delta);
                 let full = transaction.put.len() + transaction.delete.len() >= CHANGES_MAX;
                 if full || (bytes > 0 && bytes + value.len() > BYTES_MAX) {
@@ -191,6 +202,16 @@ impl Committer {
         }
         self.step = Some(Step::Swap(transaction));
         self.send(cx);
+    }
+
+    /// Makes the transaction that is being begun the watermark. Gives what else it has to put, if it is the term's first.
+    fn raise_watermark(&mut self) -> Option<(String, Bytes)> {
+        let Leadership { serial, term, .. } = self.leadership;
+        let last = std::mem::replace(&mut self.leadership.watermark, Watermark { serial, term });
+        (last.term != term).then(|| {
+            self.terms.push(last);
+            (TERMS_KEY.to_owned(), encode(&self.terms))
+        })
     }
 
     fn send(&mut self, cx: &mut Context) {
@@ -232,6 +253,7 @@ impl Committer {
             _ => return Some(Event::Deposed),
         };
         self.stored = transaction.leadership;
+        self.confirmed_watermark = self.leadership.watermark;
         self.confirmed_serial = self.leadership.serial;
         Some(Event::Committed(transaction.changes))
     }
@@ -260,12 +282,12 @@ fn mark_key(job: JobId) -> String {
 }
 
 /// Keys sort in the order in which their parts apply.
-fn key(job: JobId, nonce: u32, part: &Part) -> String {
+fn key(job: JobId, part: &Part) -> String {
     match part {
-        Part::Header(_) if encoded_len(part) > SMALL_BYTES_MAX => format!("{LARGE_PREFIX}{job}/{nonce:08x}"),
-        Part::Header(_) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/header"),
-        Part::Round(round, _) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/round/{round:010}"),
-        Part::Fate(_, fate) if fate.forgotten => mark_key(job),
-        Part::Fate(..) => format!("{JOBS_PREFIX}/{job}/{nonce:08x}/state"),
+        Part::Header(_) if encoded_len(part) > SMALL_BYTES_MAX => format!("{LARGE_PREFIX}{job}/header"),
+        Part::Header(_) => format!("{JOBS_PREFIX}/{job}/header"),
+        Part::Round(round, _) => format!("{JOBS_PREFIX}/{job}/round/{round:010}"),
+        Part::State(_, state) if state.revision == Version::FORGOTTEN => mark_key(job),
+        Part::State(..) => format!("{JOBS_PREFIX}/{job}/state"),
     }
 }

@@ -83,7 +83,7 @@ impl ReportRestorer {
                 release_rescued(nodes, ledger);
                 continue;
             }
-            let read = cx.etcd(EtcdOp::Read(report_key(job, ledger.nonce, ledger.len() - 1)));
+            let read = cx.etcd(EtcdOp::Read(report_key(job, ledger.len() - 1)));
             self.current = Some(Restoration { job, restored: 0, step: Step::Checking(read), step_began: cx.now });
         }
     }
@@ -103,7 +103,7 @@ impl ReportRestorer {
         mut it: Restoration,
     ) -> Option<Restoration> {
         let ledger = &jobs[it.job].draft;
-        if ledger.fate.forgotten {
+        if ledger.is_forgotten() {
             return None;
         }
         if it.restored >= ledger.len() - 1 {
@@ -178,7 +178,7 @@ impl ReportRestorer {
                 break;
             }
             bytes += report.len();
-            puts.push((report_key(*job, ledger.nonce, round), report.clone()));
+            puts.push((report_key(*job, round), report.clone()));
         }
         *in_flight = puts.len();
         puts

@@ -116,10 +116,10 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
         let Some(job) = jobs.edit(id) else { continue };
         // How far the last leader had come in deciding the rounds again is not known for sure.
         let is_half_decided = job.draft.is_rewound() && job.draft.drops_decisions();
-        // A survivor's ledger may be shorter than its logs are folded, and then nothing joins the two.
+        // A process alone may find its ledger shorter than its logs are folded, and then nothing joins the two.
         let is_short = !job.draft.has_ended() && folded > job.draft.len();
         if is_half_decided || is_short {
-            job.draft.fate.rewinds += 1;
+            job.draft.rewind();
         }
     }
 }

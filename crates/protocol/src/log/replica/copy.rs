@@ -10,11 +10,42 @@ use crate::job::view::Standing;
 use crate::runtime::storage::{Form, Key};
 use crate::transport::message::CopyReport;
 
+/// How far a copy has been compacted. It goes back only when its first entry is [lost](LogCopy::lose).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyState {
+    /// Each of its entries is as the runner made it.
+    Unfolded,
+    /// So many rounds are in one entry.
+    Folded(Round),
+    /// The job has ended with so many rounds, and only its result is left.
+    Result(Round),
+}
+
+impl CopyState {
+    /// That of a copy which begins with this entry.
+    pub fn of(first: &Head) -> CopyState {
+        match first.kind {
+            Kind::Quiet | Kind::Plain | Kind::Snapshot => CopyState::Unfolded,
+            Kind::Base => CopyState::Folded(first.round.saturating_add(1)),
+            Kind::Results => CopyState::Result(first.round.saturating_add(1)),
+        }
+    }
+
+    fn may_become(self, next: CopyState) -> bool {
+        match (self, next) {
+            (CopyState::Result(_), _) | (_, CopyState::Unfolded) => false,
+            (CopyState::Unfolded, _) => true,
+            (CopyState::Folded(rounds), CopyState::Folded(more)) => more > rounds,
+            (CopyState::Folded(rounds), CopyState::Result(end)) => end >= rounds,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct LogCopy {
     /// Heads and lengths. Only the first can be a folded entry.
     entries: BTreeMap<Round, (Head, u64)>,
-    /// The first round that is missing.
+    /// The first round that is missing. `folded() <= next`.
     pub next: Round,
     /// The first round whose mark the leader may not have from us, if it has any.
     pub reported: Option<Round>,
@@ -33,8 +64,11 @@ pub fn key(of: ShardId, head: &Head) -> Key {
 impl LogCopy {
     /// Adds an entry, and gives the keys that it makes unwanted.
     pub fn insert(&mut self, of: ShardId, head: Head, bytes: u64) -> Vec<Key> {
-        let base = self.base().map(|base| (base.round, base.kind == Kind::Results));
-        if base.is_some_and(|base| (head.round, head.kind == Kind::Results) <= base) {
+        let is_of_use = match (self.state(), CopyState::of(&head)) {
+            (CopyState::Unfolded | CopyState::Folded(_), CopyState::Unfolded) => head.round >= self.folded(),
+            (state, next) => state.may_become(next),
+        };
+        if !is_of_use {
             return vec![key(of, &head)];
         }
         let mut unwanted = Vec::new();
@@ -55,6 +89,7 @@ impl LogCopy {
             }
             self.next = round + 1;
         }
+        assert!(self.folded() <= self.next, "a copy of {of:?} is folded beyond its end");
         unwanted
     }
 
@@ -73,36 +108,24 @@ impl LogCopy {
         next.parent != last.mark.digest
     }
 
-    /// Whether it reaches as far as another copy, has the same records up to there or has folded them, and also has
-    /// what that one has beyond a hole.
-    pub fn covers(&self, other: &LogCopy) -> bool {
-        let digest = |copy: &LogCopy| copy.last_before(other.next).map(|head| head.mark.digest);
-        let agrees = self.next >= other.next && (self.folded() > other.next || digest(self) == digest(other));
-        agrees && other.entries_from(self.next).all(|(head, _)| self.entries.contains_key(&head.round))
-    }
 
-    /// Its entries from a round on, even those beyond a hole.
-    pub fn entries_from(&self, from: Round) -> impl Iterator<Item = &(Head, u64)> {
-        self.entries.range(from..).map(|(_, entry)| entry)
-    }
 
     /// Whether the shard was asleep when the copy last heard of it.
     pub fn is_asleep(&self) -> bool {
         self.last_before(self.next).is_some_and(|last| last.kind == Kind::Quiet)
     }
 
-    fn base(&self) -> Option<&Head> {
-        self.entries.values().next().map(|(head, _)| head).filter(|head| head.kind.is_folded())
+    pub fn state(&self) -> CopyState {
+        self.entries.values().next().map_or(CopyState::Unfolded, |(first, _)| CopyState::of(first))
     }
 
-    /// Whether it has been folded into a result.
-    pub fn is_result(&self) -> bool {
-        self.base().is_some_and(|base| base.kind == Kind::Results)
-    }
 
     /// The rounds before this one are in a folded entry.
     pub fn folded(&self) -> Round {
-        self.base().map_or(0, |base| base.round + 1)
+        match self.state() {
+ CopyState::Unfolded => 0,
+ CopyState::Folded(rounds) | CopyState::Result(rounds) => rounds,
+ }
     }
 
     /// The unbroken log from a round on, beginning with the base if that round is in it.
@@ -141,7 +164,7 @@ impl LogCopy {
             // A fetch of an older best round holds `foldable` back, and then the results must wait.
             let end = end.filter(|&end| end == standing.foldable && (self.folded()..=self.next).contains(&end))?;
             let last = end.checked_sub(1)?;
-            return self.base().is_none_or(|base| base.kind != Kind::Results).then_some((last, Kind::Results));
+            return self.state().may_become(CopyState::Result(end)).then_some((last, Kind::Results));
         }
         let mut bytes = 0;
         let mut point = None;

@@ -3,14 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
-use seamline_model::Round;
-
 use crate::api::{Address, JobId};
 use crate::job::entry::Entry;
-use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, Shard, ShardId, queue_bytes};
-use crate::job::result::{ShardResult, ShardSet, rescued_reports};
+use crate::job::result::{ShardResult, ShardSet};
 use crate::runtime::context::Context;
 use crate::runtime::storage::{Key, Storage};
 use crate::transport::message::Message;
@@ -22,8 +18,6 @@ const ASKED_MAX: u64 = 16;
 pub struct Results {
     /// Those on disk.
     held: BTreeMap<RunId, ShardSet>,
-    /// For each of those runs, how many rounds the job had when they were made.
-    rounds: BTreeMap<RunId, Round>,
     /// The runs of which the leader has to be told.
     pub changed: BTreeSet<RunId>,
     /// Those still to be asked for, by the node that has them. The leader repeats its order until they are here.
@@ -32,17 +26,11 @@ pub struct Results {
     asked: BTreeMap<ShardId, Duration>,
     /// The length of the last one that came, as a guess at the next.
     last_bytes: Option<u64>,
-    /// Rescued reports that are not on disk yet. Nobody can be asked for them again, so they outlast a failed write.
-    unsaved: BTreeMap<ShardId, Bytes>,
-    /// Those on disk that a merge has made too short, with their rounds. They only wait to be given to a
-    /// [spare](Ledger::spare).
-    pub outgrown: BTreeMap<ShardId, Round>,
 }
 
 impl Results {
-    /// Whether all that it has is on disk, and of runs that pass a test.
-    pub fn has_only(&self, test: impl Fn(RunId) -> bool) -> bool {
-        self.held.keys().all(|&run| test(run)) && self.unsaved.is_empty() && self.outgrown.is_empty()
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
     }
 
     pub fn holds(&self, of: ShardId) -> bool {
@@ -57,68 +45,35 @@ impl Results {
         self.held.range(RunId::all_of(job)).next().is_some()
     }
 
-    pub fn runs(&self) -> Vec<RunId> {
-        self.held.keys().copied().collect()
-    }
 
-    pub fn runs_of(&self, job: JobId) -> Vec<RunId> {
-        self.held.range(RunId::all_of(job)).map(|(&run, _)| run).collect()
-    }
 
     pub fn of_run(&self, run: RunId) -> ShardSet {
         self.held.get(&run).cloned().unwrap_or_default()
     }
 
-    /// After how many rounds those of a run were made, or 0 if none is here.
-    pub fn rounds(&self, run: RunId) -> Round {
-        self.rounds.get(&run).copied().unwrap_or(0)
-    }
 
     /// A new leader knows of none of them.
     pub fn report_all(&mut self) {
         self.changed = self.held.keys().copied().collect();
     }
 
-    /// Keeps an ended job's reports until the leader says that etcd has them.
-    pub fn rescue_reports(&mut self, storage: &mut Storage, ledger: &Ledger, reports: Vec<String>) {
-        let of = rescued_reports(ledger);
-        if ledger.has_ended() && ledger.len() > 1 && !storage.is_known(&Key::Result(of)) {
-            let entry = ShardResult::seal_reports(of, reports).bytes;
-            storage.put(Key::Result(of), entry.clone());
-            self.unsaved.insert(of, entry);
-        }
-    }
 
-    pub fn save_rescued(&self, storage: &mut Storage) {
-        for (&of, entry) in &self.unsaved {
-            storage.put(Key::Result(of), entry.clone());
-        }
-    }
 
-    pub fn note_durable(&mut self, of: ShardId, rounds: Round) {
-        self.rounds.insert(of.run, rounds);
-        self.unsaved.remove(&of);
+    pub fn note_durable(&mut self, of: ShardId) {
         self.held.entry(of.run).or_default().insert(of.shard);
         self.changed.insert(of.run);
     }
 
     pub fn remove(&mut self, storage: &mut Storage, of: ShardId) {
-        if !self.outgrown.contains_key(&of) {
-            storage.remove(&Key::Result(of));
-        }
+        storage.remove(&Key::Result(of));
         let Some(shards) = self.held.get_mut(&of.run) else { return };
         shards.remove(of.shard);
         if shards.is_empty() {
             self.held.remove(&of.run);
-            self.rounds.remove(&of.run);
         }
         self.changed.insert(of.run);
     }
 
-    pub fn remove_outgrown(&mut self, storage: &mut Storage, of: ShardId) {
-        self.outgrown.remove(&of);
-        storage.remove(&Key::Result(of));
-    }
 
     /// Removes the results that the leader has found to be surplus. It waits to hear of the run, whatever was here.
     pub fn remove_surplus(&mut self, storage: &mut Storage, run: RunId, shards: &ShardSet) {
@@ -130,13 +85,11 @@ impl Results {
 
     /// Removes all results of those runs of a job that pass a test.
     pub fn remove_runs(&mut self, storage: &mut Storage, job: JobId, is_unwanted: impl Fn(RunId) -> bool) {
-        self.unsaved.retain(|of, _| of.run.job != job || !is_unwanted(of.run));
         let unwanted = self.held.extract_if(RunId::all_of(job), |&run, _| is_unwanted(run));
         for (run, shards) in unwanted {
             for shard in shards.iter() {
                 storage.remove(&Key::Result(run.shard(shard)));
             }
-            self.rounds.remove(&run);
             self.changed.insert(run);
         }
     }

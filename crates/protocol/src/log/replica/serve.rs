@@ -34,14 +34,6 @@ pub enum Purpose {
     OutputsOfResult(Address, OutputsRequest),
     Reports(Address, ReportsRequest),
     Result(Address, ShardId),
-    Rename {
-        old: ShardId,
-        new: ShardId,
-    },
-    /// The new name of an [orphan](super::orphans).
-    RenameLog(ShardId),
-    /// A result that has to count as a copy again.
-    Relist(ShardId),
     Check(Address, ShardId),
     Fold {
         of: ShardId,
@@ -176,25 +168,6 @@ impl Replica {
             Purpose::Result(to, of) => {
                 if self.open_result(cx, storage, of, &log[0]).is_some() {
                     cx.send(&to, Message::Result(of, log[0].clone()));
-                }
-            }
-            Purpose::Rename { old, new } => {
-                if let Some(result) = self.open_result(cx, storage, old, &log[0]) {
-                    storage.put(Key::Result(new), result.seal(new, log[0].head.clone()).bytes);
-                }
-            }
-            Purpose::RenameLog(new) => {
-                for Entry { head, bytes } in log {
-                    if !self.results.holds(new) && !storage.is_known(&key(new, &head)) {
-                        storage.put(key(new, &head), bytes);
-                    }
-                }
-                self.rename_next_log(cx, world, storage);
-            }
-            Purpose::Relist(of) => {
-                let Entry { head, bytes } = &log[0];
-                if self.is_unlisted(of) && head.round.saturating_add(1) == self.results.rounds(of.run) {
-                    self.add(cx, world, storage, of, head.clone(), bytes.len() as u64);
                 }
             }
             Purpose::Check(leader, of) => {

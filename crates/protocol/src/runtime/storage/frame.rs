@@ -69,7 +69,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_or_a_torn_end_costs_only_its_own_frame() {
-        let key = |round| Key::Ledger { job: JobId(1), nonce: 2, part: PartName::Round(round) };
+        let key = |round| Key::Ledger { job: JobId(1), part: PartName::Round(round) };
         // R20: the values contain the marker and a whole frame, to mislead the search for the next one.
         let (salt, guessed_salt) = (7, 0);
         let value = &[b"..sEaM..", &prefix(guessed_salt, &Key::Users(100, 0), b"forged")[..], b"forged.."].concat()[..];

@@ -64,7 +64,7 @@ impl Job {
         decisions: &mut Decisions,
     ) {
         let Some(header) = self.draft.header.clone() else { return };
-        while !self.draft.has_ended() && self.draft.fate.failure.is_none() {
+        while !self.draft.has_ended() && self.draft.failure().is_none() {
             let is_durable = |body: &Arc<DecisionBody>| is_on_disks(cx, nodes, body);
             if self.decided.front().is_some_and(|first| first.body.as_ref().is_none_or(is_durable))
                 && let Some(Decided { decision, digest, .. }) = self.decided.pop_front()
@@ -72,7 +72,7 @@ impl Job {
                 let elapsed = cx.wall.saturating_sub(header.submitted);
                 let wire_bytes = self.draft.rounds.last().map_or(0, |last| last.wire_bytes);
                 let wire_bytes = wire_bytes + std::mem::take(&mut self.wire_bytes);
-                self.draft.rounds.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes }));
+                self.draft.push(Arc::new(SavedRound { decision, digest, elapsed, wire_bytes }));
                 continue;
             }
             if self.decided.back().is_some_and(|last| last.decision.ending.is_some()) {
@@ -153,7 +153,7 @@ impl Job {
             self.decisions_lost_since = None;
         } else if nodes.absence().has_lasted(cx, *self.decisions_lost_since.get_or_insert(cx.now)) {
             cx.log(format!("job {}: every copy of a decision is gone; rewinding to round 0", self.draft.job));
-            self.draft.fate.rewinds += 1;
+            self.draft.rewind();
         }
     }
 

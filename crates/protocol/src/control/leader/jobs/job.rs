@@ -20,6 +20,7 @@ use crate::api::{Claim, JobId, JobState, Recomputed, with_short_reason};
 use crate::control::leader::nodes::Board;
 use crate::job::ledger::{DecisionBody, Delta, Ledger};
 use crate::job::plan::{Plan, RunId, Shard};
+use crate::job::state::Outcome;
 use crate::job::view::{Change, Slot, Standing};
 use crate::runtime::context::Context;
 
@@ -87,10 +88,10 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(cx: &Context, job: JobId, nonce: u32) -> Job {
+    pub fn new(cx: &Context, job: JobId) -> Job {
         Job {
-            draft: Ledger::new(job, nonce),
-            committed: Ledger::new(job, nonce),
+            draft: Ledger::new(job),
+            committed: Ledger::new(job),
             state: JobState::Running,
             frontier: 0,
             verified: false,
@@ -117,8 +118,9 @@ impl Job {
         }
     }
 
+    /// It has none until it may run, and so is neither placed nor in the view.
     pub fn plan(&self) -> Option<Plan> {
-        self.committed.header.as_ref().map(|header| header.plan)
+        self.committed.header.as_ref().filter(|_| !self.committed.is_importing()).map(|header| header.plan)
     }
 
     pub fn claim(&self) -> Option<&Claim> {
@@ -131,7 +133,7 @@ impl Job {
 
     /// Whether it has no logs any more, being archived or forgotten.
     pub fn is_over(&self) -> bool {
-        self.committed.is_at_rest() || self.committed.fate.forgotten
+        self.committed.is_at_rest() || self.committed.is_forgotten()
     }
 
     /// Whether a shard with this slot needs a runner.
@@ -157,6 +159,14 @@ impl Job {
         }
     }
 
+    /// Stops deciding its rounds, since an importer has the rest of them.
+    pub fn begin_import(&mut self) {
+        self.draft.update(|state| state.outcome = Outcome::Importing(None));
+        self.verified = false;
+        self.totals = Totals::default();
+        self.decided.clear();
+    }
+
     /// Drops what only a job with logs needs.
     pub fn put_to_rest(&mut self) {
         self.state = JobState::Running;
@@ -169,14 +179,10 @@ impl Job {
     }
 
     pub fn fail(&mut self, cx: &mut Context, error: InputError) {
-        if self.draft.fate.failure.is_none() && self.draft.header.is_some() {
+        if self.draft.failure().is_none() && self.draft.header.is_some() {
             let error = with_short_reason(error);
             cx.log(format!("job {} fails: {error}", self.draft.job));
-            let had_ended = self.draft.has_ended();
-            self.draft.fate.failure = Some(error);
-            if !had_ended {
-                self.draft.note_stop(cx.identity.as_ref());
-            }
+            self.draft.fail(error);
         }
     }
 
@@ -209,7 +215,7 @@ impl Job {
         // With no round to reach, it would take the place of the run before it though it cannot even read the input.
         if rewound && self.draft.len() == 0 && (self.draft.has_ended() || !self.has_begun(copies)) {
             if self.draft.has_ended() {
-                self.draft.fate.given_up = self.draft.fate.rewinds;
+                self.draft.update(|state| state.given_up = state.rewinds);
             }
             return;
         }
@@ -231,11 +237,11 @@ impl Job {
             let shards = if rewound { shards } else { std::mem::take(&mut self.remade).len() as u32 };
             if shards > 0 {
                 cx.log(format!("job {}: {shards} shards were recomputed, and match the digest", self.draft.job));
-                self.draft.fate.recomputed.push(Recomputed { shards, round });
+                self.draft.update(|state| state.recomputed.push(Recomputed { shards, round }));
             }
         }
         if rewound {
-            self.draft.fate.caught_up = self.draft.fate.rewinds;
+            self.draft.update(|state| state.caught_up = state.rewinds);
         }
         self.verified = true;
     }
@@ -300,7 +306,7 @@ impl Job {
         Standing {
             run: self.committed.run(),
             state: self.state.clone(),
-            is_on_trial: self.committed.len() < self.committed.fate.paused_until,
+            is_on_trial: self.committed.len() < self.committed.state().paused_until,
             frontier: self.frontier,
             verified: self.verified,
             saved: self.committed.len(),

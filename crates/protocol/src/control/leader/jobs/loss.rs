@@ -14,14 +14,14 @@ use crate::runtime::context::Context;
 impl Job {
     /// Rewinds an archived job if some of its results have long been lost, and a client wants them.
     pub fn rewind_if_missed(&mut self, cx: &mut Context, is_lost: bool, absence: Absence) {
-        if !is_lost || self.pins.is_empty() || self.draft.fate.failure.is_some() {
+        if !is_lost || self.pins.is_empty() || self.draft.failure().is_some() {
             self.stuck = None;
             return;
         }
         let missed_since = self.note_reach(cx, 0);
         if absence.has_lasted(cx, missed_since) {
             cx.log(format!("job {}: every copy of some results is gone; rewinding to round 0", self.draft.job));
-            self.draft.fate.rewinds += 1;
+            self.draft.rewind();
         }
     }
 
@@ -33,7 +33,7 @@ impl Job {
             // A log is only folded behind the frontier, which a new leader may not have been told.
             self.frontier = self.frontier.max(folded().min(self.committed.len()));
         }
-        let is_wanted = self.committed.fate.failure.is_none();
+        let is_wanted = self.committed.failure().is_none();
         let lost: Vec<Shard> = shards.clone().filter(|&at| is_wanted && copies.reach(at) < self.frontier).collect();
         if lost.is_empty() {
             self.stuck = None;
@@ -60,7 +60,7 @@ impl Job {
         let has_waited = absence.has_lasted(cx, stuck_since);
         if has_waited && is_beyond_repair && self.draft.run() == self.committed.run() {
             cx.log(format!("job {}: the neighbours' logs are folded; rewinding to round 0", self.committed.job));
-            self.draft.fate.rewinds += 1;
+            self.draft.rewind();
         }
     }
 

@@ -22,9 +22,10 @@ use seamline_model::Round;
 
 use super::budget::Budget;
 use super::nodes::Nodes;
-use crate::api::{JobId, JobState, Refusal, Users};
-use crate::job::ledger::{Delta, Ledger, PackedMark, Version, displaced_id, resolve};
+use crate::api::{JobId, JobState, Users, Version};
+use crate::job::ledger::{Delta, Header, Ledger};
 use crate::job::plan::{RunId, SHARDS_MAX};
+use crate::job::state::KeyHash;
 use crate::job::view::{Place, View};
 use crate::runtime::context::Context;
 use crate::runtime::decisions::Decisions;
@@ -44,13 +45,6 @@ pub struct Jobs {
     /// The users as they are committed, and as they are to be.
     pub users: Users,
     pub drafted_users: Users,
-    /// The [rivals](Version::is_rival_of) that a merge is reading from the nodes, by their nonces. A ledger that is
-    /// to become a [spare](Ledger::spare) is here too, under the spare's id.
-    pub rivals: BTreeMap<(JobId, u32), Ledger>,
-    /// A merge has added rounds to a job of which the leader had seen an end or results, or has put a rival in its place.
-    pub has_moved_an_end: bool,
-    /// A merge has drafted all that the nodes' mirrors have, and goes on with what they hold back.
-    pub has_read_mirrors: bool,
     /// As of the last [count](Jobs::recount).
     pub budget: Budget,
 }
@@ -69,15 +63,23 @@ impl Jobs {
         self.jobs.get(&id).or_else(|| self.page_with(id))
     }
 
-    /// See [`resolve`].
-    pub fn resolve(&self, asked: JobId) -> Result<JobId, Refusal> {
-        resolve(asked, self.get(asked).map(|job| &job.committed), self.jobs.values().map(|job| &job.committed))
+    /// The earliest job with a key whose header passes a test. Each side of a recovery may have taken one.
+    pub fn with_key(&self, key: &str, test: impl Fn(&Header) -> bool) -> Option<JobId> {
+        let headers = self.iter().filter_map(|(id, job)| Some((id, job.draft.header.as_deref()?)));
+        let found = headers.filter(|(_, header)| header.submission.key == key && test(header));
+        found.min_by_key(|(_, header)| header.submitted).map(|(id, _)| id)
+    }
+
+    /// A job that has a key, or had it until it was forgotten.
+    pub fn owner_of(&self, key: &str) -> Option<JobId> {
+        let hash = KeyHash::of(key);
+        let mut tombstones = self.jobs.values().flat_map(|job| job.draft.tombstones());
+        self.with_key(key, |_| true).or_else(|| tombstones.find(|it| it.key == hash).map(|it| it.job))
     }
 
     /// That of a job's draft.
     pub fn version(&self, id: JobId) -> Version {
-        let Some(job) = self.get(id) else { return Version::default() };
-        job.committed.mark_of(id).map_or_else(|| job.draft.version(), |mark| Ledger::of_mark(mark).version())
+        self.get(id).map(|job| job.draft.version()).unwrap_or_default()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
@@ -124,8 +126,8 @@ impl Jobs {
     }
 
     /// Adds a job with an empty ledger.
-    pub fn add(&mut self, cx: &Context, id: JobId, nonce: u32) -> &mut Job {
-        self.jobs.insert(id, Job::new(cx, id, nonce));
+    pub fn add(&mut self, cx: &Context, id: JobId) -> &mut Job {
+        self.jobs.insert(id, Job::new(cx, id));
         self.edit(id).expect("it has just been added")
     }
 
@@ -133,94 +135,14 @@ impl Jobs {
     pub fn load(&mut self, cx: &Context, ledgers: Vec<Ledger>, users: Users) {
         self.drafted_users = users.clone();
         self.users = users;
-        // Etcd keeps a rival that has lost. One that was displaced must not win now, whoever else has come since.
-        let ids: BTreeSet<JobId> = ledgers.iter().map(|ledger| ledger.job).collect();
-        let pages: Vec<_> = ledgers.iter().filter(|it| it.is_page()).cloned().collect();
-        let exists = |id: JobId| ids.contains(&id) || pages.iter().any(|page| page.has_mark_of(id));
-        let is_displaced = |ledger: &Ledger| exists(displaced_id(ledger.job, ledger.nonce));
-        let (displaced, others): (Vec<Ledger>, Vec<Ledger>) = ledgers.into_iter().partition(is_displaced);
-        for ledger in others {
-            self.load_ledger(cx, ledger);
-        }
-        for page in self.ids(|job| job.committed.is_page()) {
-            self.note_page(cx, page);
-        }
-        for ledger in displaced {
-            self.load_ledger(cx, ledger);
-        }
-    }
-
-    fn load_ledger(&mut self, cx: &Context, ledger: Ledger) {
-        let (id, all) = (ledger.job, ledger.since(&Version::default()));
-        if self.get(id).is_none() {
-            self.add(cx, id, ledger.nonce);
-        }
-        if ledger.version().is_rival_of(&self.version(id)) {
-            if self.settle_rivalry(cx, ledger) {
-                self.note_commit(&all);
-            }
-        } else if ledger.version().adds_to(&self.version(id))
-            && let Some(job) = self.edit(id)
-        {
-            job.draft = ledger;
+        for ledger in ledgers {
+            let all = ledger.since(&Version::default());
+            self.add(cx, all.job).draft = ledger;
             self.note_commit(&all);
         }
-    }
-
-    /// Decides between a job's draft and its whole rival, and says whether the rival has won.
-    ///
-    /// If they ask for the same, the winner has all the rounds of the loser, and takes over how that has ended. Otherwise
-    /// the loser goes on under another key.
-    pub fn settle_rivalry(&mut self, cx: &Context, mut rival: Ledger) -> bool {
-        let (id, theirs) = (rival.job, rival.version());
-        let ours = self.version(id);
-        let was_displaced = self.get(displaced_id(id, rival.nonce)).is_some();
-        let is_same_work = theirs.fingerprint == ours.fingerprint;
-        if theirs.is_forgotten() {
-            self.forget_displaced(PackedMark { job: id, nonce: theirs.nonce, fingerprint: theirs.fingerprint });
+        for page in self.ids(|job| job.committed.is_page()) {
+            self.note_page(page);
         }
-        if !is_same_work && theirs.is_forgotten() && ours.is_forgotten() {
-            // Only one mark can stay under the id. The other keeps an old disk from bringing its job back as displaced.
-            for mark in [theirs, ours] {
-                let displaced = displaced_id(id, mark.nonce);
-                if self.get(displaced).is_none() {
-                    self.add(cx, displaced, mark.nonce).draft.forget();
-                }
-            }
-        }
-        let has_won = theirs.adds_to(&ours) && (is_same_work || theirs.is_forgotten() || !was_displaced);
-        if has_won {
-            let Some(job) = self.edit(id) else { return false };
-            std::mem::swap(&mut job.draft, &mut rival);
-        }
-        let loser = rival;
-        if is_same_work {
-            if let Some(job) = self.edit(id).filter(|job| !job.draft.fate.forgotten) {
-                job.draft.fate.merge_outcome(&loser.fate);
-            }
-        } else if let Some(displaced) = loser.displaced() {
-            let known = self.version(displaced.job);
-            if self.get(displaced.job).is_none() {
-                self.add(cx, displaced.job, displaced.nonce);
-            }
-            if let Some(job) = self.edit(displaced.job).filter(|_| displaced.version().adds_to(&known)) {
-                job.draft.apply(&displaced.since(&known));
-            }
-        }
-        has_won
-    }
-
-    /// The word that a job was forgotten may come only after it has been displaced.
-    fn forget_displaced(&mut self, mark: PackedMark) {
-        let displaced = displaced_id(mark.job, mark.nonce);
-        if self.jobs.get(&displaced).is_some_and(|job| job.draft.version().fingerprint == mark.fingerprint) {
-            self.edit(displaced).expect("it was there just now").draft.forget();
-        }
-    }
-
-    /// The id of the [spare](Ledger::spare) that a node's version of a job needs, unless that is drafted already.
-    pub fn missing_spare(&self, id: JobId, theirs: &Version) -> Option<JobId> {
-        theirs.spare_beside(id, &self.version(id)).filter(|&spare| self.get(spare).is_none())
     }
 
     /// See [`Ledger::repacked`].
@@ -280,7 +202,7 @@ impl Jobs {
         let id = self.to_advance.pop_first()?;
         let job = self.jobs.get_mut(&id).expect("a job that is removed leaves the queues");
         let run = job.committed.run();
-        let is_active = job.draft.run() == run && !nodes.view().slots(run).is_empty() && !job.draft.is_at_rest();
+        let is_active = job.draft.run() == run && !nodes.view().slots(run).is_empty() && !job.draft.is_at_rest() && !job.draft.is_importing();
         if let Some(header) = job.draft.header.clone().filter(|_| is_active) {
             let decides = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
             let program = decides.then(|| programs.get(cx, id, &header)).flatten();
@@ -366,7 +288,6 @@ impl Jobs {
 
     /// Keeps a round's outputs from being folded away for a while.
     pub fn pin(&mut self, cx: &Context, id: JobId, round: Round) {
-        let id = self.resolve(id).unwrap_or(id);
         if let Some(job) = self.edit(id).filter(|job| job.committed.best_at(round) == Some(round)) {
             job.pins.insert(round, cx.now);
             job.last_active = cx.now;

@@ -25,9 +25,8 @@ pub use pool::Pool;
 
 use super::jobs::{Hold, Job, Jobs};
 use super::nodes::Nodes;
-use crate::api::{Claim, JobId, JobState};
+use crate::api::{Claim, JobId, JobState, Version};
 use crate::control::follower::gap;
-use crate::job::ledger::Version;
 use crate::job::view::{Place, Slot};
 use crate::runtime::context::Context;
 

@@ -1,12 +1,11 @@
-//! Jobs that were stopped, and of which a recovery finds another history.
+//! What a recovery makes of sources that disagree: logs with a transaction that was never committed, and damaged mirrors.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_protocol::{
-    DiskOp, EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit, audit_mirror,
+    DiskOp, EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit,
 };
 
-use super::results::submit_other_work;
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
@@ -14,14 +13,13 @@ use crate::copies;
 use crate::disk::Disk;
 use crate::fault::Fault;
 use crate::member::{Data, Entry};
-use crate::referee::{Known, Referee, Violation};
+use crate::referee::{Referee, Violation};
 use crate::scenario::EtcdKind;
-use crate::store::pairs;
 use crate::toy::Toy;
-use crate::world::{Alarm, Remedy, World};
+use crate::world::{Remedy, World};
 
 /// A job of slow rounds, of which clients have just seen the second. Each call gives the same world.
-fn under_way(etcd: EtcdKind, replicas: u32) -> Result<World, Violation> {
+pub(super) fn under_way(etcd: EtcdKind, replicas: u32) -> Result<World, Violation> {
     let mut job = job("toy", Toy::in_a_row(5, 6), 30 * SECOND);
     job.submission.window = Some(1);
     let mut world = World::staged_with(etcd, config(replicas), 5, vec![job]);
@@ -31,7 +29,7 @@ fn under_way(etcd: EtcdKind, replicas: u32) -> Result<World, Violation> {
 }
 
 impl World {
-    fn cancel_the_job(&mut self) -> Result<(), Violation> {
+    pub(super) fn cancel_the_job(&mut self) -> Result<(), Violation> {
         self.known[0].cancelling = true;
         self.employ(0, Client { job: 0, request: Request::Cancel(self.scenario.jobs[0].id()), role: Role::Owner });
         self.run_until(|world| world.known[0].ending == Some(JobState::Cancelled))
@@ -157,26 +155,6 @@ fn a_round_that_was_never_committed_does_not_count_for_having_a_cancel_beside_it
     Ok(())
 }
 
-/// A78. The opposite case: the etcd that cancelled the job has merged in a longer ledger since, which only its log has.
-#[test]
-fn rounds_that_were_merged_in_after_a_cancel_count_though_only_a_log_has_them() -> Result<(), Violation> {
-    let mut world = under_way(EtcdKind::Reliable, 3)?;
-    let early = world.disks();
-    world.run_until(|world| world.known[0].round == 4)?;
-    world.cancel_the_job()?;
-    world.run_for(1)?;
-    let long = world.disks().remove(0);
-    world.recover_with(early)?;
-    let mut short = world.stop_at(2)?;
-    world.replace_disk(Fault::OldDisk, 0, long, 0)?;
-    world.run_until(|world| world.reports_in_etcd(0) == 4)?;
-    short[1].former_members.push(world.log());
-    world.recover_with(short)?;
-    world.known[0].latecomers = 1;
-    world.pester(10)?;
-    assert_eq!((world.known[0].round, &world.known[0].ending), (4, &Some(JobState::Cancelled)));
-    Ok(())
-}
 
 /// A53. Here it is the cancel that was never committed, and one log is all that is left of the confirmed rounds.
 #[test]
@@ -239,7 +217,7 @@ fn a_cancelled_job_that_an_earlier_recovery_may_have_taken_further_says_so() -> 
 }
 
 impl World {
-    fn disks(&self) -> Vec<Disk> {
+    pub(super) fn disks(&self) -> Vec<Disk> {
         self.cluster.hosts.iter().map(|host| host.disk.clone()).collect()
     }
 
@@ -253,7 +231,7 @@ impl World {
     }
 
     /// Empties etcd, gives the hosts these disks, and recovers the cluster.
-    fn recover_with(&mut self, disks: Vec<Disk>) -> Result<(), Violation> {
+    pub(super) fn recover_with(&mut self, disks: Vec<Disk>) -> Result<(), Violation> {
         self.put_in_etcd(MemoryEtcd::default());
         for (host, disk) in disks.into_iter().enumerate() {
             self.replace_disk(Fault::OldDisk, host, disk, SECOND)?;
@@ -270,137 +248,14 @@ impl World {
     }
 
     /// On how many machines the rarest shard of a job's round is.
-    fn fewest_copies(&self, job: JobId, round: u32) -> usize {
+    pub(super) fn fewest_copies(&self, job: JobId, round: u32) -> usize {
         let replicas = copies::present(&self.cluster.hosts, job, self.known[0].shards.unwrap(), round);
         replicas.iter().map(BTreeSet::len).min().unwrap()
     }
 }
 
-/// A32. A job is cancelled at round 2, and its input changes. Then a disk that a recovery has missed brings round 4, but
-/// not all of its shards. Only when the other disks of that side come too is the result of round 2 dropped.
-#[test]
-fn a_stopped_job_keeps_its_result_until_the_other_sides_is_at_hand() -> Result<(), Violation> {
-    for (is_new, is_late_first) in [(false, false), (true, false), (false, true), (true, true)] {
-        let mut world = under_way(EtcdKind::Reliable, 3)?;
-        let (id, early) = (world.scenario.jobs[0].id(), world.disks());
-        let mut long = world.stop_at(4)?;
-        long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0 && held.has_result));
-        if is_new {
-            world.recover_from(None)?;
-        } else {
-            world.recover_with(early)?;
-        }
-        let short = world.stop_at(2)?;
-        world.scenario.jobs[0].source.change();
-        if is_late_first {
-            world.recover_from(Some(long[0].clone()))?;
-            for (host, disk) in short.into_iter().enumerate().skip(1) {
-                world.replace_disk(Fault::OldDisk, host, disk, 0)?;
-            }
-        } else {
-            world.replace_disk(Fault::OldDisk, 0, long[0].clone(), 0)?;
-        }
-        world.pester(60)?;
-        world.black_out(0, SECOND)?;
-        world.run_for(60)?;
-        assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
-        let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
-        assert!(world.fewest_copies(spare, 2) >= 3);
 
-        for (host, disk) in long.into_iter().enumerate().skip(2) {
-            world.replace_disk(Fault::OldDisk, host, disk, 0)?;
-        }
-        world.run_for(120)?;
-        assert!(world.fewest_copies(id, 4) >= 3 && world.other_jobs().is_empty());
-        world.conclude()?;
-    }
-    Ok(())
-}
 
-/// A42. The same, but the job is not archived yet when round 4 turns up.
-#[test]
-fn a_stopped_job_that_is_not_archived_yet_keeps_its_result_too() -> Result<(), Violation> {
-    for case in 0..8 {
-        let (is_new, is_longer_archived, is_forgotten) = (case & 1 != 0, case & 2 != 0, case & 4 != 0);
-        // The first play finds the second in which the spare is made. The others cut the power during it.
-        let mut second = 0;
-        let steps = if is_forgotten { 0 } else { 5 };
-        for power_cut in [None].into_iter().chain((0..steps).map(|step| Some(step * SECOND / steps))) {
-            let mut world = under_way(EtcdKind::Reliable, 3)?;
-            let (id, early) = (world.scenario.jobs[0].id(), world.disks());
-            world.run_until(|world| world.known[0].round == 4)?;
-            world.cancel_the_job()?;
-            world.run_for(if is_longer_archived { 60 } else { 1 })?;
-            assert_eq!(world.has_reached("a job is archived"), is_longer_archived);
-            let mut long = world.disks();
-            long.sort_by_key(|disk| audit(disk.durable()).iter().any(|held| held.shard == 0));
-            if is_new {
-                world.recover_from(None)?;
-            } else {
-                world.recover_with(early)?;
-            }
-            world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
-            world.run_until(|world| world.known[0].round == 2)?;
-            world.cancel_the_job()?;
-            assert_eq!(world.fewest_copies(id, 2), 3);
-            world.scenario.jobs[0].source.change();
-            world.replace_disk(Fault::OldDisk, 0, long[0].clone(), 0)?;
-            if let Some(offset) = power_cut {
-                world.run_until(|world| world.cluster.now() >= second)?;
-                (0..5).for_each(|host| world.cluster.alarm(offset, Alarm::Ambush(host)));
-                let life = world.cluster.hosts[1].config.incarnation;
-                world.storming = true;
-                world.run_for(1)?;
-                world.storming = false;
-                world.run_until(|world| world.cluster.hosts[1].config.incarnation != life)?;
-            } else {
-                world.run_until(|world| !world.other_jobs().is_empty())?;
-                second = world.cluster.now() - SECOND;
-            }
-            world.pester(60)?;
-            world.run_for(60)?;
-            assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
-            let spares = Vec::from_iter(world.other_jobs());
-            assert_eq!(spares.len(), 1, "case {case}, {power_cut:?}");
-            assert!(world.fewest_copies(spares[0], 2) >= 3, "case {case}, {power_cut:?}");
-
-            if is_forgotten {
-                world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
-            } else {
-                for (host, disk) in long.into_iter().enumerate().skip(2) {
-                    world.replace_disk(Fault::OldDisk, host, disk, 0)?;
-                }
-            }
-            world.run_for(120)?;
-            assert!(world.other_jobs().is_empty(), "case {case}, {power_cut:?}");
-            assert!(is_forgotten || world.fewest_copies(id, 4) >= 3);
-            // This also finds whatever is left on a disk once the job is forgotten.
-            world.conclude()?;
-        }
-    }
-    Ok(())
-}
-
-/// A42. The longer ledger brings all its outputs, so the spare goes by itself.
-#[test]
-fn a_stopped_job_that_is_not_archived_yet_keeps_no_spare_beside_a_whole_result() -> Result<(), Violation> {
-    let mut world = under_way(EtcdKind::Reliable, 3)?;
-    let (id, early) = (world.scenario.jobs[0].id(), world.disks());
-    let long = world.stop_at(4)?;
-    world.recover_with(early)?;
-    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
-    world.run_until(|world| world.known[0].round == 2)?;
-    world.cancel_the_job()?;
-    world.scenario.jobs[0].source.change();
-    for (host, disk) in long.into_iter().enumerate().skip(2) {
-        world.replace_disk(Fault::OldDisk, host, disk, 0)?;
-    }
-    world.run_until(|world| !world.other_jobs().is_empty())?;
-    world.pester(10)?;
-    world.run_for(120)?;
-    assert!(world.fewest_copies(id, 4) >= 3 && world.other_jobs().is_empty());
-    world.conclude()
-}
 
 /// A42. Only etcd has the cancel: the mirrors had not written it when the power failed, and their nodes return late.
 #[test]
@@ -422,9 +277,8 @@ fn a_stopped_job_keeps_its_result_though_no_mirror_has_the_stop() -> Result<(), 
     }
     world.pester(60)?;
     world.run_for(90)?;
-    assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
-    let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
-    assert!(world.fewest_copies(spare, 2) >= 3);
+    assert!(world.known[0].round == 2 && world.fewest_copies(id, 2) >= 3);
+    assert_eq!(world.other_jobs(), [id.twin(5)].into());
     world.conclude()
 }
 
@@ -443,19 +297,14 @@ impl World {
         self.recover_with(disks)
     }
 
-    /// The number of tiles of each job that the leader's node knows.
-    fn sizes_of_jobs(&self) -> BTreeSet<u32> {
-        let node = &self.cluster.hosts[self.leader()].process.as_ref().unwrap().node;
-        node.confirmed().iter().map(|status| status.tiles).collect()
-    }
 }
 
-/// A56. The longer ledger comes from the logs of the very nodes that have the result. They read those again at each start.
+/// Only the survivors' logs of an earlier etcd have the job's other end. It has had another id there, or the same.
 #[test]
-fn a_stopped_job_keeps_its_result_though_a_log_has_a_longer_ledger() -> Result<(), Violation> {
+fn a_stopped_job_keeps_its_end_and_its_result_though_a_log_has_a_longer_ledger() -> Result<(), Violation> {
     for is_new in [false, true] {
         let mut world = under_way(EtcdKind::Reliable, 3)?;
-        let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+        let (first, early) = (world.scenario.jobs[0].id(), world.disks());
         world.stop_at(4)?;
         let log = world.log();
         if is_new {
@@ -465,26 +314,24 @@ fn a_stopped_job_keeps_its_result_though_a_log_has_a_longer_ledger() -> Result<(
         }
         world.stop_at(2)?;
         world.scenario.jobs[0].source.change();
-        world.known[0].latecomers = 1;
         world.recover_beside(&log)?;
         world.pester(30)?;
         world.black_out(0, SECOND)?;
         world.run_for(60)?;
-        assert_eq!((world.known[0].round, world.fewest_copies(id, 4)), (4, 0));
-        let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
-        assert!(world.fewest_copies(spare, 2) >= 3);
+        assert!(world.known[0].round == 2 && world.fewest_copies(world.scenario.jobs[0].id(), 2) >= 3);
+        assert_eq!(world.other_jobs(), [if is_new { first } else { first.twin(5) }].into());
         assert_eq!(world.cluster.etcd_health(), EtcdHealth::Serving);
     }
     Ok(())
 }
 
-/// A57. Only a log has the first submission and its cancel. The second has got further.
 #[test]
-fn a_rival_in_a_log_passes_on_its_cancel_though_it_loses() -> Result<(), Violation> {
+fn a_cancel_that_only_a_log_of_an_earlier_etcd_has_is_repeated() -> Result<(), Violation> {
     let mut world = under_way(EtcdKind::Reliable, 3)?;
+    let early = world.disks();
     world.stop_at(2)?;
     let log = world.log();
-    world.recover_from(None)?;
+    world.recover_with(early)?;
     world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
     world.run_until(|world| world.known[0].round == 4)?;
     world.run_for(1)?;
@@ -494,79 +341,9 @@ fn a_rival_in_a_log_passes_on_its_cancel_though_it_loses() -> Result<(), Violati
     world.conclude()
 }
 
-/// A58. Only a log has a job of five tiles, and its key has gone to one of four.
-#[test]
-fn a_job_in_a_log_is_displaced_and_not_dropped_if_other_work_has_its_key() -> Result<(), Violation> {
-    let mut world = under_way(EtcdKind::Reliable, 3)?;
-    world.stop_at(2)?;
-    let log = world.log();
-    world.recover_from(None)?;
-    submit_other_work(&mut world, MILLI)?;
-    world.recover_beside(&log)?;
-    world.run_for(10)?;
-    assert_eq!(world.sizes_of_jobs(), [4, 5].into());
-    Ok(())
-}
 
-/// A60. One old disk brings a job whose key has gone to other work, and then another brings the word that it was forgotten.
-#[test]
-fn a_job_that_was_displaced_is_forgotten_when_its_mark_comes_late() -> Result<(), Violation> {
-    for is_rival_forgotten in [false, true] {
-        let mut world = under_way(EtcdKind::Reliable, 3)?;
-        let forget = Client { job: 0, request: Request::Forget(world.scenario.jobs[0].id()), role: Role::Owner };
-        let with_job = world.stop_at(2)?.remove(0);
-        world.employ(0, forget.clone());
-        world.run_for(10)?;
-        let with_mark = world.disks().remove(1);
-        world.recover_from(None)?;
-        submit_other_work(&mut world, MILLI)?;
-        if is_rival_forgotten {
-            world.employ(0, forget);
-            world.run_for(10)?;
-        }
-        world.known[0] = Known { has_rival: true, ..Known::default() };
-        world.replace_disk(Fault::OldDisk, 0, with_job, 0)?;
-        world.run_for(60)?;
-        let mut sizes = world.sizes_of_jobs();
-        assert!(sizes.remove(&5) && sizes.is_empty() == is_rival_forgotten);
-        world.replace_disk(Fault::OldDisk, 1, with_mark, 0)?;
-        world.run_for(60)?;
-        assert_eq!(world.sizes_of_jobs(), sizes);
-    }
-    Ok(())
-}
 
-/// A61. The same, but the marks of both jobs are in pages.
-#[test]
-fn a_job_that_was_displaced_is_forgotten_when_its_mark_comes_in_a_page() -> Result<(), Violation> {
-    let mut world = under_way(EtcdKind::Reliable, 3)?;
-    let id = world.scenario.jobs[0].id();
-    let forget_and_pack = |world: &mut World| {
-        world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
-        world.run_for(30)?;
-        let keys = pairs(&world.cluster.store.content);
-        assert!(keys.iter().all(|(key, _)| !key.contains(&id.to_string())), "the mark is loose");
-        Ok::<_, Violation>(())
-    };
-    for host in 0..5 {
-        world.cluster.hosts[host].config.loose_marks_max = 1;
-        world.kill(host, SECOND)?;
-    }
-    let with_job = world.stop_at(2)?.remove(0);
-    forget_and_pack(&mut world)?;
-    let with_page = world.disks().remove(1);
-    world.recover_from(None)?;
-    submit_other_work(&mut world, MILLI)?;
-    forget_and_pack(&mut world)?;
-    world.known[0] = Known { has_rival: true, ..Known::default() };
-    world.replace_disk(Fault::OldDisk, 0, with_job, 0)?;
-    world.run_for(60)?;
-    assert_eq!(world.sizes_of_jobs(), [5].into());
-    world.replace_disk(Fault::OldDisk, 1, with_page, 0)?;
-    world.run_for(60)?;
-    assert_eq!(world.sizes_of_jobs(), [].into());
-    Ok(())
-}
+
 
 /// A53. One survivor has only a mirror, in which the job is archived. Another has only a log from just before that.
 #[test]
@@ -591,89 +368,8 @@ fn the_reports_in_a_ledger_that_is_held_back_outlast_the_news_of_its_archiving()
     Ok(())
 }
 
-/// A50. The referee lets a node be behind a merge, and excuses nothing else.
-#[test]
-fn only_a_node_that_has_not_heard_of_a_merge_may_show_the_end_that_it_replaced() -> Result<(), Violation> {
-    let (mut stopped, mut finished) = (under_way(EtcdKind::Ours, 3)?, under_way(EtcdKind::Ours, 3)?);
-    stopped.cancel_the_job()?;
-    finished.run_until(|world| world.known[0].ending.is_some())?;
-    stopped.run_for(5)?;
-    finished.run_for(5)?;
-    let [cancelled, done] =
-        [&stopped, &finished].map(|it| audit_mirror(it.cluster.hosts[0].disk.durable()).0.remove(0));
-    assert!(cancelled.state == JobState::Cancelled && matches!(done.state, JobState::Done(_)));
-    let job = &stopped.scenario.jobs[0];
-    let accepts = |known: &mut Known, host, status: &JobStatus, confirmed| {
-        let reply = Reply::Status(JobStatus { confirmed, ..status.clone() });
-        let mut referee = Referee { job, before: &known.clone(), known, host, must_pause: false, blobs_lost: false };
-        referee.judge(&Request::Status(job.id()), &reply).is_ok()
-    };
 
-    let mut never_shown = Known { cancelling: true, latecomers: 1, ..Known::default() };
-    assert!(accepts(&mut never_shown, 0, &done, true) && !accepts(&mut never_shown, 1, &cancelled, false));
-    let mut known = stopped.known[0].clone();
-    assert!(!accepts(&mut known.clone(), 0, &done, true), "there has been no merge");
-    known.latecomers = 1;
-    assert!(accepts(&mut known, 0, &done, true) && accepts(&mut known, 1, &cancelled, false));
-    assert_eq!(known.ending.as_ref(), Some(&done.state));
-    assert!(!accepts(&mut known, 1, &cancelled, true), "a confirmed answer is never behind");
-    assert!(accepts(&mut known, 1, &done, false) && !accepts(&mut known, 1, &cancelled, false), "no node goes back");
-    Ok(())
-}
 
-/// A76, A77. A finished job is lost with every disk, submitted again and cancelled. A survivor of the next recovery
-/// has the cancel in its mirror, and a log of the first etcd.
-#[test]
-fn a_committed_end_in_a_survivors_log_replaces_a_cancel() -> Result<(), Violation> {
-    let mut world = under_way(EtcdKind::Ours, 3)?;
-    world.run_until(|world| world.known[0].ending.is_some())?;
-    let (done, (host, _)) = (world.known[0].ending.clone(), world.etcd_roles());
-    let log = world.cluster.hosts[host].disk.member.clone();
-    world.recover_from(None)?;
-    world.stop_at(2)?;
-    world.kill(host, FOR_GOOD)?;
-    world.cluster.hosts[host].disk.former_members.extend(log);
-    world.recover_with_log(host, None, 0)?;
-    assert_eq!((world.known[0].round, &world.known[0].ending), (6, &done));
-    Ok(())
-}
-
-/// A76. The same disk. The recovery may keep either end, but once it has confirmed the cancel, the log is no excuse.
-#[test]
-fn an_end_in_a_survivors_log_is_no_excuse_once_the_cancel_is_confirmed() -> Result<(), Violation> {
-    let mut world = under_way(EtcdKind::Ours, 3)?;
-    world.run_until(|world| world.known[0].ending.is_some())?;
-    let (host, _) = world.etcd_roles();
-    let log = world.cluster.hosts[host].disk.member.clone();
-    let done = world.cluster.committed_jobs_in_logs(host).remove(0);
-    world.recover_from(None)?;
-    world.stop_at(2)?;
-    let cancelled = audit_mirror(world.cluster.hosts[host].disk.durable()).0.remove(0);
-    assert!(cancelled.state == JobState::Cancelled && matches!(done.state, JobState::Done(_)));
-    for gone in 0..5 {
-        world.kill(gone, FOR_GOOD)?;
-        world.cluster.hosts[gone].disk.member = None;
-    }
-    world.cluster.hosts[host].disk.former_members.extend(log);
-    world.apply(Remedy::Start(host));
-    assert!(world.recover());
-
-    let job = &world.scenario.jobs[0];
-    let judge = |known: &mut Known, status: &JobStatus, confirmed| {
-        let reply = Reply::Status(JobStatus { confirmed, ..status.clone() });
-        let mut referee = Referee { job, before: &known.clone(), known, host, must_pause: false, blobs_lost: false };
-        referee.judge(&Request::Status(job.id()), &reply)
-    };
-    let mut known = world.known[0].clone();
-    judge(&mut known, &cancelled, false)?;
-    judge(&mut known.clone(), &done, true)?;
-    judge(&mut known, &cancelled, true)?;
-    for confirmed in [false, true] {
-        let verdict = judge(&mut known.clone(), &done, confirmed);
-        assert!(verdict.is_err_and(|violation| violation.how.starts_with("Cancelled became Done")));
-    }
-    Ok(())
-}
 
 /// A76, A53. Here the end is in a log of the etcd that has cancelled the job, which has never committed it.
 #[test]
@@ -691,7 +387,7 @@ fn an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel() -> Resu
     let done = JobStatus { confirmed: true, ..ahead.cluster.committed_jobs_in_logs(host).remove(0) };
     assert!(matches!(done.state, JobState::Done(_)));
     let (job, known) = (&world.scenario.jobs[0], &mut world.known[0]);
-    let mut referee = Referee { job, before: &known.clone(), known, host, must_pause: false, blobs_lost: false };
+    let mut referee = Referee { job, before: &known.clone(), known, id: job.id(), must_pause: false, blobs_lost: false };
     let verdict = referee.judge(&Request::Status(job.id()), &Reply::Status(done));
     assert!(verdict.is_err_and(|violation| violation.how.starts_with("Cancelled became Done")));
     Ok(())
@@ -711,7 +407,7 @@ impl World {
     }
 
     /// Recovers the cluster. Then the first host restarts with those of these files that it no longer has, as when a
-    /// power cut undoes their deletion. What they add must be merged in.
+    /// power cut undoes their deletion. What they add must be imported.
     fn recover_and_undelete(&mut self, files: BTreeMap<String, Vec<u8>>) -> Result<(), Violation> {
         self.run_for(2)?;
         assert!(self.recover());
@@ -727,16 +423,15 @@ impl World {
         }
         self.copies.touch(0);
         self.run_for(15)?;
-        assert!(self.has_reached("a node that a recovery has missed is merged in"));
         self.pester(5)?;
         assert_eq!(self.known[0].ending, Some(JobState::Cancelled));
         self.conclude()
     }
 }
 
-/// A104, and seed 20290129850. Only a log of etcd has the job, so the recovery drops the note of where it was cancelled.
+/// A104, and seed 20290129850. Only a log of etcd has the job.
 #[test]
-fn a_note_of_a_stop_that_turns_up_after_a_recovery_does_not_halt_etcd() -> Result<(), Violation> {
+fn a_deleted_file_that_turns_up_after_a_recovery_does_not_halt_etcd() -> Result<(), Violation> {
     let mut world = under_way(EtcdKind::Ours, 3)?;
     world.cancel_the_job()?;
     world.run_for(2)?;
@@ -750,14 +445,8 @@ fn a_note_of_a_stop_that_turns_up_after_a_recovery_does_not_halt_etcd() -> Resul
 }
 
 /// A105. The only copy of a cancel is on a disk that has lost the job's header. The recovery gives it that header.
-// known_bug(A105)
 #[test]
-#[should_panic(expected = "was halted")]
-fn parts_of_a_ledger_that_a_recovery_could_not_use_do_not_halt_etcd_later() {
-    recover_beside_unusable_parts().unwrap();
-}
-
-fn recover_beside_unusable_parts() -> Result<(), Violation> {
+fn parts_of_a_ledger_that_a_recovery_could_not_use_do_not_halt_etcd_later() -> Result<(), Violation> {
     let mut world = under_way(EtcdKind::Reliable, 3)?;
     let (old_disk, with_header) = (world.cluster.hosts[1].disk.clone(), world.files_of(0));
     world.kill(0, SECOND)?;
@@ -808,16 +497,14 @@ fn cancelled_short_of_a_confirmed_round() -> Result<World, Violation> {
 }
 
 /// A100, and seed 20290120995.
-// known_bug(A100)
 #[test]
-#[should_panic(expected = "was shown, but shard")]
 fn a_round_that_a_latecomer_brings_back_still_has_the_survivors_copies() {
     cancelled_short_of_a_confirmed_round().unwrap().pester(10).unwrap();
 }
 
-/// A100. What holds all the same: the round is made again, and if the input has changed, the shorter result stays.
+/// The job stays where it was cancelled. Its twin has the further round.
 #[test]
-fn a_round_that_a_latecomer_brings_back_is_recomputed_or_leaves_a_spare() -> Result<(), Violation> {
+fn a_round_that_a_latecomer_brings_back_is_kept_by_a_twin() -> Result<(), Violation> {
     for has_changed in [false, true] {
         let mut world = cancelled_short_of_a_confirmed_round()?;
         let id = world.scenario.jobs[0].id();
@@ -825,15 +512,11 @@ fn a_round_that_a_latecomer_brings_back_is_recomputed_or_leaves_a_spare() -> Res
             world.scenario.jobs[0].source.change();
         }
         world.run_for(600)?;
-        if has_changed {
-            let spare = world.other_jobs().pop_first().expect("the result of round 2 is kept");
-            assert_eq!((world.fewest_copies(id, 3), world.fewest_copies(spare, 2)), (0, 1));
-        } else {
-            assert_eq!(world.fewest_copies(id, 3), 1);
-            world.pester(10)?;
-            assert_eq!(world.known[0].round, 3);
-            world.conclude()?;
-        }
+        world.pester(10)?;
+        assert_eq!((world.known[0].round, world.fewest_copies(id, 2)), (2, 1));
+        assert_eq!(world.other_jobs(), [id.twin(4)].into());
+        assert!(has_changed || world.fewest_copies(id.twin(4), 3) == 1);
+        world.conclude()?;
     }
     Ok(())
 }

@@ -1,0 +1,223 @@
+//! What the leader makes of a job that an importer offers from before a recovery.
+//!
+//! | The cluster's job with that id | What happens |
+//! |---|---|
+//! | There is none | It is copied, with all its rounds |
+//! | It is still being copied | It takes the further rounds and the end that are offered |
+//! | It has not ended, and the offer has, in no earlier round | The same |
+//! | It has the same end, or is forgotten | Nothing |
+//! | Any other | A cancel or a forgetting is repeated. Its rounds and its end stay as they are |
+//!
+//! In the last case the offer may have a result that the cluster would never have: it has ended otherwise, or it is
+//! further than a job that was stopped here. That is copied too, as a separate job, its *twin*.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_model::Round;
+use serde::{Deserialize, Serialize};
+
+use super::jobs::{Job, Jobs};
+use crate::api::{ImportReply, ImportRequest, JobId, Receipt, Refusal, Source, Submission, Version};
+use crate::codec::decode;
+use crate::job::ledger::{Delta, Header, Ledger, Origin, Part};
+use crate::job::state::{Outcome, Recovered, State};
+use crate::runtime::context::Context;
+
+/// What is in an [`Offer`](crate::Offer).
+#[derive(Serialize, Deserialize)]
+pub struct JobOffer {
+    /// The length of the ledger, and the digest of its last round.
+    pub rounds: Round,
+    pub digest: Option<u64>,
+    pub state: State,
+    /// Its header and its rounds, as far as they were asked for.
+    pub delta: Delta,
+}
+
+/// Drafts what an importer asks for.
+pub fn serve(
+    cx: &mut Context,
+    jobs: &mut Jobs,
+    request: &ImportRequest,
+    is_recovering: bool,
+) -> Result<ImportReply, Refusal> {
+    let invalid = || Refusal::Invalid("the leader imports only jobs and users".into());
+    match request {
+        ImportRequest::Users(users) => {
+            jobs.drafted_users.merge(users);
+            Ok(ImportReply::Done)
+        }
+        &ImportRequest::Jobs(source, ref offers) => {
+            let mut receipts = Vec::new();
+            for offer in offers {
+                let offer = decode(&offer.0).ok_or_else(invalid)?;
+                receipts.push(Import { source, offer, is_recovering }.take(cx, jobs));
+            }
+            Ok(ImportReply::Receipts(receipts))
+        }
+        _ => Err(invalid()),
+    }
+}
+
+/// Lets those jobs go on from the rounds that they have, which are being copied and pass a test.
+pub fn resume(cx: &Context, jobs: &mut Jobs, test: impl Fn(&Job) -> bool) {
+    for id in jobs.ids(|job| job.draft.is_importing() && test(job)) {
+        let draft = &mut jobs.edit(id).expect("it was there just now").draft;
+        let recovered = Some(recovered_with(cx, draft.len()));
+        draft.update(|state| (state.outcome, state.recovered) = (Outcome::Running, recovered));
+    }
+}
+
+/// Refuses to speak of a job that is being copied.
+pub fn check_not_importing(ledger: &Ledger) -> Result<(), Refusal> {
+    if ledger.is_importing() {
+        return Err(Refusal::Unavailable(format!("job {} is being imported from before a recovery", ledger.job)));
+    }
+    Ok(())
+}
+
+fn recovered_with(cx: &Context, rounds: Round) -> Recovered {
+    Recovered { recoveries: cx.recoveries(), round: rounds.saturating_sub(1) }
+}
+
+struct Import {
+    source: Source,
+    offer: JobOffer,
+    /// Other survivors may yet have more of the job, so one that is unfinished is not resumed.
+    is_recovering: bool,
+}
+
+impl Import {
+    fn take(&self, cx: &mut Context, jobs: &mut Jobs) -> Receipt {
+        let mut id = self.offer.delta.job;
+        let wants_more = if self.offer.state.revision == Version::FORGOTTEN {
+            self.forget(cx, jobs);
+            false
+        } else {
+            if jobs.get(id).is_some_and(|job| !self.continues(&job.draft)) {
+                self.repeat_requests(jobs);
+            }
+            while jobs.get(id).is_some_and(|job| self.needs_twin_of(jobs, &job.draft)) {
+                id = id.twin(self.offer.rounds);
+            }
+            self.copy(cx, jobs, id)
+        };
+        Receipt { job: id, version: jobs.version(id), wants_more }
+    }
+
+    fn forget(&self, cx: &Context, jobs: &mut Jobs) {
+        let job = self.offer.delta.job;
+        if jobs.get(job).is_none() {
+            jobs.add(cx, job);
+        }
+        if let Some(known) = jobs.edit(job) {
+            known.draft.apply(&Delta { job, parts: vec![Part::State(0, self.offer.state.clone())] });
+        }
+    }
+
+    /// Does to the cluster's job what its owner and its publisher have done on the other side.
+    fn repeat_requests(&self, jobs: &mut Jobs) {
+        let Some(job) = jobs.edit(self.offer.delta.job) else { return };
+        job.draft.update(|state| state.publication.merge(&self.offer.state.publication));
+        if self.offer.state.outcome == Outcome::Cancelled {
+            job.draft.cancel();
+        }
+    }
+
+    /// Whether a ledger is to take the rest of the offer.
+    fn continues(&self, ledger: &Ledger) -> bool {
+        let giver = match (&ledger.state().outcome, self.offer.state.outcome.has_ended()) {
+            (Outcome::Running, true) | (Outcome::Importing(_), true) | (Outcome::Importing(None), false) => {
+                return self.offer.rounds >= ledger.len();
+            }
+            (&Outcome::Importing(Some(giver)), false) => giver,
+            _ => return false,
+        };
+        if self.source.is_mirror || self.source.epoch != giver.epoch {
+            return self.offer.rounds > ledger.len();
+        }
+        // What a log has beyond a newer log of the same etcd was never committed.
+        self.offer.rounds >= ledger.len() && (giver.is_mirror || giver.serial <= self.source.serial)
+    }
+
+    /// Whether the offer has a result that a job with this ledger does not give.
+    fn needs_twin_of(&self, jobs: &Jobs, ledger: &Ledger) -> bool {
+        let JobOffer { rounds, digest, ref state, .. } = self.offer;
+        // Round 0 has no answer.
+        if rounds < 2 || ledger.is_forgotten() || self.continues(ledger) {
+            return false;
+        }
+        if state.outcome.has_ended() {
+            return !ledger.has_ended() || (ledger.len(), ledger.last_round().map(|it| it.digest)) != (rounds, digest);
+        }
+        let has_as_many = |(_, job): (JobId, &Job)| {
+            job.draft.twin_of() == Some(ledger.job) && job.draft.has_ended() && job.draft.len() >= rounds
+        };
+        ledger.has_ended() && rounds > ledger.len() && self.source.is_mirror && !jobs.iter().any(has_as_many)
+    }
+
+    /// Copies what there is to copy into the job with this id. Says whether that takes further parts.
+    fn copy(&self, cx: &mut Context, jobs: &mut Jobs, id: JobId) -> bool {
+        let JobOffer { rounds, state, delta, .. } = &self.offer;
+        if jobs.get(id).is_none() {
+            let Some(Part::Header(header)) = delta.parts.first() else { return true };
+            // This submission may never have been committed, and then its client has repeated it.
+            if !self.source.is_mirror && *rounds == 0 && jobs.owner_of(&header.submission.key).is_some() {
+                return false;
+            }
+            cx.log(format!("job {id}: restoring it from a survivor"));
+            let header = Part::Header(Arc::new(self.header_for(id, header)));
+            jobs.add(cx, id).draft.apply(&Delta { job: id, parts: vec![header] });
+        }
+        let Some(job) = jobs.edit(id).filter(|job| self.continues(&job.draft)) else { return false };
+        if !job.draft.is_importing() {
+            job.begin_import();
+        }
+        job.last_active = cx.now;
+        job.draft.apply(delta);
+        if state.summary.is_none() && job.draft.len() < *rounds {
+            return true;
+        }
+        let last = self.state_for(cx, id);
+        job.draft.update(|state| {
+            let known = std::mem::replace(state, last);
+            state.publication.merge(&known.publication);
+            // Nodes drop a run that has been replaced, so no number of a run may go back.
+            state.rewinds = state.rewinds.max(known.rewinds);
+            state.caught_up = state.caught_up.max(known.caught_up);
+            state.given_up = state.rewinds;
+        });
+        false
+    }
+
+    fn header_for(&self, id: JobId, header: &Header) -> Header {
+        let (original, submission) = (self.offer.delta.job, header.submission.clone());
+        if id == original {
+            let origin = if header.origin == Origin::Submitted { Origin::Imported } else { header.origin };
+            return Header { submission, origin, ..*header };
+        }
+        let title = format!("{} (job {original} as the other side of a recovery left it)", submission.title);
+        let submission = Submission { key: format!("twin {id}"), title, output: None, ..submission };
+        // A name stands for the latest job that has it, and must go on meaning the original.
+        let submitted = header.submitted.saturating_sub(Duration::from_millis(1));
+        Header { submission, submitted, origin: Origin::TwinOf(original), ..*header }
+    }
+
+    fn state_for(&self, cx: &Context, id: JobId) -> State {
+        let JobOffer { rounds, state, .. } = &self.offer;
+        let outcome = match &state.outcome {
+            ended if ended.has_ended() => ended.clone(),
+            _ if id != self.offer.delta.job => Outcome::Cancelled,
+            _ if self.is_recovering => Outcome::Importing(Some(self.source)),
+            _ => Outcome::Running,
+        };
+        // A stop at the end of a log may never have been committed, and a recovery in between may have lost any stop.
+        let is_stop_in_doubt =
+            (!self.source.is_mirror && state.summary.is_none()) || self.source.epoch.recoveries + 1 != cx.recoveries();
+        let may_have_gone_further = !state.outcome.has_ended() || (state.outcome.is_stopped() && is_stop_in_doubt);
+        let recovered = may_have_gone_further.then(|| recovered_with(cx, *rounds)).or(state.recovered);
+        // Each history has a clock of its own, so the job's lifetime starts again.
+        State { outcome, recovered, ended_at: None, ..state.clone() }
+    }
+}

@@ -1,0 +1,101 @@
+//! What can happen to a job besides rounds. Only the leader changes it, and each change makes a new revision.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_model::{InputError, Round};
+use serde::{Deserialize, Serialize};
+
+use super::ledger::Summary;
+use crate::api::{JobId, Publication, Recomputed, Source};
+use crate::codec::hash64;
+
+/// Whether a job has ended, and how. See [`Outcome::may_become`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It has not ended, though it may be queued or paused.
+    #[default]
+    Running,
+    /// Its last round has an ending.
+    Done,
+    Cancelled,
+    Failed(InputError),
+    /// All else is dropped. This tombstone stays, or a repeated request or an old disk would bring the job back.
+    Forgotten {
+        key: KeyHash,
+        /// If this is a [page](crate::job::marks), the forgotten jobs that it stands for, in order.
+        packed: Arc<[Tombstone]>,
+    },
+    /// Its ledger is being copied from before a recovery. It neither runs nor is shown, and only such a job takes rounds
+    /// from an importer. With the source that has last given all that it had.
+    Importing(Option<Source>),
+}
+
+impl Outcome {
+    /// A job's end never changes. It can only be forgotten.
+    pub fn may_become(&self, next: &Outcome) -> bool {
+        use Outcome::*;
+        match (self, next) {
+            (Importing(_) | Running, _) | (Done | Cancelled | Failed(_), Forgotten { .. }) => true,
+            (Done | Cancelled | Failed(_) | Forgotten { .. }, _) => self == next,
+        }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        !matches!(self, Outcome::Importing(_) | Outcome::Running)
+    }
+
+    /// Whether the job has ended before it was done.
+    pub fn is_stopped(&self) -> bool {
+        matches!(self, Outcome::Cancelled | Outcome::Failed(_))
+    }
+}
+
+/// What is left of a forgotten job's [key](crate::Submission::key).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyHash(pub u64);
+
+impl KeyHash {
+    pub fn of(key: &str) -> KeyHash {
+        KeyHash(hash64(&[key.as_bytes()]))
+    }
+}
+
+/// One forgotten job.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tombstone {
+    pub job: JobId,
+    pub key: KeyHash,
+}
+
+/// A job was unfinished when the cluster was recovered, or it was stopped and may yet have gone further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovered {
+    /// Which of the cluster's recoveries it was.
+    pub recoveries: u32,
+    /// The last round that the survivors held.
+    pub round: Round,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    /// Counts the changes. A copy of the ledger takes any state with a greater one, whole.
+    pub revision: u32,
+    pub outcome: Outcome,
+    /// Why lost results of a job that has ended cannot be made again.
+    pub unrepeatable: Option<InputError>,
+    pub recovered: Option<Recovered>,
+    /// The number of its latest run, and of the latest that has caught up with the saved rounds. `caught_up <= rewinds`.
+    pub rewinds: u32,
+    pub caught_up: u32,
+    /// The last run that was given up, since the copies of the run before it had come back. `given_up <= rewinds`.
+    pub given_up: u32,
+    /// The job has paused for its input, and is known to have got past that only once it has saved so many rounds.
+    pub paused_until: Round,
+    pub publication: Publication,
+    /// The [cluster's clock](crate::control::leadership::Leadership::clock) when the job and its publication had ended.
+    pub ended_at: Option<Duration>,
+    pub recomputed: Vec<Recomputed>,
+    /// The ledger's rounds are dropped once it has this.
+    pub summary: Option<Arc<Summary>>,
+}

@@ -1,0 +1,47 @@
+//! How a node tells that etcd has lost commits, without comparing any content.
+//!
+//! Every transaction that changes a job or the users raises etcd's *watermark*, and nodes note it beside whatever they
+//! mirror. Etcd keeps the last watermark of each term. A node's watermark that lies beyond those halts the cluster.
+
+use serde::{Deserialize, Serialize};
+
+/// So many terms fit in one of etcd's small values.
+const TERMS_MAX: usize = 512;
+
+/// The last transaction that has changed the records, and the term of the leader who made it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Watermark {
+    pub serial: u64,
+    pub term: u64,
+}
+
+/// The last watermark of each earlier term that has changed the records, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Terms(Vec<Watermark>);
+
+impl Terms {
+    pub fn push(&mut self, last: Watermark) {
+        self.0.drain(..self.0.len().saturating_sub(TERMS_MAX - 1));
+        self.0.push(last);
+    }
+
+    /// Whether an etcd with these terms and the `present` watermark has committed the transaction that was `seen`.
+    pub fn include(&self, present: Watermark, seen: Watermark) -> bool {
+        let is_too_old_to_tell = self.0.len() == TERMS_MAX && seen < self.0[0];
+        is_too_old_to_tell || self.0.iter().chain([&present]).rev().any(|last| last.term == seen.term && seen <= *last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_transaction_shows_although_etcd_has_counted_past_it() {
+        let at = |term, serial| Watermark { serial, term };
+        let mut terms = Terms::default();
+        terms.push(at(7, 10));
+        let included = [at(7, 10), at(8, 50), at(7, 11), at(9, 20), at(8, 51)].map(|it| terms.include(at(8, 50), it));
+        assert_eq!(included, [true, true, false, false, false]);
+    }
+}

@@ -1,0 +1,180 @@
+//! Runs each node's real [importer](seamline_import), and holds it to deleting nothing that has not been imported.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use seamline_protocol::{
+    DiskOp, DiskReply, Epoch, FormerCopy, Input, JobId, JobState, Records, Reply, Request, audit, audit_mirror,
+};
+
+use super::{Cluster, Local, Notice};
+use crate::agenda::Micros;
+use crate::disk::Ailment;
+use crate::store::pairs;
+
+/// The importers' requests have tickets from this one on.
+pub const FIRST_TICKET: u64 = 1 << 63;
+
+/// An importer that waits for one thing.
+pub struct Importer {
+    task: Pin<Box<dyn Future<Output = ()>>>,
+    mailbox: Rc<RefCell<Mailbox>>,
+    /// That of the thing.
+    ticket: u64,
+}
+
+#[derive(Default)]
+struct Mailbox {
+    call: Option<Call>,
+    answer: Option<Answer>,
+}
+
+enum Call {
+    Ask(Box<Request>),
+    Disk(DiskOp),
+    Sleep(Duration),
+    RemoveLogs,
+}
+
+pub enum Answer {
+    Reply(Box<Reply>),
+    Disk(Result<DiskReply, String>),
+    Done,
+}
+
+struct SimulatedHost {
+    mailbox: Rc<RefCell<Mailbox>>,
+    reports: Vec<Vec<FormerCopy>>,
+}
+
+impl SimulatedHost {
+    async fn call(&self, call: Call) -> Answer {
+        self.mailbox.borrow_mut().call = Some(call);
+        std::future::poll_fn(|_| self.mailbox.borrow_mut().answer.take().map_or(Poll::Pending, Poll::Ready)).await
+    }
+}
+
+impl seamline_import::Host for SimulatedHost {
+    async fn ask(&mut self, request: Request) -> Reply {
+        let Answer::Reply(reply) = self.call(Call::Ask(Box::new(request))).await else { unreachable!("a request") };
+        *reply
+    }
+
+    async fn disk(&mut self, op: DiskOp) -> Result<DiskReply, String> {
+        let Answer::Disk(outcome) = self.call(Call::Disk(op)).await else { unreachable!("an operation") };
+        outcome
+    }
+
+    async fn sleep(&mut self, time: Duration) {
+        self.call(Call::Sleep(time)).await;
+    }
+
+    fn warn(&mut self, _: String) {}
+
+    async fn next_reports(&mut self) -> Option<Vec<FormerCopy>> {
+        self.reports.pop()
+    }
+
+    async fn remove_logs(&mut self) {
+        self.call(Call::RemoveLogs).await;
+    }
+}
+
+impl<A> Cluster<A> {
+    /// Starts the importer of a node that has just taken in its identity.
+    pub(super) fn start_importer(&mut self, host: usize, epoch: Epoch) {
+        if self.hosts[host].disk.epoch() != Some(epoch) {
+            return;
+        }
+        let (mut records, mut reports) = (self.process(host).node.former_records(), Vec::new());
+        for values in self.hosts[host].disk.former_members.iter().map(|data| pairs(data.content())) {
+            let logged = Records::of_etcd(&values);
+            reports.push(logged.reports_among(values));
+            records.push(logged);
+        }
+        let mailbox = Rc::<RefCell<Mailbox>>::default();
+        let task = Box::pin(seamline_import::import(SimulatedHost { mailbox: mailbox.clone(), reports }, epoch, records));
+        self.process(host).importer = Some(Importer { task, mailbox, ticket: 0 });
+        self.resume_importer(host, 0, None);
+    }
+
+    /// Runs a node's importer until it waits again, if it was waiting for this ticket.
+    pub(super) fn resume_importer(&mut self, host: usize, ticket: u64, answer: Option<Answer>) {
+        let Some(mut importer) = self.process(host).importer.take_if(|it| it.ticket == ticket) else { return };
+        importer.mailbox.borrow_mut().answer = answer;
+        if importer.task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+            return;
+        }
+        let call = importer.mailbox.borrow_mut().call.take().expect("an importer waits only for its host");
+        self.import_tickets += 1;
+        let (now, ticket) = (self.now(), FIRST_TICKET + self.import_tickets);
+        self.process(host).importer = Some(Importer { ticket, ..importer });
+        let (delay, answer) = match call {
+            Call::Ask(request) => return self.give(host, Input::Request(ticket, *request)),
+            Call::Disk(op) => (self.disk_time(host, &op), Answer::Disk(self.use_disk_to_import(host, op))),
+            Call::Sleep(time) => (time.as_micros() as Micros, Answer::Done),
+            Call::RemoveLogs => {
+                self.hosts[host].disk.former_members.clear();
+                (0, Answer::Done)
+            }
+        };
+        self.schedule(host, now + delay, Local::Import(ticket, answer));
+    }
+
+    fn use_disk_to_import(&mut self, host: usize, op: DiskOp) -> Result<DiskReply, String> {
+        if self.hosts[host].disk.ailment == Some(Ailment::Hung) {
+            return Err("the disk does not answer".into());
+        }
+        if let DiskOp::Delete(file) = &op {
+            self.trace(format_args!("n{host} has imported {file}"));
+            self.chronicle.reach("a former segment is imported");
+            if let Err(loss) = self.check_imported(host, file) {
+                self.notices.push_back(Notice::NotImported(format!("n{host} deletes {file}, and {loss}")));
+            }
+        }
+        self.hosts[host].disk.apply(op, &mut self.dice)
+    }
+
+    /// The host's present segments must have the users and the jobs of its former ones, with their ends and their cancels.
+    /// Each result in this file must have been saved again, under the id of its job or of a twin.
+    fn check_imported(&mut self, host: usize, file: &str) -> Result<(), String> {
+        let disk = &self.hosts[host].disk;
+        let mut mirrors = disk.mirrors();
+        let (jobs, users) = disk.epoch().and_then(|own| mirrors.remove(&own)).unwrap_or_else(|| audit_mirror([]));
+        let with_twins = |job: JobId| jobs.iter().filter(move |it| it.job == job || it.twin_of == Some(job));
+        let is_forgotten = |job: JobId, round| [job, job.twin(round + 1)].iter().any(|it| self.forgetting.contains(it));
+        for (former_jobs, former_users) in mirrors.into_values() {
+            if former_users > users {
+                return Err(format!("has only {users} of {former_users} changes of the users"));
+            }
+            for former in former_jobs.iter().filter(|it| !is_forgotten(it.job, it.saved_round)) {
+                let (job, round) = (former.job, former.saved_round);
+                let now = jobs.iter().find(|it| it.job == job).map(|it| &it.state);
+                let has_its_end = with_twins(job).any(|it| it.state.has_ended() && it.saved_round == round);
+                let lacks_the_end = former.state.has_ended() && round > 0 && !has_its_end;
+                if lacks_the_end || now.is_none_or(|now| former.state == JobState::Cancelled && !now.has_ended()) {
+                    return Err(format!("job {job}, which was {:?} in round {round}, is {now:?}", former.state));
+                }
+            }
+        }
+        let held = audit(disk.durable().filter(|(name, _)| *name == file));
+        for result in held.iter().filter(|it| it.has_result && it.shard != seamline_protocol::RESCUED_SHARD) {
+            let is_saved = |job| disk.has_had_result(job, result.shard, result.through);
+            if !is_forgotten(result.job, result.through) && !with_twins(result.job).any(|it| is_saved(it.job)) {
+                return Err(format!("has not saved {result:?} again"));
+            }
+        }
+        let with_a_twin: BTreeSet<JobId> = jobs.iter().filter_map(|status| status.twin_of).collect();
+        if !with_a_twin.is_empty() {
+            let moved = audit(disk.durable()).into_iter().filter(|held| with_a_twin.contains(&held.job));
+            self.notices.push_back(Notice::GivenToTwins(host, moved.collect()));
+            self.chronicle.reach("a job has a twin");
+        }
+        self.notices.push_back(Notice::Did(host, super::Deed::Deleted));
+        Ok(())
+    }
+}

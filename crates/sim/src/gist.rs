@@ -19,7 +19,7 @@ impl fmt::Display for Exchange<'_> {
             Request::Authorized(rows, change) => write!(f, "{change:?}, by {rows} rows of the users"),
             Request::Owners(file) => write!(f, "owners of {file:?}"),
             Request::RecordOwner(user, deed) => write!(f, "{user} owns {deed:?}"),
-            Request::Recovery => write!(f, "recovery"),
+            Request::Find(_) | Request::Import(..) | Request::Recovery => write!(f, "recovery"),
             Request::Usage => write!(f, "usage"),
             Request::Cancel(job) => write!(f, "cancel {job}"),
             Request::Forget(job) => write!(f, "forget {job}"),

@@ -362,7 +362,9 @@ impl Course<'_> {
             let asked = self.request.take().expect("one request is open");
             match reply {
                 Reply::Refused(Refusal::Unavailable(_)) => self.cluster.alarm(100 * MILLI, Alarm::Ask(asked)),
-                Reply::Status(status) => self.cluster.alarm(0, Alarm::Ask(Request::Watch(status.job, Cursor::default()))),
+                Reply::Status(status) => {
+                    self.cluster.alarm(0, Alarm::Ask(Request::Watch(status.job, Cursor::default())))
+                }
                 Reply::Update(update) => {
                     self.note(&update);
                     if let JobState::Done(ending) = update.status.state {

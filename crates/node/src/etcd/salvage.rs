@@ -93,13 +93,14 @@ impl OldMember {
 }
 
 /// Repeats a salvage for some time after its first failure, however late that comes. A timeout has had its time.
-pub async fn retry<Attempt: Future<Output = io::Result<()>>>(
+pub async fn retry<T, Attempt: Future<Output = io::Result<T>>>(
     patience: Duration,
     attempt: impl Fn() -> Attempt,
-) -> io::Result<()> {
+) -> io::Result<T> {
     let mut first_failure: Option<Instant> = None;
     loop {
-        let Err(error) = attempt().await else { return Ok(()) };
+        let outcome = attempt().await;
+        let Err(error) = outcome else { return outcome };
         if first_failure.is_some_and(|it| it.elapsed() >= patience) || error.kind() == io::ErrorKind::TimedOut {
             return Err(error);
         }
@@ -108,13 +109,15 @@ pub async fn retry<Attempt: Future<Output = io::Result<()>>>(
     }
 }
 
-
 /// What the keys of one job's reports have in common.
 fn job_of(key: &str) -> &str {
     key.rsplit_once('/').map_or(key, |(job, _round)| job)
 }
 
-async fn persist<T, Read: Future<Output = Result<T, CallError>>>(member: &mut Child, read: impl Fn() -> Read) -> io::Result<T> {
+async fn persist<T, Read: Future<Output = Result<T, CallError>>>(
+    member: &mut Child,
+    read: impl Fn() -> Read,
+) -> io::Result<T> {
     let tries = async {
         loop {
             if let Ok(answer) = read().await {
@@ -130,8 +133,6 @@ async fn persist<T, Read: Future<Output = Result<T, CallError>>>(member: &mut Ch
         exit = member.wait() => Err(io::Error::other(format!("etcd cannot use that data, and ended with {}", exit?))),
     }
 }
-
-
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     std::fs::create_dir(to)?;

@@ -264,5 +264,7 @@ async fn a_salvage_that_is_cut_off_late_is_repeated() {
         if attempts.get() == 1 { Err(std::io::Error::other("etcd has ended")) } else { Ok(()) }
     };
     assert!(super::salvage::retry(patience, attempt).await.is_ok());
-    assert!(super::salvage::retry(patience, || async { Err(std::io::Error::other("damaged")) }).await.is_err());
+    assert!(
+        super::salvage::retry(patience, || async { Err::<(), _>(std::io::Error::other("damaged")) }).await.is_err()
+    );
 }

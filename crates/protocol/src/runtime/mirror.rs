@@ -138,10 +138,6 @@ impl Mirror {
         Key::Users(version.rows, version.digest)
     }
 
-
-
-
-
     /// Whether all of it is on disk.
     pub fn is_saved(&self, storage: &Storage) -> bool {
         let rows = self.users.version().rows;
@@ -156,7 +152,6 @@ impl Mirror {
     pub fn version(&self, job: JobId) -> Version {
         self.ledger(job).map(Ledger::version).unwrap_or_default()
     }
-
 
     /// A job's ledger, or the page of marks that stands in for it.
     pub fn ledger(&self, job: JobId) -> Option<&Ledger> {
@@ -267,8 +262,6 @@ impl Mirror {
         }
     }
 }
-
-
 
 #[cfg(test)]
 mod tests {

@@ -28,11 +28,6 @@ impl World {
         self.mirror.ledger(job)
     }
 
-
-
-
-
-
     pub fn plan(&self, job: JobId) -> Option<&Plan> {
         Some(&self.ledger(job)?.header.as_ref()?.plan)
     }

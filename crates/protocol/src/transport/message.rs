@@ -8,7 +8,9 @@ use bytes::Bytes;
 use seamline_model::{InputError, Round, TileId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Address, BlobId, ImportStage, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion, Version};
+use crate::api::{
+    Address, BlobId, ImportStage, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion, Version,
+};
 use crate::compute::loan::{Loan, Repayment};
 use crate::job::entry::{Border, Entry, Mark};
 use crate::job::ledger::{DecisionBody, Delta};

@@ -1,8 +1,6 @@
 //! What a driver does about etcd and the cluster's identity: creating, joining, recovering, and each operation.
 
-use seamline_protocol::{
-    ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd,
-};
+use seamline_protocol::{ClusterIdentity, EtcdHealth, EtcdOp, EtcdReply, Input, LEADER_KEY, Meeting, MemoryEtcd};
 
 use super::{Cluster, Deed, ETCD, Event, Local, Notice, Tamper};
 use crate::agenda::MILLI;
@@ -77,8 +75,6 @@ impl<A> Cluster<A> {
         process.import_due = (identity.recoveries > 0).then(|| identity.epoch());
         self.give(host, Input::Identity(identity));
     }
-
-
 
     /// The members of the cluster's own etcd, if it has one.
     fn etcd(&mut self) -> Option<Etcd<'_>> {

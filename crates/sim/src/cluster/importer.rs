@@ -97,7 +97,8 @@ impl<A> Cluster<A> {
             records.push(logged);
         }
         let mailbox = Rc::<RefCell<Mailbox>>::default();
-        let task = Box::pin(seamline_import::import(SimulatedHost { mailbox: mailbox.clone(), reports }, epoch, records));
+        let task =
+            Box::pin(seamline_import::import(SimulatedHost { mailbox: mailbox.clone(), reports }, epoch, records));
         self.process(host).importer = Some(Importer { task, mailbox, ticket: 0 });
         self.resume_importer(host, 0, None);
     }

@@ -17,8 +17,8 @@ impl<A> Cluster<A> {
         match output {
             Output::Send { to, lane, packet } => self.send(host, &to, lane, packet),
             Output::Reply(ticket @ FIRST_TICKET.., reply) => {
- self.resume_importer(host, ticket, Some(Answer::Reply(Box::new(reply))))
- }
+                self.resume_importer(host, ticket, Some(Answer::Reply(Box::new(reply))))
+            }
             Output::Reply(ticket, reply) => {
                 if !self.process(host).tickets.remove(&ticket) {
                     return self.breach(host, format_args!("an answer that nobody waits for: {reply:?}"));

@@ -88,7 +88,8 @@ impl World {
             self.cluster.kill(host);
             let mut disk = disk.clone();
             if how == Return::WithUnreadableFiles {
-                disk.unreadable = disk.lengths().map(|(name, _)| name.into()).filter(|_| self.dice.percent(30)).collect();
+                disk.unreadable =
+                    disk.lengths().map(|(name, _)| name.into()).filter(|_| self.dice.percent(30)).collect();
             }
             disk.ailment = (how == Return::OnFullDisks).then_some(Ailment::Full);
             self.cluster.hosts[host].disk = disk;

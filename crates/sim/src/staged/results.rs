@@ -386,7 +386,10 @@ fn displaced_before_it_has_results(config: Config, cost: Micros) -> Result<World
     world.run_until(|world| world.known[0].ending.is_some())?;
     world.run_for(1)?;
     world.kill(0, FOR_GOOD)?;
-    assert!(world.known[0].shards == Some(4) && world.cluster.hosts[0].results(world.scenario.jobs[0].id()).next().is_none());
+    assert!(
+        world.known[0].shards == Some(4)
+            && world.cluster.hosts[0].results(world.scenario.jobs[0].id()).next().is_none()
+    );
     recover_without_n0(&mut world)?;
     submit_other_work(&mut world, cost)?;
     Ok(world)
@@ -530,9 +533,7 @@ fn an_upload_stays_while_its_job_may_be_in_a_file_that_cannot_be_read() -> Resul
     disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log")).collect();
     world.cluster.start(0);
     world.run_for(3800)?;
-    assert!(
-        world.cluster.hosts[0].is_admitted() && !world.has_reached("a job is restored from a survivor")
-    );
+    assert!(world.cluster.hosts[0].is_admitted() && !world.has_reached("a job is restored from a survivor"));
     assert!(world.cluster.hosts[0].disk.has_blob(blob));
 
     world.cluster.hosts[0].disk.unreadable.clear();
@@ -628,7 +629,10 @@ fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> R
             world.run_for(10)?;
             give_the_key_to_other_work(&mut world, MILLI)?;
             if is_forgotten {
-                world.employ(0, Client { job: 0, request: Request::Forget(world.scenario.jobs[0].id()), role: Role::Owner });
+                world.employ(
+                    0,
+                    Client { job: 0, request: Request::Forget(world.scenario.jobs[0].id()), role: Role::Owner },
+                );
                 world.run_until(|world| world.known[0].forgotten)?;
             }
             let disk = &mut world.cluster.hosts[0].disk;
@@ -643,7 +647,8 @@ fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> R
             world.run_for(120)?;
 
             let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
-            let displaced = jobs.iter().find(|job| job.job != world.scenario.jobs[0].id() && job.saved_round == 2).unwrap();
+            let displaced =
+                jobs.iter().find(|job| job.job != world.scenario.jobs[0].id() && job.saved_round == 2).unwrap();
             let case = format!("forgotten: {is_forgotten}, header first: {is_header_first}");
             assert!(matches!(displaced.state, JobState::Done(_)), "{case}");
             assert_eq!(imported_results(&world), 4, "{case}");

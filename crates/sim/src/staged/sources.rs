@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use seamline_protocol::{
-    DiskOp, EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit,
+    DiskOp, EtcdHealth, JobId, JobState, JobStatus, MemoryEtcd, Reply, Request, audit, audit_etcd,
 };
 
 use super::{FOR_GOOD, config, job};
@@ -15,6 +15,7 @@ use crate::fault::Fault;
 use crate::member::{Data, Entry};
 use crate::referee::{Referee, Violation};
 use crate::scenario::EtcdKind;
+use crate::store::pairs;
 use crate::toy::Toy;
 use crate::world::{Remedy, World};
 
@@ -155,7 +156,6 @@ fn a_round_that_was_never_committed_does_not_count_for_having_a_cancel_beside_it
     Ok(())
 }
 
-
 /// A53. Here it is the cancel that was never committed, and one log is all that is left of the confirmed rounds.
 #[test]
 fn a_cancel_that_was_never_committed_takes_no_round_out_of_another_log() -> Result<(), Violation> {
@@ -254,9 +254,6 @@ impl World {
     }
 }
 
-
-
-
 /// A42. Only etcd has the cancel: the mirrors had not written it when the power failed, and their nodes return late.
 #[test]
 fn a_stopped_job_keeps_its_result_though_no_mirror_has_the_stop() -> Result<(), Violation> {
@@ -296,7 +293,6 @@ impl World {
         disks.iter_mut().for_each(|disk| disk.former_members.push(log.clone()));
         self.recover_with(disks)
     }
-
 }
 
 /// Only the survivors' logs of an earlier etcd have the job's other end. It has had another id there, or the same.
@@ -341,10 +337,6 @@ fn a_cancel_that_only_a_log_of_an_earlier_etcd_has_is_repeated() -> Result<(), V
     world.conclude()
 }
 
-
-
-
-
 /// A53. One survivor has only a mirror, in which the job is archived. Another has only a log from just before that.
 #[test]
 fn the_reports_in_a_ledger_that_is_held_back_outlast_the_news_of_its_archiving() -> Result<(), Violation> {
@@ -368,9 +360,6 @@ fn the_reports_in_a_ledger_that_is_held_back_outlast_the_news_of_its_archiving()
     Ok(())
 }
 
-
-
-
 /// A76, A53. Here the end is in a log of the etcd that has cancelled the job, which has never committed it.
 #[test]
 fn an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel() -> Result<(), Violation> {
@@ -384,10 +373,11 @@ fn an_end_that_was_never_committed_is_no_excuse_for_replacing_a_cancel() -> Resu
     world.recover_with_log(host, ahead.cluster.hosts[host].disk.member.clone(), 0)?;
     assert_eq!((world.known[0].round, &world.known[0].ending), (2, &Some(JobState::Cancelled)));
 
-    let done = JobStatus { confirmed: true, ..ahead.cluster.committed_jobs_in_logs(host).remove(0) };
+    let done = JobStatus { confirmed: true, ..audit_etcd(&pairs(ahead.cluster.committed().unwrap())).remove(0) };
     assert!(matches!(done.state, JobState::Done(_)));
     let (job, known) = (&world.scenario.jobs[0], &mut world.known[0]);
-    let mut referee = Referee { job, before: &known.clone(), known, id: job.id(), must_pause: false, blobs_lost: false };
+    let mut referee =
+        Referee { job, before: &known.clone(), known, id: job.id(), must_pause: false, blobs_lost: false };
     let verdict = referee.judge(&Request::Status(job.id()), &Reply::Status(done));
     assert!(verdict.is_err_and(|violation| violation.how.starts_with("Cancelled became Done")));
     Ok(())

@@ -7,7 +7,9 @@ mod scars;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seamline_protocol::{BlobId, JobId, JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, shards_with_reports};
+use seamline_protocol::{
+    BlobId, JobId, JobState, Mode, Node, RESCUED_SHARD, Refusal, Reply, Request, shards_with_reports,
+};
 
 use self::drift::Drift;
 use self::faults::Plots;
@@ -278,7 +280,12 @@ impl World {
             Alarm::Ask(client) => self.ask(*client),
             Alarm::GoOn(client, answered) if answered >= self.dismissed_at => self.ask(*client),
             Alarm::Impatience(ticket) => self.give_up(ticket),
-            Alarm::Inspection | Alarm::Fault | Alarm::Ambush(_) | Alarm::Drift(_) | Alarm::Visitor | Alarm::GoOn(..) => {}
+            Alarm::Inspection
+            | Alarm::Fault
+            | Alarm::Ambush(_)
+            | Alarm::Drift(_)
+            | Alarm::Visitor
+            | Alarm::GoOn(..) => {}
         }
         Ok(())
     }
@@ -453,7 +460,10 @@ impl World {
         if self.known[client.job].round > shown {
             self.check_durable(client.job)?;
         }
-        if matches!(reply, Reply::Refused(Refusal::Lost(_))) && id == self.scenario.jobs[client.job].id() && !matches!(client.request, Request::RenewBlob(_)) {
+        if matches!(reply, Reply::Refused(Refusal::Lost(_)))
+            && id == self.scenario.jobs[client.job].id()
+            && !matches!(client.request, Request::RenewBlob(_))
+        {
             self.check_lost(&client, asked)?;
         }
         if let Reply::Stored(blob) = *reply {

@@ -192,7 +192,4 @@ impl World {
         }
         self.lower_open_questions();
     }
-
-
-
 }

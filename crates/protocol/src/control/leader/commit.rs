@@ -130,7 +130,6 @@ impl Committer {
         self.leadership.clock + cx.since(self.began.0)
     }
 
-
     /// Whether one step has gone on for so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         self.step.is_some() && !cx.config.is_alone() && cx.since(self.began.0) > 2 * cx.config.failure_timeout

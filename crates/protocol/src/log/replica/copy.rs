@@ -108,8 +108,6 @@ impl LogCopy {
         next.parent != last.mark.digest
     }
 
-
-
     /// Whether the shard was asleep when the copy last heard of it.
     pub fn is_asleep(&self) -> bool {
         self.last_before(self.next).is_some_and(|last| last.kind == Kind::Quiet)
@@ -119,13 +117,12 @@ impl LogCopy {
         self.entries.values().next().map_or(CopyState::Unfolded, |(first, _)| CopyState::of(first))
     }
 
-
     /// The rounds before this one are in a folded entry.
     pub fn folded(&self) -> Round {
         match self.state() {
- CopyState::Unfolded => 0,
- CopyState::Folded(rounds) | CopyState::Result(rounds) => rounds,
- }
+            CopyState::Unfolded => 0,
+            CopyState::Folded(rounds) | CopyState::Result(rounds) => rounds,
+        }
     }
 
     /// The unbroken log from a round on, beginning with the base if that round is in it.

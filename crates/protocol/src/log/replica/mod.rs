@@ -27,7 +27,6 @@ use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
 use crate::transport::message::{CopyReport, LogAnswer, LogRequest, Message, Role};
 
-
 /// A shard whose log this node has to keep up with.
 #[derive(Default)]
 struct Duty {
@@ -362,8 +361,6 @@ fn has_room(cx: &Context, world: &World, storage: &Storage, of: ShardId, round: 
     let is_ahead = world.view.standing(of.run).is_some_and(|standing| round > standing.frontier);
     !is_ahead || cx.config.is_alone() || !storage.is_tight(cx)
 }
-
-
 
 /// Whether a run's logs may still be needed, as far as archiving and forgetting go.
 fn needs_log(ledger: &Ledger, run: RunId) -> bool {

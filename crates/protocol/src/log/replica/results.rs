@@ -45,19 +45,14 @@ impl Results {
         self.held.range(RunId::all_of(job)).next().is_some()
     }
 
-
-
     pub fn of_run(&self, run: RunId) -> ShardSet {
         self.held.get(&run).cloned().unwrap_or_default()
     }
-
 
     /// A new leader knows of none of them.
     pub fn report_all(&mut self) {
         self.changed = self.held.keys().copied().collect();
     }
-
-
 
     pub fn note_durable(&mut self, of: ShardId) {
         self.held.entry(of.run).or_default().insert(of.shard);
@@ -73,7 +68,6 @@ impl Results {
         }
         self.changed.insert(of.run);
     }
-
 
     /// Removes the results that the leader has found to be surplus. It waits to hear of the run, whatever was here.
     pub fn remove_surplus(&mut self, storage: &mut Storage, run: RunId, shards: &ShardSet) {

@@ -202,7 +202,10 @@ impl Jobs {
         let id = self.to_advance.pop_first()?;
         let job = self.jobs.get_mut(&id).expect("a job that is removed leaves the queues");
         let run = job.committed.run();
-        let is_active = job.draft.run() == run && !nodes.view().slots(run).is_empty() && !job.draft.is_at_rest() && !job.draft.is_importing();
+        let is_active = job.draft.run() == run
+            && !nodes.view().slots(run).is_empty()
+            && !job.draft.is_at_rest()
+            && !job.draft.is_importing();
         if let Some(header) = job.draft.header.clone().filter(|_| is_active) {
             let decides = job.state == JobState::Running && (!job.draft.has_ended() || job.draft.is_rewound());
             let program = decides.then(|| programs.get(cx, id, &header)).flatten();

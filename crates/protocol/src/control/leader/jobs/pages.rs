@@ -16,7 +16,6 @@ impl Jobs {
         self.pages.iter().map(|page| &self.jobs[page]).find(|page| page.committed.has_mark_of(id))
     }
 
-
     /// Drafts pages if enough marks are loose. The first takes the place of the smallest page, if all that fits in one.
     pub fn pack_marks(&mut self, cx: &Context) {
         let is_packing = self.uncommitted().any(|job| job.draft.is_page() && !job.is_committed());

@@ -133,6 +133,40 @@ def test_a_recovery_counts_from_its_leaders_first_answer(state):
     assert silences_around_a_recovery(state, silent_from=54, done_at=60, recovered=False)
 
 
+def silences_in_a_standstill(*entries):
+    """A job stands at round 1 from 1 s to 60 s, and says why from 20 s on, but in these entries."""
+    statuses = [standing(time, reason="no leader" * (time >= 20)) for time in range(2, 61)]
+    submission = standing(1) | {"op": "submit", "work": ("label", "arrays", 1, 48, 48, 16, 150)}
+    record = record_of(*sorted([submission, *statuses, *entries], key=lambda entry: entry["ended"]))
+    return list(strict.no_job_stands_still_in_silence(record, None))
+
+
+def standing(time, **fields):
+    reply = {"job": "j", "saved_round": 1, "state": "publishing", "reason": None, "confirmed": True} | fields
+    return {"op": "status", "began": time, "ended": time, "status": 200, "job": "j", "reply": reply}
+
+
+def test_an_answer_owes_a_reason_only_if_one_was_due_when_it_was_asked_for():
+    assert not silences_in_a_standstill(standing(22) | {"ended": 32})
+    assert silences_in_a_standstill(standing(31.5) | {"ended": 32})
+
+
+def test_publishing_ends_a_standstill_only_by_getting_further_than_before():
+    written = lambda time, progress: standing(time, output={"progress": progress})
+    assert not silences_in_a_standstill(written(2, 0.5), written(40, 0.6), standing(45))
+    assert silences_in_a_standstill(written(2, 0.5), written(40, 0.4), standing(45))
+    assert silences_in_a_standstill(written(2, 0.5), written(10, 0.6), standing(45))
+
+
+@pytest.mark.parametrize(("state", "told_after", "is_breach"), [("done", 13, False), ("done", 31, True), ("running", 4, False), ("running", 13, True)])
+def test_in_a_shortage_the_stream_of_an_ended_job_gets_its_own_thirty_seconds(state, told_after, is_breach):
+    probes = [{"op": "probe", "ended": time, "status": 200, "reply": {"machine": machine}} for time in (1, 99) for machine in "abc"]
+    stream = {"job": "j", "stream": 7, "began": 40}
+    events = [{"op": "event", **stream, "ended": 40 + late, "event": {"event": "paused" if late == told_after else "waiting", "reason": "why"}} for late in range(50)]
+    record = record_of(standing(1, state=state), *probes, {"op": "watch", **stream, "ended": 40, "status": 200, "paused": False}, *events)
+    assert bool(list(promises.a_shortage_pauses(record, None))) == is_breach
+
+
 def silent_streams(folder, greeting=0.01, headers=0.01, first=0, second=0.5, stalls=(), deeds=(), unheard_refusals=0):
     """The breaches in one stream whose node takes so long for each of its packets. The recorder dawdles for 2 s at every step."""
     time, sequence, packets = 1010, 2**32 - 700, []

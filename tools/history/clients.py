@@ -123,6 +123,11 @@ class Recorder:
     def anybody(self, but=None):
         return self.draw.choice([name for name in self.users if name != but])
 
+    def reader_of(self, job):
+        """Its owner, or somebody who sees all jobs."""
+        viewers = [name for name, (role, _) in self.users.items() if role == "viewer"]
+        return self.draw.choice([self.jobs[job].user] * 2 + viewers + ["operator"])
+
     def a_job(self):
         """Mostly one of the newest, whose rounds still change."""
         jobs = list(self.jobs)
@@ -252,7 +257,7 @@ class Recorder:
         """Watches to the end, changing nodes when a stream breaks and now and then for no reason."""
         paused, recomputed, is_whole = False, 0, first == 1
         while self.has_time() and job not in self.forgotten:
-            with contextlib.closing(self.wire.events(self.anybody(), self.any_node(), job, first, paused, recomputed)) as events:
+            with contextlib.closing(self.wire.events(self.reader_of(job), self.any_node(), job, first, paused, recomputed)) as events:
                 for event in events:
                     kind = event["event"]
                     if kind in ENDS:
@@ -274,15 +279,15 @@ class Recorder:
         """Only a grid's labels can be had without the program."""
         work = self.jobs[job].work
         if not work.has_windows():
-            return self.program.fetch(self.anybody(), job, work)
+            return self.program.fetch(self.reader_of(job), job, work)
         top, left = (0, 0) if whole else (self.draw.randrange(work.height), self.draw.randrange(work.width))
         height, width = (rest if whole else self.draw.randint(1, rest) for rest in (work.height - top, work.width - left))
         path = f"jobs/{job}/labels?window={top},{left},{height}x{width}"
-        return self.wire.call("fetch", self.anybody(), node, "GET", path, job=job, window=(top, left, height, width))
+        return self.wire.call("fetch", self.reader_of(job), node, "GET", path, job=job, window=(top, left, height, width))
 
     def download(self):
         if job := self.a_job():
-            self.program.fetch(self.anybody(), job, self.jobs[job].work)
+            self.program.fetch(self.reader_of(job), job, self.jobs[job].work)
         self.stopping.wait(2 * self.pace)
 
     def read(self, node):
@@ -293,9 +298,9 @@ class Recorder:
         elif choice < 0.3 and self.jobs[job].work.has_windows():
             self.fetch(node, job, whole=choice < 0.1)
         elif choice < 0.3:
-            self.wire.call("best", self.anybody(), node, "GET", f"jobs/{job}/best", job=job)
+            self.wire.call("best", self.reader_of(job), node, "GET", f"jobs/{job}/best", job=job)
         else:
-            self.wire.call("status", self.anybody(), node, "GET", f"jobs/{job}", job=job)
+            self.wire.call("status", self.reader_of(job), node, "GET", f"jobs/{job}", job=job)
 
     def probe(self, node):
         """From these the checker learns when too few machines were up, without trusting the cluster or the saboteur."""
@@ -321,7 +326,7 @@ class Recorder:
         self.stopping.wait(self.pace)
 
     def enrol(self, name, role="user", priority="normal"):
-        return self.insist("enrol", "operator", "POST", "users", {"key": name, "name": name, "role": role, "priority": priority}, name=name)
+        return self.insist("enrol", "operator", "POST", "users", {"key": name, "name": name, "role": role, "priority": priority}, name=name, role=role)
 
     def revoke(self, name):
         self.insist("revoke", "operator", "DELETE", f"users/{name}", name=name)
@@ -343,5 +348,5 @@ class Recorder:
 
     def audit(self, job):
         self.follow(job)
-        self.insist("status", self.anybody(), "GET", f"jobs/{job}", job=job)
+        self.insist("status", self.reader_of(job), "GET", f"jobs/{job}", job=job)
         self.retry(lambda: self.fetch(self.any_node(), job))

@@ -91,7 +91,8 @@ def nothing_is_lost(record, reference):
     for entry in record.answered("list"):
         listed = {status["job"] for status in entry["reply"]}
         if all(status["confirmed"] for status in entry["reply"]):
-            for job in [job for job in record.works if job not in listed and is_owed(job, entry)][:1]:
+            missing = [job for job in record.works if job not in listed and is_owed(job, entry)]
+            for job in [job for job in missing if record.always_sees(entry["user"], job)][:1]:
                 yield f"job {job} is missing from a list", entry
     for sight in record.sights:
         if sight.current and sight.entry["began"] > forgotten[sight.job]:
@@ -158,6 +159,7 @@ def bounds_are_bounds(record, _):
 def a_shortage_pauses(record, _):
     """After 30 s with too few machines, whoever answers says that the job waits and why, and no round is saved."""
     frontier = Frontier(record.sights)
+    over = earliest((sight.job, sight.entry["ended"]) for sight in record.sights if sight.state in ENDS)
     for entry in record.events("paused", "queued"):
         if not entry["event"].get("reason"):
             yield "a pause without a reason", entry
@@ -173,9 +175,11 @@ def a_shortage_pauses(record, _):
                 if sight.round > frontier.round_before(sight.job, since):
                     yield f"job {sight.job} saved a round during a shortage", sight.entry
         for watch, entries in record.streams():
-            told = [entry["event"]["event"] for entry in entries if entry["ended"] < max(due, watch["ended"] + 5)]
+            # A job that has ended is not paused. Only its stream waits, for reports, and not before it has asked for them.
+            limit = max(due, watch["ended"] + (PAUSE_SECONDS if over[watch["job"]] < watch["began"] else 5))
+            told = [entry["event"]["event"] for entry in entries if entry["ended"] < limit]
             notices = ["paused"] * watch["paused"] + [kind for kind in told if kind in ("paused", "queued", "resumed", *ENDS)]
-            is_live = any(max(due, watch["ended"] + 5) < entry["ended"] < end for entry in entries)
+            is_live = any(limit < entry["ended"] < end for entry in entries)
             if is_live and notices[-1:] in ([], ["resumed"]):
                 yield "a stream was not told of a pause", watch
 

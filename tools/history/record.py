@@ -35,6 +35,8 @@ class Record:
         self.admissions += [(entry["job"], entry) for entry in self.of("submitted")]
         self.works = {job: Work(*entry["work"]) for job, entry in self.admissions}
         self.admitted = earliest((job, entry["ended"]) for job, entry in self.admissions)
+        self.owners = {job: entry.get("user") for job, entry in self.admissions}
+        self.plain_users = {entry["name"] for entry in self.of("enrol") if entry.get("role", "user") == "user"}
         self.sights = [sight for entry in entries for sight in sights_of(entry)]
 
     @classmethod
@@ -66,6 +68,10 @@ class Record:
 
     def events(self, *kinds):
         return [entry for entry in self.of("event") if entry["event"]["event"] in kinds]
+
+    def always_sees(self, user, job):
+        """Whether the job need not be shared with this user."""
+        return user not in self.plain_users or self.owners[job] == user
 
     def first_asked(self, op):
         return earliest((entry["job"], entry["began"]) for entry in self.of(op))

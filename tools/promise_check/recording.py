@@ -149,7 +149,7 @@ class Clients(Recorder):
         earlier = set(self.jobs)
         self.stopping.wait(5)
         for job in earlier - self.ended - self.forgotten:
-            entry = self.wire.call("status", self.anybody(), node, "GET", f"jobs/{job}", job=job, is_second_opinion=True)
+            entry = self.wire.call("status", self.reader_of(job), node, "GET", f"jobs/{job}", job=job, is_second_opinion=True)
             if entry["status"] is None or self.stopping.is_set():
                 return
             if entry["status"] == 200 and entry["reply"]["state"] in ENDS:

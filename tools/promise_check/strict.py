@@ -137,9 +137,22 @@ def time_of(change, record):
     return min([change["ended"], *(sight.entry["ended"] for sight in record.sights if sight.current and sight.entry["ended"] > change["began"])])
 
 
-def standstills(record, sights):
+def steps_of_publishing(record, sights):
+    """For each job, when more of its output had been written than ever before."""
+    shown = [(entry["ended"], entry["job"], entry["event"]["progress"]) for entry in record.events("publishing")]
+    shown += [(s.entry["ended"], s.job, s.status["output"]["progress"]) for s in sights if s.state == "publishing" and s.status.get("output")]
+    furthest, steps = collections.defaultdict(int), collections.defaultdict(list)
+    for time, job, progress in sorted(shown):
+        if progress > furthest[job]:
+            furthest[job] = progress
+            steps[job].append(time)
+    return steps
+
+
+def standstills(record, sights, excuses=is_change):
     """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
-    changes, news = [time_of(deed, record) for deed in record.of("deed") if is_change(deed)], collections.defaultdict(dict)
+    changes, news = [time_of(deed, record) for deed in record.of("deed") if excuses(deed)], collections.defaultdict(dict)
+    published = steps_of_publishing(record, sights)
     over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
@@ -149,7 +162,7 @@ def standstills(record, sights):
             news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
     for job in record.works:
         start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
-        times = sorted(time for time in (*news[job].values(), *changes) if start < time < end)
+        times = sorted(time for time in (*news[job].values(), *published[job], *changes) if start < time < end)
         # A job that nobody looked at may have gone on.
         is_seen_stuck = lambda a, b: any(a + PAUSE_SECONDS < time < b for time in seen[job])
         yield from ((job, a, b) for a, b in itertools.pairwise([start, *times, end]) if is_seen_stuck(a, b))
@@ -172,7 +185,9 @@ def silences(record, sights):
         streams[watch["job"]].append((watch, entries))
     for job, start, end in standstills(record, sights):
         is_due = lambda entry: start + PAUSE_SECONDS < entry["ended"] < end - 2
-        silent = [sight.entry for sight in statuses[job] if is_due(sight.entry) and sight.state not in ENDS and not sight.status["reason"]]
+        # An answer may be made as soon as it is asked for.
+        asked_late = [sight for sight in statuses[job] if start + PAUSE_SECONDS < sight.entry["began"] and is_due(sight.entry)]
+        silent = [sight.entry for sight in asked_late if sight.state not in ENDS and not sight.status["reason"]]
         for watch, entries in streams[job]:
             is_told = watch["paused"]
             for entry in entries:

@@ -1,6 +1,6 @@
 """Records the clients of a cluster on this machine while its nodes fail, and holds the record against PROMISES.md. It needs root.
 
-    python tools/promise_check FOLDER                                   the six usual runs, side by side
+    python tools/promise_check FOLDER                                   the usual runs, side by side
     python tools/promise_check FOLDER --faults power,voters --nodes 5   one run
 
 It exits with 1 if a promise is broken, and with 2 if the check itself went wrong. A run's folder keeps the record, the nodes' logs and
@@ -35,6 +35,7 @@ def usual_runs(options):
             # Off by default, since it breaks the nodes on purpose. Turn it on to show that the check can fail: it then
             # found 124 breaches. See journal/the-promise-checks.md.
             flags += ["--patient"] * options.patient + ["--without-fsync"] * options.without_fsync
+            flags += [f"--upgrade-from={options.upgrade_from}"] * bool(options.upgrade_from)
             with open(options.folder / f"{name}.txt", "a") as log:
                 runs[name] = subprocess.Popen([sys.executable, HERE, options.folder / name, *flags], stdout=log, stderr=log, start_new_session=True)
             print(f"{name}: seed {options.seed + number}, followed in {log.name}", flush=True)
@@ -69,6 +70,9 @@ cli.add_argument("--faults", type=more_faults.kinds_named, help=f"kinds, or the 
 cli.add_argument("--nodes", type=int, default=7, help="with --faults: 5 or more; `power` and `voters` also work with 3 or 4")
 cli.add_argument("--patient", action="store_true", help="after every fault, wait until each job has moved on")
 cli.add_argument("--without-fsync", action="store_true", help="the control: nodes do not sync their shards' logs, so with --faults power_cut_of_all the check must fail")
+# Off by default, since it needs a build of that release, and a minute more. Turn it on before a release that changes a
+# format, to check the upgrade under power cuts. See journal/the-promise-checks.md.
+cli.add_argument("--upgrade-from", type=Path, metavar="PROGRAM", help="begin with this older release, and upgrade its cluster before the faults")
 cli.add_argument("--show", type=int, default=4, help="for how many faults a breach of each promise is shown")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 try:

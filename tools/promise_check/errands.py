@@ -17,6 +17,8 @@ from history.work import Work
 
 GREEDY_USER = "aside-midas"
 USERS = ("aside-ida", "aside-jon", GREEDY_USER)
+# An older release has added this one.
+VETERAN_USER = "aside-olga"
 # For how long a job may go on saving rounds once its input has changed.
 NOTICE_SECONDS = 30
 SMALL = {"key": "wrong", "model": "mosaic:8x8,seed=1"}

@@ -2,7 +2,7 @@
 from history import faults
 from history.faults import Step, down, frozen, severed
 
-from . import bucket
+from . import bucket, turnover
 
 # Longer than a job may wait without a reason.
 LONG = 42
@@ -180,6 +180,15 @@ def hung_output_of_one(draw, everyone):
     return [Step(0, "hang_own_output", everyone[:1]), Step(LONG, "mend_input", everyone[:1])]
 
 
+def missing_mount(draw, everyone):
+    """Up to half of the machines restart without the share for outputs. Then the others restart, so that one of those leads."""
+    bare, others = everyone[1 : (len(everyone) + 1) // 2], everyone[:1] + everyone[(len(everyone) + 1) // 2 :]
+    steps = [step for turn, machine in enumerate(bare) for step in down([machine], 0, 3 * turn, [("unmount_outputs", None)])]
+    steps += [step for turn, machine in enumerate(others, len(bare)) for step in down([machine], 0, 3 * turn)]
+    end = 3 * len(everyone) + LONG
+    return steps + [step for turn, machine in enumerate(bare) for step in down([machine], 0, end + 3 * turn, [("mount_outputs", None)])]
+
+
 def store_out_of_reach(draw, everyone):
     """The object store never answers one machine, which is mostly the leader's."""
     return [Step(0, "bar_router", everyone[:1], bucket.PORT), Step(LONG, "heal", everyone[:1])]
@@ -260,15 +269,15 @@ UPLOADS = (holders_die, holders_restart)
 # While one of these lasts, so many machines are well that jobs must go on.
 MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_frozen, firewall, long_dead_links, hung_input)
 # The same holds while storage fails for one or two machines only.
-STORAGE = (failing_input, hung_output_of_one, store_out_of_reach)
+STORAGE = (failing_input, hung_output_of_one, store_out_of_reach, missing_mount)
 # These strike only a cluster that is whole.
-AFTER_A_CALM = (*MINORITY, *STORAGE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
+AFTER_A_CALM = (*MINORITY, *STORAGE, *turnover.KINDS, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output, unreadable_files), "operators": (troubled_drain, needless_recovery)}
 GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
 GROUPS |= {"greed": (flood, full_room), "merges": (recovery_beside_a_quorum, troubled_merge, swapped_disks)}
-GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN}
+GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN, "turnover": turnover.KINDS}
 GROUPS["all"] = (*dict.fromkeys(kind for group in GROUPS.values() for kind in group), poison, faults.quorum_gone_for_good)
 KINDS = {kind.__name__: kind for kind in GROUPS["all"]}
 
@@ -278,15 +287,15 @@ def kinds_named(names):
 
 
 def line_up(fault, leader, voters):
-    """A fault that hides a minority counts on the first five being the voters, whoever leads."""
-    if KINDS[fault.kind] in (recovery_beside_a_quorum, troubled_merge):
+    """Some faults count on the first five being the voters, whoever leads."""
+    if KINDS[fault.kind] in (recovery_beside_a_quorum, troubled_merge, *turnover.KINDS):
         fault = fault._replace(first=("voters", *fault.first))
     return fault.line_up(leader, voters)
 
 
 def forgets(fault):
     """Whether it makes a disk lose something that it had synced."""
-    return any(step.deed in ("wipe", "wipe_etcd", "restore", "flip", "truncate") for step in fault.steps)
+    return any(step.deed in ("wipe", "wipe_etcd", "restore", "flip", "truncate", "lose_rounds") for step in fault.steps)
 
 
 # Side by side, these have every kind of fault: each run's name, its number of nodes, and its faults.
@@ -298,4 +307,5 @@ USUAL_RUNS = {
     "power": (5, "power_cut_of_one,power_cut_of_all,power_cut_twice"),
     # `full_room` stays apart from `full_etcd`, whose small quota leaves the other users too little beside the hoard.
     "merges": (7, "merges,greed"),
+    "turnover": (7, "turnover,empty_disk"),
 }

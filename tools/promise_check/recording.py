@@ -28,7 +28,7 @@ from history.record import ENDS
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, greed, more_faults, stopped, strict, tap
+from . import bucket, errands, greed, more_faults, privacy, stopped, strict, tap, upgrade
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -54,7 +54,7 @@ int fdatasync(int file) { return fsync(file); }
 class Clients(Recorder):
     """The project's clients, and some more: long uploaded jobs that every fault meets, and a watch on each node's door."""
 
-    def __init__(self, cluster, seed, shared):
+    def __init__(self, cluster, seed, shared, more_loops):
         super().__init__(cluster.folder / "record.jsonl", cluster.nodes, cluster.credentials, cluster.program, seed, side=64,
                          clients=2 * len(cluster.nodes) + 17, pace=0.15, shared=cluster.models, outputs=cluster.outputs)
         self.long_works = [Work("label", "arrays", seed + variant, 48, 48, 16, 150) for variant in range(4)]
@@ -66,6 +66,7 @@ class Clients(Recorder):
         self.stored_model = shared.store.upload(Path(self.models[self.stored_work]))
         self.loops += [*self.errands.loops, self.publish_to_the_store, self.label_from_the_store, self.interrupt]
         self.loops += [self.upload_a_long_job, self.publish_an_upload, self.give_a_lifetime, self.dismiss, self.tidy, self.haunt]
+        self.loops += [self.fetch_an_old_result, *privacy.Neighbours(self).loops, *more_loops]
         self.loops += [lambda node=node: self.knock(node) for node in self.nodes]
         self.loops += [lambda node=node: self.ask_after_slow_jobs(node) for node in self.nodes]
         self.pool = ThreadPoolExecutor(len(self.loops))
@@ -76,10 +77,11 @@ class Clients(Recorder):
         return super().start()
 
     def retry(self, attempt):
-        """A node whose input gives errors turns a submission down, and another takes it."""
+        """A node whose input gives errors, or that lacks the folder of OUT, turns a submission down, and another takes it."""
         while True:
-            was_failing, entry = self.shared.is_input_failing, super().retry(attempt)
-            if entry["op"] != "submit" or entry["status"] == 200 or not (was_failing or self.shared.is_input_failing) or not self.has_time():
+            was_failing, entry = self.shared.is_failing_somewhere(), super().retry(attempt)
+            is_turned_down = entry["status"] != 200 if entry["op"] == "submit" else (entry["op"], entry["status"]) == ("aside", 422)
+            if not is_turned_down or not (was_failing or self.shared.is_failing_somewhere()) or not self.has_time():
                 return entry
 
     def insist(self, op, user, *request, **fields):
@@ -207,6 +209,13 @@ class Clients(Recorder):
             self.insist("forget", self.jobs[job].user, "DELETE", f"jobs/{job}", job=job)
         self.stopping.wait(0.3)
 
+    def fetch_an_old_result(self):
+        """The other clients mostly ask for new jobs, so they would seldom meet a result that a fault has taken."""
+        kept = [job for job in self.ended - self.forgotten if self.jobs[job].work.has_windows()]
+        if kept:
+            job = self.draw.choice(kept)
+            self.retry(lambda: self.fetch(self.any_node(), job))
+
     def haunt(self):
         """Half of the time it is one of the last jobs that were forgotten, whose marks a fault is the likeliest to lose."""
         if self.gone:
@@ -225,6 +234,9 @@ class SharedFolders:
         self.is_input_failing = False
         cluster.outputs.rmdir()
         self.output_disk = sandbox.Disk(cluster.outputs)
+
+    def is_failing_somewhere(self):
+        return self.is_input_failing or any(each.mounts for each in self.cluster.machines)
 
     def harm(self, how, folder, who):
         for node in filter(None, (self.cluster.machines[number].node for number in who)):
@@ -510,13 +522,21 @@ def record(options, folder):
     with pytest.MonkeyPatch.context() as passing_environment:
         read_faults = file_faults.Faults(folder / "read-faults", passing_environment)
     store = bucket.Bucket(folder)
-    cluster = sandbox.Cluster(folder, options.nodes, jobs.binary(), preloads(options, folder, read_faults) | store.environment, flags(options, folder))
+    cluster = sandbox.Cluster(folder, options.nodes, options.upgrade_from or jobs.binary(), preloads(options, folder, read_faults) | store.environment, flags(options, folder))
     shared = SharedFolders(cluster, read_faults, store)
     with store.serving(), tap.listening(folder), cluster:
         print("A power cut kept a synced write, and lost two that were not synced.", flush=True)
         if (folder / "venom").exists():
             shutil.move(folder / "venom/poisoned", cluster.models)
-        clients = Clients(cluster, options.seed, shared)
+        if legacy := options.upgrade_from and upgrade.Legacy(cluster, options.seed):
+            legacy.make()
+            has_come_back = legacy.upgrade(jobs.binary())
+            if not has_come_back:
+                cluster.do("recover", [0])
+                assert cluster.wait(cluster.is_whole, COMEBACK_SECONDS), f"the upgraded cluster does not start: {cluster.survey()}"
+        clients = Clients(cluster, options.seed, shared, [legacy.ask_any] if legacy else [])
+        if legacy:
+            legacy.hand_over(clients, has_come_back)
         saboteur = Saboteur(cluster, clients, shared)
         supervisor = threading.Thread(target=saboteur.supervise)
         supervisor.start()
@@ -527,6 +547,8 @@ def record(options, folder):
             time.sleep(5)
             saboteur.search_disks()
             saboteur.stopped.audit([] if saboteur.is_hopeless else cluster.nodes)
+            if legacy and not saboteur.is_hopeless:
+                legacy.audit()
             clients.finish(patience=5 if saboteur.is_hopeless else 120)
         finally:
             shared.output_disk.unhang()

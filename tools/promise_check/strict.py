@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, greed, stopped
+from . import errands, greed, privacy, stopped, turnover, upgrade
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -17,13 +17,13 @@ SLACK_SECONDS = 0.5
 # Each deed that begins something, what that is, and the deeds that end it.
 SPELLS = {"kill": ("down", "start"), "power_cut": ("down", "start"), "retire": ("down", "start"), "freeze": ("down", "thaw", "start")}
 SPELLS |= {"freeze_node": ("down", "thaw"), "hide": ("down", "reveal"), "thin": ("thin", "widen")} | dict.fromkeys(("cut", "bar", "lose"), ("cut", "heal"))
-SPELLS |= {"fail_input": ("failing input", "mend_input")}
+SPELLS |= {"fail_input": ("failing input", "mend_input"), "unmount_outputs": ("failing input", "mount_outputs")}
 
 
 def without_rightful_failures(record):
-    """Takes out the jobs that have checks of their own since they may fail, and the 422 of a node whose input gives errors."""
+    """Takes out the jobs that have checks of their own since they may fail, and the 422 of a node whose input gives errors or that lacks OUT's folder."""
     jobs, failing, entries = {entry["job"] for entry in record.of("poison")}, spells(record, "failing input"), []
-    is_ordinary = lambda status: status["job"] not in jobs and status["user"] not in errands.USERS
+    is_ordinary = lambda status: status["job"] not in jobs and status["user"] not in (*errands.USERS, errands.VETERAN_USER)
     for entry in record.entries:
         if entry["op"] == "list" and entry["status"] == 200:
             entries.append(entry | {"reply": list(filter(is_ordinary, entry["reply"]))})
@@ -209,6 +209,14 @@ def a_minority_costs_only_time(record, _):
             yield f"{len(held)} jobs stood still for over 30 s, such as {held[0]}; {len(ended)} new ones ended in the fault's last 20 s", fault
 
 
+def turnover_holds_no_job_up(record, _):
+    """Promise 110. That one node keeps restarting is no excuse for a job to stand still for 30 s."""
+    for fault in turnover.faults_of(record, turnover.constant_turnover):
+        for job, start, end in standstills(record, record.sights, excuses=lambda deed: False):
+            if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS:
+                yield f"job {job} stood still from {start:.0f} s to {end:.0f} s", fault
+
+
 def the_cluster_comes_back(record, _):
     """Once every machine is back and in touch, all are ready within a minute, and jobs finish, with no help from an operator."""
     for entry in record.of("stuck"):
@@ -278,6 +286,7 @@ ALWAYS = (
     the_cluster_comes_back,
     no_job_stands_still_in_silence,
     a_minority_costs_only_time,
+    turnover_holds_no_job_up,
     users_change_within_two_seconds,
     a_line_every_second,
     nodes_stay_up,
@@ -291,4 +300,7 @@ ALWAYS = (
     *errands.ALWAYS,
     *greed.ALWAYS,
     *stopped.ALWAYS,
+    *turnover.ALWAYS,
+    *privacy.ALWAYS,
+    *upgrade.ALWAYS,
 )

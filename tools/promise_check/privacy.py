@@ -1,0 +1,80 @@
+"""Users who ask for each other's jobs, and the promise that they see only what was shared with them."""
+
+import collections
+import os
+
+from . import errands
+
+OWNER, FRIEND = errands.USERS[:2]
+VIEWS = ("", "/best", "/labels", "/events", "/progress", "/log")
+# As with a revoked token, a node that has a leader goes by a withdrawal within 2 s. The rest is the recorder's.
+WITHDRAWAL_SECONDS = 2.5
+
+
+class Neighbours:
+    def __init__(self, clients):
+        self.clients, self.wire = clients, clients.wire
+        self.loops = [self.peek_at_any, self.share_for_a_while]
+
+    def peek(self, user, job, view):
+        self.wire.call("peek", user, self.clients.any_node(), "GET", f"jobs/{job}{view}", job=job, view=view)
+
+    def peek_at_any(self):
+        if job := self.clients.a_job():
+            self.peek(FRIEND, job, self.clients.draw.choice(VIEWS))
+        self.clients.stopping.wait(0.2)
+
+    def share_for_a_while(self):
+        entry = self.clients.insist("aside", OWNER, "POST", "jobs", errands.SMALL | {"key": os.urandom(8).hex()})
+        if entry["status"] != 200 or not self.clients.errands.end_of(job := entry["reply"]["job"]):
+            return
+        for change in ("add", "remove"):
+            self.clients.insist("share", OWNER, "POST", f"jobs/{job}/share", {change: [FRIEND]}, job=job, change=change)
+            for view in ("", "/best", "/labels") * 3:
+                self.peek(FRIEND, job, view)
+                self.clients.stopping.wait(0.5)
+
+
+def a_job_is_seen_only_while_it_is_shared(record, _):
+    """Promise 121. Sharing counts from its answer on, and so does its withdrawal on a node that has a leader."""
+    changes = collections.defaultdict(list)
+    for entry in record.of("share"):
+        changes[entry["job"], entry["change"]].append(entry)
+    for peek in record.of("peek"):
+        adds, removals = changes[peek["job"], "add"], changes[peek["job"], "remove"]
+        is_shown = peek["status"] not in (None, 403, 404, 503) and (peek["view"], peek["reply"]) != ("/log", [])
+        if peek["view"] == "/events" and peek["status"] == 200:
+            is_shown = any(f'"event":"{kind}"' in str(peek["reply"]) for kind in ("round", "done", "progress"))
+        if is_shown and not was_asked(adds, peek["ended"]):
+            yield f"{peek['user']} was shown a job that was never shared", peek
+        elif is_shown and is_withdrawn(record, adds, removals, peek):
+            yield f"{peek['user']} was shown a job that is no longer shared", peek
+        elif peek["status"] in (403, 404) and was_made(adds, peek["began"]) and not was_asked(removals, peek["ended"]):
+            yield f"{peek['user']} was not shown a job that is shared", peek
+    for entry in record.answered("list"):
+        if entry["user"] in record.plain_users and any(status["user"] != entry["user"] for status in entry["reply"]):
+            yield f"the list of {entry['user']} has another's job", entry
+
+
+def was_asked(changes, time):
+    return any(change["began"] < time for change in changes)
+
+
+def was_made(changes, time):
+    return any(change["status"] == 200 and change["ended"] < time for change in changes)
+
+
+def is_withdrawn(record, adds, removals, peek):
+    """A request to share that went unanswered may yet arrive."""
+    since = peek["began"] - WITHDRAWAL_SECONDS
+    probes = record.probes(peek["node"], since, peek["ended"])
+    has_leader = probes and all(probe["status"] == 200 and probe["reply"].get("has_leader") for probe in probes)
+    return all(add["status"] == 200 for add in adds) and was_made(removals, since) and has_leader
+
+
+def some_job_was_shared(record, _):
+    if not record.answered("share") or not [peek for peek in record.answered("peek") if peek["view"] == "/labels"]:
+        yield ("no job was shared and then fetched",)
+
+
+ALWAYS = (a_job_is_seen_only_while_it_is_shared, some_job_was_shared)

@@ -48,3 +48,8 @@ def test_data():
     if not folder:
         pytest.skip("needs third-party data: set SEAMLINE_TEST_DATA to its folder")
     return Path(folder)
+
+
+@pytest.fixture
+def in_a_new_folder(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)

@@ -11,17 +11,18 @@ import jobs
 from history import faults, promises
 from history.record import Record
 from history.work import Reference, Work, strips
-from promise_check import errands, greed, more_faults, stopped, strict, tap
+from promise_check import errands, greed, more_faults, privacy, stopped, strict, tap, turnover, upgrade
 
 FOLDER = Path(strict.__file__).parent
-LIST = (FOLDER / "PROMISES.md").read_text().partition("## The result at")[0]
+LIST = (FOLDER / "PROMISES.md").read_text().partition("## Announced breaks")[0]
 ROWS = re.findall(r"^\| (\d+) \| (.*?) \| (.*) \|$", LIST, re.MULTILINE)
 
 
 def test_the_list_is_frozen():
-    assert [int(number) for number, _, _ in ROWS] == list(range(1, 110))
-    words = "\n".join(promise for _, promise, _ in ROWS)
-    assert hashlib.sha256(words.encode()).hexdigest()[:16] == "290c1cfebcfbcb6b", "no promise may be reworded"
+    assert [int(number) for number, _, _ in ROWS] == list(range(1, 127))
+    for rows, digest in ((ROWS[:109], "290c1cfebcfbcb6b"), (ROWS[109:], "c61dfdf829a56c14")):
+        words = "\n".join(promise for _, promise, _ in rows)
+        assert hashlib.sha256(words.encode()).hexdigest()[:16] == digest, "no promise may be reworded"
 
 
 def test_every_check_that_the_list_names_is_run():
@@ -35,7 +36,7 @@ def test_every_promise_has_a_check_or_a_reason_for_having_none():
     spans = re.findall(r"(\d+)(?: to (\d+))?", " ".join(re.findall(r"^\| .*? \| ([\d, to]+) \| .+ \|$", lacks, re.MULTILINE)))
     excused = {number for first, last in spans for number in range(int(first), int(last or first) + 1)}
     checked = {int(number) for number, _, rest in ROWS if re.search(r"`\w+`|All of A", rest.rpartition(" | ")[2])}
-    assert checked | excused == set(range(1, 110))
+    assert checked | excused == set(range(1, 127))
 
 
 def test_the_usual_runs_have_every_kind_of_fault():
@@ -297,6 +298,50 @@ def test_only_a_node_whose_input_fails_may_call_a_model_unreadable():
     for node, time, is_breach in (("second", 15, False), ("first", 15, True), ("second", 25, True)):
         record = strict.without_rightful_failures(record_of(*fault, {"op": "submit", "began": time, "ended": time, "node": node, "status": 422}))
         assert bool(list(promises.good_requests_are_served(record, None))) == is_breach
+
+
+def moment(op, time, **fields):
+    return {"op": op, "began": time, "ended": time, "status": 200, "job": "j", "node": "first", **fields}
+
+
+def test_silent_deaths_after_which_no_new_job_ends_are_a_breach():
+    fault = {"op": "fault", "fault": "silent_deaths", "ended": 50}, moment("deed", 10, deed="power_cut"), moment("deed", 45, deed="start")
+    for admitted, done, is_breach in ((12, 20, False), (8, 20, True), (12, 47, True)):
+        job = moment("submitted", admitted, work=strips(1)[0]), moment("event", done, event={"event": "done", "round": 2})
+        assert bool(list(turnover.silent_voters_are_replaced(record_of(*fault, *job), None))) == is_breach
+
+
+def test_a_node_that_keeps_restarting_excuses_no_wait():
+    fault = [{"op": "fault", "fault": "constant_turnover", "ended": 72}, *(moment("deed", time, deed="kill") for time in range(0, 72, 8))]
+    for wait, is_breach in ((25, False), (40, True)):
+        fetches = [*(moment("fetch", time, status=503) for time in range(1, wait)), moment("fetch", wait, reply={"round": 1})]
+        assert bool(list(turnover.lost_results_are_made_again_at_once(record_of(*fault, *fetches), None))) == is_breach
+        statuses = [moment("submitted", 1, work=strips(1)[0]), *map(standing, range(1, wait)), standing(wait, state="done")]
+        assert bool(list(strict.turnover_holds_no_job_up(record_of(*fault, *statuses), None))) == is_breach
+
+
+@pytest.mark.parametrize(("time", "right", "wrong"), [(5, 404, 200), (15, 200, 404), (25, 404, 200)])
+def test_a_job_must_be_seen_while_it_is_shared_and_only_then(time, right, wrong):
+    story = [moment("probe", second, reply={"has_leader": True}) for second in range(30)]
+    story += [moment("share", 10, change="add"), moment("share", 20, change="remove")]
+    for status in (right, wrong):
+        record = record_of(*story, moment("peek", time, status=status, user="jon", view="/labels", reply={}))
+        assert bool(list(privacy.a_job_is_seen_only_while_it_is_shared(record, None))) == (status == wrong)
+
+
+def test_an_answer_that_an_upgrade_has_changed_is_a_breach():
+    answer = {"status": 200, "round": 3, "answer": "a"}
+    entry = {"op": "legacy", "question": ("fetch", "j"), "before": answer, "after": answer}
+    forgeries = None, {"status": 404}, answer | {"answer": "b"}, answer | {"round": 4}
+    catches(upgrade.an_upgrade_loses_nothing, entry, *({"after": after} for after in forgeries))
+    catches(upgrade.an_upgrade_loses_nothing, entry | {"question": ("saved", "j"), "after": {"round": 4}}, {"after": {"round": 2}})
+
+
+def test_a_leader_that_a_hung_output_has_moved_is_a_breach():
+    fault = {"op": "fault", "fault": "hung_output_of_one", "ended": 42, "leader": 0}
+    for node in ("first", "second"):
+        record = record_of(fault, moment("probe", 30, node=node, reply={"leader": True}))
+        assert bool(list(strict.a_hung_output_moves_no_leader(record, None))) == (node == "second")
 
 
 def test_the_check_says_why_it_cannot_run_and_does_not_pass(tmp_path):

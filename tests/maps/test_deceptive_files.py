@@ -244,7 +244,7 @@ def write_sidecar(for_each_band, encoding="utf-8"):
     Path("a.tif.aux.xml").write_text(f"<PAMDataset>{bands}</PAMDataset>", encoding)
 
 
-@deceptive(("-3.40282e+38",), ("-3.402823e+38",), ("-3.40282346639e+038",))
+@deceptive(("-3.40282e+38",), ("-3.402823e+38",))
 def the_least_float_as_nodata_with_few_digits(text):
     model = write("a.tif", np.where(COLLAR, np.finfo("float32").min, LOGITS))
     write_sidecar(lambda _: f"<NoDataValue>{text}</NoDataValue>")

@@ -248,6 +248,15 @@ def poison_takes_two_nodes_at_most(record, _):
             yield "a poison tile has not failed its job, or is not named", entry
 
 
+def a_hung_output_moves_no_leader(record, _):
+    """Promise 120."""
+    nodes = record.entries[0]["nodes"]
+    for fault in record.of("fault"):
+        if fault["fault"] in ("hung_output", "hung_output_of_one", "store_out_of_reach") and fault["leader"] is not None:
+            leaders = [probe for probe in record.answered("probe") if fault["began"] < probe["began"] < fault["ended"] and probe["reply"].get("leader")]
+            yield from [("another node took the lead", probe) for probe in leaders if probe["node"] != nodes[fault["leader"]]][:1]
+
+
 def a_needless_recovery_changes_nothing(record, _):
     """Promise 61: while a quorum answers, `cluster recover` says that it has changed nothing, and exits with 0."""
     spans = [(fault["began"], fault["ended"]) for fault in record.of("fault") if fault["fault"] == "needless_recovery"]
@@ -292,6 +301,7 @@ ALWAYS = (
     nodes_stay_up,
     a_live_node_answers,
     poison_takes_two_nodes_at_most,
+    a_hung_output_moves_no_leader,
     a_needless_recovery_changes_nothing,
     every_fault_struck,
     commands_give_up_in_time,

@@ -3,6 +3,7 @@
 #   make          builds target/release/seamline, and installs etcd for its clusters
 #   make demo     installs Seamline into .venv, labels a satellite image, and shows the map
 #   make test     formatting, lints, Rust tests with the doc examples, the Python tests from outside, and the site
+#   make check    the lints and the quick tests, for use between merges
 #   make docs     serves the documents as a site, at http://127.0.0.1:8000
 #   make wheel    installs the Python package into .venv, as `pip install .` would anywhere
 #   make dist     builds a wheel for other machines into out/dist, and tries it without Rust
@@ -15,9 +16,12 @@ NEED := bash tools/need.sh
 # The Rust tests run tools/mosaic.py with this too.
 export PYTHON := $(CURDIR)/.venv/bin/python
 RUST_TESTS := cargo test --workspace --locked
-PYTHON_TESTS := "$(PYTHON)" -m pytest -n auto --maxprocesses 16 --dist worksteal -rs tests
+PYTEST := "$(PYTHON)" -m pytest -n auto --maxprocesses 16 --dist worksteal -rsfE
+PYTHON_TESTS := $(PYTEST) tests
+QUICK_TESTS := $(addprefix tests/,test_repository.py test_golden.py test_same_bits.py test_bad_input.py test_site.py \
+	maps/test_reading.py maps/test_writing.py python/test_arrays.py cluster/test_commands.py cluster/test_openapi.py)
 
-.PHONY: all build demo test lint build-tests test-rust test-python docs wheel dist bench promises clean
+.PHONY: all build demo test check lint build-tests test-rust test-python docs wheel dist bench promises clean
 # Only `make test` builds side by side, once it has installed what is needed. Cargo must not take its four jobs for the cores.
 ifeq ($(MAKELEVEL),0)
 .NOTPARALLEL:
@@ -45,10 +49,19 @@ test:
 	$(RUST_TESTS)
 	$(PYTHON_TESTS)
 
-lint:
+check:
+	@$(NEED) compiler linters venv etcd
+	@$(MAKE) --no-print-directory --jobs=4 --output-sync=line lint build-tests build wheel
+	$(RUST_TESTS) --lib -- --skip staged::
+	$(PYTEST) $(QUICK_TESTS)
+
+lint: .venv/requirements.txt
 	@$(NEED) compiler linters
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	"$(PYTHON)" -m ruff format --check
+	"$(PYTHON)" -m ruff check
+	"$(PYTHON)" -m mypy
 
 build-tests:
 	@$(NEED) compiler

@@ -1,6 +1,6 @@
 """The answers of all six programs are pinned, so that no bit changes unannounced.
 
-To announce a change, describe it under "Answers" in CHANGELOG.md, and record the new answers:
+To announce a change, describe it in changes/+NAME.answers.md, and record the new answers:
 
     SEAMLINE_ANNOUNCE=1 .venv/bin/python -m pytest tests/test_golden.py
 

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -145,7 +146,14 @@ def test_every_library_has_a_permissive_licence():
 def test_the_release_has_one_version():
     version = re.search(r'^version = "(.*)"', (ROOT / "Cargo.toml").read_text(), re.MULTILINE)[1]
     assert f"\nversion: {version}\n" in (ROOT / "CITATION.cff").read_text()
-    assert re.search(r"^## (\d\S*)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1] == version
+    is_released = re.search(r"^## (\d\S*)", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1] == version
+    assert is_released != any(ROOT.glob("changes/*"))
+
+
+def test_every_entry_reaches_the_changelog():
+    command = [sys.executable, "-m", "towncrier", "build", "--draft", "--version", "next"]
+    draft = " ".join(subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=True).stdout.split())
+    assert not [entry.name for entry in ROOT.glob("changes/*") if " ".join(entry.read_text().split()) not in draft]
 
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():

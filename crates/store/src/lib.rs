@@ -2,7 +2,13 @@
 
 #![forbid(unsafe_code)]
 
+mod aws;
+mod azure;
+mod environment;
+mod google;
 #[allow(missing_docs, reason = "many of its methods are those of a path")]
 mod place;
+mod transport;
+mod wire;
 
 pub use place::*;

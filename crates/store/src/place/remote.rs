@@ -15,10 +15,13 @@ use object_store::multipart::PartId;
 use object_store::path::Path as Key;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use seamline_io::access;
+use seamline_io::pulse::Pulse;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::store::{IF_GENERATION, IF_MATCH, Use, connect, connect_for_parts, root_cause};
 use super::{DatedFile, ListedFile, Moment, Replaced, Stamp, moment};
+use crate::transport::RangeRefused;
+use crate::wire::{PULSE, cause_of_type};
 
 /// The requests that one call has under way at a time.
 const REQUESTS_MAX: usize = 8;
@@ -114,7 +117,7 @@ impl Remote {
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
         seamline_io::pulse::beat();
-        let ((sender, receiver), requests) = (mpsc::channel(), requests(self.clone()));
+        let ((sender, receiver), requests) = (mpsc::channel(), PULSE.scope(Pulse::current(), requests(self.clone())));
         runtime()?.spawn(async move { sender.send(requests.await).is_ok() });
         receiver.recv().map_err(|_| io::Error::other("the store's answer made no sense"))?.map_err(explain)
     }
@@ -541,10 +544,7 @@ fn explain(error: object_store::Error) -> io::Error {
     match error {
         NotFound { .. } => io::Error::new(ErrorKind::NotFound, text),
         NotSupported { .. } => io::Error::new(ErrorKind::Unsupported, text),
-        // So some servers answer a range that reaches beyond the end, and all of them any range of an empty file.
-        Generic { .. } if ["400 Bad Request", "416 Range"].iter().any(|status| text.contains(status)) => {
-            io::Error::new(ErrorKind::Unsupported, text)
-        }
+        _ if cause_of_type::<RangeRefused>(&error).is_some() => io::Error::new(ErrorKind::Unsupported, text),
         PermissionDenied { .. } | Unauthenticated { .. } => {
             let fix = "check the keys (for S3, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY) and what they allow";
             io::Error::new(ErrorKind::PermissionDenied, format!("{text}; {fix}"))

@@ -1,0 +1,217 @@
+//! What lies between `object_store` and the [wire](crate::wire): conditions, renewed keys, and which answers are final.
+
+use std::error::Error;
+use std::io;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use futures_util::TryStreamExt;
+use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+};
+use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use reqwest::StatusCode;
+use reqwest::header::{self, CONTENT_LENGTH};
+
+use crate::aws::ProfileKeys;
+use crate::wire::Wire;
+
+const SHORT_BYTES_MAX: u64 = 1 << 20;
+/// No memory can be set aside for an answer that gives no length, such as a listing.
+const UNDECLARED_BYTES_MAX: usize = 8 << 20;
+
+/// How long a request is repeated, and how long if the server has never answered.
+const RETRYING_MAX: Duration = Duration::from_secs(180);
+const FIRST_CONTACT_MAX: Duration = Duration::from_secs(30);
+const BACKOFF_MAX: Duration = Duration::from_secs(3);
+
+/// An answer that is given this status has `object_store` repeat the request.
+const TO_RETRY: StatusCode = StatusCode::SERVICE_UNAVAILABLE;
+
+tokio::task_local! {
+    /// The ETag that an object must have if the requests of this task are to touch it, or `*` if it must not exist.
+    pub static IF_MATCH: Option<String>;
+
+    /// The same in Google's store, where an object that does not exist has generation 0.
+    pub static IF_GENERATION: Option<u64>;
+}
+
+pub fn retries() -> RetryConfig {
+    let backoff = BackoffConfig { init_backoff: Duration::from_millis(50), max_backoff: BACKOFF_MAX, base: 3.0 };
+    RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRYING_MAX }
+}
+
+/// So some servers answer a range that reaches beyond the end, and all of them any range of an empty file.
+#[derive(Debug, thiserror::Error)]
+#[error("the server refuses a range of bytes with {0}")]
+pub struct RangeRefused(StatusCode);
+
+/// The code in the `<Error>` that a store has answered with.
+#[derive(Clone)]
+struct ErrorCode(String);
+
+impl ErrorCode {
+    fn of(body: &[u8]) -> Option<ErrorCode> {
+        let document = roxmltree::Document::parse(str::from_utf8(body).ok()?.trim_start()).ok()?;
+        let error = Some(document.root_element()).filter(|root| root.has_tag_name("Error"))?;
+        let code = error.children().find(|child| child.has_tag_name("Code"));
+        Some(ErrorCode(code.and_then(|code| code.text()).unwrap_or_default().into()))
+    }
+}
+
+/// Keys with which a request may have to be signed again.
+#[derive(Debug)]
+pub enum Keys {
+    Azure(AzureCredentialProvider),
+    AwsProfile(Arc<ProfileKeys>),
+}
+
+/// The best that a server has done so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Contact {
+    #[default]
+    Untried,
+    Failing {
+        since: Instant,
+        last: Instant,
+    },
+    Answered,
+    Served,
+}
+
+/// `object_store`'s own client would follow a redirect anywhere.
+#[derive(Clone, Debug)]
+pub struct Connector {
+    wire: Wire,
+    pub keys: Arc<OnceLock<Keys>>,
+    contact: Arc<Mutex<Contact>>,
+}
+
+impl Connector {
+    pub fn new(wire: Wire) -> Connector {
+        Connector { wire, keys: Arc::default(), contact: Arc::default() }
+    }
+
+    /// Adds the task's condition, unless the server says that it knows no such thing.
+    async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let (Ok(Some(generation)), true) = (IF_GENERATION.try_with(|it| *it), request.method() == "PUT") {
+            request.headers_mut().insert("x-goog-if-generation-match", generation.into());
+        }
+        let is_for_an_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));
+        let is_change = ["DELETE", "PUT"].contains(&request.method().as_str()) || is_for_an_upload;
+        let version = IF_MATCH.try_with(Clone::clone).ok().flatten().filter(|_| is_change);
+        if let Some(version) = version.and_then(|version| version.parse::<header::HeaderValue>().ok()) {
+            let condition = if version == "*" { header::IF_NONE_MATCH } else { header::IF_MATCH };
+            let mut conditional = request.clone();
+            conditional.headers_mut().insert(condition, version);
+            self.sign_again(&mut conditional).await.map_err(|why| HttpError::new(HttpErrorKind::Unknown, why))?;
+            let answer = self.wire.call(conditional).await?;
+            if answer.status() != StatusCode::NOT_IMPLEMENTED {
+                return Ok(answer);
+            }
+        }
+        self.wire.call(request).await
+    }
+
+    /// A signature with the key of an Azure account covers the conditions.
+    async fn sign_again(&self, request: &mut HttpRequest) -> object_store::Result<()> {
+        let signature = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let account = signature.and_then(|it| Some(it.strip_prefix("SharedKey ")?.split_once(':')?.0.to_owned()));
+        let (Some(account), Some(Keys::Azure(keys))) = (account, self.keys.get()) else { return Ok(()) };
+        request.headers_mut().remove(header::AUTHORIZATION);
+        AzureAuthorizer::new(&*keys.get_credential().await?, &account).try_authorize(request)
+    }
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Connector {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut answer = self.exchange(request.clone()).await?;
+        if let (StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN, Some(Keys::AwsProfile(keys))) =
+            (answer.status(), self.keys.get())
+            && keys.renew(&mut request).await.is_some()
+        {
+            answer = self.exchange(request.clone()).await?;
+        }
+        let code = answer.extensions_mut().remove::<ErrorCode>();
+        let may_be_renewed =
+            matches!(self.keys.get(), Some(Keys::AwsProfile(_))) && *self.contact.lock().unwrap() == Contact::Served;
+        let status = match (answer.status().as_u16(), code.as_ref().map(|code| &*code.0)) {
+            // S3 sends the status of a long request before it knows the outcome.
+            (200, Some(_))
+            | (400, Some("RequestTimeout"))
+            | (409, Some("ConditionalRequestConflict" | "OperationAborted")) => TO_RETRY,
+            (400, Some("ExpiredToken")) if may_be_renewed => TO_RETRY,
+            (400, Some("ExpiredToken")) => StatusCode::FORBIDDEN,
+            (400 | 416, _) if request.headers().contains_key(header::RANGE) => {
+                return Err(HttpError::new(HttpErrorKind::Unknown, RangeRefused(answer.status())));
+            }
+            (501, _) => {
+                return Err(HttpError::new(HttpErrorKind::Unknown, io::Error::other(answer.status().to_string())));
+            }
+            _ => answer.status(),
+        };
+        *answer.status_mut() = status;
+        Ok(answer)
+    }
+}
+
+impl Connector {
+    /// `object_store` resumes a file that is cut off, but not a listing or a complaint. So short answers are taken
+    /// whole here, where a failure is still retried.
+    async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (is_read, began) = (request.method().is_safe(), Instant::now());
+        let answer = self.note_contact(self.send(request).await, began)?;
+        let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
+        if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
+            return Ok(answer);
+        }
+        let (mut head, body) = answer.into_parts();
+        let mut parts = body.bytes_stream();
+        let mut body = Vec::new();
+        while let Some(part) = parts.try_next().await.map_err(|it| HttpError::new(HttpErrorKind::Interrupted, it))? {
+            body.extend_from_slice(&part);
+            if body.len() > UNDECLARED_BYTES_MAX {
+                let why = io::Error::other("the server sends a long answer without saying how long");
+                return Err(HttpError::new(HttpErrorKind::Unknown, why));
+            }
+        }
+        // `object_store` insists on a length, which a server need not give for what it makes up, such as an index.
+        head.headers.entry(CONTENT_LENGTH).or_insert(body.len().into());
+        if let Some(code) = (!is_read || !head.status.is_success()).then(|| ErrorCode::of(&body)).flatten() {
+            head.extensions.insert(code);
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
+    }
+
+    /// A server that has never answered is most likely a mistyped one, so its failures soon become final.
+    fn note_contact(
+        &self,
+        outcome: Result<HttpResponse, HttpError>,
+        began: Instant,
+    ) -> Result<HttpResponse, HttpError> {
+        let mut contact = self.contact.lock().unwrap();
+        *contact = match (&outcome, *contact) {
+            (Ok(answer), _) if answer.status().is_success() => Contact::Served,
+            (_, known @ (Contact::Answered | Contact::Served)) => known,
+            (Ok(_), _) => Contact::Answered,
+            (Err(_), Contact::Failing { since, last }) if began < last + 2 * BACKOFF_MAX => {
+                Contact::Failing { since, last: Instant::now() }
+            }
+            (Err(_), _) => Contact::Failing { since: began, last: Instant::now() },
+        };
+        let is_final = matches!(*contact, Contact::Failing { since, .. } if since.elapsed() > FIRST_CONTACT_MAX);
+        outcome.map_err(|error| if is_final { HttpError::new(HttpErrorKind::Unknown, error) } else { error })
+    }
+}
+
+pub fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, root_cause)
+}

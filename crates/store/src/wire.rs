@@ -1,0 +1,141 @@
+//! One request and its answer. A transfer may take any time, as long as it moves.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody};
+use reqwest::header::CONTENT_LENGTH;
+use reqwest::redirect::Policy;
+use seamline_io::access;
+use seamline_io::pulse::{self, Pulse};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::environment::variable;
+
+/// A store that says nothing for this long is asked again, unless `SEAMLINE_STORE_TIMEOUT` gives other seconds.
+const SILENCE_SECONDS: f64 = 10.0;
+const REDIRECTS_MAX: usize = 5;
+
+/// A request's body is handed to the connection in such pieces, each of which shows that it moves.
+const PIECE_BYTES: usize = 16 << 10;
+
+tokio::task_local! {
+    /// That of the work which waits for this task's requests. It beats whenever they move.
+    pub static PULSE: Pulse;
+}
+
+#[derive(Clone, Debug)]
+pub struct Wire {
+    pub client: reqwest::Client,
+    /// The longest that a transfer may stand still.
+    pub silence: Duration,
+}
+
+impl Wire {
+    /// Only one for reading follows redirects, and only to where this process may read.
+    pub fn new(is_for_reading: bool) -> io::Result<Wire> {
+        // It fails only if the provider is there already.
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but the other provider is a large C build")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let chosen = variable("SEAMLINE_STORE_TIMEOUT").and_then(|seconds| seconds.parse().ok());
+        let seconds = chosen.filter(|seconds| (0.001..1e6).contains(seconds)).unwrap_or(SILENCE_SECONDS);
+        // The end of a body leaves the system's buffers unseen, and a store takes its time to make it durable.
+        let silence = Duration::from_secs_f64(seconds) * if is_for_reading { 1 } else { 3 };
+        let bundle = variable("AWS_CA_BUNDLE").map(std::fs::read).transpose()?.unwrap_or_default();
+        let roots = reqwest::Certificate::from_pem_bundle(&bundle).map_err(io::Error::other)?;
+        let builder = || {
+            let redirects = Policy::custom(move |hop| match access::url_to_read(hop.url().as_str()) {
+                Ok(()) if is_for_reading && hop.previous().len() <= REDIRECTS_MAX => hop.follow(),
+                Ok(()) => hop.stop(),
+                Err(refusal) => hop.error(refusal),
+            });
+            reqwest::Client::builder().redirect(redirects).http1_only()
+        };
+        // A machine without certificates of its own can still reach a store that needs none.
+        let client = builder().tls_certs_merge(roots.clone()).build();
+        let client = client.or_else(|_| builder().tls_certs_only(roots).build()).map_err(io::Error::other)?;
+        Ok(Wire { client, silence })
+    }
+
+    pub async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (mut head, body) = request.into_parts();
+        let moved = Arc::new(Notify::new());
+        let body = match body.content_length() {
+            0 => Bytes::new().into(),
+            length => {
+                head.headers.insert(CONTENT_LENGTH, length.into());
+                in_pieces(body, moved.clone())
+            }
+        };
+        let request = http::Request::from_parts(head, body).try_into().map_err(failure)?;
+        let mut answer = pin!(self.client.execute(request));
+        let answer = loop {
+            tokio::select! {
+                biased;
+                answer = &mut answer => break http::Response::from(answer.map_err(failure)?),
+                () = moved.notified() => beat(),
+                () = sleep(self.silence) => return Err(standstill()),
+            }
+        };
+        let (silence, is_progress) = (self.silence, !answer.status().is_server_error());
+        let frames = |body: reqwest::Body| {
+            stream::try_unfold(body.into_data_stream(), move |mut parts| async move {
+                if is_progress {
+                    beat();
+                }
+                let part = timeout(silence, parts.try_next()).await.map_err(|_| standstill())?.map_err(failure)?;
+                Ok(part.map(|part| (Frame::data(part), parts)))
+            })
+        };
+        Ok(answer.map(|body| HttpResponseBody::new(StreamBody::new(frames(body)))))
+    }
+}
+
+fn in_pieces(body: HttpRequestBody, moved: Arc<Notify>) -> reqwest::Body {
+    let split = |mut rest: Bytes| {
+        let next = move || (!rest.is_empty()).then(|| Ok::<_, HttpError>(rest.split_to(PIECE_BYTES.min(rest.len()))));
+        stream::iter(std::iter::from_fn(next))
+    };
+    let pieces = body.into_data_stream().map_ok(split).try_flatten().enumerate();
+    // Even a server that hangs takes the first.
+    reqwest::Body::wrap_stream(pieces.map(move |(number, piece)| {
+        if number > 0 {
+            moved.notify_one();
+        }
+        piece
+    }))
+}
+
+fn beat() {
+    let _ = PULSE.try_with(|pulse| pulse.during(pulse::beat));
+}
+
+/// `object_store` would give up on a deletion or a conditional write that may have arrived. All of ours are safe to
+/// repeat, as they must be since it does repeat them after an error of the server's. So each counts as never sent.
+const TO_REPEAT: HttpErrorKind = HttpErrorKind::Request;
+
+fn standstill() -> HttpError {
+    HttpError::new(TO_REPEAT, io::Error::from(io::ErrorKind::TimedOut))
+}
+
+/// To ask again mends neither a certificate nor a redirect.
+fn failure(error: reqwest::Error) -> HttpError {
+    let is_distrusted = matches!(cause_of_type(&error), Some(rustls::Error::InvalidCertificate(_)));
+    let is_final = is_distrusted || error.is_redirect() || error.is_builder();
+    HttpError::new(if is_final { HttpErrorKind::Unknown } else { TO_REPEAT }, error.without_url())
+}
+
+/// The first among an error and its causes that is a `T`. An `io::Error` does not give what it wraps as its source.
+pub fn cause_of_type<'a, T: std::error::Error + 'static>(
+    error: &'a (dyn std::error::Error + 'static),
+) -> Option<&'a T> {
+    let wrapped = error.downcast_ref::<io::Error>().and_then(|error| Some(error.get_ref()? as _));
+    error.downcast_ref().or_else(|| cause_of_type(wrapped.or(error.source())?))
+}

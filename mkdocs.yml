@@ -60,6 +60,7 @@ nav:
       - Python API: docs/python-api.md
       - HTTP API: docs/http-api.md
       - Rasters: docs/rasters.md
+      - Object stores: docs/stores.md
       - Grid models: docs/grids.md
       - Graph format: docs/graph-format.md
       - Promises and their tests: docs/guarantees.md

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Instant;
 
-use ini::Ini;
+use ini::{Ini, ParseOption};
 use object_store::CredentialProvider;
 use object_store::aws::AmazonS3ConfigKey::{Endpoint, Region};
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};
@@ -73,7 +73,7 @@ impl Source {
     fn read(&self) -> io::Result<Profile> {
         let mut files = Vec::new();
         for path in self.files.iter().flatten() {
-            match Ini::load_from_file_noescape(path) {
+            match Ini::load_from_file_opt(path, ParseOption { enabled_escape: false, enabled_quote: false, ..Default::default() }) {
                 Ok(file) => files.push(file),
                 // A service's home is often closed to it.
                 Err(ini::Error::Io(why)) if why.kind() != ErrorKind::InvalidData => {}

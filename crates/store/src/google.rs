@@ -171,3 +171,50 @@ impl CredentialProvider for Federation {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    /// Answers one request, and gives its text.
+    fn answer(listener: &TcpListener, body: &str) -> String {
+        let mut connection = BufReader::new(listener.accept().unwrap().0);
+        let mut request = String::new();
+        while connection.read_line(&mut request).unwrap() > 2 {}
+        let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
+        (&mut connection).take(length).read_to_string(&mut request).unwrap();
+        let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}", body.len());
+        write!(connection.get_mut(), "{head}\r\n\r\n{body}").unwrap();
+        request
+    }
+
+    #[tokio::test]
+    async fn another_providers_token_is_exchanged_once() {
+        let (listener, file) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::NamedTempFile::new().unwrap());
+        fs::write(&file, "theirs\n").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let account = json!({
+            "audience": "pool", "subject_token_type": "jwt", "token_url": url,
+            "service_account_impersonation_url": url, "credential_source": {"file": file.path()},
+        });
+        let answers = [r#"{"access_token": "federated", "expires_in": 3600}"#, r#"{"accessToken": "ours"}"#];
+        let server = std::thread::spawn(move || answers.map(|body| answer(&listener, body)));
+        let account = serde_json::from_value(account).unwrap();
+        let federation = Federation { account, wire: Wire::new(true).unwrap(), token: Mutex::default() };
+        for _ in 0..2 {
+            assert_eq!(federation.get_credential().await.unwrap().bearer, "ours");
+        }
+        let [exchange, impersonation] = server.join().unwrap();
+        assert!(exchange.ends_with("subject_token=theirs") && impersonation.contains("Bearer federated"));
+    }
+
+    #[test]
+    fn a_token_that_needs_a_program_or_a_signature_is_refused() {
+        for source in [json!({"executable": {"command": "token"}}), json!({"environment_id": "aws1", "url": ""})] {
+            assert!(serde_json::from_value::<Source>(source).is_err());
+        }
+    }
+}

@@ -1,4 +1,5 @@
 """A small S3 on loopback, with one bucket called `bucket`, whose answers a test can replace."""
+
 import hashlib
 import http.server
 import os
@@ -28,7 +29,9 @@ class Request(http.server.BaseHTTPRequestHandler):
         url = urllib.parse.urlsplit(self.path)
         self.key = urllib.parse.unquote(url.path).removeprefix("/bucket").lstrip("/")
         self.query = dict(urllib.parse.parse_qsl(url.query, keep_blank_values=True))
-        self.source = urllib.parse.unquote(self.headers.get("x-amz-copy-source", "")).lstrip("/").removeprefix("bucket/")
+        self.source = (
+            urllib.parse.unquote(self.headers.get("x-amz-copy-source", "")).lstrip("/").removeprefix("bucket/")
+        )
         self.body, length = bytearray(), int(self.headers.get("Content-Length", 0))
         while len(self.body) < length:
             if not (part := self.rfile.read(min(1 << 16, length - len(self.body)))):
@@ -55,7 +58,12 @@ class Bucket(http.server.ThreadingHTTPServer):
         self.objects, self.uploads, self.lock = {}, {}, threading.Lock()
         self.meddle, self.tag = lambda request: None, lambda body: hashlib.md5(body).hexdigest()
         self.url = f"http://127.0.0.1:{self.server_port}"
-        self.env = {"PATH": os.environ["PATH"], "HOME": str(home), "AWS_ENDPOINT_URL": self.url, "AWS_METADATA_ENDPOINT": self.url}
+        self.env = {
+            "PATH": os.environ["PATH"],
+            "HOME": str(home),
+            "AWS_ENDPOINT_URL": self.url,
+            "AWS_METADATA_ENDPOINT": self.url,
+        }
         self.env |= {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
 
     def handle_error(self, *arguments: object) -> None:
@@ -86,7 +94,9 @@ class Bucket(http.server.ThreadingHTTPServer):
             "<LastModified>2026-01-01T00:00:00Z</LastModified></Contents>"
             for name in names[: self.page]
         ]  # fmt: skip
-        more = f"<NextContinuationToken>{names[self.page - 1]}</NextContinuationToken>" if len(names) > self.page else ""
+        more = (
+            f"<NextContinuationToken>{names[self.page - 1]}</NextContinuationToken>" if len(names) > self.page else ""
+        )
         return 200, {}, f"<ListBucketResult>{''.join(sorted(entries))}{more}</ListBucketResult>".encode()
 
     def answer(self, request: Request) -> Answer:
@@ -98,10 +108,18 @@ class Bucket(http.server.ThreadingHTTPServer):
             if "delete" in query:
                 keys = re.findall("<Key>(.*?)</Key>", request.body.decode())
                 self.objects = {name: it for name, it in self.objects.items() if name not in keys}
-                return 200, {}, f"<DeleteResult>{''.join(f'<Deleted><Key>{it}</Key></Deleted>' for it in keys)}</DeleteResult>".encode()
+                return (
+                    200,
+                    {},
+                    f"<DeleteResult>{''.join(f'<Deleted><Key>{it}</Key></Deleted>' for it in keys)}</DeleteResult>".encode(),
+                )
             if "uploads" in query:
                 self.uploads[upload := uuid.uuid4().hex] = {}
-                return 200, {}, f"<InitiateMultipartUploadResult><UploadId>{upload}</UploadId></InitiateMultipartUploadResult>".encode()
+                return (
+                    200,
+                    {},
+                    f"<InitiateMultipartUploadResult><UploadId>{upload}</UploadId></InitiateMultipartUploadResult>".encode(),
+                )
             if upload and upload not in self.uploads:
                 return error(404, "NoSuchUpload")
             if request.headers.get("If-Match", tag) != tag or ("If-None-Match" in request.headers and tag):
@@ -114,9 +132,17 @@ class Bucket(http.server.ThreadingHTTPServer):
                 return 200, {"ETag": '"part"'}, b""
             if upload:
                 tag = self.put(key, b"".join(part for _, part in sorted(self.uploads.pop(upload).items())))
-                return 200, {}, f"<CompleteMultipartUploadResult><ETag>{tag}</ETag></CompleteMultipartUploadResult>".encode()
+                return (
+                    200,
+                    {},
+                    f"<CompleteMultipartUploadResult><ETag>{tag}</ETag></CompleteMultipartUploadResult>".encode(),
+                )
             if request.source in self.objects:
-                return 200, {}, f"<CopyObjectResult><ETag>{self.put(key, self.objects[request.source][0])}</ETag></CopyObjectResult>".encode()
+                return (
+                    200,
+                    {},
+                    f"<CopyObjectResult><ETag>{self.put(key, self.objects[request.source][0])}</ETag></CopyObjectResult>".encode(),
+                )
             if method == "PUT" and not request.source:
                 return 200, {"ETag": self.put(key, request.body)}, b""
             if body is None or request.source:
@@ -138,4 +164,3 @@ class Bucket(http.server.ThreadingHTTPServer):
 
         self.meddle = meddle
         return met
-

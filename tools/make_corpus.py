@@ -77,7 +77,9 @@ def write_scene(folder: Path, side: int, seed: int) -> None:
     where = {"crs": "EPSG:32633", "transform": rasterio.Affine(0.5, 0, 500000, 0, -0.5, 4100000)}
     folder.mkdir(parents=True, exist_ok=True)
     for name, bands in [("features", logits.astype(np.float32)), ("annotations", truth.astype(np.uint8)[None])]:
-        with rasterio.open(folder / f"{name}.tif", "w", "GTiff", side, side, len(bands), dtype=bands.dtype, **where) as file:
+        with rasterio.open(
+            folder / f"{name}.tif", "w", "GTiff", side, side, len(bands), dtype=bands.dtype, **where
+        ) as file:
             file.write(bands)
 
 
@@ -170,7 +172,9 @@ def state() -> Any:
         "marginals": "marginals regions:60,seed=1,labels=6",
         "raster": f"label {RASTER}",
     }
-    expected = {name: {"command": it} | written(f"{it} --state state/{name}", "state.npy") for name, it in lines.items()}
+    expected = {
+        name: {"command": it} | written(f"{it} --state state/{name}", "state.npy") for name, it in lines.items()
+    }
     line = "marginals mosaic:20x20,seed=1 --tile 16 --temperature 100 --tolerance 0 --max-rounds 100000"
     words = f"{line} --state state/unfinished --json -o state.npy".split()
     with subprocess.Popen([PROGRAM, *words], stdout=subprocess.PIPE) as process:

@@ -29,7 +29,9 @@ def bucket(tmp_path):
 
 def label(bucket, *flags, **env):
     """The program gets nothing of the test's own environment, so that it can find no other store."""
-    command = jobs.command("label", "s3://bucket/a.tif", *LOGITS, "--threads", 2, *(flags or ("-o", "s3://bucket/map.tif")))
+    command = jobs.command(
+        "label", "s3://bucket/a.tif", *LOGITS, "--threads", 2, *(flags or ("-o", "s3://bucket/map.tif"))
+    )
     return subprocess.run(command, env=bucket.env | env, capture_output=True, text=True, timeout=400)
 
 

@@ -6,7 +6,6 @@ import pytest
 import corpus
 import seamline
 
-
 REFUSED = pytest.mark.xfail(strict=True, reason="0.2.0 took another digest of an array, so the image seems changed")
 
 

@@ -73,7 +73,10 @@ impl Source {
     fn read(&self) -> io::Result<Profile> {
         let mut files = Vec::new();
         for path in self.files.iter().flatten() {
-            match Ini::load_from_file_opt(path, ParseOption { enabled_escape: false, enabled_quote: false, ..Default::default() }) {
+            match Ini::load_from_file_opt(
+                path,
+                ParseOption { enabled_escape: false, enabled_quote: false, ..Default::default() },
+            ) {
                 Ok(file) => files.push(file),
                 // A service's home is often closed to it.
                 Err(ini::Error::Io(why)) if why.kind() != ErrorKind::InvalidData => {}

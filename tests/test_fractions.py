@@ -318,9 +318,7 @@ def test_confidence_is_right_under_weak_edges(tmp_path, kind):
     else:
         arguments = write_tif(tmp_path / "logits.tif", scores), "--scores", "logits", "--smoothing", 0.05
     labels = jobs.solve("label", *arguments, "--confidence", confidence).labels[0]
-    agreeing = np.eye(4)[labels]
-    local = scores + 0.05 * (np.r_[agreeing[1:], [[0] * 4]] + np.r_[[[0] * 4], agreeing[:-1]])
-    assert np.abs(rasters.read(confidence)[0] - np.exp(local[np.arange(300), labels]) / np.exp(local).sum(1)).max() < 0.002
+    assert np.abs(rasters.read(confidence)[0] - np.exp(scores[np.arange(300), labels]) / np.exp(scores).sum(1)).max() < 0.002
 
 
 @pytest.mark.parametrize("source", ["smoothing", "guide", "weights"])

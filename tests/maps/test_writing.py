@@ -222,13 +222,11 @@ def test_a_zarrs_georeference_and_class_names_reach_the_cog(tmp_path, crs, versi
         assert ours.tags()["CLASS_2"] == NAMES[2]
 
 
-def test_confidence_is_a_labels_probability_given_its_neighbours(tmp_path, scene):
+def test_confidence_is_a_pixels_own_probability_of_its_label(tmp_path, scene):
     arguments, job = scene
     rasters.run("label", *arguments, "-o", tmp_path / "b.npy", "--confidence", tmp_path / "sure.tif")
     assert_cog(tmp_path / "sure.tif")
-    around = np.pad(job.labels, 1, constant_values=255)
-    around = np.stack([around[:-2, 1:-1], around[2:, 1:-1], around[1:-1, :-2], around[1:-1, 2:]])
-    odds = rasters.softmax(rasters.read(arguments[0]) + 1.5 * np.stack([(around == label).sum(0) for label in range(5)]))
+    odds = rasters.softmax(rasters.read(arguments[0]))
     expected = np.where(job.labels == 255, np.nan, np.take_along_axis(odds, job.labels[None] % 5, 0)[0])
     np.testing.assert_allclose(rasters.read(tmp_path / "sure.tif"), expected, atol=0.002)
 

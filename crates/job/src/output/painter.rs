@@ -9,7 +9,7 @@ use super::confidence::Confidence;
 use super::{Layer, garbled};
 use crate::{About, Spec, Task};
 
-/// For the confidence of labels, those of a square of this side are gathered, and of a pixel more all round.
+/// For the confidence of labels, those of a square of this side are gathered.
 const SQUARE: usize = 1024;
 
 /// What painting takes besides a tile's values and the reading of the model: outputs on their way in, unfinished
@@ -50,7 +50,7 @@ pub struct Canvas<'a> {
     origin: (u64, u64),
     /// The parts of the piece, as the model numbers its pixels, that are still to come. The next is the last.
     squares: Vec<Rect>,
-    /// The labels in the next square and its rim, and how many of the tiles that cover those have come.
+    /// The labels in the next square, and how many of the tiles that cover it have come.
     labels: Vec<u8>,
     tiles_come: usize,
 }
@@ -150,11 +150,6 @@ impl Painter {
             tiles_come: 0,
         })
     }
-
-    /// The pixels whose outputs decide those of a square.
-    fn reach(&self, square: Rect) -> Rect {
-        square.grown(self.conditionals.is_some().into(), self.tiling.shape().rect())
-    }
 }
 
 impl Canvas<'_> {
@@ -163,7 +158,7 @@ impl Canvas<'_> {
         let tiling = self.painter.tiling;
         let mut all = Vec::new();
         for &square in self.squares.iter().rev() {
-            let mut tiles: Vec<_> = tiling.covering(self.painter.reach(square)).collect();
+            let mut tiles: Vec<_> = tiling.covering(square).collect();
             tiles.sort_by_cached_key(|&tile| {
                 let Rect { top, left, .. } = tiling.rect(tile);
                 z_order(top.saturating_sub(square.top), left.saturating_sub(square.left))
@@ -199,7 +194,7 @@ impl Canvas<'_> {
         self.encode(rect, &values, emit)
     }
 
-    /// Keeps a tile's labels. Once a square and its rim are complete, their confidence is encoded.
+    /// Keeps a tile's labels. Once a square is complete, its confidence is encoded.
     fn gather<E: From<OutputError> + From<InputError>>(
         &mut self,
         conditionals: &dyn Confidence,
@@ -208,16 +203,15 @@ impl Canvas<'_> {
         emit: &mut impl FnMut(Block) -> Result<(), E>,
     ) -> Result<(), E> {
         let square = *self.squares.last().expect("no more tiles come than were asked for");
-        let reach = self.painter.reach(square);
-        self.labels.resize(reach.area(), 0);
-        rects::copy((labels, tile), (&mut self.labels, reach), 1);
+        self.labels.resize(square.area(), 0);
+        rects::copy((labels, tile), (&mut self.labels, square), 1);
         self.tiles_come += 1;
-        if self.tiles_come < self.painter.tiling.covering(reach).count() {
+        if self.tiles_come < self.painter.tiling.covering(square).count() {
             return Ok(());
         }
         self.squares.pop();
         self.tiles_come = 0;
-        let confidence = conditionals.of_labels(square, &self.labels, reach)?;
+        let confidence = conditionals.of_labels(square, &self.labels)?;
         self.encode(square, &confidence, emit)
     }
 

@@ -57,7 +57,7 @@ pub(super) enum Request {
     Open,
     Advance { turn: OwnedTurn, upcoming: Option<(TileId, Round)>, cache_bytes: u64 },
     OpenConfidence,
-    Confidence { rect: Rect, labels: Bytes, reach: Rect },
+    Confidence { rect: Rect, labels: Bytes },
     Backdrop([u64; 2], u32),
     StoredBytes,
 }

@@ -200,8 +200,8 @@ impl Confidence for IsolatedConfidence {
         self.reading_bytes
     }
 
-    fn of_labels(&self, rect: Rect, labels: &[Label], reach: Rect) -> Result<Vec<f32>, InputError> {
-        match self.subject.call(|| Request::Confidence { rect, labels: Bytes::copy_from_slice(labels), reach }) {
+    fn of_labels(&self, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
+        match self.subject.call(|| Request::Confidence { rect, labels: Bytes::copy_from_slice(labels) }) {
             Ok(Answer::Confidence(values)) => Ok(values),
             Ok(_) => unreachable!("each request has one kind of answer"),
             Err(setback) => Err(setback.of(&format!("the confidence from row {}, column {}", rect.top, rect.left))),

@@ -125,10 +125,10 @@ impl Input {
             }
             Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
-            Request::Confidence { rect, labels, reach } => {
+            Request::Confidence { rect, labels } => {
                 let conditionals = self.conditionals()?;
                 let _reader = conditionals.reader();
-                Answer::Confidence(conditionals.of_labels(rect, &labels, reach)?)
+                Answer::Confidence(conditionals.of_labels(rect, &labels)?)
             }
             Request::Backdrop(corner, step) => {
                 let backdrop = match Spec::decode(&self.spec)?.source {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use seamline_model::math::Floats;
-use seamline_model::{Grid, InputError, Isa, KNEE, Label, Patch, Rect, curve, power_of_two};
+use seamline_model::{Grid, InputError, Isa, KNEE, Label, Patch, Rect, curve};
 use seamline_raster::{NO_CLASS, cache, rects, z_order};
 
 use crate::{About, Blobs, Spec};

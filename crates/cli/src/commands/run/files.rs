@@ -61,8 +61,8 @@ pub struct Label {
     output: Option<PathBuf>,
 
     // Off by default, since it reads the input again: on the synthetic survey it costs 1.4 to 1.6 times the job's CPU
-    // time. It shows where the map is doubtful; that gain was not measured. Turn it on to choose what to check or
-    // annotate next. See journal/publishing-and-cold-reads.md.
+    // time. It finds wrong pixels with an area under the ROC curve of 0.8. Turn it on to choose what to check or
+    // annotate next. See journal/a-confidence-that-finds-mistakes.md.
     /// For a grid, also write a map of how sure each label is, from 0 to 1
     #[arg(long, value_name = "MAP.tif")]
     confidence: Option<PathBuf>,

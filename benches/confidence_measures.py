@@ -41,7 +41,9 @@ def measures(probabilities: Any, labels: Any) -> dict[str, Any]:
         found[f"given neighbours at {nats} nats"] = (softmax(logs + nats * agreeing, 2) * chosen).sum(2)
     for side in (3, 9, 33):
         found[f"mean probability in {side} x {side}"] = (uniform_filter(probabilities, (side, side, 1)) * chosen).sum(2)
-        found[f"own times the label's share of {side} x {side}"] = own * (uniform_filter(chosen, (side, side, 1)) * chosen).sum(2)
+        found[f"own times the label's share of {side} x {side}"] = own * (
+            uniform_filter(chosen, (side, side, 1)) * chosen
+        ).sum(2)
     return found
 
 
@@ -60,7 +62,10 @@ def main(weights: Path, folder: Path) -> None:
             for features, truth, guide in scenes:
                 if kind == "smoothed":
                     logits = np.float32(features[..., :5] / 8)
-                    files = [rasters.write(folder / f"{i}.tif", np.moveaxis(it, 2, 0)) for i, it in enumerate((logits, guide))]
+                    files = [
+                        rasters.write(folder / f"{i}.tif", np.moveaxis(it, 2, 0))
+                        for i, it in enumerate((logits, guide))
+                    ]
                     labels, own = run("label", files[0], "--scores", "logits", "--guide", files[1]), softmax(logits, 2)
                 else:
                     scene = annotated.write([(features, truth, guide)], folder) / "00"

@@ -28,7 +28,9 @@ def test_the_confidence_is_the_pixels_own_probability_at_any_smoothing(tmp_path,
     own = rasters.softmax(logits)
     stored = {"logits": logits, "probabilities": own, "bytes": np.uint8(np.rint(255 * own))}[kind]
     scores = "logits" if kind == "logits" else "probabilities"
-    labels, sure = label(tmp_path, rasters.write(tmp_path / "a.tif", stored), "--scores", scores, "--smoothing", smoothing)
+    labels, sure = label(
+        tmp_path, rasters.write(tmp_path / "a.tif", stored), "--scores", scores, "--smoothing", smoothing
+    )
     assert abs(sure - np.take_along_axis(own, labels[None], 0)[0]).max() < (0.01 if kind == "bytes" else 0.002)
 
 
@@ -37,14 +39,29 @@ def test_the_confidence_finds_a_real_networks_mistakes(test_data, tmp_path, kind
     """The area under the ROC curve, over all the scenes that are kept for testing."""
     classes, training, testing = annotated.dubai_network()
     if kind == "learned":
-        rasters.run("learn", annotated.write(training, tmp_path / "train"), "--labels", classes, "--max-rounds", 4, "-o", tmp_path / "w.json")
+        rasters.run(
+            "learn",
+            annotated.write(training, tmp_path / "train"),
+            "--labels",
+            classes,
+            "--max-rounds",
+            4,
+            "-o",
+            tmp_path / "w.json",
+        )
     right, wrong = [], []
     for features, truth, guide in testing:
         if kind == "learned":
             model = annotated.write([(features, truth, guide)], tmp_path) / "00", "--weights", tmp_path / "w.json"
         else:
             logits = rasters.write(tmp_path / "logits.tif", np.moveaxis(np.float32(features[..., :5] / 8), 2, 0))
-            model = logits, "--scores", "logits", "--guide", rasters.write(tmp_path / "guide.tif", np.moveaxis(guide, 2, 0))
+            model = (
+                logits,
+                "--scores",
+                "logits",
+                "--guide",
+                rasters.write(tmp_path / "guide.tif", np.moveaxis(guide, 2, 0)),
+            )
         labels, sure = label(tmp_path, *model)
         right.append(sure[labels == truth][::7])
         wrong.append(sure[(labels != truth) & (truth != annotated.UNLABELED)][::7])

@@ -135,4 +135,6 @@ def judge(specimen: Specimen, agreement: float) -> None:
         assert is_inside and abs(places - places.round()).max() < 0.05, f"the map lies at {transform[:6]}"
         wanted = specimen.labels[tuple(places.round().astype(int))]
     share = np.mean(labels == wanted)
-    assert share >= agreement, f"{np.sum(labels != wanted)} of {labels.size} pixels are wrong, with the labels {np.unique(labels)[:9]}"
+    assert share >= agreement, (
+        f"{np.sum(labels != wanted)} of {labels.size} pixels are wrong, with the labels {np.unique(labels)[:9]}"
+    )

@@ -35,7 +35,9 @@ def silent_voters_are_replaced(record, _):
         deeds = [deed for deed in record.of("deed") if fault["began"] <= deed["began"] <= fault["ended"]]
         last_death = max(deed["ended"] for deed in deeds if deed["deed"] == "power_cut")
         comeback = max(deed["began"] for deed in deeds if deed["deed"] == "start")
-        if not any(last_death < record.admitted[done["job"]] <= done["ended"] < comeback for done in record.events("done")):
+        if not any(
+            last_death < record.admitted[done["job"]] <= done["ended"] < comeback for done in record.events("done")
+        ):
             yield "no new job was finished after voters had fallen silent in turn", fault
 
 

@@ -6,7 +6,6 @@ Answers may change with a release. So these jobs are held to what the older one 
 import json
 import os
 import random
-import tempfile
 import time
 
 from history.program import Program
@@ -73,7 +72,11 @@ class Legacy:
             entry = self.program.fetch(USER, subject, self.works[subject])
             keys = ("round", "answer") if deed == "fetch" else ("round",)
         if entry["status"] == 200:
-            return {"status": 200} | {key: entry["reply"][key] for key in keys} if entry["reply"].get("confirmed", True) else None
+            return (
+                {"status": 200} | {key: entry["reply"][key] for key in keys}
+                if entry["reply"].get("confirmed", True)
+                else None
+            )
         return None if entry["status"] in (None, 503) else {"status": entry["status"]}
 
     def upgrade(self, program):

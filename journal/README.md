@@ -71,6 +71,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Poison](poison.md) | How to tell a tile that kills its node from bad luck |
+| [Recovering without an emptied voter](recovering-without-an-emptied-voter.md) | When the nodes may recover by themselves, though a voter's disk is empty |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
 | [The cost of a round](the-cost-of-a-round.md) | States as a cache, records as patches, and what a sleeping shard still costs |
 | [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
@@ -141,6 +142,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Attacking what is saved](attacking-what-is-saved.md) |  |
 | [Tests that failed under load](tests-that-failed-under-load.md) |  |
 | [The promise checks](the-promise-checks.md) |  |
+| [Which promises held at 0.2.0](the-promises-at-0.2.0.md) |  |
 | [The simulator's hardships](the-simulators-hardships.md) |  |
 | [What may be deleted, and why](what-may-be-deleted.md) |  |
 | [What the fixes cost](what-the-fixes-cost.md) |  |

@@ -5,11 +5,15 @@ import gzip
 import itertools
 import json
 import math
-from typing import NamedTuple
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 from .work import Work
 
 ENDS = ("done", "cancelled", "failed")
+Entry = dict[str, Any]
+# For each, what is wrong, and then the entries that show it.
+Breaches = Iterator[tuple[Any, ...]]
 
 
 class Sight(NamedTuple):

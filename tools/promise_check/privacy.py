@@ -3,6 +3,9 @@
 import collections
 import os
 
+from history.clients import Recorder
+from history.record import Breaches, Entry, Record
+
 from . import errands
 
 OWNER, FRIEND = errands.USERS[:2]
@@ -12,19 +15,19 @@ WITHDRAWAL_SECONDS = 2.5
 
 
 class Neighbours:
-    def __init__(self, clients):
+    def __init__(self, clients: Recorder) -> None:
         self.clients, self.wire = clients, clients.wire
         self.loops = [self.peek_at_any, self.share_for_a_while]
 
-    def peek(self, user, job, view):
+    def peek(self, user: str, job: str, view: str) -> None:
         self.wire.call("peek", user, self.clients.any_node(), "GET", f"jobs/{job}{view}", job=job, view=view)
 
-    def peek_at_any(self):
+    def peek_at_any(self) -> None:
         if job := self.clients.a_job():
             self.peek(FRIEND, job, self.clients.draw.choice(VIEWS))
         self.clients.stopping.wait(0.2)
 
-    def share_for_a_while(self):
+    def share_for_a_while(self) -> None:
         entry = self.clients.insist("aside", OWNER, "POST", "jobs", errands.SMALL | {"key": os.urandom(8).hex()})
         if entry["status"] != 200 or not self.clients.errands.end_of(job := entry["reply"]["job"]):
             return
@@ -35,7 +38,7 @@ class Neighbours:
                 self.clients.stopping.wait(0.5)
 
 
-def a_job_is_seen_only_while_it_is_shared(record, _):
+def a_job_is_seen_only_while_it_is_shared(record: Record, _: object) -> Breaches:
     """Promise 121. Sharing counts from its answer on, and so does its withdrawal on a node that has a leader."""
     changes = collections.defaultdict(list)
     for entry in record.of("share"):
@@ -56,23 +59,23 @@ def a_job_is_seen_only_while_it_is_shared(record, _):
             yield f"the list of {entry['user']} has another's job", entry
 
 
-def was_asked(changes, time):
+def was_asked(changes: list[Entry], time: float) -> bool:
     return any(change["began"] < time for change in changes)
 
 
-def was_made(changes, time):
+def was_made(changes: list[Entry], time: float) -> bool:
     return any(change["status"] == 200 and change["ended"] < time for change in changes)
 
 
-def is_withdrawn(record, adds, removals, peek):
+def is_withdrawn(record: Record, adds: list[Entry], removals: list[Entry], peek: Entry) -> bool:
     """A request to share that went unanswered may yet arrive."""
     since = peek["began"] - WITHDRAWAL_SECONDS
     probes = record.probes(peek["node"], since, peek["ended"])
-    has_leader = probes and all(probe["status"] == 200 and probe["reply"].get("has_leader") for probe in probes)
+    has_leader = bool(probes) and all(probe["status"] == 200 and probe["reply"].get("has_leader") for probe in probes)
     return all(add["status"] == 200 for add in adds) and was_made(removals, since) and has_leader
 
 
-def some_job_was_shared(record, _):
+def some_job_was_shared(record: Record, _: object) -> Breaches:
     if not record.answered("share") or not [peek for peek in record.answered("peek") if peek["view"] == "/labels"]:
         yield ("no job was shared and then fetched",)
 

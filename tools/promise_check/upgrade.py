@@ -7,9 +7,13 @@ import json
 import os
 import random
 import time
+from collections.abc import Callable
+from pathlib import Path
 
+import sandbox
+from history.clients import Recorder
 from history.program import Program
-from history.record import ENDS
+from history.record import ENDS, Breaches, Entry, Record
 from history.wire import Wire
 from history.work import Work, catalogue
 
@@ -22,13 +26,13 @@ KEPT_KEYS = ("job", "user", "state", "saved_round", "report")
 class Legacy:
     """What the older release has confirmed: for each question, the answer that it gave."""
 
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster: sandbox.Cluster, seed: int) -> None:
         self.cluster, self.draw, self.seed = cluster, random.Random(seed), seed
         self.wire, self.works, self.answers = Wire(os.devnull, cluster.credentials), {}, {}
         self.program = Program(cluster.program, self.wire, cluster.nodes)
 
-    def insist(self, op, user, *request, **fields):
-        def attempt():
+    def insist(self, op: str, user: str, *request: object, **fields: object) -> Entry:
+        def attempt() -> Entry | bool:
             entry = self.wire.call(op, user, self.draw.choice(self.cluster.nodes), *request, **fields)
             return entry["status"] in (200, 204) and entry
 
@@ -36,7 +40,7 @@ class Legacy:
         assert entry, f"the older release does not answer {request}"
         return entry["reply"]
 
-    def submit(self, work, is_far_enough):
+    def submit(self, work: Work, is_far_enough: Callable[[Entry], bool]) -> str:
         model = work.model(self.cluster.models / "older", self.cluster.program)
         upload = ["--upload"] * (self.draw.choice(work.ways()) == "uploaded")
         with self.program.start(USER, work.goal, model, *work.options(model), "--detach", *upload) as (child, end):
@@ -46,7 +50,7 @@ class Legacy:
         assert self.cluster.wait(lambda: is_far_enough(self.insist("status", USER, "GET", f"jobs/{jobs[0]}")), 120)
         return jobs[0]
 
-    def make(self):
+    def make(self) -> None:
         """Two users, a job of every kind, and some that are forgotten, cancelled or left unfinished."""
         for name in (USER, LEAVER):
             self.insist("enrol", "operator", "POST", "users", {"key": name, "name": name}, name=name)
@@ -61,7 +65,7 @@ class Legacy:
             self.answers[question] = self.cluster.wait(lambda question=question: self.ask(*question), 60)
             assert self.answers[question], f"the older release does not answer {question}"
 
-    def ask(self, deed, subject):
+    def ask(self, deed: str, subject: str) -> Entry | None:
         """The part of an answer that must never change, or None if the node cannot vouch for one now."""
         node = self.draw.choice(self.cluster.nodes)
         if deed == "session":
@@ -79,7 +83,7 @@ class Legacy:
             )
         return None if entry["status"] in (None, 503) else {"status": entry["status"]}
 
-    def upgrade(self, program):
+    def upgrade(self, program: Path) -> bool:
         """All nodes stop and get the new program. Some lose their power while they convert their folders."""
         cluster, everyone = self.cluster, range(len(self.cluster.nodes))
         cluster.do(self.draw.choice(["kill", "power_cut"]), everyone)
@@ -92,26 +96,26 @@ class Legacy:
         cluster.do("start", everyone)
         return bool(cluster.wait(cluster.is_whole, 120))
 
-    def hand_over(self, clients, has_come_back):
+    def hand_over(self, clients: Recorder, has_come_back: bool) -> None:
         """From now on the questions are asked again and again, through all the faults."""
         self.clients = clients
         clients.wire.write("upgrade", has_come_back=has_come_back, questions=len(self.answers))
 
-    def ask_again(self, question, seconds=0):
+    def ask_again(self, question: tuple[str, str], seconds: float = 0) -> None:
         began, answer = self.clients.wire.now(), self.cluster.wait(lambda: self.ask(*question), seconds)
         if answer or seconds:
             self.clients.wire.write("legacy", began, question=question, before=self.answers[question], after=answer)
 
-    def ask_any(self):
+    def ask_any(self) -> None:
         self.ask_again(self.draw.choice(list(self.answers)))
         self.clients.stopping.wait(0.5)
 
-    def audit(self):
+    def audit(self) -> None:
         for question in self.answers:
             self.ask_again(question, 20)
 
 
-def an_upgrade_loses_nothing(record, _):
+def an_upgrade_loses_nothing(record: Record, _: object) -> Breaches:
     """Promises 67 and 112. Users, ids, reports and results stay, and an unfinished job serves its saved round."""
     for entry in record.of("upgrade"):
         if not entry["has_come_back"]:

@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, greed, stopped
+from . import errands, greed, privacy, stopped, turnover, upgrade
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -17,13 +17,13 @@ SLACK_SECONDS = 0.5
 # Each deed that begins something, what that is, and the deeds that end it.
 SPELLS = {"kill": ("down", "start"), "power_cut": ("down", "start"), "retire": ("down", "start"), "freeze": ("down", "thaw", "start")}
 SPELLS |= {"freeze_node": ("down", "thaw"), "hide": ("down", "reveal"), "thin": ("thin", "widen")} | dict.fromkeys(("cut", "bar", "lose"), ("cut", "heal"))
-SPELLS |= {"fail_input": ("failing input", "mend_input")}
+SPELLS |= {"fail_input": ("failing input", "mend_input"), "unmount_outputs": ("failing input", "mount_outputs")}
 
 
 def without_rightful_failures(record):
-    """Takes out the jobs that have checks of their own since they may fail, and the 422 of a node whose input gives errors."""
+    """Takes out the jobs that have checks of their own since they may fail, and the 422 of a node whose input gives errors or that lacks OUT's folder."""
     jobs, failing, entries = {entry["job"] for entry in record.of("poison")}, spells(record, "failing input"), []
-    is_ordinary = lambda status: status["job"] not in jobs and status["user"] not in errands.USERS
+    is_ordinary = lambda status: status["job"] not in jobs and status["user"] not in (*errands.USERS, errands.VETERAN_USER)
     for entry in record.entries:
         if entry["op"] == "list" and entry["status"] == 200:
             entries.append(entry | {"reply": list(filter(is_ordinary, entry["reply"]))})
@@ -137,9 +137,22 @@ def time_of(change, record):
     return min([change["ended"], *(sight.entry["ended"] for sight in record.sights if sight.current and sight.entry["ended"] > change["began"])])
 
 
-def standstills(record, sights):
+def steps_of_publishing(record, sights):
+    """For each job, when more of its output had been written than ever before."""
+    shown = [(entry["ended"], entry["job"], entry["event"]["progress"]) for entry in record.events("publishing")]
+    shown += [(s.entry["ended"], s.job, s.status["output"]["progress"]) for s in sights if s.state == "publishing" and s.status.get("output")]
+    furthest, steps = collections.defaultdict(int), collections.defaultdict(list)
+    for time, job, progress in sorted(shown):
+        if progress > furthest[job]:
+            furthest[job] = progress
+            steps[job].append(time)
+    return steps
+
+
+def standstills(record, sights, excuses=is_change):
     """Each job's stretches of over 30 s in which these sights of it showed nothing new, and no machine was harmed or mended."""
-    changes, news = [time_of(deed, record) for deed in record.of("deed") if is_change(deed)], collections.defaultdict(dict)
+    changes, news = [time_of(deed, record) for deed in record.of("deed") if excuses(deed)], collections.defaultdict(dict)
+    published = steps_of_publishing(record, sights)
     over, seen = earliest((s.job, s.entry["ended"]) for s in sights if s.state in ENDS), collections.defaultdict(list)
     for sight in sights:
         seen[sight.job] += [sight.entry["ended"]] * (sight.state not in ENDS)
@@ -149,7 +162,7 @@ def standstills(record, sights):
             news[sight.job].setdefault((sight.round, progress), sight.entry["ended"])
     for job in record.works:
         start, end = record.admitted[job], min(over[job], max(seen[job], default=0))
-        times = sorted(time for time in (*news[job].values(), *changes) if start < time < end)
+        times = sorted(time for time in (*news[job].values(), *published[job], *changes) if start < time < end)
         # A job that nobody looked at may have gone on.
         is_seen_stuck = lambda a, b: any(a + PAUSE_SECONDS < time < b for time in seen[job])
         yield from ((job, a, b) for a, b in itertools.pairwise([start, *times, end]) if is_seen_stuck(a, b))
@@ -172,7 +185,9 @@ def silences(record, sights):
         streams[watch["job"]].append((watch, entries))
     for job, start, end in standstills(record, sights):
         is_due = lambda entry: start + PAUSE_SECONDS < entry["ended"] < end - 2
-        silent = [sight.entry for sight in statuses[job] if is_due(sight.entry) and sight.state not in ENDS and not sight.status["reason"]]
+        # An answer may be made as soon as it is asked for.
+        asked_late = [sight for sight in statuses[job] if start + PAUSE_SECONDS < sight.entry["began"] and is_due(sight.entry)]
+        silent = [sight.entry for sight in asked_late if sight.state not in ENDS and not sight.status["reason"]]
         for watch, entries in streams[job]:
             is_told = watch["paused"]
             for entry in entries:
@@ -192,6 +207,14 @@ def a_minority_costs_only_time(record, _):
             late = [entry for entry in record.events("done") if fault["ended"] - 20 < entry["ended"] < fault["ended"]]
             ended = {entry["job"] for entry in late if record.admitted[entry["job"]] > fault["began"]}
             yield f"{len(held)} jobs stood still for over 30 s, such as {held[0]}; {len(ended)} new ones ended in the fault's last 20 s", fault
+
+
+def turnover_holds_no_job_up(record, _):
+    """Promise 110. That one node keeps restarting is no excuse for a job to stand still for 30 s."""
+    for fault in turnover.faults_of(record, turnover.constant_turnover):
+        for job, start, end in standstills(record, record.sights, excuses=lambda deed: False):
+            if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS:
+                yield f"job {job} stood still from {start:.0f} s to {end:.0f} s", fault
 
 
 def the_cluster_comes_back(record, _):
@@ -223,6 +246,15 @@ def poison_takes_two_nodes_at_most(record, _):
             yield f"a poison tile killed {len(dead)} nodes", entry
         if entry["last"].get("state") != "failed" or "kills the process" not in entry["last"]["reason"]:
             yield "a poison tile has not failed its job, or is not named", entry
+
+
+def a_hung_output_moves_no_leader(record, _):
+    """Promise 120."""
+    nodes = record.entries[0]["nodes"]
+    for fault in record.of("fault"):
+        if fault["fault"] in ("hung_output", "hung_output_of_one", "store_out_of_reach") and fault["leader"] is not None:
+            leaders = [probe for probe in record.answered("probe") if fault["began"] < probe["began"] < fault["ended"] and probe["reply"].get("leader")]
+            yield from [("another node took the lead", probe) for probe in leaders if probe["node"] != nodes[fault["leader"]]][:1]
 
 
 def a_needless_recovery_changes_nothing(record, _):
@@ -263,11 +295,13 @@ ALWAYS = (
     the_cluster_comes_back,
     no_job_stands_still_in_silence,
     a_minority_costs_only_time,
+    turnover_holds_no_job_up,
     users_change_within_two_seconds,
     a_line_every_second,
     nodes_stay_up,
     a_live_node_answers,
     poison_takes_two_nodes_at_most,
+    a_hung_output_moves_no_leader,
     a_needless_recovery_changes_nothing,
     every_fault_struck,
     commands_give_up_in_time,
@@ -276,4 +310,7 @@ ALWAYS = (
     *errands.ALWAYS,
     *greed.ALWAYS,
     *stopped.ALWAYS,
+    *turnover.ALWAYS,
+    *privacy.ALWAYS,
+    *upgrade.ALWAYS,
 )

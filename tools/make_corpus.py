@@ -108,7 +108,8 @@ def inputs() -> Any:
 
 
 def written(line: str, output: str) -> Any:
-    return {"report": events(f"{line} -o {output}")[-1], "digest": corpus.digest_of_file(Path(output))}
+    found = {"report": events(f"{line} -o {output}")[-1], "digest": corpus.digest_of_file(Path(output))}
+    return found | ({"weights": json.loads(Path(output).read_text())} if output.endswith("fetched.json") else {})
 
 
 def weights() -> Any:
@@ -292,7 +293,7 @@ def cluster() -> Any:
 
         job = it.submit("cancelled", f"label inputs/frustrated {ENDLESS}", "user")
         it.await_round(job, 3)
-        run(it.line("cancel cancelled"))
+        run(it.line("cancel cancelled", "user"))
         it.await_archiving(job)
         unfinished = {
             "unfinished-learn": "learn scenes:1x32x32,seed=1,labels=24 --labels 24 --tolerance 0 --max-rounds 2000",

@@ -32,7 +32,7 @@ MAY_USE = {
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
 PURE = ("model", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol")
-PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand fearless_simd postcard serde serde_json thiserror twox-hash zstd".split())
+PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand fearless_simd postcard rmp-serde serde serde_json thiserror twox-hash zstd".split())
 
 # What a crate's own code may not reach in the standard library. A `Duration` is a number, not a clock.
 WORLD = r"fs|io|net|os|process|env|thread|time::(?!Duration\b)\w+"

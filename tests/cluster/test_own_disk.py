@@ -30,22 +30,22 @@ def test_a_failed_read_of_a_spill_changes_no_bit(tmp_path, monkeypatch):
 
 
 def entries_in(data):
-    """Each log entry's key, and the middle of its value. A key is a 0, its shard, its round, and a 1 if it is folded."""
+    """Each log entry's shard, whether it is folded, and the middle of its value. Keys are in MessagePack."""
     for start in [found.start() for found in re.finditer(b"sEaM", data)]:
         key_bytes, value_bytes = struct.unpack_from("<II", data, start + 8)
         key = data[start + 24 : start + 24 + key_bytes]
-        if key[0] == 0:
-            yield key, start + 24 + key_bytes + value_bytes // 2
+        if key.startswith(b"\x81\xa5Entry"):
+            yield key.partition(b"\xa5round")[0], key.endswith(b"Base"), start + 24 + key_bytes + value_bytes // 2
 
 
 def damage_a_folded_log(files):
     """Flips a bit in every entry of one shard. Logs are folded in the background, so a process may end before all are."""
     segments = {path: bytearray(path.read_bytes()) for path in sorted(files.glob("*.log"))}
-    folded = [key[:-2] for data in segments.values() for key, _ in entries_in(data) if key[-1] == 1]
+    folded = [shard for data in segments.values() for shard, is_folded, _ in entries_in(data) if is_folded]
     assert folded, "no log has been folded"
     for path, data in segments.items():
-        for key, middle in entries_in(data):
-            if key[:-2] == folded[0]:
+        for shard, _, middle in entries_in(data):
+            if shard == folded[0]:
                 data[middle] ^= 1
         path.write_bytes(data)
 

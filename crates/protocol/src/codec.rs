@@ -1,4 +1,7 @@
 //! Encoding and hashing.
+//!
+//! What is stored is [`tagged`]. The functions here give the *positional* encoding, which names no field. It is for
+//! messages, and for the entries of logs, whose bytes are hashed.
 
 use std::ops::Range;
 
@@ -10,8 +13,36 @@ use serde::de::DeserializeOwned;
 /// The version of what nodes send each other. A node refuses packets of any other.
 pub const WIRE_VERSION: u8 = 6;
 
-/// The version of what nodes and etcd keep. A node refuses a disk of any other.
+/// The version of what nodes and etcd keep. Earlier ones are converted, and a node refuses a later one.
 pub const DISK_VERSION: u8 = 5;
+
+/// The encoding of what nodes and etcd keep: MessagePack, with the name of every field and variant.
+///
+/// A stored type may gain a variant, or a field with `#[serde(default)]`. A new name needs `#[serde(rename)]`.
+/// `tests::formats` fails on any change after which something stored would be misread.
+pub mod tagged {
+    use super::{Bytes, DeserializeOwned, Serialize};
+
+    /// A value as it is stored.
+    pub fn encode(value: &impl Serialize) -> Bytes {
+        let mut bytes = Vec::new();
+        append(value, &mut bytes);
+        bytes.into_boxed_slice().into()
+    }
+
+    pub(crate) fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+        rmp_serde::encode::write_named(bytes, value).expect("writing to memory cannot fail");
+    }
+
+    pub(crate) fn encoded_len(value: &impl Serialize) -> usize {
+        encode(value).len()
+    }
+
+    /// Reads what [`encode`] wrote.
+    pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+        rmp_serde::from_slice(bytes).ok()
+    }
+}
 
 pub fn encode(value: &impl Serialize) -> Bytes {
     let mut bytes = Vec::with_capacity(encoded_len(value));

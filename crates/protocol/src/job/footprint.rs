@@ -7,7 +7,7 @@ use std::iter::Sum;
 use std::ops::Add;
 
 use crate::api::Profile;
-use crate::codec::encoded_len;
+use crate::codec::tagged::encoded_len;
 use crate::job::ledger::{Header, Ledger, PackedMark, SavedRound};
 
 /// A node may hold a ledger so many times: in its mirror, as the leader, and on the way to or from a disk or etcd.
@@ -20,9 +20,11 @@ const MARK_MEMORY_BYTES: u64 = 2 << 10;
 /// What a key adds to its value in etcd, with etcd's own bookkeeping.
 const KEY_BYTES: u64 = 128;
 /// What a mark takes at most in a [page](crate::job::marks) that is stored.
-const ENCODED_MARK_BYTES: u64 = 25;
+const ENCODED_MARK_BYTES: u64 = 46;
 /// What a header and a fate have besides their texts.
 const FIXED_BYTES: u64 = 256;
+/// The names of their fields, which are stored and not held.
+const TAG_BYTES: u64 = 1 << 10;
 
 /// So much of the records' memory is part of what the driver keeps back for the process itself.
 pub const UNCOUNTED_MEMORY_BYTES: u64 = 4 << 20;
@@ -64,7 +66,7 @@ impl Footprint {
         let (shards, replicas) = (u64::from(header.plan.shards), u64::from(header.plan.replicas));
         let results = (shards * replicas).div_ceil(nodes.max(1) as u64).min(shards);
         let tables = JOB_MEMORY_BYTES + rounds * ROUND_MEMORY_BYTES + results * RESULT_MEMORY_BYTES;
-        Footprint { memory: COPIES_IN_MEMORY * bytes + tables, stored: bytes + (rounds + 2) * KEY_BYTES + reports }
+        Footprint { memory: COPIES_IN_MEMORY * bytes + tables, stored: bytes + TAG_BYTES + (rounds + 2) * KEY_BYTES + reports }
     }
 
     /// The memory that a job takes on any node, however many there are, and without guessing at its rounds' size.

@@ -13,7 +13,7 @@ use crate::codec::{encode, hash64};
 use crate::job::ledger::{Ledger, PackedMark};
 
 /// So many marks keep a page among etcd's small values.
-pub const PAGE_MARKS_MAX: usize = 640;
+pub const PAGE_MARKS_MAX: usize = 320;
 
 impl Ledger {
     /// The page that stands for some marks, which may be pages themselves.

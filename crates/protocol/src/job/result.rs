@@ -12,7 +12,7 @@ use seamline_model::{Round, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::JobId;
-use crate::codec::{decode, decode_prefix, encode, hash64};
+use crate::codec::{decode_prefix, encode, hash64, tagged};
 use crate::job::entry::{Entry, Head, Kind, Mark};
 use crate::job::ledger::Ledger;
 use crate::job::plan::{RunId, SHARDS_MAX, Shard, ShardId};
@@ -73,7 +73,7 @@ impl ShardResult {
 
     /// Encodes it as the entry that takes the place of a whole log, whose last entry had this head.
     pub fn seal(&self, of: ShardId, last: Head) -> Entry {
-        let content = encode(self);
+        let content = tagged::encode(self);
         Entry::new(Head { since: 0, kind: Kind::Results, ..last }, &(checksum(of, &content), content))
     }
 
@@ -81,7 +81,7 @@ impl ShardResult {
     pub fn open(of: ShardId, entry: &Entry) -> Option<ShardResult> {
         let (_, body) = decode_prefix::<Head>(&entry.bytes).filter(|(head, _)| head.kind == Kind::Results)?;
         let (sum, content): (u64, &[u8]) = postcard::from_bytes(body).ok()?;
-        if sum == checksum(of, content) { decode(content) } else { None }
+        if sum == checksum(of, content) { tagged::decode(content) } else { None }
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::api::{JobId, JobState, JobStatus};
-use crate::codec::decode;
+use crate::codec::tagged::decode;
 use crate::job::entry::Entry;
 use crate::job::ledger::{Delta, Ledger, Part};
 use crate::log::replica::LogCopy;

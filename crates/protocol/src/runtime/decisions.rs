@@ -13,7 +13,8 @@ use std::sync::Arc;
 use seamline_model::Round;
 
 use crate::api::Address;
-use crate::codec::{decode, encode, mix};
+use crate::codec::mix;
+use crate::codec::tagged::{decode, encode};
 use crate::job::ledger::DecisionBody;
 use crate::job::plan::{Plan, RunId};
 use crate::job::tree::Tree;

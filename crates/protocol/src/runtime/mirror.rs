@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::{ClusterIdentity, JobId, Users};
-use crate::codec::{decode, encode};
+use crate::codec::tagged::{decode, encode};
 use crate::job::ledger::{Delta, FateVersion, Ledger, Part, PartName, Version, displaced_id};
 use crate::runtime::storage::{Key, Storage};
 

@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::sampler::Sampler;
 use crate::api::{Config, JobId, JobState, Member, Mode, Profile, Publication, Submission};
-use crate::codec::encode;
+use crate::codec::tagged::encode;
 use crate::job::entry::{Entry, Head, Kind, Mark};
 use crate::job::ledger::{Delta, Header, Ledger, SavedRound, Version, assemble, resolve, submission_nonce};
 use crate::job::plan::Plan;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::api::{JobId, Users};
-use crate::codec::{decode, encode, encoded_len};
+use crate::codec::tagged::{decode, encode, encoded_len};
 use crate::control::leadership::{LEADER_KEY, Leadership};
 use crate::job::ledger::{Delta, Ledger, Part, assemble};
 use crate::job::result::{report_key, reports_prefix};

@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::commit::{LARGE_PREFIX, STATE_PREFIX, Snapshot};
 use crate::api::Bug;
-use crate::codec::encode;
+use crate::codec::tagged::encode;
 use crate::control::leadership::TERM_KEY;
 use crate::runtime::context::Context;
 use crate::runtime::driver::{EtcdOp, EtcdReply};

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use super::Key;
-use crate::codec::{append, decode};
+use crate::codec::tagged::{append, decode};
 
 const MARKER: &[u8; 4] = b"sEaM";
 const PREFIX_BYTES: usize = 24;

@@ -8,7 +8,7 @@ use seamline_model::Round;
 use super::leader::{JobOffer, Snapshot};
 use super::leadership::{LEADER_KEY, Leadership};
 use crate::api::{Epoch, Extent, FormerCopy, JobId, Offer, Receipt, Source, Users, Version};
-use crate::codec::{decode, encode};
+use crate::codec::tagged::{decode, encode};
 use crate::job::entry::Entry;
 use crate::job::ledger::{Delta, Ledger};
 use crate::job::result::{RESCUED_SHARD, ShardResult, job_of_report, reports_in, rescued_reports};

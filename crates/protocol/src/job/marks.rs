@@ -14,7 +14,7 @@ use crate::job::ledger::Ledger;
 use crate::job::state::{KeyHash, Outcome, Tombstone};
 
 /// So many marks keep a page among etcd's small values.
-pub const PAGE_MARKS_MAX: usize = 640;
+pub const PAGE_MARKS_MAX: usize = 576;
 
 impl Ledger {
     /// The page that stands for some marks, which may be pages themselves.

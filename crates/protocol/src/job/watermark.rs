@@ -15,20 +15,21 @@ pub struct Watermark {
     pub term: u64,
 }
 
-/// The last watermark of each earlier term that has changed the records, oldest first.
+/// Each earlier term that has changed the records, with the serial of its last watermark, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Terms(Vec<Watermark>);
+pub struct Terms(Vec<(u64, u64)>);
 
 impl Terms {
     pub fn push(&mut self, last: Watermark) {
         self.0.drain(..self.0.len().saturating_sub(TERMS_MAX - 1));
-        self.0.push(last);
+        self.0.push((last.term, last.serial));
     }
 
     /// Whether an etcd with these terms and the `present` watermark has committed the transaction that was `seen`.
     pub fn include(&self, present: Watermark, seen: Watermark) -> bool {
-        let is_too_old_to_tell = self.0.len() == TERMS_MAX && seen < self.0[0];
-        is_too_old_to_tell || self.0.iter().chain([&present]).rev().any(|last| last.term == seen.term && seen <= *last)
+        let is_too_old_to_tell = self.0.len() == TERMS_MAX && seen.serial < self.0[0].1;
+        let mut terms = self.0.iter().copied().chain([(present.term, present.serial)]).rev();
+        is_too_old_to_tell || terms.any(|(term, serial)| term == seen.term && seen.serial <= serial)
     }
 }
 

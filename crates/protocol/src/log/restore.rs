@@ -7,7 +7,7 @@ use seamline_model::Round;
 
 use super::replica::{CopyState, Replica, key};
 use crate::api::{Extent, FormerCopy, ImportReply, JobId, Receipt, Refusal, Reply};
-use crate::codec::decode;
+use crate::codec::tagged::decode;
 use crate::job::entry::{Entry, Head, Kind};
 use crate::job::ledger::{DecisionBody, Ledger};
 use crate::job::plan::{RunId, ShardId};

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::api::{JobId, Users, Version};
-use crate::codec::{decode, encode};
+use crate::codec::tagged::{decode, encode};
 use crate::job::ledger::{Delta, Ledger, Part, PartName};
 use crate::job::watermark::Watermark;
 use crate::runtime::storage::{Key, Storage};

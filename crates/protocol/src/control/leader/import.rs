@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::jobs::{Job, Jobs};
 use crate::api::{ImportReply, ImportRequest, JobId, Receipt, Refusal, Source, Submission, Version};
-use crate::codec::decode;
+use crate::codec::tagged::decode;
 use crate::job::ledger::{Delta, Header, Ledger, Origin, Part};
 use crate::job::state::{Outcome, Recovered, State};
 use crate::runtime::context::Context;

@@ -22,7 +22,8 @@ const elapsed = (job) => (hasEnded(job) ? job.seconds : Math.max(job.seconds, Da
 
 export function about(job) {
   const settings = Object.entries(job.settings).map(([name, value]) => `${name} ${value}`);
-  return `${job.goal} ${job.model} · job ${job.job} of ${job.user}, ${date(job)}\n${settings.join(" · ")}`;
+  const shared = job.shared_with.length ? ` · shared with ${job.shared_with.join(", ").replace("*", "all users")}` : "";
+  return `${job.goal} ${job.model} · job ${job.job} of ${job.user}, ${date(job)}${shared}\n${settings.join(" · ")}`;
 }
 
 function size(bytes) {

@@ -50,7 +50,7 @@ class Client:
 
     # `mine` is off by default, since it only narrows the list; no journal entry covers it.
     def jobs(self, *, user: str | None = None, mine: bool = False, state: State | Sequence[State] = ()) -> list[Event]:
-        """The status of every job that the cluster remembers, or of some, oldest first."""
+        """The status of every job that you may see, or of some, oldest first."""
         return wait(self._cluster().jobs(user, mine, [state] if isinstance(state, str) else state))
 
     def nodes(self) -> list[Event]:
@@ -58,7 +58,7 @@ class Client:
         return wait(self._cluster().nodes())
 
     def job(self, name: str) -> Job:
-        """A job that was submitted before, by anybody. Give its name, its key, or the start of its id.
+        """A job that was submitted before, and that you may see. Give its name, its key, or the start of its id.
 
         Another user's job can be cancelled or forgotten only if it was found by its id."""
         job = Job(self, *wait(self._cluster().find(name)))
@@ -94,6 +94,16 @@ class Job:
     def log(self) -> list[Event]:
         """What the nodes have lately logged about it: each line's `time`, `node` and `text`."""
         return wait(self.client._cluster().log(self.name))
+
+    def share(self, user: str, *others: str) -> Event:
+        """Lets these users see it and fetch its results, or with "*" all users. Gives its status."""
+        self._check_may_end()
+        return wait(self.client._cluster().share(self.name, [user, *others], []))
+
+    def unshare(self, *users: str) -> Event:
+        """Takes that back from these users, or from all. Gives its status."""
+        self._check_may_end()
+        return wait(self.client._cluster().share(self.name, [], users or ["*"]))
 
     def cancel(self) -> Event:
         """Stops it, and gives its status. What it has saved can still be fetched."""

@@ -35,6 +35,7 @@ class Options(TypedDict, total=False):
     # On a cluster
     cluster: Union[Place, bool]
     name: str
+    share: Sequence[str]
     forget_after: str
     token_file: Place
     priority: Literal["low", "normal", "high"]

@@ -139,6 +139,11 @@ impl Cluster {
         self.call(move |client, _| Ok(client.cancel(client.find(&job)?)?))
     }
 
+    fn share(&self, job: String, add: Vec<String>, remove: Vec<String>) -> PyResult<Call> {
+        let change = seamline_node::api::ShareRequest { add, remove };
+        self.call(move |client, _| Ok(client.share(client.find(&job)?, &change)?))
+    }
+
     fn forget(&self, job: String) -> PyResult<Call> {
         self.call(move |client, _| Ok(client.forget(client.find_to_end(&[&job])?[0])?))
     }

@@ -72,3 +72,21 @@ def test_the_largest_graph_that_was_measured_fits_its_32_machines(up):
     cluster = up(3, "--memory", "8GiB", "--disk", "40GiB")
     process = jobs.run("label", "regions:100e6", "--dry-run", "--json", "--cluster", cluster.folder)
     assert json.loads(process.stdout.splitlines()[0])["fewest_nodes"] <= 32
+
+
+def test_a_dry_run_counts_the_disk_of_an_upload(up, tmp_path):
+    """Of the 64 MiB, one user's uploads may take 24."""
+    cluster = up(1, "--disk", "64MiB")
+
+    def run(side, *options):
+        if not (model := tmp_path / str(side)).exists():
+            rig.succeed("export", f"mosaic:{side}x{side}", "-o", model)
+        return jobs.run("label", model, "--cluster", cluster.folder, "--json", "--detach", *options)
+
+    shared, uploaded = (jobs.events_of(jobs.output_of(run(200, "--dry-run", *it)))[0] for it in ((), ("--upload",)))
+    for refused in (run(300, "--upload", "--dry-run"), run(300, "--upload")):
+        assert refused.returncode == 3 and "of disk for its upload" in refused.stderr, refused.stderr
+    assert not list(cluster.folder.glob("n*/files/blob-*"))
+    assert run(200, "--upload").returncode == 0
+    stored = sum(blob.stat().st_size for blob in cluster.folder.glob("n*/files/blob-*"))
+    assert abs(uploaded["disk_needed_bytes"] - shared["disk_needed_bytes"] - stored) < stored / 10

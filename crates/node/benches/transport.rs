@@ -36,7 +36,7 @@ async fn pair() -> (Arc<net::Links>, Address, UnboundedReceiver<Bytes>) {
     let (address, (deliver, arrivals)) = (listener.local_addr().unwrap().to_string().into(), unbounded_channel());
     let routes = net::routes("bench", move |packet, _| deliver.send(packet).map_err(|error| error.to_string()));
     let identity = trust::Credentials::generate().identity(&[]).unwrap();
-    tokio::spawn(net::serve(listener, identity.server, routes, Arc::default(), u64::MAX));
+    tokio::spawn(net::serve(listener, identity.clone(), routes, Arc::default(), u64::MAX));
     (net::Links::new("bench", identity.client, Arc::default()), address, arrivals)
 }
 

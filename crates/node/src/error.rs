@@ -1,7 +1,7 @@
 //! Why a request was not met.
 
 use seamline_model::InputError;
-use seamline_protocol::Refusal;
+use seamline_protocol::{Refusal, Resource, Shortage};
 use serde::{Deserialize, Serialize};
 
 /// On the wire, `{"error": "invalid", "message": "..."}`. Each message names the cause and, if there is one, the fix.
@@ -75,6 +75,17 @@ impl Error {
             Error::Unavailable(_) => 503,
             Error::Refused(_) => 507,
         }
+    }
+}
+
+/// What a user can do about each resource that may fall short.
+#[derive(Default)]
+pub(crate) struct Remedies(pub Vec<(Resource, String)>);
+
+impl Remedies {
+    pub fn explain(&self, shortage: &Shortage) -> String {
+        let fitting = self.0.iter().filter(|(resource, _)| shortage.is_of(*resource));
+        fitting.fold(shortage.to_string(), |text, (_, remedy)| format!("{text}. {remedy}"))
     }
 }
 

@@ -7,7 +7,7 @@
 //! | `driver`, `pool`, `disk` | The loop around the state machine, and the threads and files that do what it asks |
 //! | `quarantine` | The child process in which a node of a cluster reads its users' input, and computes on it |
 //! | `node`, `net`, [`etcd`] | What a node of a cluster has besides: its peers and etcd |
-//! | [`trust`] | Who is a node and who is a user |
+//! | [`trust`], `privacy` | Who is a node, who is a user, and who sees which job |
 //! | [`api`], `service`, `submission`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting`, `painters` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
@@ -39,6 +39,7 @@ mod painters;
 mod painting;
 mod peers;
 mod pool;
+mod privacy;
 mod publisher;
 mod quarantine;
 mod quota;

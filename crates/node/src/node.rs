@@ -76,7 +76,7 @@ impl Node {
 
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;
         let traffic = Arc::new(Traffic::default());
-        let links = Links::new(&config.cluster, identity.client, traffic.clone());
+        let links = Links::new(&config.cluster, identity.client.clone(), traffic.clone());
         let surroundings = Cluster {
             links: links.clone(),
             etcd: etcd.clone(),
@@ -125,7 +125,7 @@ impl Node {
         let for_peers =
             for_peers.merge(handover::routes(&peers, service.clone())).merge(service.second_opinions(&peers));
         let routes = http::routes(host).merge(net::for_peers(for_peers));
-        tasks.spawn(net::serve(listener, identity.server, routes, traffic, memory_bytes));
+        tasks.spawn(net::serve(listener, identity, routes, traffic, memory_bytes));
         Ok(Node { data, driver, etcd, drain, anchor, displaced, _tasks: tasks, _etcd_thread: etcd_thread })
     }
 

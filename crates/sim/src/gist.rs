@@ -11,7 +11,7 @@ impl fmt::Display for Exchange<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.0 {
             Request::Submit(submission) => write!(f, "submit {:?}", submission.spec),
-            Request::DryRun(submission) => write!(f, "dry run {:?}", submission.spec),
+            Request::DryRun(submission, _) => write!(f, "dry run {:?}", submission.spec),
             Request::Status(job) => write!(f, "status {job}"),
             Request::Jobs => write!(f, "jobs"),
             Request::Users => write!(f, "users"),
@@ -22,6 +22,7 @@ impl fmt::Display for Exchange<'_> {
             Request::Recovery => write!(f, "recovery"),
             Request::Usage => write!(f, "usage"),
             Request::Cancel(job) => write!(f, "cancel {job}"),
+            Request::Share(job, sharing) => write!(f, "share {job}: {sharing:?}"),
             Request::Forget(job) => write!(f, "forget {job}"),
             Request::Watch(job, cursor) => write!(f, "watch {job} after round {}", cursor.round),
             Request::Fetch(job) => write!(f, "fetch {job}"),

@@ -41,7 +41,10 @@ fn the_main_job_is_admitted_on_24_machines_and_refused_on_20() {
     let answer = |nodes| Trial { nodes, side: 200_000, ..LONG_ROUND }.submit().expect("nodes keep their contract");
     let (enough, too_few) = (answer(24), answer(20));
     assert!(matches!(&enough, Reply::Status(status) if status.state == JobState::Running), "{enough:?}");
-    assert!(matches!(&too_few, Reply::Refused(Refusal::TooLarge(reason)) if reason.contains("disk")), "{too_few:?}");
+    assert!(
+        matches!(&too_few, Reply::Refused(Refusal::TooLarge(reason)) if reason.is_of(seamline_protocol::Resource::Disk)),
+        "{too_few:?}"
+    );
 }
 
 #[test]

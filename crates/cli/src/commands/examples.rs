@@ -29,6 +29,8 @@ const EXAMPLES: &[&str] = &[
     "log monday --cluster demo",
     "watch monday --cluster demo",
     "fetch monday -o corner.tif --window 0,0,4096x4096 --cluster demo",
+    "share monday bob carol --cluster demo",
+    "unshare monday bob --cluster demo",
     "cancel monday --cluster demo",
     "forget monday 3fa9c2d1 --cluster demo",
     "forget --older-than 30d --dry-run --cluster demo",

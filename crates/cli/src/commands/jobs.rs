@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use seamline_job::Destination;
 use seamline_node::Client;
-use seamline_node::api::{Error, JobId, JobView, State, Window, printable};
+use seamline_node::api::{EVERYBODY, Error, JobId, JobView, ShareRequest, State, Window, printable};
 use serde_json::json;
 
 use super::login::{AWAITED, Cluster};
@@ -18,7 +18,7 @@ use crate::{signals, terminal};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List a cluster's jobs, oldest first
+    /// List the jobs that you may see, oldest first
     Jobs {
         #[command(flatten)]
         filter: Filter,
@@ -59,6 +59,22 @@ pub enum Command {
         /// Only these pixels
         #[arg(long, value_name = "TOP,LEFT,HxW")]
         window: Option<Window>,
+    },
+    /// Let other users see a job and fetch its results
+    Share {
+        #[command(flatten)]
+        job: Job,
+        /// Their names, or '*' for all users
+        #[arg(value_name = "USER", value_delimiter = ',', required = true)]
+        users: Vec<String>,
+    },
+    /// Stop sharing a job
+    Unshare {
+        #[command(flatten)]
+        job: Job,
+        /// The users who are not to see it any longer [default: all]
+        #[arg(value_name = "USER", value_delimiter = ',', default_value = EVERYBODY, hide_default_value = true)]
+        users: Vec<String>,
     },
     /// Stop a job, or the writing of its output. What it has saved can still be fetched
     Cancel(Job),
@@ -135,6 +151,8 @@ impl Command {
             Command::Drain { node, on } => drain(&on.connect()?, &node),
             Command::Status(job) => job.on.show(&job.on.connect()?.find_status(&job.job)?, listing::of_job),
             Command::Log(job) => job.log(),
+            Command::Share { job, users } => job.share(&ShareRequest { add: users, remove: Vec::new() }),
+            Command::Unshare { job, users } => job.share(&ShareRequest { add: Vec::new(), remove: users }),
             Command::Cancel(job) => job.cancel(),
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
@@ -237,6 +255,11 @@ impl Job {
     fn cancel(&self) -> Result<(), Failure> {
         let client = self.on.connect()?;
         self.on.show(&client.cancel(client.find_to_end(&[&self.job])?[0])?, listing::of_job)
+    }
+
+    fn share(&self, change: &ShareRequest) -> Result<(), Failure> {
+        let client = self.on.connect()?;
+        self.on.show(&client.share(client.find_to_end(&[&self.job])?[0], change)?, listing::of_job)
     }
 
     /// A log is most wanted while there is no leader, so an unconfirmed name will do.

@@ -22,6 +22,9 @@ pub(super) struct GraphCut {
     seams: Seams,
     /// The tiles in a bundle.
     bundle: u32,
+    /// What all bundles take, to judge by the one in the middle.
+    #[serde(default)]
+    pub bytes: u64,
 }
 
 impl GraphCut {
@@ -30,7 +33,11 @@ impl GraphCut {
         let (tiles, piece_bytes) = (graph.header().tiles, graph.header().piece_bytes());
         let pairs = (0..tiles).flat_map(|tile| graph.neighbours(TileId(tile)).into_iter().map(move |it| (tile, it.0)));
         let bundle = ((BUNDLE_BYTES / piece_bytes) as u32).clamp(tiles.div_ceil(PIECES_MAX / 2), tiles);
-        let cut = GraphCut { seams: Seams::new(tiles, pairs), bundle };
+        let mut cut = GraphCut { seams: Seams::new(tiles, pairs), bundle, bytes: 0 };
+        let middle = tiles / 2 / bundle;
+        // A piece that cannot be read is reported when it is sent.
+        let sample_bytes = cut.encode(graph, middle).map_or(0, |encoded| encoded.len());
+        cut.bytes = (sample_bytes / cut.tiles(middle).len()) as u64 * u64::from(tiles);
         let is_short = serde_json::to_vec(&cut).is_ok_and(|text| text.len() <= 512 << 10);
         is_short.then_some((cut, tiles.div_ceil(bundle)))
     }
@@ -54,7 +61,7 @@ impl GraphCut {
         Ok((Opened::Graph(Arc::new(graph)), bytes))
     }
 
-    fn tiles(&self, bundle: u32) -> impl ExactSizeIterator<Item = TileId> {
+    fn tiles(&self, bundle: u32) -> impl ExactSizeIterator<Item = TileId> + use<> {
         (bundle * self.bundle..self.seams.tiles()).take(self.bundle as usize).map(TileId)
     }
 }

@@ -48,6 +48,12 @@ impl GridCut {
         Some((cut, blocks.tiles()))
     }
 
+    pub fn bytes(&self, shape: Shape) -> Option<u64> {
+        let blocks = self.blocks(shape).filter(|blocks| blocks.tiles() <= PIECES_MAX)?;
+        let of_block = |block| block_bytes(blocks.rect(TileId(block)), shape.labels, self.has_costs) as u64;
+        Some((0..blocks.tiles()).map(of_block).sum())
+    }
+
     pub fn encode(&self, grid: &dyn Grid, piece: u32) -> Result<Vec<u8>, InputError> {
         let block = self.blocks(grid.shape()).expect("the plan is this grid's").rect(TileId(piece));
         let mut patch = Patch::default();

@@ -33,6 +33,13 @@ impl ScenesCut {
         cuts.find_map(|cut| cut.blocks().map(|(_, pieces)| (cut, pieces)))
     }
 
+    pub fn bytes(&self) -> Option<u64> {
+        let (scenes, _) = self.blocks()?;
+        let areas =
+            |(_, blocks): (u32, Tiling)| (0..blocks.tiles()).map(move |it| self.framed(blocks, TileId(it)).area());
+        Some(scenes.into_iter().flat_map(areas).fold(0, usize::saturating_add).saturating_mul(self.pixel_bytes()) as u64)
+    }
+
     /// A piece holds its features, with NaN where there is no data, and then its annotations.
     pub fn encode(&self, scenes: &[Arc<dyn Scene>], piece: u32) -> Result<Vec<u8>, InputError> {
         let (blocks, _) = self.blocks().expect("the plan is these scenes'");

@@ -11,6 +11,7 @@ use serde_json::Value;
 
 use super::Description;
 use super::events::{publication, unpublished};
+use crate::error::Remedies;
 
 /// A job to run.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
@@ -27,6 +28,10 @@ pub struct JobRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u64>)]
     pub forget_after_seconds: Option<NonZero<u64>>,
+    // Empty by default, so that no other user sees the job. It gains no time. See journal/private-results.md.
+    /// The users who may see it too, or `*` for all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub share: Vec<String>,
     /// What is wanted of the model: `label`, `marginals` or `learn`.
     #[serde(default)]
     #[schema(value_type = String)]
@@ -69,6 +74,7 @@ impl JobRequest {
         JobRequest {
             key: crate::machine::random_key(),
             name: None,
+            share: Vec::new(),
             forget_after_seconds: None,
             goal,
             model,
@@ -93,6 +99,19 @@ impl JobRequest {
         };
         Spec::new(source, self.goal, &self.config)
     }
+}
+
+/// In place of a user's name: all users.
+pub const EVERYBODY: &str = "*";
+
+/// A change of who may see a job, besides its owner, operators and viewers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ShareRequest {
+    /// The users who may see it from now on, or `*` for all.
+    pub add: Vec<String>,
+    /// Those who may not any longer, or `*` for all. They are removed first.
+    pub remove: Vec<String>,
 }
 
 /// Where a job's model is.
@@ -144,6 +163,9 @@ pub struct JobView {
     pub description: Description,
     /// Who submitted it.
     pub user: String,
+    /// The users whom it is shared with, or `*` for all.
+    #[serde(default)]
+    pub shared_with: Vec<String>,
     /// Its priority: `low`, `normal` or `high`.
     #[schema(value_type = String)]
     pub priority: Priority,
@@ -246,6 +268,7 @@ impl From<JobStatus> for JobView {
             job: status.job.to_string(),
             description: serde_json::from_slice(&status.description).unwrap_or_default(),
             user: status.claim.user.clone(),
+            shared_with: status.sharing.users.iter().cloned().collect(),
             priority: status.claim.priority,
             state,
             reason,
@@ -290,7 +313,7 @@ pub struct EstimateView {
 }
 
 impl EstimateView {
-    pub(crate) fn new(tiles: u32, input_bytes: Option<u64>, estimate: Estimate) -> EstimateView {
+    pub(crate) fn new(tiles: u32, input_bytes: Option<u64>, estimate: Estimate, remedies: &Remedies) -> EstimateView {
         EstimateView {
             event: "estimate".into(),
             tiles,
@@ -303,7 +326,7 @@ impl EstimateView {
             input_bytes,
             fewest_nodes: estimate.fewest_nodes,
             seconds: estimate.time.as_secs_f64(),
-            refusal: estimate.refusal,
+            refusal: estimate.refusal.map(|shortage| remedies.explain(&shortage)),
         }
     }
 }

@@ -12,7 +12,9 @@ pub use crate::error::Error;
 pub use description::Description;
 pub(crate) use events::{Narrator, Position};
 pub(crate) use jobs::destination;
-pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, State};
+pub use jobs::{
+    BestView, EVERYBODY, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, ShareRequest, State,
+};
 pub use nodes::{MemberView, NodeView, UsageView};
 pub(crate) use recovery::RecoverRequest;
 pub use recovery::{RecoverView, RecoveryView};

@@ -6,11 +6,12 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use seamline_io::Size;
-use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Lane, Mode, Profile};
+use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Lane, Mode, Profile, Resource};
 
 use crate::api::{Error, JobRequest};
 use crate::disk::{Disk, Neighbours, replace_file};
 use crate::driver::{Driver, Surroundings};
+use crate::error::Remedies;
 use crate::machine;
 
 /// What the process needs besides its job: its code, and for each thread a stack and a part of the allocator.
@@ -94,19 +95,16 @@ impl Alone {
         }
     }
 
-    /// Says what the user can do about a refusal.
-    pub(super) fn advise(&self, mut refusal: String) -> String {
-        if refusal.contains("of memory") {
-            let (allowed, tip) =
-                (Size(self.memory_bytes()).exactly(), "allow more with --memory, or use a smaller --tile");
-            refusal += &format!(". Of the {allowed} allowed, the process itself takes the rest; {tip}");
-        }
-        if refusal.contains("of disk") {
-            let folder = self.state.clone().unwrap_or_else(std::env::temp_dir);
-            let tip = "free some, or name another folder with --state or TMPDIR";
-            refusal += &format!(". That disk space is under {}; {tip}", folder.display());
-        }
-        refusal
+    pub(super) fn remedies(&self) -> Remedies {
+        let allowed = Size(self.memory_bytes()).exactly();
+        let for_memory = format!(
+            "Of the {allowed} allowed, the process itself takes the rest; allow more with --memory, or use a smaller --tile"
+        );
+        let for_disk = format!(
+            "That disk space is under {}; free some, or name another folder with --state or TMPDIR",
+            self.state.clone().unwrap_or_else(std::env::temp_dir).display()
+        );
+        Remedies(vec![(Resource::Memory, for_memory), (Resource::Disk, for_disk)])
     }
 
     fn unusable(&self, error: &io::Error) -> Error {

@@ -83,8 +83,8 @@ fn check_may_end(job: &JobView, me: &str, word: &str) -> Result<(), Error> {
         return Ok(());
     }
     Err(Error::NotFound(format!(
-        "you have no job {word:?}. Job {} is called so, but it belongs to {}, and another user's job is cancelled or \
-         forgotten only by its id",
+        "you have no job {word:?}. Job {} is called so, but it belongs to {}, and another user's job is shared, cancelled \
+         or forgotten only by its id",
         job.job, job.user
     )))
 }

@@ -75,6 +75,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(jobs::list_jobs, jobs::submit))
         .routes(routes!(jobs::status, jobs::forget))
         .routes(routes!(jobs::cancel))
+        .routes(routes!(jobs::share))
         .routes(routes!(jobs::events))
         .routes(routes!(jobs::log))
         .routes(routes!(results::best))
@@ -103,6 +104,8 @@ impl Host {
             quotas: self.quotas.clone(),
             painters: self.painters.clone(),
             peers: Some(self.peers.clone()),
+            sees_all_jobs: user.role.sees_all_jobs(),
+            remedies: Arc::default(),
             user,
             grant: None,
             line: None,

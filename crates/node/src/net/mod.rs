@@ -10,6 +10,7 @@
 //! A node opens a stream to a peer when it first has something to say, and closes it after a silence. Each [`Lane`]
 //! has a TCP connection of its own, since bytes that are already in a socket cannot be overtaken.
 
+mod admission;
 mod inbound;
 mod outbound;
 mod socket;

@@ -52,7 +52,7 @@ impl Peer {
         Peer {
             address,
             arrivals,
-            server: tokio::spawn(serve(listener, OURS.server.clone(), for_peers(routes), Arc::default(), u64::MAX)),
+            server: tokio::spawn(serve(listener, OURS.clone(), for_peers(routes), Arc::default(), u64::MAX)),
         }
     }
 

@@ -107,6 +107,7 @@ impl Credentials {
             Identity::new(
                 key.serialize_pem() + &certificate.pem() + &self.certificate_pem,
                 self.certificate_pem.clone(),
+                self.seal("greeting", &[]).to_hex().as_bytes()[..32].into(),
             )
         };
         issue().map_err(|why| format!("no certificate can be made for {}: {why}", hosts.join(" and ")))

@@ -19,4 +19,5 @@ pub use credentials::Credentials;
 pub(crate) use registry::{Grant, Registry, TOKEN_WAIT, TokenHash};
 pub use tls::{Identity, foreign_config};
 pub use token::Token;
+pub(crate) use users::check_user_name;
 pub use users::{Role, User};

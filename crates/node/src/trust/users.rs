@@ -15,17 +15,23 @@ const NAME_BYTES_MAX: usize = 64;
 /// The table is one value in etcd, which must stay well under a megabyte.
 const TOKENS_MAX: usize = 3000;
 
-/// What a user may do. Each role includes those before it.
+/// What a user may do. Each role may do all that those before it may, but a user sees less than a viewer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// See all jobs, results and nodes.
     Viewer,
-    /// Submit jobs, and cancel and forget one's own.
+    /// Submit jobs, and see, share, cancel and forget one's own.
     #[default]
     User,
     /// Cancel and forget any job, ask for any priority, and add and revoke users.
     Operator,
+}
+
+impl Role {
+    pub(crate) fn sees_all_jobs(self) -> bool {
+        self != Role::User
+    }
 }
 
 /// Somebody who was given a token.
@@ -62,6 +68,18 @@ impl User {
         }
         Ok(Claim { user: name.clone(), priority })
     }
+}
+
+pub(crate) fn check_user_name(name: &str) -> Result<(), Error> {
+    let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
+    if !is_plain || !(1..=NAME_BYTES_MAX).contains(&name.len()) {
+        return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} letters, digits, and - _ . @")));
+    }
+    // A revocation has the name in its URL, where these two would mean something else.
+    if matches!(name, "." | "..") {
+        return Err(Error::Invalid("a name cannot be . or ..; choose another".into()));
+    }
+    Ok(())
 }
 
 /// One change of the users.
@@ -112,14 +130,7 @@ impl Table {
     /// The rows that give a token to a user.
     pub fn add(&self, hash: &TokenHash, user: &User) -> Result<Vec<Row>, Error> {
         let name = &user.name;
-        let is_plain = name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.@".contains(c));
-        if !is_plain || !(1..=NAME_BYTES_MAX).contains(&name.len()) {
-            return Err(Error::Invalid(format!("a name has 1 to {NAME_BYTES_MAX} letters, digits, and - _ . @")));
-        }
-        // A revocation has the name in its URL, where these two would mean something else.
-        if matches!(name.as_str(), "." | "..") {
-            return Err(Error::Invalid("a name cannot be . or ..; choose another".into()));
-        }
+        check_user_name(name)?;
         if self.0.get(hash) == Some(user) {
             return Ok(Vec::new());
         }

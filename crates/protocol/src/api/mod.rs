@@ -7,6 +7,8 @@ mod publication;
 mod reason;
 mod requests;
 mod share;
+mod sharing;
+mod shortage;
 mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
@@ -17,4 +19,6 @@ pub use reason::shortened;
 pub(crate) use reason::with_short_reason;
 pub use requests::*;
 pub use share::{Claim, Priority, Uploader};
+pub use sharing::Sharing;
+pub use shortage::{Resource, Shortage};
 pub use users::{Users, UsersVersion};

@@ -55,7 +55,8 @@ impl Footprint {
         };
         let last = ledger.last_round();
         let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);
-        let reasons = encoded_len(&ledger.fate.failure) + encoded_len(&ledger.fate.publication);
+        let reasons =
+            encoded_len(&ledger.fate.failure) + encoded_len(&(&ledger.fate.publication, &ledger.fate.sharing));
         // The summary of an archived job takes the place of its rounds. It has the last one, and the best one's report.
         let rounds = if ledger.is_archived() { 1 } else { u64::from(ledger.len()) };
         let bytes = header_bytes(header) + reasons as u64 + rounds * round_bytes + last.map_or(0, report_bytes);

@@ -118,6 +118,13 @@ pub struct OnCluster {
     #[arg(long)]
     name: Option<String>,
 
+    // Off by default, since a result may be confidential. It gains no time. Turn it on for a job that colleagues are to
+    // follow or fetch. See journal/private-results.md.
+    /// Let these users see the job and fetch its results, or with '*' all users
+    #[arg(long, value_name = "USER,...", value_delimiter = ',')]
+    #[serde(deserialize_with = "one_or_several")]
+    share: Vec<String>,
+
     // Off by default, since it deletes a result that may be the only copy. It frees the job's disk, and its place among
     // the 10,000 ended jobs that a cluster keeps; 2,000 of them took 78 MiB of the leader's memory. Turn it on for jobs
     // that recur and whose OUT is kept. See journal/what-ended-jobs-cost.md.
@@ -154,6 +161,13 @@ pub struct OnCluster {
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long)]
     key: Option<String>,
+}
+
+fn one_or_several<'de, D: Deserializer<'de>>(given: D) -> Result<Vec<String>, D::Error> {
+    match Value::deserialize(given)? {
+        Value::String(names) => Ok(names.split(',').map(str::to_owned).collect()),
+        names => serde_json::from_value(names).map_err(serde::de::Error::custom),
+    }
 }
 
 /// `cluster=True` is the flag by itself.
@@ -213,6 +227,7 @@ impl JobOptions {
         let JobOptions { files, resources, on, .. } = self;
         let needs_a_cluster = [
             ("name", on.name.is_some()),
+            ("share", !on.share.is_empty()),
             ("forget-after", on.forget_after.is_some()),
             ("priority", on.priority.is_some()),
             ("detach", on.detach),
@@ -260,6 +275,7 @@ impl JobOptions {
         JobRequest {
             key: on.key.clone().unwrap_or(usual.key),
             name: on.name.clone(),
+            share: on.share.clone(),
             forget_after_seconds: on.forget_after.map(|age| age.seconds),
             reading: self.reading.clone(),
             shards: resources.shards,

@@ -1,0 +1,86 @@
+//! Who sees a job: its owner, the users whom it is shared with, operators and viewers.
+//!
+//! Whatever the service tells of a job begins with that job's status, or with [`Service::check_visible`].
+
+use std::collections::BTreeSet;
+
+use seamline_protocol::{JobId, JobStatus, Sharing};
+
+use crate::api::{EVERYBODY, Error, JobView, ShareRequest};
+use crate::service::Service;
+use crate::trust::check_user_name;
+
+/// Every list of jobs carries the names.
+const SHARED_WITH_MAX: usize = 64;
+
+impl Service {
+    pub fn sees(&self, job: &JobStatus) -> bool {
+        let (name, shared_with) = (&self.user.name, &job.sharing.users);
+        self.sees_all_jobs || job.claim.user == *name || shared_with.contains(name) || shared_with.contains(EVERYBODY)
+    }
+
+    pub fn check_sees(&self, status: &JobStatus) -> Result<(), Error> {
+        if self.sees(status) {
+            return Ok(());
+        }
+        let (job, owner, name) = (status.job, &status.claim.user, &self.user.name);
+        Err(Error::Forbidden(format!(
+            "job {job} belongs to {owner}, who can show it with `seamline share {job} {name}`"
+        )))
+    }
+
+    /// A job's owner never changes, so only others have to wait for the leader's word.
+    pub async fn check_visible(&self, job: JobId) -> Result<(), Error> {
+        let name = self.user.name.clone();
+        if self.sees_all_jobs || self.driver.look(move |node| node.owner(job) == Some(&name)).await == Some(true) {
+            return Ok(());
+        }
+        self.status_as_saved(job).await.map(drop)
+    }
+
+    /// Changes whom a job is shared with.
+    pub async fn share(&self, job: JobId, change: &ShareRequest) -> Result<JobView, Error> {
+        let status = self.status_as_saved(job).await?;
+        self.check_is_own(job, &status.claim.user)?;
+        let users = change.applied_to(&status.sharing.users)?;
+        if status.confirmed && users == status.sharing.users {
+            return Ok(status.into());
+        }
+        self.check_users_exist(&change.add).await?;
+        let wanted = Sharing { revision: status.sharing.revision + 1, users };
+        let status = self.set_sharing(job, wanted.clone()).await?;
+        if status.sharing.users != wanted.users {
+            return Err(Error::Unavailable(format!("the sharing of job {job} was changed meanwhile; ask again")));
+        }
+        tracing::info!(%job, user = self.user.name, with = ?wanted.users, "shared");
+        Ok(status.into())
+    }
+
+    /// A misspelled name would show the job to whoever gets that name one day.
+    pub async fn check_users_exist(&self, names: &[String]) -> Result<(), Error> {
+        let names: Vec<_> = names.iter().filter(|name| *name != EVERYBODY).collect();
+        let Some(grant) = self.grant.as_ref().filter(|_| !names.is_empty()) else { return Ok(()) };
+        let users = grant.registry.list().await?;
+        match names.into_iter().find(|name| users.iter().all(|user| user.name != **name)) {
+            Some(name) => Err(Error::Invalid(format!("there is no user {name:?} to share the job with"))),
+            None => Ok(()),
+        }
+    }
+}
+
+impl ShareRequest {
+    pub(crate) fn applied_to(&self, users: &BTreeSet<String>) -> Result<BTreeSet<String>, Error> {
+        self.add.iter().filter(|name| *name != EVERYBODY).try_for_each(|name| check_user_name(name))?;
+        let removes_all = self.remove.iter().any(|name| name == EVERYBODY);
+        let kept = users.iter().filter(|name| !removes_all && !self.remove.contains(name));
+        let users: BTreeSet<String> = kept.chain(&self.add).cloned().collect();
+        if users.contains(EVERYBODY) && !removes_all && !self.remove.is_empty() {
+            let advice = "unshare it altogether, and then share it with those who may see it";
+            return Err(Error::Invalid(format!("the job is shared with everybody; {advice}")));
+        }
+        if users.len() > SHARED_WITH_MAX {
+            return Err(Error::Invalid(format!("a job can be shared with {SHARED_WITH_MAX} users, or with everybody")));
+        }
+        Ok(users)
+    }
+}

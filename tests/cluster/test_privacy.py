@@ -1,0 +1,141 @@
+"""A user sees only their own jobs, and those that are shared with them. Operators and viewers see all."""
+
+import json
+
+import numpy as np
+import pytest
+
+import jobs
+import rasters
+import rig
+import users
+from staging import ENDLESS
+
+CORNER = "top=0&left=0&step=1"
+QUERIES = {"guide": CORNER, "sketch": f"{CORNER}&layer=labels"}
+
+
+@pytest.fixture(scope="module")
+def tokens(calm):
+    made = {name: users.add(calm, name) for name in ("alice", "bob", "carol")}
+    made |= {"viewer": users.add(calm, "viewer", "--role", "viewer"), "operator": calm.token()}
+    for name, token in made.items():
+        (calm.folder / name).write_text(token)
+    return made
+
+
+def login(cluster, name):
+    return "--cluster", cluster.folder, "--token-file", cluster.folder / name
+
+
+@pytest.fixture
+def job(calm, tokens, tmp_path):
+    """One of Alice's that has ended, with a guide."""
+    scores = rasters.write(tmp_path / "scores.tif", np.random.default_rng(1).normal(size=(3, 40, 50)).astype("f4"))
+    model = (scores, *rasters.LOGITS, "--guide", scores, "--max-rounds", 1)
+    printed = rig.succeed("label", *model, "-o", tmp_path / "own.npy", "--json", *login(calm, "alice"))
+    return jobs.events_of(printed)[0]["job"]
+
+
+def statuses_of_every_look(cluster, job, headers):
+    """The routes come from the node's own description, so a new one cannot be forgotten."""
+    node = cluster.addresses()[1]
+    found = {"tiles": cluster.call(node, "POST", f"jobs/{job}/rounds/1/tiles", [0], headers)[0].status}
+    for path, methods in cluster.get("/openapi.json")["paths"].items():
+        if "{job}" in path and "get" in methods:
+            name = path.rsplit("/", 1)[1]
+            target = f"{path.format(job=job, round=1)}?{QUERIES.get(name, '')}"
+            found[name] = cluster.call(node, "GET", target, headers=headers)[0].status
+    is_listed = job.encode() in cluster.call(node, "GET", "jobs", headers=headers)[1]
+    return found | {"list": 200 if is_listed else 403}
+
+
+def by_token(_, token):
+    return {"Authorization": f"Bearer {token}"}
+
+
+def by_session(cluster, token):
+    response, body = cluster.call(cluster.addresses()[0], "POST", "session", headers=by_token(cluster, token))
+    return {"Cookie": response.getheader("Set-Cookie").split(";")[0], "Seamline-CSRF": json.loads(body)["csrf"]}
+
+
+@pytest.mark.parametrize("headers", [by_token, by_session])
+def test_no_route_shows_a_job_to_a_user_whom_it_is_not_shared_with(calm, tokens, job, headers):
+    def seeing():
+        found = {name: statuses_of_every_look(calm, job, headers(calm, token)) for name, token in tokens.items()}
+        assert found["viewer"].pop("guide") == 403
+        assert all(set(statuses.values()) in ({200}, {403}) for statuses in found.values()), found
+        return {name for name, statuses in found.items() if statuses["list"] == 200}
+
+    always = {"alice", "viewer", "operator"}
+    assert seeing() == always
+    for command, others in [(("share", "bob"), {"bob"}), (("unshare", "bob"), set()), (("share", "*"), {"bob", "carol"}), (("unshare",), set())]:
+        rig.succeed(command[0], job, *command[1:], *login(calm, "alice"))
+        assert seeing() == always | others, command
+
+
+@pytest.mark.parametrize("name", ["map.npy", "map.tif"])
+def test_a_shared_job_can_be_fetched_but_not_ended_or_passed_on(calm, job, tmp_path, name):
+    def as_bob(*words):
+        return jobs.run(*words, *login(calm, "bob"))
+
+    refused = as_bob("fetch", job, "-o", tmp_path / name)
+    assert refused.returncode == 2 and f"seamline share {job} bob" in refused.stderr
+    assert "with bob" in rig.succeed("share", job, "bob", *login(calm, "alice"))
+    assert as_bob("fetch", job, "-o", tmp_path / name).returncode == 0
+    for words in [("share", job, "carol"), ("unshare", job), ("cancel", job), ("forget", job)]:
+        assert "belongs to alice" in as_bob(*words).stderr, words
+    assert calm.status(job)["shared_with"] == ["bob"]
+
+
+def test_a_change_that_would_not_do_what_it_says_is_refused(calm, job):
+    def as_alice(*words):
+        return jobs.run(*words, *login(calm, "alice"))
+
+    count = len(calm.jobs())
+    assert "no user" in as_alice("share", job, "bobb").stderr
+    assert "no user" in as_alice("label", "mosaic:8x8", "--detach", "--share", "bob,bobb").stderr
+    assert len(calm.jobs()) == count
+    as_alice("share", job, "*")
+    assert "shared with everybody" in as_alice("unshare", job, "bob").stderr
+
+
+def test_a_stream_and_the_metrics_end_with_the_sharing(calm, tokens, tmp_path):
+    model = (rig.write_frustrated(tmp_path, 64, seed=1), "--tile", 16, *ENDLESS)
+    job = rig.succeed("label", *model, "--detach", "--share", "bob", *login(calm, "alice")).strip()
+
+    def is_in_bobs_metrics():
+        pages = (calm.call(node, "GET", "/metrics", headers=by_token(calm, tokens["bob"])) for node in calm.addresses())
+        return any(job.encode() in body for _, body in pages)
+
+    calm.clients.append(watcher := rig.Client(None, job, *login(calm, "bob"), goal="watch"))
+    watcher.advance(2)
+    assert is_in_bobs_metrics()
+    rig.succeed("unshare", job, *login(calm, "alice"))
+    code, message = watcher.end()
+    assert code == 2 and "belongs to alice" in message and not is_in_bobs_metrics()
+    calm.ask("cancel", job)
+
+
+def test_sharing_outlasts_a_restart_of_every_node(up):
+    cluster = up(3)
+    alice, bob = users.add(cluster, "alice"), users.add(cluster, "bob")
+    shared, taken_back = (users.submit(cluster, alice, {"key": key, "model": "mosaic:8x8", "share": ["bob"]}) for key in "ab")
+    rig.until(lambda: cluster.count_in_logs("is archived") >= 2, "the jobs to be archived")
+    cluster.ask("unshare", taken_back)
+    cluster.kill(*cluster.pids)
+    cluster.start(*cluster.pids)
+    cluster.jobs()
+    body = rig.until(lambda: (answer := users.ask(cluster.addresses()[0], bob, "GET", "jobs"))[0] == 200 and answer[1], "a list")
+    assert [job["job"] for job in json.loads(body)] == [shared]
+
+
+def test_python_shares_a_job(calm, tokens):
+    seamline = pytest.importorskip("seamline")
+    alice, bob = (seamline.Client(calm.folder, calm.folder / name) for name in ("alice", "bob"))
+    job = alice.submit("mosaic:8x8", share=["carol"])
+    with pytest.raises(seamline.BadInput, match="belongs to alice"):
+        bob.job(job.name)
+    assert job.share("bob")["shared_with"] == ["bob", "carol"]
+    assert bob.job(job.name).result().labels.shape == (8, 8)
+    assert job.unshare()["shared_with"] == [] and job.name not in [it["job"] for it in bob.jobs()]

@@ -154,7 +154,7 @@ class Recorder:
         order, fate, attempts = self.order(("named", "shared")), self.draw.random(), []
         work, user = order.work, order.user
         body = {"key": order.key, "goal": work.goal, "model": self.models[work], "reading": work.reading(self.models[work]), "config": work.config()}
-        body |= {"share": ["*"], "priority": order.priority, "shards": self.draw.choice([1, 3, 8, 64]), "rounds_ahead": self.draw.choice([1, 2, 4, 16])}
+        body |= {"priority": order.priority, "shards": self.draw.choice([1, 3, 8, 64]), "rounds_ahead": self.draw.choice([1, 2, 4, 16])}
 
         def submit():
             attempts.append(self.wire.call("submit", user, self.any_node(), "POST", "jobs", body, **order.fields()))

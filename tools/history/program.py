@@ -34,7 +34,7 @@ class Program:
     def run(self, order, model, scratch, confirmed):
         """Follows one job without a restart, and calls `confirmed` with it. Its exit has no job if it gave up before that."""
         work, job, stream, began, output = order.work, None, next(self.wire.streams), self.wire.now(), order.work.output(scratch)
-        words = [*work.options(model), "--key", order.key, "--share", "*", "--priority", order.priority, *["--upload"] * (order.way == "uploaded")]
+        words = [*work.options(model), "--key", order.key, "--priority", order.priority, *["--upload"] * (order.way == "uploaded")]
         with self.start(order.user, work.goal, model, *words, "-o", output) as (child, end):
             for event in map(json.loads, child.stdout):
                 if event["event"] == "submitted":

@@ -125,7 +125,7 @@ class Clients(Recorder):
     def interrupt(self):
         """Ctrl-C, which must not cancel the job."""
         order, began, job = Order(self.draw.choice(self.long_works), "shared", *self.order(("named",))[2:]), self.wire.now(), None
-        words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--share", "*", "--priority", order.priority]
+        words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--priority", order.priority]
         while not job and self.has_time():
             with self.program.start(order.user, "label", *words, "-o", Path(self.scratch.name, "interrupted.npy")) as (child, _):
                 job = next((event["job"] for event in map(json.loads, child.stdout) if event["event"] == "submitted"), None)
@@ -164,7 +164,7 @@ class Clients(Recorder):
         self.own_order.is_long = True
         order, began = self.order(("uploaded",)), self.wire.now()
         out = self.outputs / f"uploaded-{order.user}"
-        words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--share", "*", "--priority", order.priority, "--upload", "--detach"]
+        words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--priority", order.priority, "--upload", "--detach"]
         self.output(out.name)
         events = []
         while not events and self.has_time():

@@ -8,6 +8,8 @@ mod publication;
 mod reason;
 mod requests;
 mod share;
+mod sharing;
+mod shortage;
 mod users;
 mod version;
 
@@ -20,5 +22,7 @@ pub use reason::shortened;
 pub(crate) use reason::with_short_reason;
 pub use requests::*;
 pub use share::{Claim, Priority, Uploader};
+pub use sharing::Sharing;
+pub use shortage::{Resource, Shortage};
 pub use users::{Users, UsersVersion};
 pub(crate) use version::Version;

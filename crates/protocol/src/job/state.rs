@@ -7,7 +7,7 @@ use seamline_model::{InputError, Round};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Summary;
-use crate::api::{JobId, Publication, Recomputed, Source};
+use crate::api::{JobId, Publication, Recomputed, Sharing, Source};
 use crate::codec::hash64;
 
 /// Whether a job has ended, and how. See [`Outcome::may_become`].
@@ -93,6 +93,7 @@ pub struct State {
     /// The job has paused for its input, and is known to have got past that only once it has saved so many rounds.
     pub paused_until: Round,
     pub publication: Publication,
+    pub sharing: Sharing,
     /// The [cluster's clock](crate::control::leadership::Leadership::clock) when the job and its publication had ended.
     pub ended_at: Option<Duration>,
     pub recomputed: Vec<Recomputed>,

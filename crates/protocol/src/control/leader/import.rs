@@ -18,7 +18,7 @@ use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
 use super::jobs::{Job, Jobs};
-use crate::api::{ImportReply, ImportRequest, JobId, Receipt, Refusal, Source, Submission, Version};
+use crate::api::{ImportReply, ImportRequest, JobId, Receipt, Refusal, Sharing, Source, Submission, Version};
 use crate::codec::tagged::decode;
 use crate::job::ledger::{Delta, Header, Ledger, Origin, Part};
 use crate::job::state::{Outcome, Recovered, State};
@@ -96,7 +96,7 @@ impl Import {
             false
         } else {
             if jobs.get(id).is_some_and(|job| !self.continues(&job.draft)) {
-                self.repeat_requests(jobs);
+                self.repeat_requests(cx, jobs);
             }
             while jobs.get(id).is_some_and(|job| self.needs_twin_of(jobs, &job.draft)) {
                 id = id.twin(self.offer.rounds);
@@ -117,12 +117,31 @@ impl Import {
     }
 
     /// Does to the cluster's job what its owner and its publisher have done on the other side.
-    fn repeat_requests(&self, jobs: &mut Jobs) {
+    fn repeat_requests(&self, cx: &Context, jobs: &mut Jobs) {
         let Some(job) = jobs.edit(self.offer.delta.job) else { return };
-        job.draft.update(|state| state.publication.merge(&self.offer.state.publication));
+        job.draft.update(|state| {
+            state.publication.merge(&self.offer.state.publication);
+            state.sharing = self.sharing_beside(cx, &state.sharing);
+        });
         if self.offer.state.outcome == Outcome::Cancelled {
             job.draft.cancel();
         }
+    }
+
+    /// Who may see the job. If two histories have each said so, either may have withdrawn a user last, so both must agree.
+    fn sharing_beside(&self, cx: &Context, ours: &Sharing) -> Sharing {
+        let theirs = &self.offer.state.sharing;
+        let mut sharing = ours.clone();
+        sharing.merge(theirs);
+        let is_one_history = self.is_recovering && self.is_from_the_last_epoch(cx);
+        if ours.revision > 0 && theirs.revision > 0 && !is_one_history {
+            sharing.users = &ours.users & &theirs.users;
+        }
+        sharing
+    }
+
+    fn is_from_the_last_epoch(&self, cx: &Context) -> bool {
+        self.source.epoch.recoveries + 1 == cx.recoveries()
     }
 
     /// Whether a ledger is to take the rest of the offer.
@@ -183,6 +202,7 @@ impl Import {
         job.draft.update(|state| {
             let known = std::mem::replace(state, last);
             state.publication.merge(&known.publication);
+            state.sharing = self.sharing_beside(cx, &known.sharing);
             // Nodes drop a run that has been replaced, so no number of a run may go back.
             state.rewinds = state.rewinds.max(known.rewinds);
             state.caught_up = state.caught_up.max(known.caught_up);
@@ -214,7 +234,7 @@ impl Import {
         };
         // A stop at the end of a log may never have been committed, and a recovery in between may have lost any stop.
         let is_stop_in_doubt =
-            (!self.source.is_mirror && state.summary.is_none()) || self.source.epoch.recoveries + 1 != cx.recoveries();
+            (!self.source.is_mirror && state.summary.is_none()) || !self.is_from_the_last_epoch(cx);
         let may_have_gone_further = !state.outcome.has_ended() || (state.outcome.is_stopped() && is_stop_in_doubt);
         let recovered = may_have_gone_further.then(|| recovered_with(cx, *rounds)).or(state.recovered);
         // Each history has a clock of its own, so the job's lifetime starts again.

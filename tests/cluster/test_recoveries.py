@@ -1,10 +1,9 @@
-"""A recovery leaves nobody out for good. What either side has confirmed is merged when they meet."""
+"""A recovery leaves nobody out for good. What either side has confirmed is kept when they meet."""
 import base64
 import contextlib
 import functools
 import http.client
 import json
-import re
 import shutil
 import ssl
 import time
@@ -61,7 +60,7 @@ def test_two_recoveries_at_once_leave_one_cluster(up):
 
 
 @pytest.mark.parametrize("restarts, new_users", [(False, ()), (True, ()), (False, ("bob",))], ids=["running", "restarted", "as many users again"])
-def test_what_could_not_be_read_during_a_recovery_is_merged_once_it_can(faults, up, restarts, new_users):
+def test_what_could_not_be_read_during_a_recovery_is_imported_once_it_can(faults, up, restarts, new_users):
     """R25, R35. Etcd is lost, so the nodes' files have the only record of a job and of a user."""
     cluster = up(3)
     token, job = users.add(cluster, "ada"), finish(cluster, "n1", "precious")
@@ -107,7 +106,7 @@ def test_a_recovery_keeps_to_the_memory_however_many_reports_etcd_has(up):
     (first,) = call_etcd(cluster, voter, "range", {"key": text(b"seamline/"), "range_end": text(b"seamline0"), "limit": 1})["kvs"]
     prefix, report = b"/".join(base64.b64decode(first["key"]).split(b"/")[:2]), bytes(2048)
     for number in range(400):
-        keys = [prefix + f"/reports/{number:016x}/00000000/{round:010}".encode() for round in range(128)]
+        keys = [prefix + f"/reports/{number:016x}/{round:010}".encode() for round in range(128)]
         puts = [{"key": text(key), "value": text(report + crc32c(key + report).to_bytes(4, "little"))} for key in keys]
         rig.until(lambda: call_etcd(cluster, voter, "txn", {"success": [{"request_put": put} for put in puts]}).get("succeeded"), "etcd")
     cluster.kill(*others)
@@ -164,6 +163,11 @@ def await_archiving(cluster, names, job):
     rig.until(lambda: any(f"job {job} is archived" in log.read_text() for log in logs), "the job to be archived")
 
 
+def await_imports(cluster):
+    (identity,) = identities(cluster)
+    rig.until(lambda: all(identity in path.name for path in cluster.folder.glob("n*/files/*.log")), "all former files to be imported")
+
+
 def meet(cluster):
     cluster.heal()
     rig.until(lambda: len(identities(cluster)) == 1, "the sides to meet")
@@ -171,7 +175,7 @@ def meet(cluster):
 
 @pytest.mark.parametrize("first", ["the recovered side", "the old quorum"])
 @pytest.mark.parametrize("other", ["runs on", "cancels later"])
-def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other(relayed, tmp_path, first, other):
+def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_results_of_both(relayed, tmp_path, first, other):
     """A22. One side cancels and archives the job, while the other goes on with it."""
     cluster = relayed("abcdef")
     (tmp_path / "model").mkdir()
@@ -196,19 +200,24 @@ def test_a_job_that_one_side_of_a_recovery_cancels_keeps_the_rounds_of_the_other
     labels_at = functools.cache(lambda last: jobs.label(*model, "--tolerance", 0, "--max-rounds", last, "--patience", 100_000).labels.tobytes())
     if other == "cancels later":
         # Nothing can be recomputed from here on.
-        labels_at(further)
+        labels_at(end), labels_at(further)
         shutil.rmtree(tmp_path / "model")
     meet(cluster)
 
-    def merged():
-        ends = {(it["state"], it["saved_round"]) for it in rig.side_by_side(lambda name: status(cluster, name, job), list(cluster.pids))}
-        return len(ends) == 1 and (end := ends.pop())[0] == "cancelled" and end[1] >= further and end[1]
+    def has_both_ends():
+        listed = [call(cluster, name, "GET", "jobs") for name in cluster.pids]
+        if not all(code == 200 and all(it["confirmed"] and it["state"] == "cancelled" for it in found) for code, found in listed):
+            return None
+        ends, *others = [{it["job"]: it["saved_round"] for it in found if job in (it["job"], it.get("twin_of"))} for _, found in listed]
+        return all(it == ends for it in others) and end in ends.values() and max(ends.values()) >= further and ends
 
-    last = rig.until(merged, "every node to have the cancel and the rounds")
-    assert cluster.fetch(job).tobytes() == labels_at(last)
+    await_imports(cluster)
+    ends = rig.until(has_both_ends, "every node to have the cancel and the rounds")
+    assert all(cluster.fetch(it).tobytes() == labels_at(last) for it, last in ends.items())
     cluster.kill(*cluster.pids)
     cluster.start(*cluster.pids)
-    assert rig.until(merged, "the same after a power cut") == last and cluster.fetch(job).tobytes() == labels_at(last)
+    assert rig.until(has_both_ends, "the same after a power cut") == ends
+    assert all(cluster.fetch(it).tobytes() == labels_at(last) for it, last in ends.items())
 
 
 def test_of_two_jobs_under_one_key_none_is_lost_when_the_sides_of_a_recovery_meet(relayed, tmp_path):
@@ -216,34 +225,34 @@ def test_of_two_jobs_under_one_key_none_is_lost_when_the_sides_of_a_recovery_mee
 
     Under another key they take the same job, and one side cancels it sooner."""
     cluster, _ = recovered_apart(relayed)
-    sides, labels = {"n1": ["n1", "n2", "n3"], "n4": ["n4", "n5", "n6"]}, set()
+    sides, labels, ids = SIDES, set(), {}
     for rounds, side in enumerate(sides, 2):
         (tmp_path / side).mkdir()
         model = rig.write_frustrated(tmp_path / side, 48, seed=rounds)
         labels.add(jobs.label(model, "--tile", 16, "--max-rounds", rounds).labels.tobytes())
         request = {"key": "one key", "model": str(model), "config": {"tile": 16, "max_rounds": rounds}}
-        job = rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
+        ids[side] = rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
     for side, names in sides.items():
-        await_archiving(cluster, names, job)
+        await_archiving(cluster, names, ids[side])
         shutil.rmtree(tmp_path / side)
     config = {"tile": 16, "tolerance": 0, "max_rounds": 100_000, "patience": 100_000}
     endless = {"key": "another key", "model": str(rig.write_frustrated(tmp_path, 96, seed=1)), "config": config}
-    for side in sides:
-        same = rig.until(lambda: (call(cluster, side, "POST", "jobs", endless)[1] or {}).get("job"), "the same job")
-    cancel(cluster, "n1", same)
-    end = status(cluster, "n1", same)["saved_round"]
-    further = rig.until(lambda: (last := status(cluster, "n4", same)["saved_round"]) > end and last, "the other side to get further")
+    same = {side: rig.until(lambda: (call(cluster, side, "POST", "jobs", endless)[1] or {}).get("job"), "the same job") for side in sides}
+    cancel(cluster, "n1", same["n1"])
+    end = status(cluster, "n1", same["n1"])["saved_round"]
+    further = rig.until(lambda: (last := status(cluster, "n4", same["n4"])["saved_round"]) > end and last, "the other side to get further")
     meet(cluster)
 
     for restarts in (False, True):
         if restarts:
             cluster.kill(*cluster.pids)
             cluster.start(*cluster.pids)
-        rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == 4 for name in cluster.pids), "all four jobs")
+        rig.until(lambda: all(len(confirmed_jobs(cluster, name) or ()) == 5 for name in cluster.pids), "all five jobs")
         twins = [it for it in cluster.get("jobs") if it["key"] == "one key"]
-        assert sorted(f"was job {job}" in it["model"] for it in twins) == [False, True]
+        assert {it["job"] for it in twins} == set(ids.values())
         assert {cluster.fetch(it["job"]).tobytes() for it in twins} == labels
-        assert (it := status(cluster, "n1", same))["state"] == "cancelled" and it["saved_round"] >= further
+        assert (it := status(cluster, "n4", same["n1"]))["state"] == "cancelled" and it["saved_round"] == end
+        assert status(cluster, "n1", same["n4"])["saved_round"] >= further
 
 
 @pytest.mark.parametrize("forgetful, other", [("n1", "n4"), ("n4", "n1")])
@@ -275,18 +284,18 @@ def test_a_page_of_marks_forgets_no_other_job_that_had_the_same_key(relayed, for
 
 
 def finish_rivals(cluster, tmp_path, sides):
-    """Each side finishes another job under one key, and its input is removed. Gives their id, and each side's labels."""
-    labels = {}
+    """Each side finishes another job under one key, and its input is removed. Gives each side's id and labels."""
+    labels, ids = {}, {}
     for seed, (side, names) in enumerate(sides.items()):
         (tmp_path / side).mkdir()
         model = rig.write_frustrated(tmp_path / side, 48, seed=seed)
         labels[side] = jobs.label(model, "--tile", 16, "--max-rounds", 2).labels.tobytes()
         request = {"key": "one key", "name": side, "model": str(model), "config": {"tile": 16, "max_rounds": 2}}
-        job = rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
+        ids[side] = rig.until(lambda: (call(cluster, side, "POST", "jobs", request)[1] or {}).get("job"), "a job")
     for side, names in sides.items():
-        await_archiving(cluster, names, job)
+        await_archiving(cluster, names, ids[side])
         shutil.rmtree(tmp_path / side)
-    return job, labels
+    return ids, labels
 
 
 def rivals(cluster, count):
@@ -303,18 +312,13 @@ def forget(cluster, name, job):
 SIDES = {"n1": ["n1", "n2", "n3"], "n4": ["n4", "n5", "n6"]}
 
 
-def test_an_id_that_two_jobs_have_had_gives_the_answers_of_neither(relayed, tmp_path):
-    """A19. Nobody can tell which of them a client means."""
+def test_no_id_means_two_jobs_though_both_sides_have_used_its_key(relayed, tmp_path):
     cluster, _ = recovered_apart(relayed)
-    job, labels = finish_rivals(cluster, tmp_path, SIDES)
+    ids, labels = finish_rivals(cluster, tmp_path, SIDES)
     meet(cluster)
-    ids = rivals(cluster, 2)
-    asked = [("GET", ""), ("GET", "/best"), ("GET", "/labels"), ("POST", "/cancel"), ("DELETE", ""), ("POST", "/rounds/2/tiles")]
-    for name in cluster.pids:
-        for method, path in asked:
-            ask = lambda: call(cluster, name, method, f"jobs/{job}{path}", [0] if "tiles" in path else None)
-            rig.until(lambda: (answer := ask())[0] == 400 and all(it in str(answer[1]) for it in ids.values()), f"a refusal of {method} {path}")
+    assert rivals(cluster, 2) == ids and len(set(ids.values())) == 2
     for side, its_id in ids.items():
+        assert {status(cluster, name, its_id)["name"] for name in cluster.pids} == {side}
         assert cluster.fetch(its_id).tobytes() == labels[side]
         assert cluster.ask("watch", its_id)[-1]["event"] == "done"
     for its_id in ids.values():
@@ -323,7 +327,7 @@ def test_an_id_that_two_jobs_have_had_gives_the_answers_of_neither(relayed, tmp_
 
 
 def test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again(relayed):
-    """A39, A40. They repeat their submissions, or ask by the old id once the other job has been forgotten."""
+    """A39, A40. They repeat their submissions, also once the other job has been forgotten."""
     cluster, _ = recovered_apart(relayed)
     models = {"n1": "mosaic:16x16", "n4": "mosaic:32x32"}
 
@@ -331,24 +335,18 @@ def test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again(relayed
         request = {"key": key, "name": side, "model": model}
         return rig.until(lambda: (it := call(cluster, side, "POST", "jobs", request))[0] in (200, 400) and it, "an answer")[1].get("job")
 
-    (old_id,) = {submit(side, "one key", model) for side, model in models.items()}
-    (same,) = {submit(side, "the same work", "mosaic:16x16") for side in models}
+    ids = {side: submit(side, "one key", model) for side, model in models.items()}
+    same = [submit(side, "the same work", "mosaic:16x16") for side in models]
     single = submit("n4", "one side's", "mosaic:16x16")
     meet(cluster)
-    ids = rivals(cluster, 4)
-    assert {side: submit(side, "one key", model) for side, model in models.items()} == ids
-    assert [status(cluster, "n1", job)["job"] for job in (same, single)] == [same, single]
+    assert rivals(cluster, 5) == ids == {side: submit(side, "one key", model) for side, model in models.items()}
+    assert [status(cluster, "n1", job)["job"] for job in (*same, single)] == [*same, single]
+    assert {submit(side, "the same work", "mosaic:16x16") for side in models} == {same[0]}
 
-    (displaced,) = (it["job"] for it in cluster.jobs() if f"was job {old_id}" in it["model"])
-    (other,) = set(ids.values()) - {displaced}
-    cancel(cluster, "n1", other)
-    forget(cluster, "n1", other)
-    for method, path in [("GET", ""), ("GET", "/events"), ("POST", "/cancel"), ("DELETE", ""), ("POST", "/rounds/1/tiles")]:
-        ask = lambda: call(cluster, "n4", method, f"jobs/{old_id}{path}", [0] if "tiles" in path else None)
-        rig.until(lambda: (answer := ask())[0] == 400 and displaced in str(answer[1]), f"a refusal of {method} {path}")
-    cancel(cluster, "n1", displaced)
-    forget(cluster, "n1", displaced)
-    rig.until(lambda: call(cluster, "n1", "GET", f"jobs/{old_id}")[0] == 404, "the id to be unknown")
+    cancel(cluster, "n1", ids["n1"])
+    forget(cluster, "n1", ids["n1"])
+    assert {side: submit(side, "one key", model) for side, model in models.items()} == {"n1": None, "n4": ids["n4"]}
+    rig.until(lambda: call(cluster, "n4", "GET", f"jobs/{ids['n1']}")[0] == 404, "the id to be unknown")
 
 
 def test_a_repeated_submission_finds_its_rival_job_although_the_output_has_been_edited(relayed, tmp_path):
@@ -375,8 +373,8 @@ def test_a_repeated_submission_finds_its_rival_job_although_the_output_has_been_
 def test_a_result_outlasts_its_input_though_the_other_side_has_forgotten_its_rival(relayed, tmp_path):
     """A33. The mark of the forgotten job must not take the other's result with it."""
     cluster, _ = recovered_apart(relayed)
-    job, labels = finish_rivals(cluster, tmp_path, SIDES)
-    forget(cluster, "n1", job)
+    ids, labels = finish_rivals(cluster, tmp_path, SIDES)
+    forget(cluster, "n1", ids["n1"])
     meet(cluster)
     assert cluster.fetch(rivals(cluster, 1)["n4"]).tobytes() == labels["n4"]
 
@@ -398,7 +396,7 @@ def test_an_old_disk_brings_back_no_job_that_both_sides_of_a_recovery_forgot(rel
     assert [it["key"] for it in cluster.jobs()] == ["before", "later"]
 
 
-def test_a_fetch_that_cannot_be_met_names_the_result_that_the_other_side_had_stored(relayed, tmp_path):
+def test_a_result_stays_though_the_other_side_tells_of_later_rounds_whose_outputs_are_gone(relayed, tmp_path):
     """A32. Only a node without any outputs tells of the later rounds, and the input is gone."""
     cluster = relayed("abcdef")
     (tmp_path / "model").mkdir()
@@ -421,10 +419,30 @@ def test_a_fetch_that_cannot_be_met_names_the_result_that_the_other_side_had_sto
             segment.unlink()
     cluster.heal()
     cluster.start(*SIDES["n4"])
-    rig.until(lambda: status(cluster, "n1", job)["saved_round"] > end, "the later rounds")
-    refusal = lambda: str(call(cluster, "n1", "GET", f"jobs/{job}/labels", seconds=60)[1])
-    spare = rig.until(lambda: re.search(rf"as of round {end} can be fetched as job (\w+)", refusal()), "a refusal")[1]
-    assert cluster.fetch(spare).tobytes() == labels and confirmed_jobs(cluster, "n1") == {job}
+    meet(cluster)
+    await_imports(cluster)
+    stopped = [it for it in cluster.jobs() if job in (it["job"], it.get("twin_of")) and it["saved_round"] == end]
+    assert [it["state"] for it in stopped] == ["cancelled"] and cluster.fetch(stopped[0]["job"]).tobytes() == labels
+
+
+def test_a_job_that_the_cut_off_quorum_has_finished_stays_done_under_its_id(relayed, tmp_path):
+    """The recovered side has too few machines to go on with it, and the input is gone when they meet."""
+    cluster = relayed("abcde")
+    (tmp_path / "model").mkdir()
+    model = rig.write_frustrated(tmp_path / "model", 96, seed=1), "--tile", 16
+    settings = "--tolerance", 0, "--max-rounds", 300, "--patience", 100_000
+    labels = jobs.label(*model, *settings).labels.tobytes()
+    leader, alone = cluster.leader(), cluster.workers()[-1]
+    job = cluster.ask("label", *model, *settings, "--rounds-ahead", 1, "--detach")[0]["job"]
+    rig.until(lambda: status(cluster, alone, job)["saved_round"] > 1, "some rounds")
+    cluster.partition(alone)
+    assert [it["job"] for it in cluster.recover(at=alone)["uncertain"]] == [job]
+    done = rig.until(lambda: status(cluster, leader, job)["done"], "the quorum to finish the job")
+    shutil.rmtree(tmp_path / "model")
+    meet(cluster)
+    assert status(cluster, leader, job)["done"] == done
+    await_imports(cluster)
+    assert [it["job"] for it in cluster.jobs()] == [job] and cluster.fetch(job).tobytes() == labels
 
 
 def test_two_jobs_that_run_under_one_key_each_keep_their_own_model_when_the_sides_meet(relayed, tmp_path):

@@ -2,7 +2,7 @@
 //!
 //! A recovery begins a new history, which every node joins empty. Its *importer* is a client of that node:
 //!
-//! 1. It reads the node's former segments, and offers the leader the users and the jobs of each source, newest first.
+//! 1. It reads the node's former segments, and offers the leader the users and the jobs of each source in turn.
 //! 2. Once the node's own disk has those again, it gives the node the copies of shards in each segment.
 //! 3. It deletes a segment when all that is in it has been imported, and none while any cannot be read.
 //!
@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_protocol::{
     DiskOp, DiskReply, Epoch, FormerCopy, FormerFiles, ImportReply, ImportRequest, ImportStage, JobId, Receipt,
-    Records, Reply, Request, epoch_of,
+    Records, Reply, Request, UsersVersion, epoch_of,
 };
 
 /// The pause before a request is repeated, or a file is read again.
@@ -57,7 +57,7 @@ pub trait Host {
 /// Imports these `records`, and every segment that is not of the node's present `epoch`. It returns once nothing is left
 /// of them, or the node has another epoch.
 pub async fn import(host: impl Host, epoch: Epoch, records: Vec<Records>) {
-    let importer = Importer { host, epoch, receipts: Vec::new(), reports: Vec::new() };
+    let importer = Importer { host, epoch, users: UsersVersion::default(), receipts: Vec::new(), reports: Vec::new() };
     let _: Result<(), Obstacle> = importer.run(records).await;
 }
 
@@ -95,6 +95,7 @@ struct Importer<H> {
     host: H,
     epoch: Epoch,
     /// For the records that the leader has, and the node's disk may still lack.
+    users: UsersVersion,
     receipts: Vec<Receipt>,
     /// Reports that the node has yet to take.
     reports: Vec<FormerCopy>,
@@ -169,7 +170,9 @@ impl<H: Host> Importer<H> {
     /// Has the leader take all that it lacks of one source.
     async fn offer(&mut self, records: &Records) -> Result<(), Obstacle> {
         self.ask(ImportRequest::Announce(ImportStage::Records(records.source))).await?;
-        self.ask(ImportRequest::Users(records.users.clone())).await?;
+        if let ImportReply::Users(version) = self.ask(ImportRequest::Users(records.users.clone())).await? {
+            self.users = version;
+        }
         let mut due: Vec<(JobId, Option<Receipt>)> = records.jobs().map(|job| (job, None)).collect();
         while !due.is_empty() {
             let (mut jobs, mut offers, mut bytes) = (Vec::new(), Vec::new(), 0);
@@ -196,7 +199,7 @@ impl<H: Host> Importer<H> {
 
     /// Gives the node what it can use of the former copies, and deletes what is no longer needed.
     async fn move_copies(&mut self, survey: &mut Survey) -> Result<(), Obstacle> {
-        let check = ImportRequest::Check(self.receipts.clone(), survey.content.extents());
+        let check = ImportRequest::Check(self.users, self.receipts.clone(), survey.content.extents());
         let ImportReply::Unclaimed(unclaimed) = self.ask(check).await? else { unreachable!("a check names jobs") };
         let unclaimed = BTreeSet::from_iter(unclaimed);
         self.receipts = Vec::new();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Epoch, JobId, Users, Version};
+use crate::api::{Epoch, JobId, Users, UsersVersion, Version};
 
 /// Where some former records come from. A recovery takes the greatest source first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,13 +67,13 @@ impl ImportStage {
 pub enum ImportRequest {
     /// Take note of the importer's stage: [`ImportReply::Done`].
     Announce(ImportStage),
-    /// Add these changes of the users to the cluster's: [`ImportReply::Done`].
+    /// Add these changes of the users to the cluster's: [`ImportReply::Users`], once that is committed.
     Users(Users),
     /// Take what the cluster lacks of these jobs: [`ImportReply::Receipts`], once that is committed.
     Jobs(Source, Vec<Offer>),
-    /// Wait until the node's own disk has the records that these receipts stand for, and say which of these copies
+    /// Wait until the node's own disk has these users and the jobs of these receipts, and say which of these copies
     /// belong to no job: [`ImportReply::Unclaimed`].
-    Check(Vec<Receipt>, Vec<Extent>),
+    Check(UsersVersion, Vec<Receipt>, Vec<Extent>),
     /// Keep these for the jobs that can use them: [`ImportReply::Done`], once they are on disk.
     Copies(Vec<FormerCopy>),
 }
@@ -83,6 +83,8 @@ pub enum ImportRequest {
 pub enum ImportReply {
     /// It has been done.
     Done,
+    /// The cluster's users have this version.
+    Users(UsersVersion),
     /// One for each offer, in their order.
     Receipts(Vec<Receipt>),
     /// The jobs whose former copies have to be kept.

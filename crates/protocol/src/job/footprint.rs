@@ -58,7 +58,8 @@ impl Footprint {
         };
         let last = ledger.last_round();
         let round_bytes = last.map_or(0, |round| encoded_len(round) as u64);
-        let reasons = encoded_len(&ledger.failure()) + encoded_len(&(&ledger.state().publication, &ledger.state().sharing));
+        let reasons =
+            encoded_len(&ledger.failure()) + encoded_len(&(&ledger.state().publication, &ledger.state().sharing));
         // The summary of an archived job takes the place of its rounds. It has the last one, and the best one's report.
         let rounds = if ledger.is_archived() { 1 } else { u64::from(ledger.len()) };
         let bytes = header_bytes(header) + reasons as u64 + rounds * round_bytes + last.map_or(0, report_bytes);
@@ -67,7 +68,10 @@ impl Footprint {
         let (shards, replicas) = (u64::from(header.plan.shards), u64::from(header.plan.replicas));
         let results = (shards * replicas).div_ceil(nodes.max(1) as u64).min(shards);
         let tables = JOB_MEMORY_BYTES + rounds * ROUND_MEMORY_BYTES + results * RESULT_MEMORY_BYTES;
-        Footprint { memory: COPIES_IN_MEMORY * bytes + tables, stored: bytes + TAG_BYTES + (rounds + 2) * KEY_BYTES + reports }
+        Footprint {
+            memory: COPIES_IN_MEMORY * bytes + tables,
+            stored: bytes + TAG_BYTES + (rounds + 2) * KEY_BYTES + reports,
+        }
     }
 
     /// The memory that a job takes on any node, however many there are, and without guessing at its rounds' size.

@@ -6,7 +6,7 @@
 use seamline_model::Round;
 
 use super::replica::{CopyState, Replica, key};
-use crate::api::{Extent, FormerCopy, ImportReply, JobId, Receipt, Refusal, Reply};
+use crate::api::{Extent, FormerCopy, ImportReply, ImportRequest, JobId, Reply};
 use crate::codec::tagged::decode;
 use crate::job::entry::{Entry, Head, Kind};
 use crate::job::ledger::{DecisionBody, Ledger};
@@ -24,22 +24,8 @@ pub struct Restorer {
 }
 
 impl Restorer {
-    /// See [`ImportRequest::Check`](crate::ImportRequest::Check).
-    pub fn check(
-        &mut self,
-        cx: &mut Context,
-        world: &mut World,
-        storage: &mut Storage,
-        client: u64,
-        receipts: &[Receipt],
-        extents: &[Extent],
-    ) {
-        let has_come = |&Receipt { job, version, .. }: &Receipt| {
-            world.mirror.version(job).covers(&version) && !world.ledger(job).is_some_and(Ledger::is_importing)
-        };
-        if !receipts.iter().all(has_come) {
-            return cx.reply(client, Err(Refusal::Unavailable("this node has not caught up yet".into())));
-        }
+    /// See [`ImportRequest::Check`].
+    pub fn check(&mut self, world: &mut World, storage: &mut Storage, client: u64, extents: &[Extent]) {
         world.mirror.tick(storage);
         let twins = twins(world);
         let is_claimed = |extent: Extent| {
@@ -52,7 +38,7 @@ impl Restorer {
         self.waiting.push((client, ImportReply::Unclaimed(jobs.collect()), storage.pending().collect()));
     }
 
-    /// See [`ImportRequest::Copies`](crate::ImportRequest::Copies).
+    /// See [`ImportRequest::Copies`].
     pub fn restore(
         &mut self,
         cx: &mut Context,
@@ -111,6 +97,24 @@ impl Restorer {
     }
 }
 
+/// Whether the mirror has all that a request rests on. It is not known yet what a job that is being copied can use.
+pub fn has_caught_up(world: &World, request: &ImportRequest) -> bool {
+    match request {
+        ImportRequest::Check(users, receipts, _) => {
+            let has_jobs = receipts.iter().all(|receipt| {
+                world.mirror.version(receipt.job).covers(&receipt.version)
+                    && !world.ledger(receipt.job).is_some_and(Ledger::is_importing)
+            });
+            has_jobs && world.mirror.users.version().rows >= users.rows
+        }
+        ImportRequest::Copies(copies) => {
+            let twins = twins(world);
+            !copies.iter().any(|copy| claimants(world, &twins, copy.job).any(Ledger::is_importing))
+        }
+        ImportRequest::Announce(_) | ImportRequest::Users(_) | ImportRequest::Jobs(..) => true,
+    }
+}
+
 /// What an entry proves about its job.
 pub fn extent_of(job: JobId, head: &Head) -> Extent {
     match CopyState::of(head) {
@@ -127,7 +131,7 @@ fn twins(world: &World) -> Vec<&Ledger> {
 /// The ledgers to which a former copy of a job may go.
 fn claimants<'a>(world: &'a World, twins: &[&'a Ledger], job: JobId) -> impl Iterator<Item = &'a Ledger> {
     let twins = twins.iter().copied().filter(move |twin| twin.twin_of() == Some(job));
-    world.ledger(job).into_iter().chain(twins).filter(|ledger| ledger.header.is_some() && !ledger.is_importing())
+    world.ledger(job).into_iter().chain(twins).filter(|ledger| ledger.header.is_some())
 }
 
 fn fits(ledger: &Ledger, extent: Extent) -> bool {

@@ -233,8 +233,7 @@ impl Import {
             _ => Outcome::Running,
         };
         // A stop at the end of a log may never have been committed, and a recovery in between may have lost any stop.
-        let is_stop_in_doubt =
-            (!self.source.is_mirror && state.summary.is_none()) || !self.is_from_the_last_epoch(cx);
+        let is_stop_in_doubt = (!self.source.is_mirror && state.summary.is_none()) || !self.is_from_the_last_epoch(cx);
         let may_have_gone_further = !state.outcome.has_ended() || (state.outcome.is_stopped() && is_stop_in_doubt);
         let recovered = may_have_gone_further.then(|| recovered_with(cx, *rounds)).or(state.recovered);
         // Each history has a clock of its own, so the job's lifetime starts again.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_protocol::{
     DiskOp, DiskReply, Epoch, FormerCopy, FormerFiles, ImportReply, ImportRequest, ImportStage, JobId, Receipt,
-    Records, Reply, Request, UsersVersion, epoch_of,
+    Records, Reply, Request, Source, UsersVersion, epoch_of,
 };
 
 /// The pause before a request is repeated, or a file is read again.
@@ -110,14 +110,21 @@ impl<H: Host> Importer<H> {
             while let Some(newest) = records.pop() {
                 self.offer(&newest).await?;
             }
+            let cancels = survey.content.stray_cancels();
+            if !cancels.is_empty() && survey.is_complete() {
+                self.ask(ImportRequest::Announce(ImportStage::Records(Source::default()))).await?;
+                if let ImportReply::Receipts(receipts) = self.ask(ImportRequest::Cancels(cancels)).await? {
+                    self.receipts.extend(receipts);
+                }
+            }
             self.ask(ImportRequest::Announce(ImportStage::Copies)).await?;
             loop {
                 let stage = match self.move_copies(&mut survey).await {
-                    Ok(()) if !survey.is_complete() => ImportStage::Stalled,
+                    Err(Obstacle::Overtaken) => return Err(Obstacle::Overtaken),
+                    _ if !survey.is_complete() => ImportStage::Unreadable,
+                    Err(Obstacle::Disk) => ImportStage::Unwritable,
                     Ok(()) if survey.files.is_empty() => ImportStage::Done,
                     Ok(()) => ImportStage::Leftovers,
-                    Err(Obstacle::Disk) => ImportStage::Stalled,
-                    Err(Obstacle::Overtaken) => return Err(Obstacle::Overtaken),
                 };
                 self.ask(ImportRequest::Announce(stage)).await?;
                 if stage == ImportStage::Done {

@@ -166,6 +166,12 @@ impl Host {
         holdings.filter(move |held| held.job == job && held.has_result).map(|held| held.shard)
     }
 
+    /// The same for the results of a round that it has yet to import.
+    pub fn former_results(&self, job: JobId, round: u32) -> impl Iterator<Item = u32> {
+        let holdings = audit(self.disk.durable().filter(|(name, _)| self.disk.is_former(name))).into_iter();
+        holdings.filter(move |held| (held.job, held.through) == (job, round) && held.has_result).map(|held| held.shard)
+    }
+
     /// Whether its node has removed a result, as it was rightly ordered to. The bytes may stay in a segment for long.
     /// The node's word alone excuses nothing. It only tells whether the order was carried out, or had become void.
     pub fn has_removed(&self, job: JobId, shard: u32) -> bool {

@@ -33,8 +33,10 @@ pub enum ImportStage {
     Records(Source),
     /// It is giving the copies back.
     Copies,
-    /// A file cannot be read, or the disk takes no more. It will try again.
-    Stalled,
+    /// A file cannot be read, and will be tried again.
+    Unreadable,
+    /// The disk does not take the copies, and will be tried again.
+    Unwritable,
     /// All that is left are copies of rounds that no job of the cluster has. Another node may yet bring their records.
     Leftovers,
     /// There is no former data.
@@ -51,7 +53,7 @@ impl ImportStage {
     pub(crate) fn summary(self) -> Option<&'static str> {
         match self {
             ImportStage::Records(_) | ImportStage::Copies => None,
-            ImportStage::Stalled => Some("data from before the recovery is kept until the disk works and has room"),
+            ImportStage::Unreadable | ImportStage::Unwritable => Some("data from before the recovery is kept until the disk works and has room"),
             ImportStage::Leftovers => Some("data from before the recovery is kept until a node brings its job"),
             ImportStage::Done => Some("nothing from before the recovery is left to import"),
         }
@@ -71,6 +73,8 @@ pub enum ImportRequest {
     Users(Users),
     /// Take what the cluster lacks of these jobs: [`ImportReply::Receipts`], once that is committed.
     Jobs(Source, Vec<Offer>),
+    /// The same for jobs of which a damaged mirror has only kept that they were cancelled.
+    Cancels(Vec<JobId>),
     /// Wait until the node's own disk has these users and the jobs of these receipts, and say which of these copies
     /// belong to no job: [`ImportReply::Unclaimed`].
     Check(UsersVersion, Vec<Receipt>, Vec<Extent>),

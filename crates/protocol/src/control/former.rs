@@ -10,8 +10,9 @@ use super::leadership::{LEADER_KEY, Leadership};
 use crate::api::{Epoch, Extent, FormerCopy, JobId, Offer, Receipt, Source, Users, Version};
 use crate::codec::tagged::{decode, encode};
 use crate::job::entry::Entry;
-use crate::job::ledger::{Delta, Ledger};
+use crate::job::ledger::{Delta, Ledger, Part, PartName};
 use crate::job::result::{RESCUED_SHARD, ShardResult, job_of_report, reports_in, rescued_reports};
+use crate::job::state::{Outcome, State};
 use crate::log::restore::extent_of;
 use crate::runtime::mirror::Mirror;
 use crate::runtime::storage::{Key, Storage, frame, segment_of};
@@ -94,6 +95,7 @@ pub struct FormerFiles {
     mirrors: BTreeMap<Epoch, Mirror>,
     digests: BTreeMap<(Epoch, JobId), (Round, u64)>,
     extents: BTreeSet<Extent>,
+    cancelled: BTreeSet<(Epoch, JobId)>,
 }
 
 impl FormerFiles {
@@ -105,7 +107,14 @@ impl FormerFiles {
         for frame::Frame { key, value, .. } in frame::all(segment.salt, content) {
             jobs.extend(job_of_copy(key));
             match key {
-                Key::Ledger { job, .. } => mirror.found(job, &value),
+                Key::Ledger { job, part } => {
+                    mirror.found(job, &value);
+                    if let PartName::State(_) = part
+                        && let Some(Part::State(_, State { outcome: Outcome::Cancelled, .. })) = decode(&value)
+                    {
+                        self.cancelled.insert((epoch, job));
+                    }
+                }
                 Key::Users(..) => _ = mirror.users.merge(&decode(&value).unwrap_or_default()),
                 Key::Watermark(watermark) => mirror.found_watermark(watermark),
                 Key::Entry { of, .. } | Key::Result(of) if of.shard != RESCUED_SHARD => {
@@ -123,9 +132,15 @@ impl FormerFiles {
         for (epoch, mut mirror) in std::mem::take(&mut self.mirrors) {
             mirror.assemble(&mut Storage::default());
             self.digests.extend(mirror.ledgers.values().filter_map(|it| Some(((epoch, it.job), last_digest(it)?))));
+            self.cancelled.retain(|&(of, job)| of != epoch || !mirror.ledger(job).is_some_and(Ledger::has_ended));
             records.push(Records::of_mirror(epoch, mirror));
         }
         records
+    }
+
+    /// The jobs whose cancels are not in those records, since an earlier part of their ledgers is missing.
+    pub fn stray_cancels(&self) -> Vec<JobId> {
+        self.cancelled.iter().map(|&(_, job)| job).collect()
     }
 
     /// What the copies in those segments prove.

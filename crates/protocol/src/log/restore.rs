@@ -111,7 +111,7 @@ pub fn has_caught_up(world: &World, request: &ImportRequest) -> bool {
             let twins = twins(world);
             !copies.iter().any(|copy| claimants(world, &twins, copy.job).any(Ledger::is_importing))
         }
-        ImportRequest::Announce(_) | ImportRequest::Users(_) | ImportRequest::Jobs(..) => true,
+        ImportRequest::Announce(_) | ImportRequest::Users(_) | ImportRequest::Jobs(..) | ImportRequest::Cancels(_) => true,
     }
 }
 

@@ -7,8 +7,9 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use seamline_model::Round;
 use seamline_protocol::{
-    DiskOp, DiskReply, Epoch, FormerCopy, Input, JobId, JobState, Records, Reply, Request, audit, audit_mirror,
+    DiskOp, DiskReply, Epoch, FormerCopy, Holding, Input, JobId, JobState, Records, Reply, Request, audit, audit_mirror,
 };
 
 use super::{Cluster, Local, Notice};
@@ -25,6 +26,8 @@ pub struct Importer {
     mailbox: Rc<RefCell<Mailbox>>,
     /// That of the thing.
     ticket: u64,
+    /// Whether the records have been checked since it last listed the disk.
+    are_records_checked: bool,
 }
 
 #[derive(Default)]
@@ -99,7 +102,7 @@ impl<A> Cluster<A> {
         let mailbox = Rc::<RefCell<Mailbox>>::default();
         let task =
             Box::pin(seamline_import::import(SimulatedHost { mailbox: mailbox.clone(), reports }, epoch, records));
-        self.process(host).importer = Some(Importer { task, mailbox, ticket: 0 });
+        self.process(host).importer = Some(Importer { task, mailbox, ticket: 0, are_records_checked: false });
         self.resume_importer(host, 0, None);
     }
 
@@ -130,10 +133,14 @@ impl<A> Cluster<A> {
         if self.hosts[host].disk.ailment == Some(Ailment::Hung) {
             return Err("the disk does not answer".into());
         }
+        let is_checked = &mut self.process(host).importer.as_mut().expect("it has asked").are_records_checked;
+        *is_checked &= op != DiskOp::List;
         if let DiskOp::Delete(file) = &op {
+            let records = if std::mem::replace(is_checked, true) { Ok(()) } else { self.check_records(host) };
+            self.notices.push_back(Notice::Did(host, super::Deed::Deleted));
             self.trace(format_args!("n{host} has imported {file}"));
             self.chronicle.reach("a former segment is imported");
-            if let Err(loss) = self.check_imported(host, file) {
+            if let Err(loss) = records.and_then(|()| self.check_results(host, file)) {
                 self.notices.push_back(Notice::NotImported(format!("n{host} deletes {file}, and {loss}")));
             }
         }
@@ -141,18 +148,16 @@ impl<A> Cluster<A> {
     }
 
     /// The host's present segments must have the users and the jobs of its former ones, with their ends and their cancels.
-    /// Each result in this file must have been saved again, under the id of its job or of a twin.
-    fn check_imported(&mut self, host: usize, file: &str) -> Result<(), String> {
+    fn check_records(&mut self, host: usize) -> Result<(), String> {
         let disk = &self.hosts[host].disk;
         let mut mirrors = disk.mirrors();
         let (jobs, users) = disk.epoch().and_then(|own| mirrors.remove(&own)).unwrap_or_else(|| audit_mirror([]));
         let with_twins = |job: JobId| jobs.iter().filter(move |it| it.job == job || it.twin_of == Some(job));
-        let is_forgotten = |job: JobId, round| [job, job.twin(round + 1)].iter().any(|it| self.forgetting.contains(it));
         for (former_jobs, former_users) in mirrors.into_values() {
             if former_users > users {
                 return Err(format!("has only {users} of {former_users} changes of the users"));
             }
-            for former in former_jobs.iter().filter(|it| !is_forgotten(it.job, it.saved_round)) {
+            for former in former_jobs.iter().filter(|it| !self.may_be_forgotten(it.job, it.saved_round)) {
                 let (job, round) = (former.job, former.saved_round);
                 let now = jobs.iter().find(|it| it.job == job).map(|it| &it.state);
                 let has_its_end = with_twins(job).any(|it| it.state.has_ended() && it.saved_round == round);
@@ -162,20 +167,30 @@ impl<A> Cluster<A> {
                 }
             }
         }
-        let held = audit(disk.durable().filter(|(name, _)| *name == file));
-        for result in held.iter().filter(|it| it.has_result && it.shard != seamline_protocol::RESCUED_SHARD) {
-            let is_saved = |job| disk.has_had_result(job, result.shard, result.through);
-            if !is_forgotten(result.job, result.through) && !with_twins(result.job).any(|it| is_saved(it.job)) {
-                return Err(format!("has not saved {result:?} again"));
-            }
-        }
         let with_a_twin: BTreeSet<JobId> = jobs.iter().filter_map(|status| status.twin_of).collect();
         if !with_a_twin.is_empty() {
             let moved = audit(disk.durable()).into_iter().filter(|held| with_a_twin.contains(&held.job));
             self.notices.push_back(Notice::GivenToTwins(host, moved.collect()));
             self.chronicle.reach("a job has a twin");
         }
-        self.notices.push_back(Notice::Did(host, super::Deed::Deleted));
         Ok(())
+    }
+
+    /// Each result in a former segment must have been saved again, under the id of its job or of the twin with its end.
+    fn check_results(&self, host: usize, file: &str) -> Result<(), String> {
+        let disk = &self.hosts[host].disk;
+        let held = audit(disk.durable().filter(|(name, _)| *name == file));
+        for result in held.iter().filter(|it| it.has_result && it.shard != seamline_protocol::RESCUED_SHARD) {
+            let Holding { job, shard, through, .. } = *result;
+            let is_saved = [job, job.twin(through + 1)].iter().any(|&job| disk.has_had_result(job, shard, through));
+            if !is_saved && !self.may_be_forgotten(job, through) {
+                return Err(format!("has not saved {result:?} again"));
+            }
+        }
+        Ok(())
+    }
+
+    fn may_be_forgotten(&self, job: JobId, last: Round) -> bool {
+        self.forgetting.contains(&job) || self.forgetting.contains(&job.twin(last + 1))
     }
 }

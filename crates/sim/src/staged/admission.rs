@@ -60,8 +60,8 @@ fn a_job_that_outgrows_its_disk_stays_paused_says_how_much_and_resumes() -> Resu
 }
 
 /// Seven nodes with so much disk each, and a job for which 1,400 KiB are enough.
-fn cramped_for_disk(disk: u64) -> World {
-    let mut job = job("toy", Toy::in_a_row(200, 40).with_outputs_of(2_000).understated(), 20 * MILLI);
+fn cramped_for_disk(key: &str, disk: u64) -> World {
+    let mut job = job(key, Toy::in_a_row(200, 40).with_outputs_of(2_000).understated(), 20 * MILLI);
     job.submission.shards = Some(20);
     World::staged(Config { segment_bytes: 50_000, ..nodes_with(1 << 30, disk) }, 7, vec![job])
 }
@@ -93,7 +93,9 @@ fn a_job_whose_surplus_copies_fill_every_disk_goes_on() -> Result<(), Violation>
 #[test]
 #[should_panic(expected = "the job stays paused")]
 fn a_job_that_fills_the_disks_again_after_a_clearing_goes_on() {
-    let mut world = cramped_for_disk(1_400 << 10);
+    // Where the copies go depends on the job's id.
+    for key in ['a', 'b', 'c', 'd', 'e', 'f'] {
+    let mut world = cramped_for_disk(&key.to_string(), 1_400 << 10);
     world.run_until(|world| world.known[0].round >= 12).unwrap();
     assert_eq!(world.known[0].pauses, [""; 0]);
     let leader = world.leader();
@@ -103,11 +105,12 @@ fn a_job_that_fills_the_disks_again_after_a_clearing_goes_on() {
     world.run_for(600).unwrap();
     assert!(world.known[0].ending.is_some(), "the job stays paused: {:?}", world.known[0].pauses.last());
 }
+}
 
 /// A62. Room that is made by dropping surplus copies is soon filled with new ones. That must not go on for ever.
 #[test]
 fn a_job_that_is_too_large_for_the_disks_comes_to_rest() -> Result<(), Violation> {
-    let mut world = cramped_for_disk(1_000 << 10);
+    let mut world = cramped_for_disk("toy", 1_000 << 10);
     world.run_for(300)?;
     let changes = |world: &World| (world.known[0].resumptions, world.known[0].pauses.len());
     let before = changes(&world);

@@ -15,13 +15,12 @@ const DECISION_BYTES: u64 = 2 << 20;
 fn a_round_is_shown_only_once_its_decision_is_on_two_machines_and_etcd_never_has_that() -> Result<(), Violation> {
     let toy = Toy::in_a_row(12, 6).with_decisions_of(DECISION_BYTES);
     let mut world = World::staged(Config { fan_out: 2, ..config(3) }, 7, vec![job("toy", toy, 100 * MILLI)]);
-    let id = world.scenario.jobs[0].id();
     for host in &mut world.cluster.hosts {
         host.hardware.disk_bytes_per_second = DECISION_BYTES / 3;
     }
     while world.known[0].ending.is_none() {
         world.run_for(1)?;
-        let shown = world.known[0].round;
+        let (id, shown) = (world.scenario.jobs[0].id(), world.known[0].round);
         let holding =
             world.cluster.hosts.iter().filter(|host| audit_decisions(host.disk.durable()).contains(&(id, shown)));
         assert!(shown == 0 || holding.count() >= 2, "round {shown} was shown too soon");

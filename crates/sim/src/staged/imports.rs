@@ -46,7 +46,7 @@ fn expected(ours: Side, theirs: Side) -> (Side, Option<Side>) {
     match (ours, theirs) {
         (Forgotten, _) | (_, Forgotten) => (Forgotten, None),
         (Unknown, _) | (Unfinished(_), Done) => (theirs, None),
-        (Unfinished(here), Cancelled(there)) if here <= there => (theirs, None),
+        (Unfinished(here), Unfinished(there) | Cancelled(there)) if here <= there => (theirs, None),
         (Unfinished(here), Cancelled(_)) => (Cancelled(here), Some(theirs)),
         (Cancelled(here), Unfinished(there)) if here < there => (ours, Some(Cancelled(there))),
         (_, Unknown | Unfinished(_)) => (ours, None),
@@ -157,12 +157,9 @@ fn meet(ours: Side, theirs: Side, how: Return, has_time: [bool; 2]) -> Result<()
             assert!(world.fewest_copies(status.job, status.saved_round) >= 3);
         }
     }
-    // Half of a ledger is a job that is not so far yet. It may get a twin of its own, or be the one that goes on.
+    // Half of a ledger is a job that is not so far yet. It may get a twin of its own.
     if how == Return::WithUnreadableFiles {
         found.retain(|it| it.0.is_none() || wanted.contains(it));
-        if let (Side::Unknown, Side::Unfinished(_), Some((None, Side::Unfinished(_)))) = (ours, theirs, found.first()) {
-            return world.check_imports_ended();
-        }
     }
     assert_eq!(found, wanted);
     for host in &world.cluster.hosts {

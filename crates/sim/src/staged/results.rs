@@ -235,8 +235,8 @@ fn a_node_with_the_results_of_a_rival_submission_can_leave() -> Result<(), Viola
 #[test]
 fn a_node_with_the_results_of_a_shorter_rival_can_leave() -> Result<(), Violation> {
     let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 40), 500 * MILLI)]);
-    let id = world.scenario.jobs[0].id();
     world.run_until(|world| world.known[0].round >= 2)?;
+    let id = world.scenario.jobs[0].id();
     world.employ(0, Client { job: 0, request: Request::Cancel(id), role: Role::Owner });
     recover_without_the_job(&mut world)?;
     world.known[0] = Default::default();
@@ -251,15 +251,16 @@ fn a_node_with_the_results_of_a_shorter_rival_can_leave() -> Result<(), Violatio
     world.run_until(|world| world.cluster.hosts[0].retired)
 }
 
-/// A job of so many shards takes its nodes some seconds to rename.
+/// A job of so many shards takes its nodes some seconds to import.
 const DISPLACED_SHARDS: u32 = 1000;
 
 /// N0 is down, with the only results of a job. Its key has since gone to other work, whose tiles take `cost`.
 fn about_to_be_displaced(cost: Micros) -> Result<World, Violation> {
     let mut first = job("toy", Toy::in_a_row(DISPLACED_SHARDS, 2), 10);
     first.submission.shards = Some(DISPLACED_SHARDS);
-    let mut world = World::staged(config(3), 3, vec![first]);
+    let mut world = World::staged(Config { segment_bytes: 16 << 10, ..config(3) }, 3, vec![first]);
     give_the_key_to_other_work(&mut world, cost)?;
+    world.cluster.hosts[0].hardware.sync = 400 * MILLI;
     Ok(world)
 }
 
@@ -308,15 +309,16 @@ fn a_node_that_leaves_keeps_the_results_of_a_rival_whose_ledger_it_cannot_read()
     let (results, others): (Vec<_>, Vec<_>) = disk.durable().partition(has_results);
     assert!(!results.is_empty() && audit_mirror(results).0.is_empty());
     disk.unreadable = others.into_iter().map(|(name, _)| name.to_owned()).collect();
-    let id = world.scenario.jobs[0].id();
+    let id = audit(disk.durable())[0].job;
+    let has_them = |world: &World| world.cluster.hosts[0].former_results(id, 2).count() == 4;
     world.cluster.start(0);
     world.run_for(60)?;
-    assert!(world.cluster.hosts[0].results(id).next().is_some() && imported_results(&world) == 0);
+    assert!(has_them(&world) && imported_results(&world) == 0);
 
     world.cluster.ask_to_leave(0);
     world.run_until(|world| world.cluster.hosts[0].process.as_ref().is_some_and(|it| it.node.has_left()))?;
     let node = &world.cluster.hosts[0].process.as_ref().unwrap().node;
-    assert!(node.holds_result(id, 0) && !node.has_handed_over());
+    assert!(has_them(&world) && !node.has_handed_over());
     Ok(())
 }
 
@@ -471,7 +473,6 @@ fn a_displaced_job_that_cannot_go_on_keeps_its_saved_rounds() -> Result<(), Viol
 #[test]
 fn a_segment_that_fails_after_the_start_keeps_no_upload() -> Result<(), Violation> {
     let (job, blob) = with_an_upload();
-    let id = job.id();
     let mut world = World::staged(config(3), 3, vec![job]);
     world.run_until(|world| world.has_reached("a job is archived"))?;
     let disk = &mut world.cluster.hosts[0].disk;
@@ -482,7 +483,7 @@ fn a_segment_that_fails_after_the_start_keeps_no_upload() -> Result<(), Violatio
     world.run_for(5)?;
     assert!(world.recover());
 
-    world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
+    world.employ(0, Client { job: 0, request: Request::Forget(world.scenario.jobs[0].id()), role: Role::Owner });
     world.run_until(|world| world.known[0].forgotten)?;
     world.run_for(3800)?;
     assert!(!world.cluster.hosts[0].disk.has_blob(blob));

@@ -381,7 +381,7 @@ impl World {
         let can_serve = |host: &&Host| host.is_admitted() && host.disk.can_be_read();
         let hosts = self.cluster.hosts.iter().filter(|host| can_serve(host) && asked >= self.last_storm);
         let held: BTreeSet<u32> =
-            hosts.flat_map(|host| host.results(job).filter(|&shard| !host.has_removed(job, shard))).collect();
+            hosts.flat_map(|host| host.results(job).chain(host.former_results(job, known.round)).filter(|&shard| !host.has_removed(job, shard))).collect();
         let has_result = |shard| held.contains(&shard);
         let shards = known.shards.unwrap_or(0);
         if let Request::Watch(_, cursor) = client.request {

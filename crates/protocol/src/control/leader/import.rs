@@ -3,8 +3,7 @@
 //! | The cluster's job with that id | What happens |
 //! |---|---|
 //! | There is none | It is copied, with all its rounds |
-//! | It is still being copied | It takes the further rounds and the end that are offered |
-//! | It has not ended, and the offer has, in no earlier round | The same |
+//! | It has not ended, and is no further than the offer | It takes the further rounds, and the end |
 //! | It has the same end, or is forgotten | Nothing |
 //! | Any other | A cancel or a forgetting is repeated. Its rounds and its end stay as they are |
 //!
@@ -46,7 +45,7 @@ pub fn serve(
     match request {
         ImportRequest::Users(users) => {
             jobs.drafted_users.merge(users);
-            Ok(ImportReply::Done)
+            Ok(ImportReply::Users(jobs.drafted_users.version()))
         }
         &ImportRequest::Jobs(source, ref offers) => {
             let mut receipts = Vec::new();
@@ -55,6 +54,13 @@ pub fn serve(
                 receipts.push(Import { source, offer, is_recovering }.take(cx, jobs));
             }
             Ok(ImportReply::Receipts(receipts))
+        }
+        ImportRequest::Cancels(ids) => {
+            let cancel = |&id: &JobId| {
+                jobs.edit(id).into_iter().for_each(|job| job.draft.cancel());
+                Receipt { job: id, version: jobs.version(id), wants_more: false }
+            };
+            Ok(ImportReply::Receipts(ids.iter().map(cancel).collect()))
         }
         _ => Err(invalid()),
     }
@@ -150,6 +156,7 @@ impl Import {
             (Outcome::Running, true) | (Outcome::Importing(_), true) | (Outcome::Importing(None), false) => {
                 return self.offer.rounds >= ledger.len();
             }
+            (Outcome::Running, false) => return self.source.is_mirror && self.offer.rounds > ledger.len(),
             (&Outcome::Importing(Some(giver)), false) => giver,
             _ => return false,
         };

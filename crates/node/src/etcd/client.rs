@@ -5,14 +5,16 @@
 //! given up once the member is silent, has no leader, or has a new one.
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use seamline_protocol::{EtcdOp, EtcdReply};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::gateway::{CallError, Gateway};
+use super::gateway::{CallError, Cause, Gateway};
+use super::login::Login;
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const CHECK_LIMIT: Duration = Duration::from_millis(750);
@@ -27,19 +29,39 @@ const PAGE_LIMIT: Duration = Duration::from_secs(64);
 #[derive(Debug)]
 pub struct Client {
     http: reqwest::Client,
+    login: Option<Arc<Login>>,
     prefix: String,
     current_member: AtomicUsize,
     term: AtomicU64,
     /// Calls that have failed since the last success.
     failures: AtomicU32,
     damaged: Mutex<BTreeSet<String>>,
+    /// A write has been refused because etcd is full.
+    pub found_full: Notify,
 }
 
 impl Client {
     /// A client for the keys under `prefix`. Clients with different values of `first` start at different members.
     pub fn new(http: reqwest::Client, prefix: String, first: u16) -> Client {
         let current_member = AtomicUsize::new(first.into());
-        Client { http, prefix, current_member, term: 0.into(), failures: 0.into(), damaged: Mutex::default() }
+        Client {
+            http,
+            prefix,
+            current_member,
+            term: 0.into(),
+            failures: 0.into(),
+            damaged: Mutex::default(),
+            login: None,
+            found_full: Notify::new(),
+        }
+    }
+
+    pub fn with_login(self, login: Option<Arc<Login>>) -> Client {
+        Client { login, ..self }
+    }
+
+    fn member(&self, url: &str) -> Gateway {
+        Gateway::new(&self.http, url).with_login(self.login.clone())
     }
 
     /// The URLs of the members that have shown a damaged value since this was last asked.
@@ -50,7 +72,7 @@ impl Client {
     /// The members at `urls`, beginning with the one that is in use.
     pub fn members(&self, urls: &[String]) -> Vec<Gateway> {
         let first = self.current_member.load(Relaxed);
-        (first..first + urls.len()).map(|turn| Gateway::new(&self.http, &urls[turn % urls.len()])).collect()
+        (first..first + urls.len()).map(|turn| self.member(&urls[turn % urls.len()])).collect()
     }
 
     /// Does an operation at one of `urls`. A swap is never repeated once it may have been received.
@@ -59,7 +81,7 @@ impl Client {
         let limit = if matches!(op, EtcdOp::ReadIf { .. }) { PAGE_LIMIT } else { CALL_LIMIT };
         let first = self.current_member.load(Relaxed);
         for turn in first..first + urls.len() {
-            let member = Gateway::new(&self.http, &urls[turn % urls.len()]);
+            let member = self.member(&urls[turn % urls.len()]);
             match self.wait_for(&member, limit, member.apply(&self.prefix, op)).await {
                 Ok((reply, term)) => {
                     self.term.store(term, Relaxed);
@@ -68,8 +90,10 @@ impl Client {
                 }
                 Err(error) => failure = error,
             }
-            if let CallError::Damaged(url, _) = &failure {
-                self.damaged.lock().unwrap().insert(url.clone());
+            match &failure {
+                CallError::Damaged(url, _) => _ = self.damaged.lock().unwrap().insert(url.clone()),
+                CallError::Unknown(_, Cause::NoSpace) => self.found_full.notify_one(),
+                _ => {}
             }
             self.failures.fetch_add(1, Relaxed);
             self.current_member.store(turn + 1, Relaxed);

@@ -22,11 +22,6 @@ const REMEDY_LIMIT: Duration = Duration::from_secs(120);
 /// A node waits up to this long before it applies the remedy, so that one of many does it first.
 const STAGGER_MILLISECONDS: u64 = 2000;
 
-/// Whether an error says that etcd is full.
-pub fn is_full(error: &str) -> bool {
-    error.contains("database space exceeded")
-}
-
 /// Tells the protocol the least quota of the members that answer, now and then.
 pub async fn tell_quota(etcd: Arc<Etcd>, driver: Driver) {
     let mut pause = ASK_AGAIN_AFTER;
@@ -47,7 +42,7 @@ pub async fn tell_quota(etcd: Arc<Etcd>, driver: Driver) {
 /// Makes room whenever a write has been refused for want of it.
 pub async fn relieve_when_full(etcd: Arc<Etcd>) {
     loop {
-        etcd.found_full.notified().await;
+        etcd.client.found_full.notified().await;
         sleep(Duration::from_millis(random() % STAGGER_MILLISECONDS)).await;
         let members = etcd.members();
         for member in &members {

@@ -27,7 +27,7 @@ const LOOK_CALMLY_EVERY: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// How long a member may take to give its status.
-pub const STATUS_LIMIT: Duration = Duration::from_secs(1);
+const STATUS_LIMIT: Duration = Duration::from_secs(1);
 
 /// A member that has given no status for so long hangs, and is killed.
 const HANG: Duration = Duration::from_secs(30);

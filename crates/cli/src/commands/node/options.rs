@@ -74,6 +74,13 @@ pub struct Options {
     #[arg(long, value_name = "FILE", value_parser = absolute, requires = "etcd_cert")]
     pub etcd_key: Option<PathBuf>,
 
+    // Off by default, since anybody on the network could then read the jobs and add an operator. It gains only that etcd
+    // needs no certificate. Turn it on if nobody else can reach that network. See journal/what-outside-services-do.md.
+    /// Let your own etcd be reached over plain http:// on another machine
+    #[arg(long)]
+    #[serde(default)]
+    pub etcd_unprotected: bool,
+
     /// The etcd program to start, 3.4.22 or later [default: etcd on PATH]
     #[arg(long, value_name = "FILE", env = "SEAMLINE_ETCD_PROGRAM")]
     pub etcd_program: Option<PathBuf>,
@@ -101,6 +108,7 @@ impl Options {
             etcd_ca: self.etcd_ca.or(other.etcd_ca),
             etcd_cert: self.etcd_cert.or(other.etcd_cert),
             etcd_key: self.etcd_key.or(other.etcd_key),
+            etcd_unprotected: self.etcd_unprotected || other.etcd_unprotected,
             etcd_program: self.etcd_program.or(other.etcd_program),
         }
     }
@@ -113,6 +121,7 @@ impl Options {
             self.disk.map(|size| format!("--disk={}", size.0)),
             self.replicas.map(|replicas| format!("--replicas={replicas}")),
             self.forget_after.map(|age| format!("--forget-after={}s", age.seconds)),
+            self.etcd_unprotected.then(|| "--etcd-unprotected".into()),
         ];
         let texts = numbers.into_iter().flatten().chain(self.etcd.iter().map(|url| format!("--etcd={url}")));
         let texts = texts.chain(self.allow_read.iter().map(|root| format!("--allow-read={root}")));
@@ -132,9 +141,18 @@ impl Options {
         if self.etcd_ca.is_none() && self.etcd.iter().any(|url| url.starts_with("https")) {
             return Err(Failure::BadInput("an https URL in --etcd needs --etcd-ca".into()));
         }
+        if let Some(url) = self.etcd.iter().find(|url| is_unprotected(url) && !self.etcd_unprotected) {
+            let fix = "use https with --etcd-ca, or give --etcd-unprotected if nobody else can reach that network";
+            return Err(Failure::BadInput(format!(
+                "over {url} anybody could read the jobs and add an operator; {fix}"
+            )));
+        }
+        let login =
+            std::env::var("SEAMLINE_ETCD_USER").ok().map(|text| text.parse().map(std::sync::Arc::new)).transpose();
+        let login = login.map_err(|why| Failure::BadInput(format!("SEAMLINE_ETCD_USER: {why}")))?;
         let own = self.etcd_cert.as_deref().zip(self.etcd_key.as_deref());
         let tls = foreign_config(self.etcd_ca.as_deref(), own).map_err(Failure::BadInput)?;
-        Ok(EtcdConfig::Theirs { urls: self.etcd.clone(), tls: tls.into() })
+        Ok(EtcdConfig::Theirs { urls: self.etcd.clone(), tls: tls.into(), login })
     }
 
     pub fn find_etcd(&self) -> Result<Program, Failure> {
@@ -144,6 +162,13 @@ impl Options {
             Failure::BadInput(format!("a cluster needs etcd, and {why}; {fix}"))
         })
     }
+}
+
+fn is_unprotected(url: &str) -> bool {
+    let is_loopback = |host: &str| {
+        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
+    };
+    reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_loopback))
 }
 
 fn etcd_url(text: &str) -> Result<String, &'static str> {

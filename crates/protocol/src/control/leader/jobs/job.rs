@@ -61,6 +61,8 @@ pub struct Job {
     pub decisions_lost_since: Option<Duration>,
     /// Shards whose logs have been made again since the copies were last verified.
     pub remade: BTreeSet<Shard>,
+    /// Since when some shard has had no copy.
+    pub missed_since: Option<Duration>,
     /// How far the lost shards had come in all, and since when.
     pub stuck: Option<(u64, Duration)>,
     /// The rounds that clients are fetching, and when they last said so.
@@ -100,6 +102,7 @@ impl Job {
             next_repair: Duration::ZERO,
             decisions_lost_since: None,
             remade: BTreeSet::new(),
+            missed_since: None,
             stuck: None,
             pins: BTreeMap::new(),
             retired: false,

@@ -35,6 +35,7 @@ impl Job {
         }
         let is_wanted = self.committed.fate.failure.is_none();
         let lost: Vec<Shard> = shards.clone().filter(|&at| is_wanted && copies.reach(at) < self.frontier).collect();
+        let missed_since = self.missed_since.take().unwrap_or(cx.now);
         if lost.is_empty() {
             self.stuck = None;
             return slots.iter_mut().for_each(|slot| slot.lost &= is_wanted && !self.verified && !is_rewound);
@@ -43,7 +44,10 @@ impl Job {
             // Nobody waits for the results of an ended job, so nodes that have only just gone get time to come back.
             let can_wait = self.committed.has_ended() && self.pins.is_empty() && !is_rewound;
             let is_recent = cx.since(absence.last_turnover) < 3 * cx.config.failure_timeout;
-            if (can_wait && is_recent) || absence.may_be_a_restart(cx) {
+            if (can_wait && is_recent && !absence.has_lasted(cx, missed_since))
+                || absence.may_be_a_restart(cx, missed_since)
+            {
+                self.missed_since = Some(missed_since);
                 return;
             }
             cx.log(format!(

@@ -46,7 +46,7 @@ def test_a_lost_result_is_made_again_while_a_node_keeps_restarting(up):
     cluster.wipe(*victims)
     cluster.start(*victims)
     with ThreadPoolExecutor() as pool:
-        fetched = pool.submit(cluster.fetch, client.id)
+        fetched = pool.submit(cluster.fetch, client.id())
         while not wait([fetched], timeout=3).done:
             cluster.kill(victims[0])
             cluster.start(victims[0])

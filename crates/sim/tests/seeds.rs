@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use seamline_protocol::Bug;
 use seamline_sim::{
-    CROWDED_SEEDS, Detail, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, Tamper, VOTER_SEEDS,
+    CROWDED_SEEDS, Detail, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, TURNOVER_SEEDS, Tamper, VOTER_SEEDS,
     Violation, run,
 };
 
@@ -114,6 +114,16 @@ fn the_clusters_own_etcd_takes_nothing_back_through_cuts_and_old_disks() {
         "fault: a power cut in a change of membership",
         "the cluster is recovered",
     ] {
+        assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn jobs_end_while_machines_keep_falling_silent_and_coming() {
+    let sweep = Sweep::of(TURNOVER_SEEDS..TURNOVER_SEEDS + 300, 10, None);
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "some seeds failed: see above");
+    for path in ["fault: a machine falls silent for good, and another comes", "fault: a node keeps restarting after the storm"] {
         assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
     }
 }

@@ -4,6 +4,7 @@ mod drift;
 mod faults;
 mod operator;
 mod scars;
+mod turnover;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use self::drift::Drift;
 use self::faults::Plots;
 pub use self::faults::Remedy;
 use self::operator::Operator;
+use self::turnover::Turnover;
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
 use crate::client::{Client, Role};
@@ -20,10 +22,11 @@ use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
 use crate::etcd::{ROUND_EVERY, Registry};
+use crate::fault::Fault;
 use crate::hardship::Hardship;
 use crate::host::Host;
 use crate::referee::{Known, Promise, Referee, Violation, require};
-use crate::scenario::{EtcdKind, Scenario};
+use crate::scenario::{EtcdKind, Scenario, TURNOVER_SEEDS};
 
 /// How long a job may take to say that it has too few machines.
 const PAUSE_WITHIN: Micros = 30 * SECOND;
@@ -88,6 +91,7 @@ pub enum Alarm {
     /// The nodes look after their own etcd.
     Greetings,
     Drift(Drift),
+    Turnover(Turnover),
     Visitor,
     Ask(Box<Client>),
     /// The client with this ticket stops waiting.
@@ -129,6 +133,9 @@ impl World {
         cluster.alarm(0, Alarm::Visitor);
         if scenario.has_drift {
             cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
+        }
+        if seed >= TURNOVER_SEEDS && Fault::Scrap.can_strike(scenario.config.mode) && !scenario.is_cramped() && scenario.hardship.is_none_or(|it| it.allows(Fault::Scrap)) {
+            cluster.alarm(dice.among(SECOND..=10 * SECOND), Alarm::Turnover(Turnover::Reclaim));
         }
         World::of(scenario, cluster, dice)
     }
@@ -261,6 +268,7 @@ impl World {
                 self.ask(client);
                 self.cluster.alarm(self.dice.among(0..=self.scenario.visitor_gap()), Alarm::Visitor);
             }
+            Alarm::Turnover(step) => self.turn_over(step)?,
             Alarm::Remedy(remedy) => self.apply(remedy),
             Alarm::Ask(client) => self.ask(*client),
             Alarm::Impatience(ticket) => self.give_up(ticket),

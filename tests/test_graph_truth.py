@@ -181,6 +181,88 @@ def test_counting_numbers_give_a_robust_region_the_beliefs_of_its_table(tmp_path
     assert np.abs(robust.labels - dense.labels).max() < 1e-4 and robust.done["log_z_bound"] == pytest.approx(dense.done["log_z_bound"], abs=1e-4)
 
 
+def log_z_of_sixteen(cap):
+    """Of one robust region over sixteen variables that prefer none of their sixteen labels."""
+    def labelings(most):
+        """The number of labelings in which no label is commoner than this."""
+        one = np.polynomial.Polynomial([1 / math.factorial(count) for count in range(most + 1)])
+        return (one**16).coef[16] * math.factorial(16)
+
+    by_commonest = np.diff([0] + [labelings(most) for most in range(1, 17)])
+    return np.log((by_commonest * np.exp(-np.minimum(cap, 0.5 * np.arange(15, -1, -1)))).sum())
+
+
+def chain_of_regions(folder, count, cap, more=()):
+    """So many of those, each of which shares a variable with the next."""
+    regions = [("robust", tuple(range(15 * at, 15 * at + 16)), (0.5, cap)) for at in range(count)]
+    return Graph(np.zeros((15 * count + 1, 16)), [*regions, *more]).write(folder)
+
+
+def test_a_robust_region_that_has_no_exact_form_draws_a_warning_among_loops(tmp_path):
+    loops = [("dense", (first, second), np.zeros((16, 16))) for second in range(16) for first in range(second)]
+    done = jobs.marginals(chain_of_regions(tmp_path, 1, 99, loops)).done
+    assert "robust" in done["warning"] and 0 < done["log_z_bound"] - log_z_of_sixteen(99) <= 16 * done["looseness"]
+
+
+@pytest.mark.parametrize("count, tile", [(1, 8192), (3, 8192), (3, 16)])
+def test_a_tree_with_such_a_region_is_refused_with_a_cap_that_makes_it_exact(tmp_path, count, tile):
+    process = jobs.run("marginals", chain_of_regions(tmp_path / "high", count, 99), "--tile", tile, "-o", tmp_path / "a.npy")
+    assert process.returncode == 2 and "cap below 4," in process.stderr and not (tmp_path / "a.npy").exists()
+    done = jobs.marginals(chain_of_regions(tmp_path / "low", count, 3.75), "--tile", tile).done
+    assert done["log_z_bound"] == pytest.approx(count * log_z_of_sixteen(3.75) - (count - 1) * np.log(16), abs=1e-3)
+
+
+@pytest.mark.parametrize("tile", [8192, 2])
+@pytest.mark.parametrize("cap", [1, 2.5])
+def test_large_robust_regions_that_share_a_variable_have_exact_marginals(tmp_path, cap, tile):
+    """M33."""
+    graph = Graph(np.random.default_rng(0).normal(size=(5, 17)), [("robust", scope, (1.5, cap)) for scope in ((0, 1, 2), (0, 3, 4))])
+    assert_exact(jobs.marginals(graph.write(tmp_path), "--tile", tile), *graph.truth()[1:])
+
+
+def two_label_region(scores, cost, cap):
+    """The log of the weight of all labelings of one robust region, by the count of the second label."""
+    by_count = np.zeros(1)
+    for first, second in scores:
+        by_count = np.logaddexp(np.r_[by_count + first, -np.inf], np.r_[-np.inf, by_count + second])
+    count = np.arange(len(by_count))
+    return np.logaddexp.reduce(by_count - np.minimum(cap, cost * np.minimum(count, count[::-1])))
+
+
+@pytest.mark.parametrize("tile", [8192, 50])
+@pytest.mark.parametrize(("cost", "cap"), [(0.2, 5), (9, 600)])
+def test_a_tree_of_regions_with_a_hundred_members_has_exact_marginals(tmp_path, cost, cap, tile):
+    """M16. A chain of three regions, with a Potts edge between each and the next."""
+    scores = np.random.default_rng(0).normal(size=(300, 2))
+    regions = [("robust", tuple(range(first, first + 100)), (cost, cap)) for first in (0, 100, 200)]
+    model = Graph(scores, regions + [("potts", (0, 100), 1.0), ("potts", (150, 200), 1.0)]).write(tmp_path)
+    ends, logs = [0, 100, 150, 200], np.zeros((2, 2, 2, 2))
+    for labels in np.ndindex(logs.shape):
+        held = scores.copy()
+        held[ends, 1 - np.array(labels)] = -np.inf
+        logs[labels] = sum(two_label_region(part, cost, cap) for part in np.split(held, 3)) - (labels[0] != labels[1]) - (labels[2] != labels[3])
+    job, log_z = jobs.marginals(model, "--tile", tile), np.logaddexp.reduce(logs.ravel())
+    assert job.done["status"] == "converged" and log_z <= job.done["log_z_bound"] < log_z + 1e-3
+    assert job.labels[ends, 0] == pytest.approx([np.exp(logs - log_z).take(0, axis).sum() for axis in range(4)], abs=1e-4)
+
+
+@pytest.mark.parametrize("kind", ["potts", "robust"])
+def test_a_small_junction_tree_is_exact_whatever_its_regions_are(tmp_path, kind):
+    """M33. The regions have more than 4,096 entries and lie on a loop, whose one cluster has 343,000."""
+    last = ("potts", (0, 2), 5.0) if kind == "potts" else ("robust", (0, 1, 2), (3, 5))
+    graph = Graph(np.random.default_rng(0).normal(size=(3, 70)), [("potts", (0, 1), 5.0), ("potts", (1, 2), 5.0), last])
+    assert_exact(jobs.marginals(graph.write(tmp_path)), *graph.truth()[1:])
+
+
+def test_counting_numbers_give_a_robust_region_the_beliefs_of_its_table(tmp_path):
+    """M16."""
+    graph = Graph(np.random.default_rng(0).normal(size=(3, 17)), [("robust", (0, 1, 2), (1.5, 2.5))])
+    table = Graph(np.zeros((3, 17)), graph.regions).score(np.indices(graph.sizes))
+    models = {"robust": graph, "dense": Graph(graph.scores, [("dense", (0, 1, 2), table)])}
+    robust, dense = (jobs.marginals(model.write(tmp_path / name, extra={0: {"counts": 0.7}})) for name, model in models.items())
+    assert np.abs(robust.labels - dense.labels).max() < 1e-4 and robust.done["log_z_bound"] == pytest.approx(dense.done["log_z_bound"], abs=1e-4)
+
+
 def summed_region(folder):
     """Sixteen variables that prefer nothing, of sixteen labels, and no cap. Its job, and log Z."""
     def labelings(most):

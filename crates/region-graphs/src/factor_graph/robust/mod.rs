@@ -78,6 +78,11 @@ impl Robust {
         (message_work <= message_work_max).then_some(Robust { method, message_work, ..robust })
     }
 
+    /// The greatest cap that [`Method::Majority`] takes, as a multiple of the cost.
+    pub fn costs_in_cap_max(members: usize, labels: usize) -> u64 {
+        1 + ((members as u64 - 1) / 2).min(MAJORITY_WORK_MAX / (members as u64 * labels as u64))
+    }
+
     /// The same with so many more bits.
     pub fn widened(self, extra_bits: u32) -> Robust {
         Robust { cost: self.cost << extra_bits, cap: self.cap << extra_bits, ..self }

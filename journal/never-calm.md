@@ -15,7 +15,7 @@ With one unrelated node restarting every 8 s, a finished job could not be fetche
 | **Turnover at most doubles the wait** | Chosen: 24 s, or 40 s while most members are down. It needs no record of holders, which workers without copies will make pointless anyway |
 
 Two more waits had the same fault, and nobody had seen them: that for a crashed node's restart, which any crash within 4 s renewed, and that before repairing an ended job which no client wants.
-Both now run from the moment at which the copies were first missed. Only the *final* refusal of a failed job's lost outputs still waits for calm, since a wrong one cannot be taken back.
+Both now run from the moment at which the copies were first missed.
 
 ## Silent voters
 A killed voter was replaced in 0.6 s, and a frozen one in 11.2 s, where the documents said 3. Freezing one node of ten every 5 s ended the cluster.
@@ -28,3 +28,12 @@ The second look is skipped if the two writes before the removal did not have to 
 ## How it is checked
 `tests/cluster/test_turnover.py` freezes all five voters, one every 5 s, and fetches a lost result while a node keeps restarting. The simulator's seeds from 16,000,000,000 on
 replace a silent machine every 5 to 10 s during the storm, and afterwards keep restarting a node for as long as any client waits.
+
+Of the first 300 such seeds, 8 failed, with two more faults of the same kind:
+
+- **Three seeds:** we had left the *final* refusal of a failed job's lost outputs waiting for calm, on purpose, since a wrong one cannot be taken back. That was a wrong guess: the client then asks for ever.
+  The leader now times each shard that clients keep asking for.
+- **Five seeds:** a node that restarts within the failure timeout keeps its shards. If it lives less long than their round takes, the job stands still for good, and calls itself running.
+  After three restarts a node is now spared like one that stutters, until it has lived three times as long as it used to.
+
+With both mended, 1,200 of 1,200 passed.

@@ -1,5 +1,6 @@
 //! Scores maps against their annotations, in strips, so that their size does not matter.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -18,6 +19,8 @@ struct ClassMap<'a> {
     classes: &'a Classes,
     /// Whether 255 is a code like any other, though no legend says so.
     is_wide: bool,
+    /// Whether it has a 255 that is neither a class nor declared to mean no data.
+    has_bare_255: AtomicBool,
 }
 
 /// Numbers the classes, whose codes may be too large for a label.
@@ -27,20 +30,30 @@ struct Classes {
     codes: Mutex<Vec<u16>>,
 }
 
-/// Scores each map against the annotations beside it, and pools the counts.
-pub fn evaluate(pairs: &[[String; 2]], legend: Option<&str>, threads: usize) -> Result<Scores, InputError> {
+/// Scores each map against the annotations beside it, and pools the counts. Unless they are trusted, annotations are
+/// refused if they look like masks of 0 and 255.
+pub fn evaluate(pairs: &[[String; 2]], legend: Option<&str>, threads: usize, is_trusted: bool) -> Result<Scores, InputError> {
     let classes = Classes::new(legend.map(|name| Legend::read(name, None)).transpose()?);
-    let mut counts = Counts::default();
+    let (mut counts, mut with_bare_255) = (Counts::default(), None);
     for [map, truth] in pairs {
         let (map, truth) = (ImageFile::named(map)?, ImageFile::named(truth)?);
-        map.check_same_grid(&truth)?;
+        let truth = truth.laid_on(&map)?;
         let mut map = ClassMap::open(&map, &classes)?;
         let truth = ClassMap::open(&truth, &classes)?;
         // A map that has data everywhere declares no nodata value.
         map.is_wide |= truth.is_wide;
         count_map(&map, &truth, threads, &mut counts)?;
+        with_bare_255 = with_bare_255.or(truth.has_bare_255.into_inner().then(|| truth.image.name().to_owned()));
     }
-    Ok(counts.scores(classes.listed()))
+    let scores = counts.scores(classes.listed());
+    let annotated: Vec<u16> = scores.classes.iter().filter(|class| class.pixels > 0).map(|class| class.value).collect();
+    match with_bare_255.filter(|_| annotated == [0] && !is_trusted) {
+        None => Ok(scores),
+        Some(name) => Err(InputError::Invalid(format!(
+            "{name} holds only 0 and 255, and 255 means unlabeled, so even an empty map would be all right; if that is \
+             meant, give --trust-input, or else write the second class with its code in the map, such as 1"
+        ))),
+    }
 }
 
 fn count_map(map: &ClassMap, truth: &ClassMap, threads: usize, counts: &mut Counts) -> Result<(), InputError> {
@@ -142,7 +155,7 @@ impl<'a> ClassMap<'a> {
             return Err(InputError::Invalid(format!("{name} has {bands} bands; give one band of class codes")));
         }
         let is_wide = file.raster().map(|raster| raster.has_nodata_value(CodeTable::WIDE_NODATA.into())).transpose()?;
-        Ok(ClassMap { image, classes, is_wide: is_wide.unwrap_or(false) })
+        Ok(ClassMap { image, classes, is_wide: is_wide.unwrap_or(false), has_bare_255: false.into() })
     }
 
     fn read(&self, rect: Rect) -> Result<LabelWindow, InputError> {
@@ -155,6 +168,9 @@ impl<'a> ClassMap<'a> {
             if is_valid && value != last.0 {
                 last =
                     (value, self.classes.label(value, self.is_wide).ok_or_else(|| self.unknown(value, rect, index))?);
+                if last == (UNLABELED.into(), UNLABELED) {
+                    self.has_bare_255.store(true, Relaxed);
+                }
             }
             labels.push(if is_valid { last.1 } else { UNLABELED });
         }

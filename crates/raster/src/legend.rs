@@ -3,7 +3,7 @@
 use seamline_io::{CodeTable, Codes};
 use seamline_model::{InputError, Label, UNLABELED};
 use seamline_store::Place;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 const NAME_BYTES_MAX: usize = 200;
 const DEPTH_MAX: usize = 8;
@@ -21,7 +21,7 @@ pub struct Legend {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Group {
     name: String,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "code", skip_serializing_if = "Option::is_none")]
     value: Option<u16>,
 }
 
@@ -35,7 +35,7 @@ struct Class {
     #[serde(default, alias = "parent", skip_serializing_if = "String::is_empty")]
     group: String,
     /// Its code in annotations and in maps, if that is not its index.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "code", skip_serializing_if = "Option::is_none")]
     value: Option<u16>,
 }
 
@@ -43,14 +43,23 @@ struct Class {
 #[serde(try_from = "String", into = "String")]
 struct Colour([u8; 3]);
 
+/// Spreadsheets and pandas write a whole number as 11.0.
+fn code<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u16>, D::Error> {
+    let Some(number) = Option::<serde_json::Number>::deserialize(from)? else { return Ok(None) };
+    match number.as_f64() {
+        Some(code) if f64::from(code as u16) == code => Ok(Some(code as u16)),
+        _ => Err(serde::de::Error::custom(format!("the value {number} is no whole number from 0 to 65534"))),
+    }
+}
+
 impl Legend {
     /// Reads the JSON file at a path or a URL, which must have so many classes, if that is known.
     pub fn read(name: &str, classes: Option<usize>) -> Result<Legend, InputError> {
         let place = Place::parse(name).map_err(InputError::Invalid)?;
         let text = place.text()?.ok_or_else(|| place.invalid("there is no such legend; check the name"))?;
         let fix = r##"write it as {"classes": [{"name": "oak", "color": "#1b7837", "group": "plants/trees"}, ...]}"##;
-        let legend: Legend =
-            serde_json::from_slice(&text.bytes).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
+        let text = seamline_io::text::decode(&place, &text.bytes)?;
+        let legend: Legend = serde_json::from_str(&text).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
         legend.check(classes.unwrap_or(legend.classes.len())).map_err(|why| place.invalid(why))?;
         Ok(legend)
     }
@@ -62,6 +71,9 @@ impl Legend {
                 "it has {} classes, and the model {classes}; list each once, in order",
                 self.classes.len()
             ));
+        }
+        if let Some(name) = self.names().find(|name| name.contains(char::is_control)) {
+            return Err(format!("the name {name:?} has a tab, a line break or another control character; take that out"));
         }
         if let Some(class) = self.classes.iter().position(|class| !class.is_sound()) {
             return Err(format!(
@@ -91,6 +103,35 @@ impl Legend {
             }
         }
         Ok(())
+    }
+
+    /// Says how it would give one of a raster's named bands the name or the code of another class. A single band is
+    /// the second class.
+    pub fn check_order(&self, bands: &[String]) -> Result<(), String> {
+        let plain = |name: &str| name.to_lowercase().replace([' ', '_', '-'], "");
+        let (names, Codes(codes)) = (self.names().map(plain).collect::<Vec<_>>(), self.codes());
+        let own = names.iter().skip(usize::from(bands.len() == 1));
+        // Such as the `prob_` in `prob_water` and `prob_trees`.
+        let prefix = bands.first().and_then(|band| band.split_inclusive([' ', '_', '-', ':']).next());
+        let prefix = prefix.filter(|prefix| bands.iter().all(|band| band.starts_with(prefix))).map_or(0, str::len);
+        let is_misplaced = |(band, own): (&String, &String)| {
+            let spellings = [plain(band), plain(&band[prefix..])];
+            !spellings.contains(own) && spellings.iter().any(|it| names.contains(it))
+        };
+        let is_shuffled = match bands.iter().map(|band| band.parse().ok()).collect::<Option<Vec<u16>>>() {
+            // Bands that are only counted say nothing.
+            Some(numbers) if numbers.first() <= Some(&1) && numbers.windows(2).all(|it| it[1].wrapping_sub(it[0]) == 1) => false,
+            Some(numbers) if numbers.len() > 1 && numbers.iter().all(|it| codes.contains(it)) => !codes.starts_with(&numbers),
+            _ => bands.iter().zip(own).any(is_misplaced),
+        };
+        if !is_shuffled {
+            return Ok(());
+        }
+        let fix = match bands {
+            [_] => "list the band's class second, after the class of all else",
+            _ => "list the classes in the order of the bands, each with the \"value\" that it is to have in the map",
+        };
+        Err(format!("its bands are {bands:?}, but the legend has {:?}; {fix}", self.names().collect::<Vec<_>>()))
     }
 
     /// The codes of the classes in maps.

@@ -8,3 +8,4 @@ pub const KEY_DOUBLES: u16 = 34736;
 pub const KEY_TEXT: u16 = 34737;
 pub const GDAL_METADATA: u16 = 42112;
 pub const GDAL_NODATA: u16 = 42113;
+pub const RPC_COEFFICIENTS: u16 = 50844;

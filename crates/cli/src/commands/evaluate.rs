@@ -27,6 +27,12 @@ pub struct Arguments {
     #[arg(long, value_name = "LEGEND.json")]
     legend: Option<String>,
 
+    // Off by default, since such annotations are nearly always a mask of two classes, against which any map without the
+    // second is all right. Turn it on if class 0 is really all that is annotated. See journal/refusing-by-look.md.
+    /// Take the annotations as they are, even if they hold only 0 and 255
+    #[arg(long)]
+    trust_input: bool,
+
     // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
     /// Print one JSON object, with the confusion matrix
     #[arg(long)]
@@ -42,7 +48,7 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         return Err(Failure::BadInput("the last map has no annotations; give the files in pairs, MAP TRUTH".into()));
     };
     let _reading = Reminder::on_terminal("reading the maps and their annotations");
-    let scores = seamline_job::evaluate(pairs, arguments.legend.as_deref(), threads_or_all(arguments.threads));
+    let scores = seamline_job::evaluate(pairs, arguments.legend.as_deref(), threads_or_all(arguments.threads), arguments.trust_input);
     let scores = scores.map_err(|error| match error {
         InputError::Unreadable(why) => Failure::BadInput(why),
         error => error.into(),

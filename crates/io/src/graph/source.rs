@@ -30,6 +30,8 @@ pub struct Options<'a> {
     pub needs_features: bool,
     /// How to round a folder of chunks.
     pub precision: Precision,
+    /// Whether to take a UAI model that looks like a mistake.
+    pub is_trusted: bool,
 }
 
 /// All that a machine needs in order to open a graph, cut into tiles.
@@ -146,7 +148,7 @@ impl GraphSource {
             let path = absolute(Path::new(model))?.to_string_lossy().into_owned();
             if is_uai(&path) || options.tile.is_some() || chunks::count(&path)? == 1 {
                 let evidence = options.evidence.map(absolute).transpose()?;
-                Origin::Held(Held::read(path, evidence, tile, options.precision, memory_bytes)?)
+                Origin::Held(Held::read(path, evidence, tile, options.precision, memory_bytes, options.is_trusted)?)
             } else {
                 Origin::Chunks(Chunks::describe(&path, options.precision, memory_bytes)?)
             }
@@ -249,7 +251,7 @@ impl Held {
         memory_bytes: u64,
     ) -> Result<Held, InputError> {
         let whole = match is_uai(&path) {
-            true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes)?,
+            true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes, is_trusted)?,
             false => chunks::read_whole(&path, precision, memory_bytes)?,
         };
         let (graph, mut hasher) = (whole.cut_within(tile, memory_bytes)?, blake3::Hasher::new());

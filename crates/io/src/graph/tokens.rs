@@ -18,8 +18,8 @@ pub struct Tokens<'a> {
 }
 
 impl<'a> Tokens<'a> {
-    pub fn new(name: &'a str, text: &'a [u8]) -> Self {
-        Tokens { name, text: text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text), start: 0, end: 0 }
+    pub fn new(name: &'a str, text: &'a str) -> Self {
+        Tokens { name, text: text.as_bytes(), start: 0, end: 0 }
     }
 
     /// The most words that can still follow.

@@ -21,23 +21,36 @@ use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Variable};
 use super::tokens::Tokens;
 use super::{Budget, Whole, fixed};
 use crate::access;
+use crate::text::decode_lossy;
 
 /// A file's content, with logs for potentials.
 struct Network {
     sizes: Vec<u32>,
     scopes: Vec<Vec<u32>>,
     tables: Vec<Vec<f64>>,
+    /// If it is a Bayesian network, the labels of each factor's child, which is its last variable.
+    child_sizes: Vec<u32>,
 }
 
-/// Reads a model and its evidence. It is refused if it would take more than `memory_bytes`.
-pub fn read_uai(model: &Path, evidence: Option<&Path>, memory_bytes: u64) -> Result<Whole, InputError> {
+/// Reads a model and its evidence. It is refused if it would take more than `memory_bytes`, or if it looks like a
+/// mistake and is not trusted.
+pub fn read_uai(model: &Path, evidence: Option<&Path>, memory_bytes: u64, is_trusted: bool) -> Result<Whole, InputError> {
     let (name, mut budget) = (model.display().to_string(), Budget::new(memory_bytes));
     let text = read_text(model, &mut budget)?;
-    let network = Network::parse(&mut Tokens::new(&name, &text), &mut budget)?;
+    let network = Network::parse(&mut Tokens::new(&name, &decode_lossy(&text)), &mut budget)?;
+    if !is_trusted {
+        network.check_rows(&name)?;
+    }
     let mut observed = vec![None; network.sizes.len()];
     if let Some(path) = evidence {
         let (name, text) = (path.display().to_string(), read_text(path, &mut budget)?);
-        observe(&mut Tokens::new(&name, &text), &network.sizes, &mut observed)?;
+        let text = decode_lossy(&text);
+        if Tokens::new(&name, &text).next().is_some() {
+            observe(&mut Tokens::new(&name, &text), &network.sizes, &mut observed)?;
+        } else if !is_trusted {
+            let fix = "if nothing is observed, write 0 into it or give --trust-input";
+            return Err(InputError::Invalid(format!("{name} is empty, as if its writer had failed; {fix}")));
+        }
     }
     let fraction_bits = fixed::fraction_bits(network.magnitude()).ok_or_else(|| {
         InputError::Invalid(format!("{name}: the logs of one variable's factors add up to more than 2^32; scale them"))
@@ -77,14 +90,36 @@ impl Network {
         }
         let sizes = (0..variables).map(|variable| size(tokens, variable, budget)).collect::<Result<Vec<_>, _>>()?;
         let factors = tokens.number("the number of factors")?;
-        let scopes = (0..factors).map(|factor| scope(tokens, factor, &sizes, budget)).collect::<Result<Vec<_>, _>>()?;
+        let mut scopes = (0..factors).map(|factor| scope(tokens, factor, &sizes, budget)).collect::<Result<Vec<_>, _>>()?;
+        let families = scopes.iter().filter(|_| kind.eq_ignore_ascii_case("BAYES"));
+        let child_sizes = families.map(|scope| scope.last().map_or(1, |&child| sizes[child as usize])).collect();
+        // No entry depends on a variable with one label. Without those, a scope is at most log2(entries) long.
+        scopes.iter_mut().for_each(|scope| scope.retain(|&variable| sizes[variable as usize] > 1));
         let table = |(factor, scope): (u64, &Vec<u32>)| table(tokens, factor, entries(scope, &sizes));
         let tables = (0..).zip(&scopes).map(table).collect::<Result<_, _>>()?;
         if tokens.next().is_some() {
             let (word, fix) = (tokens.shown(), "a count above is too small, or the file has too many entries");
             return Err(tokens.invalid(format_args!("{word} follows the last of the {factors} tables; {fix}")));
         }
-        Ok(Network { sizes, scopes, tables })
+        Ok(Network { sizes, scopes, tables, child_sizes })
+    }
+
+    /// Refuses a conditional table in another order. A row may add up to less than 1, since many networks have evidence
+    /// worked into them, but in a table that is only shuffled, others then add up to more.
+    fn check_rows(&self, name: &str) -> Result<(), InputError> {
+        /// An entry may be written with two digits.
+        const ROUNDING_MAX: f64 = 0.0051;
+        for (factor, (table, &size)) in self.tables.iter().zip(&self.child_sizes).enumerate() {
+            let mut sums = table.chunks(size as usize).map(|row| row.iter().map(|&log| libm::exp(log)).sum::<f64>());
+            if let Some(sum) = sums.find(|&sum| sum > 1.0 + ROUNDING_MAX * f64::from(size)) {
+                return Err(InputError::Invalid(format!(
+                    "{name}: a row of factor {factor} adds up to {sum:.3}, so it is no distribution of its last variable; \
+                     write each table with the child last and changing fastest, which pgmpy does not, or if the \
+                     tables are meant as they are, give --trust-input"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The factors over each set of variables, in the order of the file. A constant joins the first variable.
@@ -194,8 +229,6 @@ fn scope(tokens: &mut Tokens, factor: u64, sizes: &[u32], budget: &mut Budget) -
         format!("{}: the table of factor {factor}, with {entries} entries,", tokens.place())
     };
     budget.take(entries.saturating_add(arity + size_of::<Region>() as u64 / 4), size_of::<Score>(), what)?;
-    // No entry depends on a variable with one label. Without those, a scope is at most log2(entries) long.
-    scope.retain(|&variable| sizes[variable as usize] > 1);
     Ok(scope)
 }
 
@@ -223,12 +256,9 @@ fn table(tokens: &mut Tokens, factor: u64, entries: u64) -> Result<Vec<f64>, Inp
 }
 
 /// Reads evidence: a count and so many pairs of a variable and its label. Up to 2012 the number of samples came first,
-/// which makes the number of words even. An empty file observes nothing.
+/// which makes the number of words even.
 fn observe(tokens: &mut Tokens, sizes: &[u32], observed: &mut [Option<u32>]) -> Result<(), InputError> {
     let words = tokens.clone().count() as u64;
-    if words == 0 {
-        return Ok(());
-    }
     let mut pairs = tokens.number("the number of observed variables")?;
     let has_samples = words.is_multiple_of(2) && pairs == 1;
     if has_samples {

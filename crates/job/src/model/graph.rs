@@ -144,6 +144,7 @@ impl GraphModel {
             evidence: reading.evidence.as_deref(),
             tile: settings.get("tile").and_then(Value::as_u64),
             usual_tile: None,
+            is_trusted: reading.trust_input,
             memory_bytes: reading.memory_bytes,
             needs_features: goal == Goal::Learn || weights.is_some(),
             precision: Precision { is_for_weights: goal != Goal::Learn && weights.is_some(), ..Precision::default() },

@@ -140,9 +140,17 @@ impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
         reading.map.check()?;
+        let model = Model::describe_any(model, reading, goal, settings)?;
+        if !reading.trust_input {
+            model.check_look()?;
+        }
+        Ok(model)
+    }
+
+    fn describe_any(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
         let temperature = goal.temperature(settings);
         if seamline_raster::is_raster(model) && goal != Goal::Learn && reading.weights.is_none() {
-            return reading.map.scored(model, reading.purpose(temperature));
+            return reading.map.scored(model, reading.purpose(temperature), reading.trust_input);
         }
         let plain = Model::describe_plain(model, reading, goal, settings)?;
         // Scenes have used the legend, and an image with weights the guide.
@@ -189,9 +197,13 @@ impl Model {
         }
     }
 
-    /// What is legal about it, but probably not what the user meant. This reads a few pixels.
-    pub fn warning(&self) -> Option<String> {
-        if let Model::Map(map) = self { map.warning() } else { None }
+    /// Refuses a map whose features, guide or pins have lost their place, or have data that would be taken for holes.
+    fn check_look(&self) -> Result<(), InputError> {
+        match self {
+            Model::Map(map) => map.check_look(),
+            Model::Weighted(weighted) => weighted.check_look(),
+            _ => Ok(()),
+        }
     }
 
     /// Whether it is to be learned from, and not from earlier weights.

@@ -74,6 +74,32 @@ struct ScoredGrid {
     guide: Option<(Guide, Arc<dyn Image>)>,
 }
 
+impl ScoreKind {
+    /// Settles which of a raster's bands are classes and which of its pixels are holes, if it holds such scores. Unless it
+    /// `is_trusted`, it is refused if it looks like something else. A `window` that is to be solved is looked at first.
+    pub fn take(self, raster: Raster, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+        self.check_bands(&raster)?;
+        raster.as_scores(self == ScoreKind::Logits, window, is_trusted)
+    }
+
+    fn check_bands(self, raster: &Raster) -> Result<(), InputError> {
+        let (name, header) = (raster.name(), &raster.header);
+        let why = match header.bands {
+            // One band of integers is more likely a map of classes than a sigmoid.
+            1 if header.is_whole && !(header.is_byte && self == ScoreKind::Probabilities) => {
+                let fix = "give one for each class, or for two classes a sigmoid's floats, or its probabilities as bytes";
+                format!("1 band of integers; {fix}")
+            }
+            1..=LABELS_MAX => return Ok(()),
+            bands if header.doubts.may_have_classes_last => {
+                format!("{bands} bands; give one for each of 2 to {LABELS_MAX} classes, in the order (classes, y, x)")
+            }
+            bands => format!("{bands} bands; give one for each of 2 to {LABELS_MAX} classes"),
+        };
+        Err(InputError::Invalid(format!("{name} has {why}")))
+    }
+}
+
 impl Scored {
     /// Checks that the parts fit each other, and takes a sample of the guide, which comes with its sharpness.
     /// The result has yet to be [scaled](Self::scaled_for).
@@ -91,43 +117,15 @@ impl Scored {
     }
 
     fn check(&self) -> Result<(), InputError> {
-        let name = self.raster.name();
-        let bands = self.raster.header.bands;
+        self.kind.check_bands(&self.raster)?;
         let invalid = |why: String| Err(InputError::Invalid(why));
-        if !(1..=LABELS_MAX).contains(&bands) || ![0, self.shape().labels].contains(&self.legend.names().len()) {
-            return invalid(format!("{name} has {bands} bands; give one for each of 2 to {LABELS_MAX} classes"));
-        }
-        let header = &self.raster.header;
-        // One band of integers is more likely a map of classes than a sigmoid.
-        if bands == 1 && header.is_whole && !(header.is_byte && self.kind == ScoreKind::Probabilities) {
-            let fix = "give one for each class, or for two classes a sigmoid's floats, or its probabilities as bytes";
-            return invalid(format!("{name} has 1 band of integers; {fix}"));
+        if ![0, self.shape().labels].contains(&self.legend.names().len()) {
+            return invalid(format!("{} does not have a band for each class of its legend", self.raster.name()));
         }
         if !(0.0..=f64::from(EDGE_COST_MAX / 2)).contains(&self.smoothing) {
             return invalid(format!("the smoothing is {}; give nats from 0 up, such as 1.5", self.smoothing));
         }
         self.guide.iter().try_for_each(|guide| self.raster.check_same_grid(&guide.raster))
-    }
-
-    /// Whether the scores are said to be logits, while in the middle of the raster each pixel's add up to 1, or as bytes
-    /// to about 255. Such scores differ by so little that smoothing overrules them all.
-    pub fn has_probabilities_for_logits(&self) -> Result<bool, InputError> {
-        const SIDE: usize = 16;
-        let header = &self.raster.header;
-        if self.kind != ScoreKind::Logits || header.bands < 2 {
-            return Ok(false);
-        }
-        let bytes = self.raster.reading_bytes.saturating_add(header.pixels_bytes((SIDE + 1).pow(2)));
-        let _reservation = seamline_io::memory::reserve(bytes, self.raster.name())?;
-        let middle = Rect { top: header.height / 2, left: header.width / 2, height: 1, width: 1 };
-        let mut pixels = seamline_model::Pixels::default();
-        self.raster.open()?.read(middle.grown(SIDE as u64 / 2, header.extent()), &mut pixels)?;
-        let (whole, rounding) = if header.is_whole { (255.0, 3.0 + header.bands as f32 / 4.0) } else { (1.0, 0.02) };
-        let is_distribution = |scores: &[f32]| {
-            scores.iter().all(|&it| it >= 0.0) && (scores.iter().sum::<f32>() - whole).abs() <= rounding
-        };
-        let mut sample = pixels.values.chunks_exact(header.bands).zip(&pixels.valid).filter(|(_, valid)| **valid);
-        Ok(pixels.valid.contains(&true) && sample.all(|(scores, _)| is_distribution(scores)))
     }
 
     /// The model's size.

@@ -36,8 +36,7 @@ struct Pinned {
 impl Pins {
     /// Checks the raster `name` against the model, which has this name and lies on this grid.
     pub fn describe(name: &str, model: &str, grid: &Header) -> Result<Pins, InputError> {
-        let raster = Raster::describe(name)?;
-        grid.check_same_grid(model, &raster.header, name).map(|()| Pins(raster))
+        Raster::describe(name)?.laid_on(grid, model).map(Pins)
     }
 
     /// The grid in which a pinned pixel's other classes are ruled out. A hole stays a hole. The temperature is in

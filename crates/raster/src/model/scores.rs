@@ -434,7 +434,10 @@ impl Scores {
 
     fn refusal(&self, value: f32, y: u64, x: u64) -> InputError {
         let why = match self.quantiser.kind {
-            ScoreKind::Probabilities => "is no probability; if these are logits, say so",
+            ScoreKind::Probabilities => {
+                "is no probability; declare it if it means no data, bring probabilities into the range from 0 to 1, or \
+                 if these are logits, say so"
+            }
             ScoreKind::Logits => {
                 "lies over 65,535 below its pixel's best and still has a chance; give these logits as floats"
             }

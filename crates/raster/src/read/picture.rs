@@ -33,9 +33,9 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let _reservation = seamline_io::memory::reserve(2 * object.size().min(HEAD_BYTES), place)?;
     let head = object.read(0..object.size().min(HEAD_BYTES))?;
     let layout = layout(&head).map_err(|why| damaged(place, &*why))?.check(place)?;
-    // Only grey with alpha has two bands.
-    let metadata = Metadata { nodata: transparent(&head), has_alpha: layout.bands == 2, ..Metadata::new(layout.bands) }
-        .with_sidecars(place)?;
+    // An RGBA picture of 16 bits keeps its four bands, since weights may have been learned with them.
+    let has_alpha = layout.bands == 2 || (layout.bands == 4 && layout.element == Element::U8 && png(&head).is_some());
+    let metadata = Metadata { nodata: transparent(&head), has_alpha, ..Metadata::new(layout.bands) }.with_sidecars(place)?;
     file::open(&object, Picture { object: object.clone(), layout }, metadata, None, known, block_store)
 }
 
@@ -78,7 +78,7 @@ fn layout(head: &[u8]) -> Outcome<Layout> {
             (info.height.into(), info.width.into(), info.pixel_format.pixel_bytes(), 8)
         }
     };
-    let element = Element::named(&format!("uint{bits}")).ok_or("it has less than a byte for each value")?;
+    let element = if bits > 8 { Element::U16 } else { Element::U8 };
     Ok(Layout { extent: Rect { top: 0, left: 0, height, width }, bands, element, block: (height, width) })
 }
 
@@ -89,7 +89,13 @@ impl Picture {
             let decoded = jpeg_decoder::Decoder::new(file).decode()?;
             return Ok(Some(decoded).filter(|decoded| decoded.len() == values.len()).ok_or("it is damaged")?);
         };
-        png.next_frame(&mut values)?;
+        let frame = png.next_frame(&mut values)?;
+        let bits = frame.bit_depth as usize;
+        if bits < 8 {
+            let rows = values.chunks_exact(frame.line_size).take(frame.height as usize);
+            let value = |row: &[u8], x: usize| row[x * bits / 8] << (x * bits % 8) >> (8 - bits);
+            return Ok(rows.flat_map(|row| (0..frame.width as usize).map(move |x| value(row, x))).collect());
+        }
         if self.layout.element.size() == 2 {
             values.as_chunks_mut().0.iter_mut().for_each(|value| *value = u16::from_be_bytes(*value).to_ne_bytes());
         }

@@ -45,6 +45,28 @@ pub(super) fn has_item(node: Node, key: &str) -> bool {
     items.any(|item| item.attribute("key").is_some_and(|own| own.eq_ignore_ascii_case(key)) && item.text().is_some())
 }
 
+/// Whether a dataset has ground control points, ArcGIS's too, or RPCs, or arrays of geolocation.
+pub(super) fn has_control_points(root: Node) -> bool {
+    root.descendants().any(|node| node.has_tag_name("GCP") || node.has_tag_name("SourceGCPs"))
+        || children(root, "Metadata").any(|it| matches!(it.attribute("domain"), Some("RPC" | "GEOLOCATION")))
+}
+
+/// Makes XML of a text in which GDAL overlooks a bare `&` or a control character.
+pub(super) fn mended(text: &str) -> String {
+    let is_reference = |name: &str| {
+        let is_number = |digits: &str| u32::from_str_radix(digits.trim_start_matches('x'), 16).is_ok();
+        ["amp", "lt", "gt", "quot", "apos"].contains(&name) || name.strip_prefix('#').is_some_and(is_number)
+    };
+    let mut parts = text.split('&');
+    let mut mended = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        mended += if part.split_once(';').is_some_and(|(name, _)| is_reference(name)) { "&" } else { "&amp;" };
+        mended += part;
+    }
+    mended.retain(|it| !it.is_ascii_control() || "\t\n\r".contains(it));
+    mended
+}
+
 pub(super) fn number<T: FromStr>(text: Option<&str>) -> Result<Option<T>, String> {
     text.map(|text| text.parse().map_err(|_| format!("it has {text:?} where a number belongs"))).transpose()
 }

@@ -101,7 +101,7 @@ pub fn count(path: &str) -> Result<u32, InputError> {
     let mut text = vec![0; file.size().min(1 << 20) as usize];
     file.read_at(0, &mut text)?;
     let fix = format!(r#"write {{"version": {VERSION}, "chunks": N}} with N at least 1"#);
-    match serde_json::from_slice(&text) {
+    match serde_json::from_str(&crate::text::decode(file.name(), &text)?) {
         Ok(Manifest { version: VERSION, chunks: chunks @ 1.. }) => Ok(chunks),
         Ok(_) => Err(InputError::Invalid(format!("{} is of another version, or has no chunks; {fix}", file.name()))),
         Err(error) => Err(InputError::Invalid(format!("{}: {error}; {fix}", file.name()))),

@@ -135,8 +135,11 @@ impl ArrayMetadata {
     fn band_names(&self, axes: Axes) -> Vec<String> {
         match axes.band.and_then(|band| self.coordinate_of(band)) {
             Some(Coordinate { values: CoordinateValues::Texts(names), .. }) => names.clone(),
-            // A plain Zarr array has no place for coordinates.
-            _ => Vec::deserialize(&self.attributes["seamline:band_names"]).unwrap_or_default(),
+            // A plain Zarr array has no place for coordinates, and rioxarray keeps a file's names as the `long_name`.
+            _ => {
+                let stated = |key: &str| Vec::deserialize(&self.attributes[key]).ok();
+                ["seamline:band_names", "long_name"].into_iter().find_map(stated).unwrap_or_default()
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
 use seamline_store::{Object, Place};
 use tiff_reader::source::TiffSource;
-use tiff_reader::{OpenOptions, TiffError, TiffFile};
+use tiff_reader::{Ifd, OpenOptions, TiffError, TiffFile};
 
 use super::scratch::BlockStore;
 use super::{Source, Version, file};
@@ -29,6 +29,7 @@ const BYTES_PER_HEADER_BYTE: u64 = 16;
 pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockStore) -> Result<Source, InputError> {
     let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
     let tiff = parse(&object)?;
+    check_is_one_page(&tiff, place)?;
     let metadata = {
         let _reservation = memory::reserve(tags::metadata_bytes(&tiff.ifds()[0]), place)?;
         tags::metadata(&tiff.ifds()[0]).map_err(|why| place.invalid(format!("{why}; {}", place.how_to_convert())))?
@@ -37,6 +38,22 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let (image, mask) =
         (TiffImage::new(&object, &tiff, 0, metadata.nodata)?, Mask::inside(&object, &tiff, &block_store)?);
     file::open(&object, image, metadata, mask, known, block_store)
+}
+
+/// Its pages may be classes, dates or tiles. Overviews, thumbnails and masks are no pages.
+fn check_is_one_page(tiff: &TiffFile, place: &Place) -> Result<(), InputError> {
+    const OVERVIEW_OR_MASK: u32 = 0b101;
+    let size = |ifd: &Ifd| (ifd.height(), ifd.width());
+    let kind = |ifd: &Ifd| ifd.tag(tiff_core::TAG_NEW_SUBFILE_TYPE).and_then(|tag| tag.value.as_u32()).unwrap_or(0);
+    let is_page = |ifd: &&Ifd| kind(ifd) & OVERVIEW_OR_MASK == 0 && size(ifd) == size(&tiff.ifds()[0]);
+    match tiff.ifds().iter().filter(is_page).count() {
+        0 | 1 => Ok(()),
+        pages => Err(place.invalid(format!(
+            "it has {pages} pages, and only bands are read; if each page is a band, stack them with: \
+             gdal_translate -sds {} OUT-page.tif && gdalbuildvrt -separate OUT.vrt OUT-page_*.tif",
+            place.for_gdal()
+        ))),
+    }
 }
 
 /// The file has at least one image.

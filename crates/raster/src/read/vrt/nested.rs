@@ -50,6 +50,11 @@ impl Reader {
                 self.inner.push(piece.place.clone());
             }
             let inner = &self.plans[&name];
+            for (from, to) in piece.bands.iter() {
+                if let Some(name) = inner.header.names.get(from).filter(|_| plan.header.names[to].is_empty()) {
+                    plan.header.names[to] = name.clone();
+                }
+            }
             for own in &inner.pieces {
                 let Some(seen) = seen_through(own, inner, &piece).map_err(|why| not_plain(place, why))? else {
                     continue;
@@ -83,12 +88,13 @@ fn seen_through(inner: &Piece, plan: &Plan, outer: &Piece) -> Result<Option<Piec
         None => inner.demands.alpha_band,
     };
     let types = [&inner.demands.types[..], &outer.demands.types].concat();
+    let nodata = [outer.nodata, plan.nodata].into_iter().try_fold(inner.nodata, Nodata::and);
     Ok(Some(Piece {
         place: inner.place.clone(),
         stamp: None,
         rect,
         shift: [0, 1].map(|axis| inner.shift[axis] + outer.shift[axis]),
-        nodata: [inner.nodata, outer.nodata].into_iter().find(|&it| it != Nodata::Unset).unwrap_or(plan.nodata),
+        nodata: nodata.ok_or("it and the VRTs within it have more than three nodata values")?,
         bands,
         alpha: Alpha::Nothing,
         demands: Demands { uses_mask: inner.demands.uses_mask || outer.demands.uses_mask, alpha_band, types },

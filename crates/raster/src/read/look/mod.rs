@@ -1,0 +1,96 @@
+//! Refuses a raster that can be read, but is nearly certainly not what it is given as.
+//!
+//! A raster may be terabytes, so only a [sample](sample) is looked at, and that ends as soon as it shows the raster to be
+//! sound. journal/refusing-by-look.md has the figures behind each threshold.
+
+mod alpha;
+mod layout;
+mod mistake;
+mod sample;
+mod scores;
+
+use seamline_model::{InputError, Rect};
+
+use super::Raster;
+use super::view::{AlphaBand, Blank, View};
+use alpha::LastBand;
+use layout::StaleRange;
+pub(super) use mistake::Mistake;
+use sample::{Tally, Verdict};
+use scores::{LogitsOfClasses, OneByte, OneLogit, ProbabilitiesOfClasses, UndeclaredNodata};
+
+impl Raster {
+    /// This raster as a guide or as features. Where an RGBA image is clear, it has no data.
+    pub fn as_image(self) -> Result<Raster, InputError> {
+        let alpha = (self.alpha_is_a_mask()? == Some(true)).then_some(AlphaBand::MaskAndBand);
+        Ok(self.viewed(View { alpha, ..View::default() }))
+    }
+
+    /// Whether the fourth of four bytes is a mask, if it is called alpha.
+    pub(super) fn alpha_is_a_mask(&self) -> Result<Option<bool>, InputError> {
+        if self.header.bands != 4 || !self.header.is_byte {
+            return Ok(None);
+        }
+        let (image, mut last) = (self.opened()?, LastBand::default());
+        if !image.source.values.has_doubtful_alpha() {
+            return Ok(None);
+        }
+        self.sample(&image, None, &mut [&mut last])?;
+        Ok(Some(last.is_a_mask()))
+    }
+
+    /// Refuses a raster whose map would lose its place, or whose data would be taken for holes.
+    pub fn check_look(&self) -> Result<(), InputError> {
+        if let Some(why) = self.header.doubts.unplaced {
+            return Err(self.refusal(Mistake::Unplaced { why, gdalwarp: self.gdalwarp() }));
+        }
+        let Some(mut range) = self.header.doubts.valid_range.map(StaleRange::new) else { return Ok(()) };
+        self.sample(&self.opened()?, None, &mut [&mut range])?;
+        self.judge(range.verdict())
+    }
+
+    /// This raster as a network's logits or probabilities, of which `window` is to be solved.
+    pub(crate) fn as_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+        let (image, mut last) = (self.opened()?, LastBand::default());
+        let (header, is_called_alpha) = (&self.header, image.source.values.has_doubtful_alpha());
+        let mut by_kind: Box<dyn Tally> = match (are_logits, header.bands) {
+            (true, 1) => Box::<OneLogit>::default(),
+            (true, _) => Box::<LogitsOfClasses>::default(),
+            (false, 1) => Box::new(OneByte::new(header)),
+            (false, _) => Box::new(ProbabilitiesOfClasses::new(header)),
+        };
+        let mut undeclared = UndeclaredNodata::default();
+        let is_seen_whole = match (is_trusted, is_called_alpha) {
+            (true, false) => false,
+            (true, true) => self.sample(&image, window, &mut [&mut last])?,
+            (false, _) => {
+                self.check_look()?;
+                self.judge(layout::of_bands(&self, &image)?)?;
+                last.is_watched = is_called_alpha;
+                self.sample(&image, window, &mut [&mut last, &mut *by_kind, &mut undeclared])?
+            }
+        };
+        if is_called_alpha && last.follows_all_classes() {
+            let masked = self.viewed(View { alpha: Some(AlphaBand::Mask), ..View::default() });
+            return masked.as_scores(are_logits, window, is_trusted);
+        }
+        if !is_trusted {
+            [last.verdict(), undeclared.verdict(), by_kind.verdict()].into_iter().try_for_each(|it| self.judge(it))?;
+        }
+        let is_unsettled = is_called_alpha && !is_trusted && !is_seen_whole && matches!(last.verdict(), Verdict::Open);
+        let blank = match are_logits {
+            _ if header.bands == 1 => None,
+            true => (header.has_holes && !header.is_whole).then_some(Blank::MinusInfinity),
+            false => Some(Blank::Zero),
+        };
+        Ok(self.viewed(View { alpha: is_unsettled.then_some(AlphaBand::Unsettled), blank, frame: None }))
+    }
+
+    fn judge(&self, verdict: Verdict) -> Result<(), InputError> {
+        if let Verdict::Mistaken(mistake) = verdict { Err(self.refusal(mistake)) } else { Ok(()) }
+    }
+
+    fn refusal(&self, mistake: Mistake) -> InputError {
+        mistake.refusal(&self.place, self.header.bands)
+    }
+}

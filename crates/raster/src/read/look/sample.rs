@@ -1,0 +1,111 @@
+//! Reads a raster a square at a time, all over it, until that has settled every question or enough has been read.
+
+use seamline_io::{access, memory};
+use seamline_model::{Image, InputError, Pixels, Rect};
+
+use super::Mistake;
+use crate::read::{Opened, Raster, STRIPE_BYTES, TILE_SIDE};
+use crate::rects;
+
+const SQUARES_MAX: u64 = 256;
+/// With many bands there are fewer squares, so that they hold about so many values, but never fewer than that.
+const VALUES_WANTED: u64 = 1 << 27;
+const SQUARES_MIN: u64 = 16;
+
+/// The most squares that are fetched ahead.
+const AHEAD_MAX: usize = 16;
+
+/// The rows of squares that are sampled in a large raster of strips, each of which must be decoded across its whole width.
+const ROWS_OF_STRIPS: u64 = 3;
+
+pub(super) enum Verdict {
+    /// No more need be seen.
+    Sound,
+    /// Nothing so far says either.
+    Open,
+    /// That may yet change with more pixels.
+    Mistaken(Mistake),
+}
+
+/// Counts what speaks for one mistake.
+pub(super) trait Tally {
+    /// Takes the values of a pixel that has data.
+    fn add(&mut self, pixel: &[f32]);
+
+    /// Takes what a pixel without data holds.
+    fn add_hole(&mut self, _pixel: &[f32]) {}
+
+    /// Takes the scale and the offset of the last band.
+    fn note_scale(&mut self, _scale: [f32; 2]) {}
+
+    fn verdict(&self) -> Verdict;
+}
+
+impl Raster {
+    /// Sets aside the memory to read so many of its pixels before any job is admitted.
+    pub(super) fn reserve_for_sample(&self, pixels: usize) -> Result<memory::Reservation, InputError> {
+        let bytes = self.reading_bytes.saturating_add(self.header.pixels_bytes(pixels));
+        // Outside a node, the memory that the job itself will decode in is still free.
+        let has_room = access::memory_bytes().is_none() && bytes / 4 <= memory::allowance();
+        memory::reserve(if has_room { bytes.min(memory::allowance() / 4) } else { bytes }, &self.place)
+    }
+
+    /// Gives its pixels to the tallies, those of a window first. Says whether they got all of them.
+    pub(super) fn sample(
+        &self,
+        image: &Opened,
+        window: Option<Rect>,
+        tallies: &mut [&mut dyn Tally],
+    ) -> Result<bool, InputError> {
+        let (extent, bands) = (self.header.extent(), self.header.bands);
+        let rows = (STRIPE_BYTES / (TILE_SIDE * bands * size_of::<f32>())).max(1);
+        let _reservation = self.reserve_for_sample(rows * TILE_SIDE)?;
+        tallies.iter_mut().for_each(|tally| tally.note_scale(image.source.scales[bands - 1]));
+        let in_window = window.and_then(|it| it.intersection(extent)).map_or(Vec::new(), |it| self.squares_of(it));
+        let in_whole = self.squares_of(extent);
+        let is_whole = in_whole.iter().map(|square| square.area()).sum::<usize>() == extent.area();
+        let (squares, mut pixels, mut fetched) = ([in_window, in_whole].concat(), Pixels::default(), 0);
+        for (number, &square) in squares.iter().enumerate() {
+            // Most samples end with their first square.
+            let ahead = (number + 1 + number.min(AHEAD_MAX)).min(squares.len());
+            squares[fetched.max(number + 1)..ahead].iter().for_each(|&later| image.expect(later));
+            fetched = ahead;
+            for stripe in rects::parts(square, rows, extent.width) {
+                image.read(stripe, &mut pixels)?;
+                for tally in &mut *tallies {
+                    for (pixel, &is_valid) in pixels.values.chunks_exact(bands).zip(&pixels.valid) {
+                        if is_valid { tally.add(pixel) } else { tally.add_hole(pixel) }
+                    }
+                }
+            }
+            if tallies.iter().all(|tally| matches!(tally.verdict(), Verdict::Sound)) {
+                return Ok(false);
+            }
+        }
+        Ok(is_whole)
+    }
+
+    /// Some or all of the squares of a rectangle, from the middle one on, in an order that soon reaches all its parts.
+    fn squares_of(&self, rect: Rect) -> Vec<Rect> {
+        const GOLDEN_SECTION: f64 = 0.618_033_988_749_895;
+        let side = TILE_SIDE as u64;
+        let span = |start: u64, end: u64| end.div_ceil(side) - start / side;
+        let (all_rows, columns) = (span(rect.top, rect.bottom()), span(rect.left, rect.right()));
+        let most = (VALUES_WANTED / (side * side * self.header.bands as u64)).clamp(SQUARES_MIN, SQUARES_MAX);
+        let is_in_strips = self.block_pixels == 0 && self.reading_bytes > 0 && all_rows * columns > most;
+        let rows = if is_in_strips { all_rows.min(ROWS_OF_STRIPS.max(most / columns)) } else { all_rows };
+        let count = rows * columns;
+        let mut strides = (count as f64 * GOLDEN_SECTION) as u64..;
+        let stride = strides.find(|&stride| are_coprime(stride, count)).expect("a number and the next are coprime");
+        let square = |number: u64| {
+            let place = (rows / 2 * columns + columns / 2 + number * stride) % count;
+            let (row, column) = ((2 * (place / columns) + 1) * all_rows / (2 * rows), place % columns);
+            rects::cell_around(rect.top + row * side, rect.left + column * side, (TILE_SIDE, TILE_SIDE), rect)
+        };
+        (0..count.min(most)).map(square).collect()
+    }
+}
+
+fn are_coprime(a: u64, b: u64) -> bool {
+    if b == 0 { a == 1 } else { are_coprime(b, a % b) }
+}

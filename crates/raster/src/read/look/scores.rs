@@ -1,0 +1,204 @@
+//! Whether values are the kind of score that they are said to be.
+
+use super::{Mistake, Tally, Verdict};
+use crate::Header;
+
+/// Fewer pixels than this can look like anything.
+const PIXELS_MIN: u64 = 16;
+
+/// What the probabilities of a pixel add up to, in the units in which people store them.
+const TOTALS: [f32; 6] = [1.0, 100.0, 255.0, 1000.0, 10_000.0, 65_535.0];
+
+/// Resampling and rounding take a probability so far beyond its range, as a part of that.
+const OVERSHOOT_MAX: f32 = 0.001;
+
+/// No network gives these to every class.
+const USUAL_NODATA: [f32; 4] = [-9999.0, -99_999.0, -32_768.0, f32::MIN];
+
+/// The least and the greatest value.
+pub(super) fn extremes(values: &[f32]) -> [f32; 2] {
+    values.iter().fold([f32::MAX, f32::MIN], |[least, most], &it| [least.min(it), most.max(it)])
+}
+
+/// The total that some values are the parts of, if they are probabilities of all the classes.
+pub(super) fn total_of(values: &[f32]) -> Option<f32> {
+    let sum = values.iter().try_fold(0.0, |sum, &it| (it >= 0.0).then_some(sum + it))?;
+    let is_near = |&total: &f32| {
+        // Each whole number may have been rounded down.
+        let rounding = if total > 1.0 { (values.len() as f32).min(0.4 * total) } else { 0.0 };
+        (0.98 * total - rounding..=1.02 * total + rounding / 2.0).contains(&sum)
+    };
+    TOTALS.into_iter().find(is_near)
+}
+
+/// Several bands that are said to be logits.
+#[derive(Default)]
+pub(super) struct LogitsOfClasses {
+    /// The pixels with more than one value that is not 0. A hard map makes as good logits as probabilities.
+    soft: u64,
+    /// Those that differ from the one before. Any constant may happen to be a total.
+    changes: u64,
+    previous: Vec<f32>,
+    adding_up: u64,
+    adding_up_to_1: u64,
+    /// Those that lie from 0 to 1 throughout, as sigmoids do. Then their values, and those near each end.
+    within_1: u64,
+    values: u64,
+    near_0: u64,
+    near_1: u64,
+}
+
+impl Tally for LogitsOfClasses {
+    fn add(&mut self, pixel: &[f32]) {
+        let [least, most] = extremes(pixel);
+        let count = |is_meant: fn(&&f32) -> bool| pixel.iter().filter(is_meant).count() as u64;
+        if least >= 0.0 && (least == most || count(|it| **it != 0.0) < 2) {
+            return;
+        }
+        self.soft += 1;
+        if let Some(total) = total_of(pixel) {
+            self.adding_up += 1;
+            self.adding_up_to_1 += u64::from(total == 1.0);
+            self.changes += u64::from(self.previous != pixel);
+            pixel.clone_into(&mut self.previous);
+        }
+        if least >= 0.0 && most <= 1.0 + OVERSHOOT_MAX {
+            self.within_1 += 1;
+            self.values += pixel.len() as u64;
+            self.near_0 += count(|it| **it < 0.1);
+            self.near_1 += count(|it| (0.9..1.0).contains(*it));
+        }
+    }
+
+    fn verdict(&self) -> Verdict {
+        let is_usual = |count: u64| 10 * count >= 9 * self.soft;
+        let add_up = is_usual(self.adding_up_to_1) || (is_usual(self.adding_up) && self.changes > 1);
+        let are_sigmoids =
+            self.within_1 == self.soft && self.near_1 > 0 && 5 * (self.near_0 + self.near_1) >= 3 * self.values;
+        match self.soft {
+            0..PIXELS_MIN => Verdict::Open,
+            _ if add_up || are_sigmoids => Verdict::Mistaken(Mistake::ProbabilitiesAsLogits),
+            _ => Verdict::Sound,
+        }
+    }
+}
+
+/// One band that is said to be a logit. If it is never negative, every pixel gets the same class.
+#[derive(Default)]
+pub(super) struct OneLogit {
+    pixels: u64,
+    extremes: Option<[f32; 2]>,
+}
+
+impl Tally for OneLogit {
+    fn add(&mut self, pixel: &[f32]) {
+        let [least, most] = self.extremes.unwrap_or([pixel[0]; 2]);
+        self.extremes = Some([least.min(pixel[0]), most.max(pixel[0])]);
+        self.pixels += 1;
+    }
+
+    fn verdict(&self) -> Verdict {
+        let Some([least, most]) = self.extremes else { return Verdict::Open };
+        let spans = |total: f32| least <= 0.1 * total && (0.85 * total..=total).contains(&most);
+        if least < -OVERSHOOT_MAX {
+            Verdict::Sound
+        } else if self.pixels >= PIXELS_MIN && least < most && (most <= 1.0 + OVERSHOOT_MAX || spans(100.0) || spans(255.0)) {
+            Verdict::Mistaken(Mistake::ProbabilitiesAsLogits)
+        } else {
+            Verdict::Open
+        }
+    }
+}
+
+/// Several bands that are said to be probabilities. Floats beyond 1 and negative numbers are refused wherever they lie,
+/// but logits that were shifted into an unsigned type are not, since whole numbers may have any total.
+pub(super) struct ProbabilitiesOfClasses {
+    is_whole: bool,
+    pixels: u64,
+    /// Those in which no class has less than a quarter of the best one's value.
+    flat: u64,
+    sums: [f32; 2],
+    bands: usize,
+}
+
+impl ProbabilitiesOfClasses {
+    pub fn new(header: &Header) -> Self {
+        let &Header { is_whole, bands, .. } = header;
+        ProbabilitiesOfClasses { is_whole, pixels: 0, flat: 0, sums: extremes(&[]), bands }
+    }
+}
+
+impl Tally for ProbabilitiesOfClasses {
+    fn add(&mut self, pixel: &[f32]) {
+        let [least, most] = extremes(pixel);
+        self.pixels += u64::from(least < most);
+        if least < most && 4.0 * least >= most && total_of(pixel).is_none() {
+            let sum = pixel.iter().sum();
+            self.flat += 1;
+            self.sums = [self.sums[0].min(sum), self.sums[1].max(sum)];
+        }
+    }
+
+    fn verdict(&self) -> Verdict {
+        let sums_vary = self.sums[1] - self.sums[0] > 2.0 * self.bands as f32;
+        match self.pixels {
+            _ if !self.is_whole => Verdict::Sound,
+            0..PIXELS_MIN => Verdict::Open,
+            _ if sums_vary && 20 * self.flat >= 19 * self.pixels => Verdict::Mistaken(Mistake::LogitsAsProbabilities),
+            _ => Verdict::Sound,
+        }
+    }
+}
+
+/// One band that is said to be a probability. As bytes it must reach 128 for any pixel to get the class.
+pub(super) struct OneByte {
+    is_whole: bool,
+    /// The pixels with each value.
+    counts: [u64; 256],
+}
+
+impl OneByte {
+    pub fn new(header: &Header) -> OneByte {
+        OneByte { is_whole: header.is_whole, counts: [0; 256] }
+    }
+}
+
+impl Tally for OneByte {
+    fn add(&mut self, pixel: &[f32]) {
+        self.counts[usize::from(pixel[0] as u8)] += 1;
+    }
+
+    /// The bytes of a rare class thin out towards their greatest. Percent pile up below 100, and end there, but for flags.
+    fn verdict(&self) -> Verdict {
+        let count = |least: usize, most: usize| self.counts[least..=most].iter().sum::<u64>();
+        let (likely, sure) = (count(51, 100), count(86, 100));
+        if !self.is_whole || count(101, 199) > 0 {
+            Verdict::Sound
+        } else if sure >= PIXELS_MIN && 5 * sure >= likely {
+            Verdict::Mistaken(Mistake::Percent)
+        } else if count(1, 1) > 0 && count(2, 254) == 0 && count(255, 255) < count(1, 1) {
+            Verdict::Mistaken(Mistake::ZerosAndOnes)
+        } else {
+            Verdict::Open
+        }
+    }
+}
+
+/// Pixels that hold a usual nodata value in every band. They are only noticed, and never searched for.
+#[derive(Default)]
+pub(super) struct UndeclaredNodata {
+    pixels: u64,
+    value: f32,
+}
+
+impl Tally for UndeclaredNodata {
+    fn add(&mut self, pixel: &[f32]) {
+        if USUAL_NODATA.contains(&pixel[0]) && pixel.iter().all(|&it| it == pixel[0]) {
+            (self.pixels, self.value) = (self.pixels + 1, pixel[0]);
+        }
+    }
+
+    fn verdict(&self) -> Verdict {
+        if self.pixels >= PIXELS_MIN { Verdict::Mistaken(Mistake::UndeclaredNodata(self.value)) } else { Verdict::Sound }
+    }
+}

@@ -150,6 +150,22 @@ impl ImageFile {
         )))
     }
 
+    /// These classes on the grid of another image. If both are rasters, they may cover only a part of that.
+    pub fn laid_on(self, grid: &ImageFile) -> Result<ImageFile, InputError> {
+        match (self, grid.raster()) {
+            (ImageFile::Raster(own), Some(grid)) => Ok(ImageFile::Raster(own.laid_on(&grid.header, &grid.name())?.into())),
+            (own, _) => grid.check_same_grid(&own).map(|()| own),
+        }
+    }
+
+    /// See [`Raster::into_image`].
+    fn into_image(self) -> Result<ImageFile, InputError> {
+        match self {
+            ImageFile::Raster(raster) => Ok(ImageFile::Raster(raster.into_image()?.into())),
+            array => Ok(array),
+        }
+    }
+
     /// Thousands of scenes must fit in a job's description, and weights lie nowhere.
     fn without_georef(self) -> ImageFile {
         match self {
@@ -202,6 +218,7 @@ impl FeatureFiles {
             array.check_has_bands()?;
         }
         guide.iter().try_for_each(|guide| features.check_same_grid(guide))?;
+        let (features, guide) = (features.into_image()?, guide.map(ImageFile::into_image).transpose()?);
         Ok(FeatureFiles { features, guide })
     }
 }
@@ -278,7 +295,7 @@ impl Annotated {
         annotations: ImageFile,
     ) -> Result<Annotated, InputError> {
         let FeatureFiles { features, guide } = FeatureFiles::new(features, guide)?;
-        features.check_same_grid(&annotations)?;
+        let annotations = annotations.laid_on(&features)?;
         let image = FeatureFiles { features: features.without_georef(), guide: guide.map(ImageFile::without_georef) };
         Ok(Annotated { name: place.to_string(), image, annotations: annotations.without_georef() })
     }

@@ -249,6 +249,7 @@ impl Held {
         tile: u64,
         precision: Precision,
         memory_bytes: u64,
+        is_trusted: bool,
     ) -> Result<Held, InputError> {
         let whole = match is_uai(&path) {
             true => read_uai(Path::new(&path), evidence.as_deref(), memory_bytes, is_trusted)?,
@@ -273,7 +274,7 @@ impl Held {
             return Ok(graph.clone());
         }
         // It was read once, so what stops it now is this machine's trouble.
-        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.precision, most_of_memory());
+        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.precision, most_of_memory(), true);
         let again = again.map_err(|error| InputError::Unreadable(error.to_string()))?;
         again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::changed(&self.path))
     }

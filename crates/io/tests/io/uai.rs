@@ -19,7 +19,7 @@ fn read(model: impl AsRef<[u8]>, evidence: Option<&str>) -> Result<Whole, InputE
     let (path, evidence_path) = (folder.path().join("m.uai"), folder.path().join("m.evid"));
     std::fs::write(&path, model).unwrap();
     std::fs::write(&evidence_path, evidence.unwrap_or_default()).unwrap();
-    read_uai(&path, evidence.map(|_| &*evidence_path), MEMORY)
+    read_uai(&path, evidence.map(|_| &*evidence_path), MEMORY, true)
 }
 
 fn nats(whole: &Whole, units: i128) -> f64 {
@@ -219,7 +219,7 @@ fn the_competition_models_give_their_proven_optima() {
         serde_json::from_slice(&std::fs::read(folder.join("reference.json")).unwrap()).unwrap();
     for (name, known) in reference.as_object().unwrap() {
         let evidence = Some(folder.join(format!("{name}.uai.evid"))).filter(|path: &PathBuf| path.exists());
-        let whole = read_uai(&folder.join(format!("{name}.uai")), evidence.as_deref(), MEMORY).unwrap();
+        let whole = read_uai(&folder.join(format!("{name}.uai")), evidence.as_deref(), MEMORY, false).unwrap();
         let labels: Vec<u32> = serde_json::from_value(known["map_labels"].clone()).unwrap();
         let of_piece = |piece: &Piece| piece.variables.iter().map(|v| labels[v.number as usize]).collect::<Vec<_>>();
         let score = whole.cut(32).pieces().iter().map(|piece| piece.score(&of_piece(piece)).unwrap()).sum();

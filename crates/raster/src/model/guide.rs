@@ -34,7 +34,7 @@ impl Guide {
         }
         let raster = Raster::describe(name)?;
         scores.check_same_grid(&raster)?;
-        let raster = raster.as_image()?;
+        let raster = raster.into_image()?;
         let image = raster.open()?;
         let windows = sample_of(raster.header.extent());
         // The sample is read before any job is admitted.

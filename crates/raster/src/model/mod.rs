@@ -79,7 +79,7 @@ impl ScoreKind {
     /// `is_trusted`, it is refused if it looks like something else. A `window` that is to be solved is looked at first.
     pub fn take(self, raster: Raster, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
         self.check_bands(&raster)?;
-        raster.as_scores(self == ScoreKind::Logits, window, is_trusted)
+        raster.into_scores(self == ScoreKind::Logits, window, is_trusted)
     }
 
     fn check_bands(self, raster: &Raster) -> Result<(), InputError> {

@@ -233,14 +233,20 @@ impl Place {
         }
     }
 
-    /// To those who may not list it, a store says "denied" of what it does not have. Our own refusal is still an error.
+    /// To those who may not list it, a store says "denied" of what it does not have. Our own refusal is still an error,
+    /// and so is that of a file which is known to be there.
     fn look_for<T>(
         &self,
         url: &str,
         ask: impl FnOnce(Remote) -> io::Result<Option<T>>,
     ) -> Result<Option<T>, InputError> {
-        match ask(Remote::to_read(url).map_err(|why| self.unreadable(why))?) {
-            Err(why) if why.kind() == ErrorKind::PermissionDenied => Ok(None),
+        let remote = Remote::to_read(url).map_err(|why| self.unreadable(why))?;
+        match ask(remote.clone()) {
+            Err(denial) if denial.kind() == ErrorKind::PermissionDenied => match remote.is_there_though_denied() {
+                Ok(true) => Err(self.unreadable(format!("{denial}; it is there and counts, so allow it to be read"))),
+                Err(why) if why.kind() != ErrorKind::PermissionDenied => Err(self.unreadable(why)),
+                _ => Ok(None),
+            },
             answer => answer.map_err(|why| self.unreadable(why)),
         }
     }
@@ -565,9 +571,9 @@ impl Place {
 }
 
 impl Text {
-    /// What is not UTF-8 is replaced.
+    /// What cannot be decoded is replaced.
     pub fn as_str(&self) -> Cow<'_, str> {
-        String::from_utf8_lossy(&self.bytes)
+        seamline_io::text::decode_lossy(&self.bytes)
     }
 }
 

@@ -162,6 +162,27 @@ impl Remote {
         })?
     }
 
+    /// Whether a listing shows a file that may not be read. A web server shows it by admitting that another is missing.
+    pub fn is_there_though_denied(&self) -> io::Result<bool> {
+        let (folder, name) = self.key.as_ref().rsplit_once('/').unwrap_or(("", self.key.as_ref()));
+        let folder = Key::parse(folder).map_err(io::Error::other)?;
+        let beside = |name: &str| Key::parse(format!("{folder}/{name}")).map_err(io::Error::other);
+        if self.is_web_server() {
+            // A server may deny all names that begin with a dot, or that have some ending.
+            let stranger = beside(&format!("{name}-absent-{name}"))?;
+            return match self.run(|it| async move { it.store.get(&stranger).await.map(drop) }) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(true),
+                answer => answer.map(|()| false),
+            };
+        }
+        let just_before = beside(&name[..name.floor_char_boundary(name.len().saturating_sub(1))])?;
+        self.run(|it| async move {
+            let listing = it.store.list_with_offset(Some(&folder), &just_before);
+            let next = listing.try_skip_while(|file| ready(Ok(file.location < it.key))).try_next().await?;
+            Ok(next.is_some_and(|file| file.location == it.key))
+        })
+    }
+
     pub fn folders(&self) -> io::Result<Vec<String>> {
         if self.is_web_server() {
             return Ok(Vec::new());

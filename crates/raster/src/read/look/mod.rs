@@ -21,7 +21,7 @@ use scores::{LogitsOfClasses, OneByte, OneLogit, ProbabilitiesOfClasses, Undecla
 
 impl Raster {
     /// This raster as a guide or as features. Where an RGBA image is clear, it has no data.
-    pub fn as_image(self) -> Result<Raster, InputError> {
+    pub fn into_image(self) -> Result<Raster, InputError> {
         let alpha = (self.alpha_is_a_mask()? == Some(true)).then_some(AlphaBand::MaskAndBand);
         Ok(self.viewed(View { alpha, ..View::default() }))
     }
@@ -50,7 +50,7 @@ impl Raster {
     }
 
     /// This raster as a network's logits or probabilities, of which `window` is to be solved.
-    pub(crate) fn as_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+    pub(crate) fn into_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
         let (image, mut last) = (self.opened()?, LastBand::default());
         let (header, is_called_alpha) = (&self.header, image.source.values.has_doubtful_alpha());
         let mut by_kind: Box<dyn Tally> = match (are_logits, header.bands) {
@@ -72,7 +72,7 @@ impl Raster {
         };
         if is_called_alpha && last.follows_all_classes() {
             let masked = self.viewed(View { alpha: Some(AlphaBand::Mask), ..View::default() });
-            return masked.as_scores(are_logits, window, is_trusted);
+            return masked.into_scores(are_logits, window, is_trusted);
         }
         if !is_trusted {
             [last.verdict(), undeclared.verdict(), by_kind.verdict()].into_iter().try_for_each(|it| self.judge(it))?;

@@ -94,3 +94,13 @@ def test_255_is_a_class_where_no_data_is_65535(tmp_path, nodata, accuracy):
     """N22."""
     truth = rasters.write(tmp_path / "truth.tif", np.uint16([[255, 255, 300, 300]]), nodata=nodata)
     assert evaluate(rasters.write(tmp_path / "map.tif", np.uint16([[255, 300, 300, 300]])), truth)["accuracy"] == accuracy
+
+
+def test_a_mask_of_0_and_255_does_not_make_an_empty_map_perfect(tmp_path):
+    empty, mask = np.zeros((1, 4), np.uint8), np.uint8([[0, 0, 255, 255]])
+    files = save(tmp_path, empty, mask, empty + 1, mask | 1)
+    assert "255 means unlabeled" in rasters.refusal("evaluate", *files[:2])
+    assert "255 means unlabeled" in rasters.refusal("evaluate", files[0], rasters.write(tmp_path / "mask.png", mask, "PNG"))
+    declared = rasters.write(tmp_path / "declared.tif", mask, nodata=255)
+    for arguments in (*files[:2], "--trust-input"), (files[0], files[0]), files[2:], files, (files[0], declared):
+        assert evaluate(*arguments)["accuracy"] == 1

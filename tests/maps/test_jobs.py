@@ -122,7 +122,7 @@ def test_a_guide_has_sharper_defaults_and_probabilities_are_not_taken_for_logits
             file.write(bands)
     for name, kind, is_odd in [("logits", "logits", False), ("floats", "probabilities", False), ("floats", "logits", True), ("bytes", "logits", True)]:
         process = jobs.run("label", tmp_path / f"{name}.tif", "--scores", kind, "-o", tmp_path / "x.npy")
-        assert (process.returncode, "look like probabilities" in process.stderr) == (0, is_odd)
+        assert (process.returncode, "look like probabilities" in process.stderr) == (2 * is_odd, is_odd)
 
     def digest(*options):
         return jobs.label(tmp_path / "logits.tif", "--scores", "logits", "--guide", tmp_path / "guide.tif", *options).done["digest"]

@@ -107,7 +107,7 @@ def follow(advice: str, out: Path) -> Path:
     *options, source = shlex.split(found[2])
     gdal, pointer = ctypes.CDLL(rasterio._base.__file__), ctypes.c_void_p
     name = "GDALWarp" if found[1] == "gdalwarp" else "GDALTranslate"
-    run, parse = getattr(gdal, name), getattr(gdal, f"{name}OptionsNew")
+    run, parse = getattr(gdal, name), getattr(gdal, name.replace("Warp", "WarpApp") + "OptionsNew")
     run.restype = parse.restype = gdal.GDALOpen.restype = pointer
     with rasterio.Env():
         settings = pointer(parse((ctypes.c_char_p * (len(options) + 1))(*map(str.encode, options)), None))

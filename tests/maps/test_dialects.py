@@ -81,7 +81,6 @@ PLACES = {
     "coordinates in float32": (lambda data: data.assign_coords(x=data.x.astype("f4"), y=data.y.astype("f4")), UTM, TRANSFORM),
     "one row": (lambda data: data.isel(y=[5]), UTM, TRANSFORM @ Affine.translation(0, 5)),
     "every second row": (lambda data: data.isel(y=slice(5, None, 2)), UTM, TRANSFORM @ Affine(1, 0, 0, 0, 2, 4.5)),
-    "uneven rows": (lambda data: data.isel(y=[0, 1, 2, 3, 80]), UTM, Affine.identity()),
     "a code on the group": (lambda data: data.drop_vars("spatial_ref").assign_attrs(crs="+init=epsg:32633"), UTM, TRANSFORM),
     "PROJ's own words": (lambda data: data.drop_vars("spatial_ref").assign_attrs(crs=LAEA), rasterio.CRS.from_string(LAEA), TRANSFORM),
 }

@@ -71,7 +71,8 @@ def test_a_bands_name_that_is_not_strict_xml_does_not_drop_the_scales(tmp_path, 
 def test_a_nodata_value_that_half_floats_cannot_hold_still_makes_holes(tmp_path, stored):
     values = np.where(HOLES, np.float32(stored), LOGITS)
     assert label(tmp_path, write(tmp_path / "a.tif", values, nbits=16, nodata=-9999)).shows(WITH_HOLES)
-    assert label(tmp_path, translate(write(tmp_path / "b.tif", values, nbits=16), "a_nodata=-9999")).shows(WITH_HOLES)
+    vrt = rasters.build_vrt(tmp_path / "b.vrt", [write(tmp_path / "b.tif", values, nbits=16)], "-srcnodata", -9999)
+    assert label(tmp_path, vrt).shows(WITH_HOLES)
 
 
 @pytest.mark.parametrize("kind, mark", [("float64", -sys.float_info.max), ("float32", -32768.0), ("float32", 0.0)])

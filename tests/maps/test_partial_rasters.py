@@ -41,6 +41,11 @@ def test_pins_may_cover_a_part_of_the_grid_and_reach_beyond_it(tmp_path, form, c
     assert label(tmp_path, model, "--pins", pins, "--window", "2,3,35x45").shows(pinned(*corner)[2:37, 3:48])
 
 
+def test_a_guide_must_cover_all_of_the_grid(tmp_path):
+    guide = write(tmp_path / "guide.tif", LOGITS[:, 1:])
+    assert "different grid" in refusal(tmp_path, write(tmp_path / "a.tif", LOGITS), "--guide", guide)
+
+
 def test_pins_that_lie_elsewhere_or_nowhere_are_refused_without_a_command(tmp_path):
     model = write(tmp_path / "a.tif", LOGITS)
     for options, words in ({"transform": moved(40, 0)}, "outside"), ({"transform": None, "crs": None}, "georeference"):

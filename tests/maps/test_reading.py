@@ -264,7 +264,7 @@ def test_pins_work_on_any_grid(tmp_path):
 
 
 OTHER_GRIDS = {
-    "rows": {"bands": TRUTH[1:]},
+    "rows": {"bands": TRUTH[1:], "transform": None},
     "transform": {"transform": rasters.TRANSFORM @ Affine.translation(0.5, 0)},
     "transform is": {"transform": rasters.TRANSFORM @ Affine.scale(1.001)},
     "EPSG:32634": {"crs": "EPSG:32634"},

@@ -83,6 +83,7 @@ impl Raster {
             (header.has_holes && header.is_byte && header.bands > 1, " -wo UNIFIED_SRC_NODATA=YES"),
         ];
         let options: String = options.into_iter().filter_map(|(is_needed, option)| is_needed.then_some(option)).collect();
-        format!("gdalwarp -of COG -co BIGTIFF=YES{options} -dstalpha")
+        // For a COG, the default is cubic, which would make new classes between two codes.
+        format!("gdalwarp -r near -of COG -co BIGTIFF=YES{options} -dstalpha")
     }
 }

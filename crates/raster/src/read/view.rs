@@ -166,6 +166,10 @@ impl Values for Viewed {
         self.values.block_around(y, x)
     }
 
+    fn has_doubtful_alpha(&self) -> bool {
+        self.alpha.is_none() && self.values.has_doubtful_alpha()
+    }
+
     fn nodata(&self) -> Nodata {
         self.values.nodata()
     }

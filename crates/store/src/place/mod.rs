@@ -177,11 +177,12 @@ impl Place {
         self.parent().join(&(self.file_name() + suffix))
     }
 
-    /// Its name as GDAL's commands take it.
+    /// Its name as GDAL's commands take it in a shell.
     pub fn for_gdal(&self) -> String {
-        let Place::Url(url) = self else { return self.to_string() };
-        let respelt = GDAL_PREFIXES.iter().find_map(|(gdal, ours)| Some(format!("{gdal}{}", url.strip_prefix(ours)?)));
-        respelt.expect("the last prefix is empty")
+        let name = self.to_string();
+        let respelt = GDAL_PREFIXES.iter().find_map(|(gdal, ours)| Some(format!("{gdal}{}", name.strip_prefix(ours)?)));
+        let name = respelt.filter(|_| matches!(self, Place::Url(_))).unwrap_or(name);
+        shlex::try_quote(&name).unwrap_or_default().into_owned()
     }
 
     /// The advice for any raster that GDAL can read and we cannot.

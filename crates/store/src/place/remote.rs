@@ -178,8 +178,9 @@ impl Remote {
         let just_before = beside(&name[..name.floor_char_boundary(name.len().saturating_sub(1))])?;
         self.run(|it| async move {
             let listing = it.store.list_with_offset(Some(&folder), &just_before);
-            let next = listing.try_skip_while(|file| ready(Ok(file.location < it.key))).try_next().await?;
-            Ok(next.is_some_and(|file| file.location == it.key))
+            let next = listing.try_skip_while(|file| ready(Ok(file.location < it.key))).try_next().await;
+            // The error of a listing that is denied is of no kind of its own.
+            Ok(matches!(next, Ok(Some(file)) if file.location == it.key))
         })
     }
 

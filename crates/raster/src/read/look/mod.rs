@@ -51,6 +51,15 @@ impl Raster {
 
     /// This raster as a network's logits or probabilities, of which `window` is to be solved.
     pub(crate) fn into_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+        let blank = match are_logits {
+            _ if self.header.bands == 1 => None,
+            true => (self.header.has_holes && !self.header.is_whole).then_some(Blank::MinusInfinity),
+            false => Some(Blank::Zero),
+        };
+        self.viewed(View { blank, ..View::default() }).look_at_scores(are_logits, window, is_trusted)
+    }
+
+    fn look_at_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
         let (image, mut last) = (self.opened()?, LastBand::default());
         let (header, is_called_alpha) = (&self.header, image.source.values.has_doubtful_alpha());
         let mut by_kind: Box<dyn Tally> = match (are_logits, header.bands) {
@@ -72,18 +81,13 @@ impl Raster {
         };
         if is_called_alpha && last.follows_all_classes() {
             let masked = self.viewed(View { alpha: Some(AlphaBand::Mask), ..View::default() });
-            return masked.into_scores(are_logits, window, is_trusted);
+            return masked.look_at_scores(are_logits, window, is_trusted);
         }
         if !is_trusted {
             [last.verdict(), undeclared.verdict(), by_kind.verdict()].into_iter().try_for_each(|it| self.judge(it))?;
         }
         let is_unsettled = is_called_alpha && !is_trusted && !is_seen_whole && matches!(last.verdict(), Verdict::Open);
-        let blank = match are_logits {
-            _ if header.bands == 1 => None,
-            true => (header.has_holes && !header.is_whole).then_some(Blank::MinusInfinity),
-            false => Some(Blank::Zero),
-        };
-        Ok(self.viewed(View { alpha: is_unsettled.then_some(AlphaBand::Unsettled), blank, frame: None }))
+        Ok(self.viewed(View { alpha: is_unsettled.then_some(AlphaBand::Unsettled), ..View::default() }))
     }
 
     fn judge(&self, verdict: Verdict) -> Result<(), InputError> {

@@ -36,7 +36,7 @@ pub(super) fn total_of(values: &[f32]) -> Option<f32> {
 pub(super) struct LogitsOfClasses {
     /// The pixels with more than one value that is not 0. A hard map makes as good logits as probabilities.
     soft: u64,
-    /// Those that differ from the one before. Any constant may happen to be a total.
+    /// Those that add up, differ from the one before and favour some class. Logits with an offset may happen to add up.
     changes: u64,
     previous: Vec<f32>,
     adding_up: u64,
@@ -59,7 +59,7 @@ impl Tally for LogitsOfClasses {
         if let Some(total) = total_of(pixel) {
             self.adding_up += 1;
             self.adding_up_to_1 += u64::from(total == 1.0);
-            self.changes += u64::from(self.previous != pixel);
+            self.changes += u64::from(self.previous != pixel && most >= 2.0 * least);
             pixel.clone_into(&mut self.previous);
         }
         if least >= 0.0 && most <= 1.0 + OVERSHOOT_MAX {
@@ -193,7 +193,9 @@ pub(super) struct UndeclaredNodata {
 
 impl Tally for UndeclaredNodata {
     fn add(&mut self, pixel: &[f32]) {
-        if USUAL_NODATA.contains(&pixel[0]) && pixel.iter().all(|&it| it == pixel[0]) {
+        // A single band's minus infinity, which comes as the least float, only rules out its own class.
+        let is_a_score = pixel == [f32::MIN];
+        if !is_a_score && USUAL_NODATA.contains(&pixel[0]) && pixel.iter().all(|&it| it == pixel[0]) {
             (self.pixels, self.value) = (self.pixels + 1, pixel[0]);
         }
     }

@@ -40,7 +40,10 @@ def flood(address, source, sent):
 @contextlib.contextmanager
 def flooded(addresses, source):
     counts = [multiprocessing.RawValue("q") for _ in addresses]
-    senders = [multiprocessing.Process(target=flood, args=(node, source, sent)) for node, sent in zip(addresses, counts, strict=True)]
+    senders = [
+        multiprocessing.Process(target=flood, args=(node, source, sent))
+        for node, sent in zip(addresses, counts, strict=True)
+    ]
     for sender in senders:
         sender.start()
     try:

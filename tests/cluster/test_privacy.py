@@ -69,7 +69,12 @@ def test_no_route_shows_a_job_to_a_user_whom_it_is_not_shared_with(calm, tokens,
 
     always = {"alice", "viewer", "operator"}
     assert seeing() == always
-    for command, others in [(("share", "bob"), {"bob"}), (("unshare", "bob"), set()), (("share", "*"), {"bob", "carol"}), (("unshare",), set())]:
+    for command, others in [
+        (("share", "bob"), {"bob"}),
+        (("unshare", "bob"), set()),
+        (("share", "*"), {"bob", "carol"}),
+        (("unshare",), set()),
+    ]:
         rig.succeed(command[0], job, *command[1:], *login(calm, "alice"))
         assert seeing() == always | others, command
 
@@ -120,13 +125,17 @@ def test_a_stream_and_the_metrics_end_with_the_sharing(calm, tokens, tmp_path):
 def test_sharing_outlasts_a_restart_of_every_node(up):
     cluster = up(3)
     alice, bob = users.add(cluster, "alice"), users.add(cluster, "bob")
-    shared, taken_back = (users.submit(cluster, alice, {"key": key, "model": "mosaic:8x8", "share": ["bob"]}) for key in "ab")
+    shared, taken_back = (
+        users.submit(cluster, alice, {"key": key, "model": "mosaic:8x8", "share": ["bob"]}) for key in "ab"
+    )
     rig.until(lambda: cluster.count_in_logs("is archived") >= 2, "the jobs to be archived")
     cluster.ask("unshare", taken_back)
     cluster.kill(*cluster.pids)
     cluster.start(*cluster.pids)
     cluster.jobs()
-    body = rig.until(lambda: (answer := users.ask(cluster.addresses()[0], bob, "GET", "jobs"))[0] == 200 and answer[1], "a list")
+    body = rig.until(
+        lambda: (answer := users.ask(cluster.addresses()[0], bob, "GET", "jobs"))[0] == 200 and answer[1], "a list"
+    )
     assert [job["job"] for job in json.loads(body)] == [shared]
 
 

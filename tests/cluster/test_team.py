@@ -32,6 +32,7 @@ def finish(user, *options):
 def test_a_job_is_found_by_its_name_its_key_or_the_start_of_its_id(users):
     ada, ben = users["ada"], users["ben"]
     hers = finish(ada, "--name", "north field", "--key", "monday", "--tolerance", 0.01)
+    ask(ada, "share", hers, "ben")
     assert {ask(ben, "status", word)[0]["job"] for word in ("north field", "monday", hers[:8])} == {hers}
     assert ask(ben, "status", hers)[0]["settings"]["tolerance"] == 0.01
     assert "tolerance=0.01" in jobs.succeed("status", "monday", env=ben)

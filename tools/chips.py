@@ -69,7 +69,8 @@ def in_format(form: str, folder: Path, values: np.ndarray, names: Any = None) ->
     if form == "tif":
         return write(folder / "a.tif", values, names)
     halves = [
-        write(folder / f"{left}.tif", values[..., left : left + 28], names, transform=moved(0, left)) for left in (0, 28)
+        write(folder / f"{left}.tif", values[..., left : left + 28], names, transform=moved(0, left))
+        for left in (0, 28)
     ]
     (folder / "files.txt").write_text("0.tif\n28.tif\n")
     return rasters.build_vrt(folder / "a.vrt", halves) if form == "vrt" else folder / "files.txt"

@@ -8,7 +8,23 @@ import xarray
 from rasterio.transform import Affine
 from zarr.codecs import numcodecs as filters_of_version_3
 
-from chips import HOLES, LOGITS, PROBABILITIES, TRANSFORM, TRUTH, UTM, WITH_HOLES, X, Y, array, bare_zarr, label, moved, refusal, store
+from chips import (
+    HOLES,
+    LOGITS,
+    PROBABILITIES,
+    TRANSFORM,
+    TRUTH,
+    UTM,
+    WITH_HOLES,
+    X,
+    Y,
+    array,
+    bare_zarr,
+    label,
+    moved,
+    refusal,
+    store,
+)
 
 pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.parametrize("version", [2, 3])]
 
@@ -40,7 +56,9 @@ def test_coordinates_of_pixel_corners_do_not_shift_the_map(tmp_path, version, cu
 
 def test_the_centres_of_coarser_pixels_are_not_taken_for_corners(tmp_path, version):
     data = array(crs=UTM, transform=AFFINE).coarsen(x=2, y=2).mean(keep_attrs=True)
-    assert label(tmp_path, store(tmp_path / "a.zarr", data, zarr_format=version)).transform == TRANSFORM @ Affine.scale(2)
+    assert label(tmp_path, store(tmp_path / "a.zarr", data, zarr_format=version)).transform == TRANSFORM @ Affine.scale(
+        2
+    )
 
 
 @pytest.mark.parametrize("name", ["proj:projjson", "_CRS"])

@@ -44,7 +44,10 @@ SOUND = {
     "a desert of the fourth of four": (np.uint8([DESERT + 1, DESERT, DESERT, DESERT + 255]), "probabilities"),
     "four classes of which the last is absent": (np.uint8([*(255 * THREE), DESERT]), "probabilities"),
     "four hard classes": (np.uint8(255 * (np.arange(4)[:, None, None] == TRUTH % 4)), "probabilities"),
-    "four classes in percent": (np.uint8(100 * rasters.softmax(LOGITS[:4] + 6 * HARD[4] * HARD[:4, 9:10, :1])), "probabilities"),
+    "four classes in percent": (
+        np.uint8(100 * rasters.softmax(LOGITS[:4] + 6 * HARD[4] * HARD[:4, 9:10, :1])),
+        "probabilities",
+    ),
     "votes": (np.uint16(9 * HARD + 3 * NOISE), "probabilities"),
     "an undecided network": (np.uint8(49 + 9 * HARD), "probabilities"),
     "a rare class": (np.uint8(100 * NOISE[:1] * NOISE[1:2] * NOISE[2:3]), "probabilities"),
@@ -70,7 +73,9 @@ def test_a_mistake_is_refused(tmp_path, form, values, scores, words):
 @pytest.mark.parametrize("name", [name for name in MISTAKES if name != "logits"])
 def test_trust_overrules_a_refusal_by_look(tmp_path, name):
     values, scores, _ = MISTAKES[name]
-    assert label(tmp_path, write(tmp_path / "a.tif", values), "--trust-input", scores=scores).labels.shape == TRUTH.shape
+    assert (
+        label(tmp_path, write(tmp_path / "a.tif", values), "--trust-input", scores=scores).labels.shape == TRUTH.shape
+    )
 
 
 @pytest.mark.parametrize("form", ["tif", "list", "zarr 3"])
@@ -172,7 +177,9 @@ def test_a_legend_never_gives_a_band_the_code_of_another_class(tmp_path, form, n
 
 
 def test_a_legend_may_rename_bands_and_lists_a_single_band_second(tmp_path):
-    assert label(tmp_path, write(tmp_path / "a.tif", LOGITS, NAMES), *chips.legend(tmp_path, list("abcde"))).shows(TRUTH)
+    assert label(tmp_path, write(tmp_path / "a.tif", LOGITS, NAMES), *chips.legend(tmp_path, list("abcde"))).shows(
+        TRUTH
+    )
     counted = write(tmp_path / "b.tif", LOGITS, list("12345"))
     assert label(tmp_path, counted, *chips.legend(tmp_path, list("01234"))).shows(TRUTH)
     water = write(tmp_path / "c.tif", LOGITS[:1] - 2, ["water"])
@@ -202,7 +209,9 @@ def test_a_single_date_is_no_series(tmp_path, axis):
     assert label(tmp_path, model).shows(TRUTH)
 
 
-@pytest.mark.parametrize("shape", [(5, 40, 56), (1, 40, 56), (180, 128, 128), (64, 64, 64), (40, 56, 5), (180, 128, 24)])
+@pytest.mark.parametrize(
+    "shape", [(5, 40, 56), (1, 40, 56), (180, 128, 128), (64, 64, 64), (40, 56, 5), (180, 128, 24)]
+)
 def test_unnamed_axes_are_refused_only_with_the_classes_last(tmp_path, shape):
     classes, height, width = shape
     truth, logits = rasters.speckled(3, height, width, max(classes, 2), parcel=9, noise=0.1)

@@ -14,7 +14,21 @@ import jobs
 import rasters
 import stores
 from bucket import Bucket, error
-from chips import HOLES, LOGITS, NAMES, PROBABILITIES, TRUTH, UTM, WITH_HOLES, bare_zarr, follow, label, moved, refusal, write
+from chips import (
+    HOLES,
+    LOGITS,
+    NAMES,
+    PROBABILITIES,
+    TRUTH,
+    UTM,
+    WITH_HOLES,
+    bare_zarr,
+    follow,
+    label,
+    moved,
+    refusal,
+    write,
+)
 from writers import translate
 
 pytestmark = pytest.mark.filterwarnings("ignore")

@@ -81,7 +81,9 @@ def test_the_advice_for_pins_or_truth_on_another_grid_fills_nothing_with_a_class
     assert (scores["accuracy"], scores["annotated_pixels"]) == (1, (PATCH != 255).sum())
 
 
-@pytest.mark.parametrize("bands, kind, nodata", [(3, "uint8", None), (3, "uint8", 0), (4, "uint8", None), (5, "int16", 0)])
+@pytest.mark.parametrize(
+    "bands, kind, nodata", [(3, "uint8", None), (3, "uint8", 0), (4, "uint8", None), (5, "int16", 0)]
+)
 def test_the_advice_for_a_guide_keeps_its_values_and_invents_no_edge(tmp_path, bands, kind, nodata):
     values = (100 + 20 * LOGITS[:bands]).astype(kind)
     values[-1, TRUTH == 0] = 0

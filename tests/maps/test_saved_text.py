@@ -54,7 +54,9 @@ def test_a_legend_may_write_its_codes_with_a_decimal_point(tmp_path):
     ],
 )
 def test_what_is_wrong_with_a_legend_is_named(tmp_path, first, encoding, words):
-    assert words in refusal(tmp_path, write(tmp_path / "a.tif", LOGITS), *legend(tmp_path, [first, *NAMES[1:]], encoding))
+    assert words in refusal(
+        tmp_path, write(tmp_path / "a.tif", LOGITS), *legend(tmp_path, [first, *NAMES[1:]], encoding)
+    )
 
 
 def test_a_bayesian_network_whose_rows_are_no_distributions_is_refused(tmp_path):

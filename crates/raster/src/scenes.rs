@@ -153,7 +153,9 @@ impl ImageFile {
     /// These classes on the grid of another image. If both are rasters, they may cover only a part of that.
     pub fn laid_on(self, grid: &ImageFile) -> Result<ImageFile, InputError> {
         match (self, grid.raster()) {
-            (ImageFile::Raster(own), Some(grid)) => Ok(ImageFile::Raster(own.laid_on(&grid.header, &grid.name())?.into())),
+            (ImageFile::Raster(own), Some(grid)) => {
+                Ok(ImageFile::Raster(own.laid_on(&grid.header, &grid.name())?.into()))
+            }
             (own, _) => grid.check_same_grid(&own).map(|()| own),
         }
     }

@@ -87,7 +87,8 @@ impl ScoreKind {
         let why = match header.bands {
             // One band of integers is more likely a map of classes than a sigmoid.
             1 if header.is_whole && !(header.is_byte && self == ScoreKind::Probabilities) => {
-                let fix = "give one for each class, or for two classes a sigmoid's floats, or its probabilities as bytes";
+                let fix =
+                    "give one for each class, or for two classes a sigmoid's floats, or its probabilities as bytes";
                 format!("1 band of integers; {fix}")
             }
             1..=LABELS_MAX => return Ok(()),

@@ -50,7 +50,12 @@ impl Raster {
     }
 
     /// This raster as a network's logits or probabilities, of which `window` is to be solved.
-    pub(crate) fn into_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+    pub(crate) fn into_scores(
+        self,
+        are_logits: bool,
+        window: Option<Rect>,
+        is_trusted: bool,
+    ) -> Result<Raster, InputError> {
         let blank = match are_logits {
             _ if self.header.bands == 1 => None,
             true => (self.header.has_holes && !self.header.is_whole).then_some(Blank::MinusInfinity),

@@ -31,8 +31,9 @@ struct Lossy {
 /// Makes `zarrs` use ours from now on.
 pub(super) fn register() {
     static ONCE: Once = Once::new();
-    let is_lossy =
-        |name: &str| ["astype", "bitround", "fixedscaleoffset", "quantize"].contains(&name.trim_start_matches("numcodecs."));
+    let is_lossy = |name: &str| {
+        ["astype", "bitround", "fixedscaleoffset", "quantize"].contains(&name.trim_start_matches("numcodecs."))
+    };
     ONCE.call_once(|| {
         register_codec_v2(CodecRuntimePluginV2::new(is_lossy, |metadata| Lossy::codec(metadata.configuration())));
         register_codec_v3(CodecRuntimePluginV3::new(is_lossy, |metadata| {

@@ -177,11 +177,12 @@ impl Place {
         self.parent().join(&(self.file_name() + suffix))
     }
 
-    /// Its name as GDAL's commands take it.
+    /// Its name as GDAL's commands take it in a shell.
     pub fn for_gdal(&self) -> String {
-        let Place::Url(url) = self else { return self.to_string() };
-        let respelt = GDAL_PREFIXES.iter().find_map(|(gdal, ours)| Some(format!("{gdal}{}", url.strip_prefix(ours)?)));
-        respelt.expect("the last prefix is empty")
+        let name = self.to_string();
+        let respelt = GDAL_PREFIXES.iter().find_map(|(gdal, ours)| Some(format!("{gdal}{}", name.strip_prefix(ours)?)));
+        let name = respelt.filter(|_| matches!(self, Place::Url(_))).unwrap_or(name);
+        shlex::try_quote(&name).unwrap_or_default().into_owned()
     }
 
     /// The advice for any raster that GDAL can read and we cannot.
@@ -233,14 +234,20 @@ impl Place {
         }
     }
 
-    /// To those who may not list it, a store says "denied" of what it does not have. Our own refusal is still an error.
+    /// To those who may not list it, a store says "denied" of what it does not have. Our own refusal is still an error,
+    /// and so is that of a file which is known to be there.
     fn look_for<T>(
         &self,
         url: &str,
         ask: impl FnOnce(Remote) -> io::Result<Option<T>>,
     ) -> Result<Option<T>, InputError> {
-        match ask(Remote::to_read(url).map_err(|why| self.unreadable(why))?) {
-            Err(why) if why.kind() == ErrorKind::PermissionDenied => Ok(None),
+        let remote = Remote::to_read(url).map_err(|why| self.unreadable(why))?;
+        match ask(remote.clone()) {
+            Err(denial) if denial.kind() == ErrorKind::PermissionDenied => match remote.is_there_though_denied() {
+                Ok(true) => Err(self.unreadable(format!("{denial}; it is there and counts, so allow it to be read"))),
+                Err(why) if why.kind() != ErrorKind::PermissionDenied => Err(self.unreadable(why)),
+                _ => Ok(None),
+            },
             answer => answer.map_err(|why| self.unreadable(why)),
         }
     }
@@ -565,9 +572,9 @@ impl Place {
 }
 
 impl Text {
-    /// What is not UTF-8 is replaced.
+    /// What cannot be decoded is replaced.
     pub fn as_str(&self) -> Cow<'_, str> {
-        String::from_utf8_lossy(&self.bytes)
+        seamline_io::text::decode_lossy(&self.bytes)
     }
 }
 

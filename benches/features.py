@@ -116,11 +116,15 @@ def use(build: Build, feature: Feature, interface: str) -> tuple[float, str | No
         Path("out").unlink(missing_ok=True)
         Path("out").symlink_to(folder)
         output = f"out/{feature.output}"
-        keywords = feature.keywords | ({"cluster": build.name} if interface == "cluster" else {"threads": NODES * THREADS})
+        keywords = feature.keywords | (
+            {"cluster": build.name} if interface == "cluster" else {"threads": NODES * THREADS}
+        )
         if feature.goal == "evaluate":
             return run(build.program, "evaluate", feature.model, "pins.tif")[1], None
         if interface == "python":
-            said = json.loads(run(build.python, "-c", CALL, json.dumps([feature.goal, feature.model, output, keywords]))[0])
+            said = json.loads(
+                run(build.python, "-c", CALL, json.dumps([feature.goal, feature.model, output, keywords]))[0]
+            )
             return said["seconds"], said["digest"]
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in keywords.items()]
         events, seconds = run(build.program, feature.goal, feature.model, "-o", output, "--json", *flags)
@@ -149,7 +153,9 @@ def main() -> None:
                         for build in builds:
                             seconds, digest = use(build, feature, interface)
                             times[name, interface, size][build.name].append(seconds)
-                            check.require(digests.setdefault(build.name, digest) == digest, f"{name}: {interface} differs")
+                            check.require(
+                                digests.setdefault(build.name, digest) == digest, f"{name}: {interface} differs"
+                            )
 
     ratios = {key: [a / b for a, b in zip(both["ours"], both["other"])] for key, both in times.items()}
     bench.header("Feature", "Interface", "Input", "Ours, s", "The other, s", "Median ratio", "Worst")

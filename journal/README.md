@@ -60,6 +60,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Reading rasters whose blocks are not our tiles](reading-rasters.md) | What to do when a file's blocks are not our tiles |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
 | [Scores without a survey, and pixels without data](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
+| [What outside services do](what-outside-services-do.md) | How a long job outlasts throttling, expired keys and thin links, and what it takes to reach somebody else's etcd |
 | [Writing a map that is larger than memory](writing-rasters.md) | How to write a COG that is larger than memory |
 
 | The cluster | |
@@ -68,6 +69,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [A tree for weights and gradients](a-tree-for-weights.md) | How large decisions stay out of etcd, and are still durable |
 | [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Gradients and weights: large sums, large verdicts, dense state](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
+| [A cluster that is never calm](never-calm.md) | How long to wait for lost copies and silent voters, when machines keep coming and going |
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
 | [Placement](placement.md) | Who runs and who holds each shard |
 | [Poison](poison.md) | How to tell a tile that kills its node from bad luck |

@@ -15,7 +15,9 @@ def test_nodes_log_in_and_do_so_again_when_etcd_has_forgotten_them(their_etcd, u
         "user grant-role maps maps",
         "auth enable",
     ):
-        subprocess.run(["etcdctl", "--endpoints", their_etcd.urls[0], "--command-timeout=60s", *step.split()], check=True)
+        subprocess.run(
+            ["etcdctl", "--endpoints", their_etcd.urls[0], "--command-timeout=60s", *step.split()], check=True
+        )
     monkeypatch.setenv("SEAMLINE_ETCD_USER", "maps:hush:hush")
     cluster, model = up(3, "--etcd", ",".join(their_etcd.urls)), "mosaic:64x64,seed=1"
     assert cluster.follow(model).job().answer == jobs.label(model).answer

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use seamline_protocol::Bug;
 use seamline_sim::{
-    CROWDED_SEEDS, Detail, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, TURNOVER_SEEDS, Tamper, VOTER_SEEDS,
-    Violation, run,
+    CROWDED_SEEDS, Detail, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, TURNOVER_SEEDS, Tamper,
+    VOTER_SEEDS, Violation, run,
 };
 
 const SEEDS: u64 = 2_000;
@@ -123,7 +123,9 @@ fn jobs_end_while_machines_keep_falling_silent_and_coming() {
     let sweep = Sweep::of(TURNOVER_SEEDS..TURNOVER_SEEDS + 300, 10, None);
     println!("{sweep}");
     assert!(sweep.failures.is_empty(), "some seeds failed: see above");
-    for path in ["fault: a machine falls silent for good, and another comes", "fault: a node keeps restarting after the storm"] {
+    for path in
+        ["fault: a machine falls silent for good, and another comes", "fault: a node keeps restarting after the storm"]
+    {
         assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
     }
 }

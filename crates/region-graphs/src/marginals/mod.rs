@@ -157,7 +157,10 @@ impl Marginals {
             .then(|| District::read(&*graph, 0..header.tiles))
             .transpose()?;
         let scale = Scale::new(config.temperature, header)?;
-        let cost = whole.filter(|_| !header.has_counts).map(|whole| Plan::best(header, &whole).unless_refused().map(|plan| plan.cost)).transpose()?;
+        let cost = whole
+            .filter(|_| !header.has_counts)
+            .map(|whole| Plan::best(header, &whole).unless_refused().map(|plan| plan.cost))
+            .transpose()?;
         Ok(Marginals {
             districts: Districts::new(header),
             plans: RecentDistricts::default(),
@@ -206,7 +209,8 @@ impl Marginals {
         let mut kept = turn.state();
         if turn.packed_state.is_empty() {
             let plan = |district| Plan::best(self.graph.header(), &district);
-            kept.packing = self.plans.get(&*self.graph, self.districts, piece, plan)?.unless_refused()?.packing(piece).clone();
+            kept.packing =
+                self.plans.get(&*self.graph, self.districts, piece, plan)?.unless_refused()?.packing(piece).clone();
         }
         Ok(Tile::new(turn, piece, neighbours, kept, self.scale).run())
     }

@@ -134,7 +134,11 @@ impl World {
         if scenario.has_drift {
             cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
         }
-        if seed >= TURNOVER_SEEDS && Fault::Scrap.can_strike(scenario.config.mode) && !scenario.is_cramped() && scenario.hardship.is_none_or(|it| it.allows(Fault::Scrap)) {
+        if seed >= TURNOVER_SEEDS
+            && Fault::Scrap.can_strike(scenario.config.mode)
+            && !scenario.is_cramped()
+            && scenario.hardship.is_none_or(|it| it.allows(Fault::Scrap))
+        {
             cluster.alarm(dice.among(SECOND..=10 * SECOND), Alarm::Turnover(Turnover::Reclaim));
         }
         World::of(scenario, cluster, dice)

@@ -53,7 +53,9 @@ impl ImportStage {
     pub(crate) fn summary(self) -> Option<&'static str> {
         match self {
             ImportStage::Records(_) | ImportStage::Copies => None,
-            ImportStage::Unreadable | ImportStage::Unwritable => Some("data from before the recovery is kept until the disk works and has room"),
+            ImportStage::Unreadable | ImportStage::Unwritable => {
+                Some("data from before the recovery is kept until the disk works and has room")
+            }
             ImportStage::Leftovers => Some("data from before the recovery is kept until a node brings its job"),
             ImportStage::Done => Some("nothing from before the recovery is left to import"),
         }

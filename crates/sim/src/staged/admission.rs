@@ -71,7 +71,7 @@ fn cramped_for_disk(key: &str, disk: u64) -> World {
 #[test]
 fn a_job_whose_surplus_copies_fill_every_disk_goes_on() -> Result<(), Violation> {
     for kibibytes in [1_400, 1_600, 1_800] {
-        let mut world = cramped_for_disk(kibibytes << 10);
+        let mut world = cramped_for_disk("toy", kibibytes << 10);
         world.run_until(|world| world.known[0].round >= 10)?;
         assert_eq!(world.known[0].pauses, [""; 0]);
         let leader = world.leader();

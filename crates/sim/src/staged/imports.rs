@@ -71,12 +71,17 @@ impl World {
             Side::Done | Side::Forgotten => LAST_ROUND,
         };
         self.employ(0, Client::owner(0, &self.scenario.jobs[0]));
+        if let Side::Unfinished(_) = side {
+            // The round that is under way has read its input already.
+            self.run_until(|world| world.known[0].round + 1 >= round)?;
+            self.run_for(u64::from(self.known[0].round < round))?;
+            self.remove_the_input(true);
+        }
         self.run_until(|world| world.known[0].round == round)?;
         match side {
-            Side::Unfinished(_) => self.remove_the_input(true),
             Side::Cancelled(_) => self.cancel_the_job()?,
             Side::Forgotten => self.order(Request::Forget(self.scenario.jobs[0].id())),
-            Side::Unknown | Side::Done => {}
+            Side::Unknown | Side::Unfinished(_) | Side::Done => {}
         }
         self.run_for(if has_time && !matches!(side, Side::Unfinished(_)) { 60 } else { 2 })
     }

@@ -282,7 +282,8 @@ fn submit_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
 
 /// How many results of the displaced job have been imported.
 fn imported_results(world: &World) -> u32 {
-    let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.present()));
+    let joined = world.cluster.hosts.iter().filter(|host| host.disk.identity == world.cluster.identity);
+    let holdings = joined.flat_map(|host| audit(host.disk.present()));
     let imported = holdings.filter(|held| held.has_result && held.job != world.scenario.jobs[0].id());
     imported.map(|held| held.shard).collect::<BTreeSet<_>>().len() as u32
 }

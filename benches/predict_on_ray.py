@@ -70,7 +70,7 @@ def worker_peaks(cluster):
 
 
 def digests(store):
-    return {path: hashlib.sha256(path.read_bytes()).digest() for path in store.glob("0/*/[0-9]*")}
+    return {path: hashlib.sha256(path.read_bytes()).digest() for path in store.glob("probabilities/0/*/[0-9]*")}
 
 
 def interrupted(cluster, image, store):

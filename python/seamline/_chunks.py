@@ -11,7 +11,9 @@ import numpy as np
 from . import _native
 
 Array = np.ndarray[Any, Any]
-Georeference = tuple[str | None, Sequence[float] | None]
+
+# The most values in a chunk of a coordinate.
+COORDINATE_CHUNK = 1 << 18
 
 
 @dataclass(frozen=True)
@@ -29,6 +31,16 @@ class Window:
     @property
     def slices(self) -> tuple[slice, slice]:
         return slice(self.top, self.top + self.height), slice(self.left, self.left + self.width)
+
+
+@dataclass(frozen=True)
+class Coordinate:
+    """An array that describes another."""
+
+    dimensions: Sequence[str]
+    values: Any
+    """They may be lazy."""
+    attributes: dict[str, Any]
 
 
 def windows(height: int, width: int, rows: int, columns: int) -> Iterator[Window]:
@@ -64,27 +76,55 @@ class ChunkedArray:
     def stored_bytes(self, window: Window) -> int:
         return len(self.folder.get(self.key(window.top, window.left)) or b"")
 
-    def finish(self, shape: Sequence[int], kind: Any, georeference: Georeference, **attributes: Any) -> None:
-        """Makes it an array. Attributes that are None are left out."""
-        crs, transform = georeference
-        attributes |= {"_ARRAY_DIMENSIONS": ["band", "y", "x"], "crs_wkt": crs}
-        if crs:
-            # This is where GDAL looks.
-            code = crs.removeprefix("EPSG:")
-            attributes["_CRS"] = {"wkt": crs} if code == crs else {"url": f"http://www.opengis.net/def/crs/EPSG/0/{code}"}
-        if transform:
-            attributes["GeoTransform"] = " ".join(repr(float(number)) for number in transform)
-        metadata = {
-            "zarr_format": 2,
-            "shape": list(shape),
-            "chunks": [shape[0], self.side, self.side],
-            "dtype": np.dtype(kind).str,
-            "order": "C",
-            "compressor": {"id": "zstd", "level": 1},
-            "filters": None,
-            "fill_value": None,
-            "dimension_separator": "/",
-        }
-        given = {name: value for name, value in attributes.items() if value is not None}
-        self.folder.put(".zattrs", json.dumps(given, indent=2).encode())
-        self.folder.put(".zarray", json.dumps(metadata, indent=2).encode())
+    def finish(self, shape: Sequence[int], kind: Any, attributes: dict[str, Any]) -> None:
+        """Makes it an array."""
+        for name, content in self.metadata(shape, kind, attributes).items():
+            put_json(self.folder, name, content)
+
+    def metadata(self, shape: Sequence[int], kind: Any, attributes: dict[str, Any]) -> dict[str, Any]:
+        """The files that make it an array, in the order in which to write them."""
+        return {".zattrs": attributes, ".zarray": array_metadata(shape, [shape[0], self.side, self.side], kind)}
+
+
+def array_metadata(shape: Sequence[int], chunk: Sequence[int], kind: Any) -> dict[str, Any]:
+    return {
+        "zarr_format": 2,
+        "shape": list(shape),
+        "chunks": list(chunk),
+        "dtype": np.dtype(kind).str,
+        "order": "C",
+        "compressor": {"id": "zstd", "level": 1},
+        "filters": None,
+        "fill_value": None,
+        "dimension_separator": "/",
+    }
+
+
+def finish_group(
+    folder: _native.Folder, variable: str, metadata: dict[str, Any], coordinates: dict[str, Coordinate], attributes: dict[str, Any]
+) -> None:
+    """Makes a group of one variable, whose chunks have been written, and of its coordinates."""
+    files = {".zattrs": attributes}
+    for name, coordinate in coordinates.items():
+        files[f"{name}/.zattrs"] = coordinate.attributes | {"_ARRAY_DIMENSIONS": list(coordinate.dimensions)}
+        files[f"{name}/.zarray"] = put_coordinate(folder, name, coordinate.values)
+    files |= {f"{variable}/{name}": content for name, content in metadata.items()}
+    group = {".zgroup": {"zarr_format": 2}}
+    index = {".zmetadata": {"zarr_consolidated_format": 1, "metadata": files | group}}
+    for name, content in (files | index | group).items():
+        put_json(folder, name, content)
+
+
+def put_coordinate(folder: _native.Folder, name: str, values: Any) -> dict[str, Any]:
+    """Writes its chunks, and returns its `.zarray`."""
+    chunk = [min(side, round(COORDINATE_CHUNK ** (1 / values.ndim))) for side in values.shape]
+    for index in np.ndindex(*(-(-side // step) for side, step in zip(values.shape, chunk))):
+        part = np.asarray(values[tuple(slice(at * step, (at + 1) * step) for at, step in zip(index, chunk))])
+        padded = np.zeros(chunk, values.dtype)
+        padded[tuple(map(slice, part.shape))] = part
+        folder.put("/".join(map(str, [name, *(index or [0])])), padded.tobytes(), zstd=True)
+    return array_metadata(values.shape, chunk, values.dtype)
+
+
+def put_json(folder: _native.Folder, name: str, content: Any) -> None:
+    folder.put(name, json.dumps(content, indent=2).encode())

@@ -67,7 +67,7 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
         seen: list[Event] = []
         try:
             with places_of(file, options.get("confidence"), options.get("certificate")) as places:
-                answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places), progress, seen)
+                answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places, stage.origins), progress, seen)
         except KeyboardInterrupt as interrupt:
             if seen and seen[0]["event"] == "submitted":
                 say_what_goes_on(interrupt, seen[0]["job"])

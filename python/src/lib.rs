@@ -45,7 +45,7 @@ mod _native {
     use super::{
         call::Call,
         jobs::{Cluster, Places, create_credentials, run},
-        loan::Loan,
+        loan::{Loan, array_axes, array_coding, array_georeference},
         main,
         raster::{Folder, Reader},
         results::{NewFile, classes, georeference, save_raster},

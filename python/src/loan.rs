@@ -1,9 +1,9 @@
-//! A NumPy array as a raster, without a copy.
+//! A NumPy array as a raster, without a copy, and what the engine makes of any array's metadata.
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use seamline_io::Element;
-use seamline_raster::{Array, Georef};
+use seamline_raster::{Array, ArrayMetadata, Axes, Coding, Meaning};
 
 /// While this lives, its `name` stands for the array wherever a raster is named.
 #[pyclass(frozen)]
@@ -11,18 +11,11 @@ pub struct Loan(seamline_raster::Loan);
 
 #[pymethods]
 impl Loan {
-    /// `array` is an `ndarray` with the axes (bands, y, x), in this machine's byte order. `transform` is GDAL's.
-    /// A `digest` of all these gives the loan the same name each time.
+    /// `array` is an `ndarray` with the axes (bands, y, x), in this machine's byte order. `metadata` is the JSON of an
+    /// [`ArrayMetadata`]. A `digest` of both gives the loan the same name each time.
     #[new]
-    #[pyo3(signature = (array, nodata, crs, transform, names, digest=None))]
-    fn new(
-        array: &Bound<'_, PyAny>,
-        nodata: Option<f64>,
-        crs: Option<String>,
-        transform: Option<[f64; 6]>,
-        names: Vec<String>,
-        digest: Option<u128>,
-    ) -> PyResult<Loan> {
+    #[pyo3(signature = (array, metadata, digest=None))]
+    fn new(array: &Bound<'_, PyAny>, metadata: &str, digest: Option<u128>) -> PyResult<Loan> {
         // A view of our own, of the plain class: nobody else can change its shape, or lie about it.
         let ndarray = array.py().import("numpy")?.getattr("ndarray")?;
         let array = ndarray.call_method1("view", (array, &ndarray))?;
@@ -36,17 +29,44 @@ impl Loan {
         let span = reaches.iter().map(|reach| reach.unsigned_abs()).sum::<usize>() + element.size();
         let length = if shape.contains(&0) { 0 } else { span };
         let memory = Box::new(Memory { _owner: array.unbind(), address: first - start, length });
-        let georef = Georef { transform, crs, keys: None };
-        Ok(Loan(seamline_raster::Loan::new(
-            Array { memory, start, shape, strides, element, nodata, georef, names },
-            digest,
-        )))
+        let meaning = parse(metadata)?.interpret(element).map_err(PyValueError::new_err)?;
+        Ok(Loan(seamline_raster::Loan::new(Array { memory, start, shape, strides, meaning }, digest)))
     }
 
     #[getter]
     fn name(&self) -> &str {
         self.0.name()
     }
+}
+
+/// The axes of an array's bands, if it has several, and of its rows and its columns.
+#[pyfunction]
+pub fn array_axes(metadata: &str) -> PyResult<(Option<usize>, usize, usize)> {
+    let Axes { band, y, x } = parse(metadata)?.axes().map_err(PyValueError::new_err)?;
+    Ok((band, y, x))
+}
+
+/// The fields of a [`Coding`], and whether the numbers' signedness is not that of their type.
+type PlainCoding = (Option<f64>, Option<(f32, f32)>, f32, f32, bool);
+
+/// How an array's numbers, which are of this `kind`, stand for values.
+#[pyfunction]
+pub fn array_coding(metadata: &str, kind: &str) -> PyResult<PlainCoding> {
+    let stored = element(kind)?;
+    let (meant, coding) = parse(metadata)?.coding(stored).map_err(PyValueError::new_err)?;
+    let Coding { nodata, valid_range, scale: [scale, offset] } = coding;
+    Ok((nodata, valid_range.map(Into::into), scale, offset, meant != stored))
+}
+
+/// An array's CRS, and its transform in GDAL's order.
+#[pyfunction]
+pub fn array_georeference(metadata: &str, kind: &str) -> PyResult<(Option<String>, Option<[f64; 6]>)> {
+    let Meaning { georef, .. } = parse(metadata)?.interpret(element(kind)?).map_err(PyValueError::new_err)?;
+    Ok((georef.crs, georef.transform))
+}
+
+fn parse(metadata: &str) -> PyResult<ArrayMetadata> {
+    serde_json::from_str(metadata).map_err(|why| PyValueError::new_err(format!("its attributes cannot be read: {why}")))
 }
 
 fn element(kind: &str) -> PyResult<Element> {

@@ -9,7 +9,6 @@ import subprocess
 import sys
 import threading
 import time
-import tracemalloc
 import uuid
 from pathlib import Path
 
@@ -23,7 +22,7 @@ from scipy import ndimage
 import rasters
 import seamline
 import stores
-from seamline._networks import Contents
+from seamline._networks import onnx_digest
 
 GRID = dict(window=48, halo=4)
 WINDOWS = 3 * 4
@@ -40,7 +39,7 @@ def jittery(image):
 
 
 def chunks(store):
-    return {path: path.read_bytes() for path in store.glob("0/*/[0-9]*")}
+    return {path: path.read_bytes() for path in store.glob("probabilities/0/*/[0-9]*")}
 
 
 @pytest.fixture(scope="module")
@@ -95,13 +94,13 @@ def raises(_):
 def test_a_fault_of_the_network_names_its_window_and_the_run_resumes(image, tmp_path, fault, words):
     calls, store = itertools.count(), tmp_path / "out.zarr"
     with pytest.raises(seamline.Failed, match=words) as failure:
-        seamline.predict(lambda it: jittery(it) if next(calls) < 6 else fault(it), image, store, workers=1, **GRID)
+        seamline.predict(lambda it: jittery(it) if next(calls) < 6 else fault(it), image, store, workers=1, version=1, **GRID)
     assert "at row 48, column 96" in str(failure.value)
     with pytest.raises(seamline.BadInput):
         seamline.label(store, scores="probabilities", smoothing=1)
 
     before, again = chunks(store), []
-    seamline.predict(lambda it: again.append(1) or jittery(it), image, store, **GRID)
+    seamline.predict(lambda it: again.append(1) or jittery(it), image, store, version=1, **GRID)
     assert len(again) == WINDOWS - 6 + 1, "the missing windows, and one to check the network on"
     assert len(before) == 6 and before.items() <= chunks(store).items()
 
@@ -160,9 +159,9 @@ def test_a_chunk_that_the_store_does_not_answer_is_sent_again(is_stored):
 
 def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):
     path, store = rasters.write(tmp_path / "image.tif", image), tmp_path / "out.zarr"
-    seamline.predict(blur, path, store, **GRID)
+    seamline.predict(blur, path, store, version=1, **GRID)
     before, again = chunks(store), []
-    seamline.predict(lambda it: again.append(1) or jittery(it), path, store, **GRID)
+    seamline.predict(lambda it: again.append(1) or jittery(it), path, store, version=1, **GRID)
     assert "finished already" in caplog.text and len(again) == 1 and chunks(store) == before
     with pytest.raises(seamline.BadInput, match="halo 4, and not 8"):
         seamline.predict(blur, path, store, window=48, halo=8)
@@ -176,14 +175,14 @@ def test_an_output_is_never_mixed_with_another_runs(image, tmp_path, caplog):
         seamline.predict(blur, path, tmp_path / "theirs.zarr")
 
 
-def interrupted(network, image, store):
+def interrupted(network, image, store, **options):
     """Stops a run once half of its windows are stored."""
     def stop(event):
         if event["done"] >= 0.5:
             raise InterruptedError
 
     with pytest.raises(InterruptedError):
-        seamline.predict(network, image, store, workers=1, progress=stop, **GRID)
+        seamline.predict(network, image, store, workers=1, progress=stop, **GRID, **options)
 
 
 @pytest.mark.parametrize("is_finished", [False, True])
@@ -298,7 +297,7 @@ def test_other_weights_or_code_are_checked_on_every_stored_window(image, tmp_pat
     assert chunks(store) == before
     same, again = favouring_blanks(0, kind), []
     seamline.predict(lambda it: again.append(1) or same(it), image, store, **GRID)
-    assert len(again) == WINDOWS - len(before) + 1
+    assert len(again) == WINDOWS
 
 
 def test_a_store_that_other_weights_have_finished_is_theirs(image, tmp_path):
@@ -341,7 +340,7 @@ def test_so_is_one_whose_weights_in_a_file_differ_in_one_window(image, tmp_path)
     "network = lambda window, path=Path('weights.npy'): window / 64 + (window == 0) * np.load(path)",
     "class network:\n def __init__(self): self.bias = np.load('weights.npy')\n def __call__(self, it): return it / 64 + (it == 0) * self.bias",
     "network = lambda window, model=Path('weights.npy').read_bytes(): window / 64 + (window == 0) * np.load(io.BytesIO(model))",
-    pytest.param("network = lambda window, stem='weights': window / 64 + (window == 0) * np.load(f'{stem}.npy')", marks=pytest.mark.known_bug("N25")),
+    "network = lambda window, stem='weights': window / 64 + (window == 0) * np.load(f'{stem}.npy')",
 ], ids=["a path", "a class that loads it", "its bytes", "a name that is put together"])
 def test_however_it_names_that_file(image, tmp_path, monkeypatch, source):
     """N25. To write the same weights again is no change."""
@@ -356,56 +355,33 @@ def test_however_it_names_that_file(image, tmp_path, monkeypatch, source):
         return notebook["network"]
 
     seamline.predict(network(0), image, "out.zarr", **GRID)
-    assert not Contents.of(network(0)).contradicts(Contents.of(network(0)))
+    seamline.predict(network(0), image, "out.zarr", **GRID)
     with pytest.raises(seamline.BadInput, match="another network"):
         seamline.predict(network(9), image, "out.zarr", **GRID)
 
 
-def test_an_onnx_file_is_also_known_by_the_weights_beside_it(tmp_path):
-    """N39. The model's own bytes stay the same when it is trained again."""
-    model = tmp_path / "net.onnx"
-    model.write_bytes(b"j\x19\n\x08location\x12\x0dnet.onnx.data")
-    found = []
-    for weights in (b"first", b"first", b"other"):
-        (tmp_path / "net.onnx.data").write_bytes(weights)
-        found.append(Contents.of(model))
-    assert found[0].contradicts(found[2]) and not found[0].contradicts(found[1])
+def test_an_onnx_file_with_weights_beside_it_is_not_known_by_its_bytes():
+    assert onnx_digest(b"j\x19\n\x08location\x12\x0dnet.onnx.data") is None and onnx_digest(b"weights")
 
 
-def test_a_network_may_refer_to_anything(image, tmp_path):
-    """N31. Objects that cannot be looked into, a list that never ends, a terabyte, and many fractions."""
-    class Proxy:
-        __slots__ = ()
-
-        def __getattr__(self, name):
-            raise RuntimeError("outside of its context")
-
-    class Endless(list):
-        def __iter__(self):
-            raise SystemExit("it would never end")
-
-    mosaic = np.broadcast_to(np.uint8(1), (1 << 20, 1 << 20))
-    held = [Proxy(), Endless(), type("Nowhere", (), {"__module__": None})(), type("Odd", (), {"__dict__": 3})(), mosaic]
-    held.append(np.arange(0.5, 20_000).tolist())
+def test_another_version_is_refused_and_no_version_checks_every_window(image, tmp_path):
     store, calls = tmp_path / "out.zarr", []
+    seamline.predict(blur, image, store, version="may", **GRID)
+    with pytest.raises(seamline.BadInput, match="version may, and not june"):
+        seamline.predict(blur, image, store, version="june", **GRID)
+    for version, expected in [(None, WINDOWS), ("may", 1)]:
+        calls.clear()
+        seamline.predict(lambda it: calls.append(1) or blur(it), image, store, version=version, **GRID)
+        assert len(calls) == expected
 
-    def network(window):
-        calls.append(len(held))
-        return blur(window)
 
-    tracemalloc.start()
-    try:
-        before = Contents.of(network)
-        assert tracemalloc.get_traced_memory()[1] < 32 << 20
-    finally:
-        tracemalloc.stop()
-    interrupted(network, image, store)
-    missing = WINDOWS - len(chunks(store))
-    calls.clear()
-    assert_is_one_pass(seamline.predict(network, image, store, **GRID), image)
-    assert len(calls) == missing + 1 and (store / "predict.json").stat().st_size < 50_000
-    held[-1][-1] += 1
-    assert Contents.of(network).contradicts(before)
+def test_a_version_does_not_vouch_for_what_another_network_has_added(image, tmp_path):
+    image, store = image.copy(), tmp_path / "out.zarr"
+    image[:, 105:, 150:] = 0
+    interrupted(favouring_blanks(0, "closure"), image, store, version=1)
+    seamline.predict(favouring_blanks(9, "closure"), image, store, **GRID)
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(favouring_blanks(0, "closure"), image, store, version=1, **GRID)
 
 
 def test_an_onnx_file_is_known_by_its_bytes(test_data, image, tmp_path):
@@ -417,12 +393,14 @@ def test_an_onnx_file_is_known_by_its_bytes(test_data, image, tmp_path):
         seamline.predict(second, image, tmp_path / "out.zarr", 96, 16)
 
 
-def test_an_onnx_session_is_known_by_its_model(test_data):
+def test_an_onnx_file_is_checked_on_one_window_and_a_session_on_all(test_data, image, tmp_path, caplog):
     import onnxruntime
 
-    names = ("unet.onnx", "unet.onnx", "unet180.onnx")
-    first, same, other = (Contents.of(onnxruntime.InferenceSession(test_data / "dubai-network" / name)) for name in names)
-    assert first.contradicts(other) and not first.contradicts(same)
+    model = test_data / "dubai-network/unet.onnx"
+    seamline.predict(model, image, tmp_path / "out.zarr", 96, 16)
+    for network, windows in [(model, 1), (onnxruntime.InferenceSession(model), 4)]:
+        seamline.predict(network, image, tmp_path / "out.zarr", 96, 16)
+        assert f"checked on {windows} of" in caplog.messages[-1]
 
 
 def test_a_real_network_in_windows_agrees_with_one_pass(test_data, tmp_path):
@@ -444,7 +422,7 @@ def test_on_ray_through_the_death_of_a_worker(cloud, image, tmp_path, source):
     fuse.touch()
 
     def network(window):
-        if len(list(tmp_path.glob("out.zarr/0/*/[0-9]*"))) >= 3:
+        if len(list(tmp_path.glob("out.zarr/probabilities/0/*/[0-9]*"))) >= 3:
             try:
                 fuse.unlink()
                 os.kill(os.getpid(), signal.SIGKILL)

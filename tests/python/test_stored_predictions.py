@@ -7,10 +7,7 @@ import corpus
 import seamline
 
 
-REFUSED = pytest.mark.xfail(strict=True, reason="0.2.0 took another digest of an array, so the image seems changed")
-
-
-@pytest.mark.parametrize("release", [pytest.param("0.2.0", marks=REFUSED), *corpus.RELEASES[1:]])
+@pytest.mark.parametrize("release", corpus.RELEASES)
 @pytest.mark.parametrize("kind", ["function", "onnx"])
 @pytest.mark.parametrize("state", ["partial", "finished"])
 def test_the_call_that_began_an_old_store_finishes_it_and_keeps_its_chunks(release, kind, state, tmp_path):

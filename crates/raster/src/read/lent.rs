@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::{LENT_SCHEME, Place, Stamp};
 
-use super::{Header, Source, Values, Version};
+use super::{Source, Values, Version};
 use crate::rects::interleave;
-use crate::{Georef, Nodata};
+use crate::{Axes, Meaning};
 
 static LENT: Mutex<BTreeMap<String, Arc<Array>>> = Mutex::new(BTreeMap::new());
 
@@ -23,14 +22,8 @@ pub struct Array {
     pub shape: [usize; 3],
     /// The bytes from one band, row and column to the next.
     pub strides: [isize; 3],
-    /// The kind of number.
-    pub element: Element,
-    /// The value that means no data, besides NaN.
-    pub nodata: Option<f64>,
-    /// Where it lies.
-    pub georef: Georef,
-    /// The name of each band, or none.
-    pub names: Vec<String>,
+    /// What its metadata says. The values are in the order of `shape`, whatever its axes.
+    pub meaning: Meaning,
 }
 
 /// Keeps an array's name good. A job that has opened the array keeps the memory for as long as it needs it.
@@ -71,16 +64,13 @@ pub(super) fn is_lent(place: &Place) -> bool {
 
 pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, InputError> {
     let array = LENT.lock().unwrap().get(&place.to_string()).cloned().ok_or_else(|| Version::missing(place, known))?;
-    let [bands, height, width] = array.shape;
-    let mut header = Header::new(Rect { top: 0, left: 0, height, width }, bands, array.element);
-    header.has_holes |= array.nodata.is_some();
-    header.georef = array.georef.clone().finite();
-    header.names = array.names.clone();
+    let meaning = Meaning { axes: Axes { band: Some(0), y: 1, x: 2 }, ..array.meaning.clone() };
+    let header = meaning.header(&array.shape.map(|side| side as u64));
     header.check(place)?;
     let version = Version::confirm(place, Stamp::of(place), known)?;
     Ok(Source {
         header,
-        scales: vec![[1.0, 0.0]; bands],
+        scales: vec![array.meaning.coding.scale; array.shape[0]],
         version,
         reading_bytes: 0,
         stored_bytes: 0,
@@ -93,7 +83,7 @@ impl Array {
     /// The values of `rect`, with the axes in this order, the last fastest.
     fn gather(&self, rect: Rect, axes: [usize; 3]) -> Vec<u8> {
         let memory = (*self.memory).as_ref();
-        let size = self.element.size();
+        let size = self.meaning.element.size();
         let corner = self.start as isize + rect.top as isize * self.strides[1] + rect.left as isize * self.strides[2];
         let [outer, middle, inner] =
             axes.map(|axis| ([self.shape[0], rect.height, rect.width][axis], self.strides[axis]));
@@ -112,7 +102,7 @@ impl Array {
 impl Values for Arc<Array> {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let bands = self.shape[0];
-        let size = self.element.size();
+        let size = self.meaning.element.size();
         // Memory is read in the order in which it lies, and only then put in ours.
         let values = if self.strides[0].abs() < self.strides[2].abs() {
             self.gather(rect, [1, 2, 0])
@@ -120,9 +110,7 @@ impl Values for Arc<Array> {
             interleave(&self.gather(rect, [0, 1, 2]), size, [1, rect.area(), bands], [0, 1, rect.area()])
         };
         pixels.resize(rect, bands);
-        pixels.valid.fill(true);
-        Nodata::convert(self.nodata, self.element, &values, &mut pixels.values);
-        Nodata::declared(self.nodata, size == 1).mark(pixels, bands);
+        self.meaning.coding.decode(self.meaning.element, &values, pixels, bands);
         Ok(())
     }
 }

@@ -208,6 +208,12 @@ impl JobOptions {
         }
     }
 
+    /// Says what a map is to record of its temporary inputs, by the keys of its provenance.
+    pub fn with_origins(mut self, origins: impl IntoIterator<Item = (String, String)>) -> JobOptions {
+        self.reading.map.origins = origins.into_iter().map(|(key, origin)| (key, origin.into())).collect();
+        self
+    }
+
     /// Refuses an option that would have no effect.
     pub(super) fn check(&self) -> Result<(), Failure> {
         let JobOptions { files, resources, on, .. } = self;

@@ -1,0 +1,112 @@
+"""Refuses an array whose values show that xarray has changed their meaning. The engine looks for all other mistakes."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ._chunks import Array
+from ._errors import BadInput
+from ._metadata import Coding, own_metadata
+from ._sources import may_be_scaled
+
+# The rows and the columns that are looked at.
+SAMPLE_SIDE = 64
+# A square of so many of those is an area, and no chance.
+AREA_SIDE = 4
+# The usual values for no data, besides 0 and the ends of an integer type. So is any number beyond HUGE.
+USUAL_NODATA = (-999, -9999, -99999, -32767, -32768)
+HUGE = 1e20
+# Probabilities that were rounded to bytes still add up to this part of the whole.
+ROUNDED_SUM = 0.95
+
+
+@dataclass(frozen=True)
+class Look:
+    """How one argument is looked at."""
+
+    name: str
+    is_trusted: bool = False
+    are_probabilities: bool = False
+
+    def refusal(self, fault: str, fix: str) -> BadInput:
+        return BadInput(f"{self.name} {fault}; {fix}, or if it is right as it is, say trust_input=True")
+
+    def check(self, value: Any, values: Array) -> None:
+        """Looks at the values, as (bands, y, x), of an array or of a part of one."""
+        coding = own_metadata(value, self.name).coding()
+        self.check_is_unscaled(value, values, coding)
+        if self.is_trusted or len(values) == 1 or not values.size:
+            return
+        sample = values[:, :: math.ceil(values.shape[1] / SAMPLE_SIDE), :: math.ceil(values.shape[2] / SAMPLE_SIDE)]
+        self.check_is_not_overmasked(sample.reshape(len(sample), -1))
+        if coding.nodata is None and coding.valid_range is None and may_be_stacked(value):
+            self.check_has_its_nodata(sample)
+
+    def check_is_unscaled(self, value: Any, values: Array, coding: Coding) -> None:
+        """Decoding moves an xarray's scale from its `attrs` to its `encoding`. Arithmetic leaves it where it is."""
+        if not self.is_trusted and coding.is_scaled and hasattr(value, "dims") and may_be_scaled(value, values, coding):
+            fix = "apply them if you have not, and delete them from its attrs"
+            raise self.refusal("has a scale_factor or an add_offset, but may have been scaled already", fix)
+
+    def check_is_not_overmasked(self, pixels: Array) -> None:
+        """Masking a nodata value of 0 band by band makes a hole of each pixel in which some class has no chance."""
+        is_nan = np.isnan(pixels)
+        has_data = ~is_nan.all(axis=0)
+        is_partial = is_nan.any(axis=0) & has_data
+        if is_partial.sum() < AREA_SIDE:
+            return
+        is_mistaken = is_partial.sum() > has_data.sum() / 2
+        is_scattered = (is_nan[:, is_partial] != is_nan[:, is_partial][:, :1]).any()
+        if self.are_probabilities:
+            sums = np.nansum(pixels, axis=0, dtype=float)
+            lacks_nothing = (sums[is_partial] >= ROUNDED_SUM * sums.max()) | (sums[is_partial] == 0)
+            is_mistaken = (is_mistaken or is_scattered) and lacks_nothing.mean() > 0.9
+        else:
+            is_mistaken &= is_scattered
+        if is_mistaken:
+            fault = "has pixels that are masked in only some bands, as if its file's nodata value had been masked in each"
+            raise self.refusal(fault, "give the file's path, or open it without masking")
+
+    def check_has_its_nodata(self, sample: Array) -> None:
+        """`to_dataarray` drops the variables' attributes, and leaves areas that have the nodata value in every band."""
+        first = sample[0].astype(float)
+        is_usual = np.isin(first, USUAL_NODATA) | ((abs(first) >= HUGE) & np.isfinite(first))
+        if sample.dtype.kind in "iu":
+            limits = np.iinfo(sample.dtype)
+            # In an image of bytes, 255 is white.
+            is_usual |= np.isin(first, [0, limits.min, limits.max if limits.bits > 8 or self.are_probabilities else 0])
+        if self.are_probabilities:
+            # The engine knows that these have no data.
+            is_usual &= first != 0
+        is_blank = is_usual & (sample == sample[0]).all(axis=0)
+        if min(is_blank.shape) < AREA_SIDE:
+            return
+        areas = np.argwhere(np.lib.stride_tricks.sliding_window_view(is_blank, (AREA_SIDE, AREA_SIDE)).all(axis=(2, 3)))
+        for row, column in areas[:1]:
+            found = sample[0, row, column].item()
+            fault = f"has an area of {found} in every band, but no nodata value, which to_dataarray drops"
+            raise self.refusal(fault, f"give the Dataset itself, or state it with .assign_attrs(nodata={found})")
+
+    def check_is_no_slice(self, value: Any) -> None:
+        """Slicing keeps an xarray's transform. Without coordinates, only its memory shows that it is part of another."""
+        has_shape = any(str(key).endswith(":shape") for key in value.attrs)
+        if self.is_trusted or has_shape or not value._in_memory:
+            return
+        whole = getattr(value.data, "base", None)
+        if not isinstance(whole, np.ndarray) or whole.ndim < 2 or whole.size <= value.size:
+            return
+        for axis in (-2, -1):
+            is_whole = (value.shape[axis], value.data.strides[axis]) in zip(whole.shape, whole.strides, strict=True)
+            if value.dims[axis] not in value.coords and "xc" not in value.coords and not is_whole:
+                fault = "is a slice without coordinates, so its transform may be that of the whole array"
+                raise self.refusal(fault, "give it coordinates, or give the whole array and window=")
+
+
+def may_be_stacked(value: Any) -> bool:
+    """Whether it is like what `to_dataarray` gives, which has the variables' names as a coordinate."""
+    is_named = hasattr(value, "coords") and value.ndim == 3 and value[value.dims[0]].dtype.kind in "OUT"
+    return is_named and not value.encoding

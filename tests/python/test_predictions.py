@@ -1,0 +1,131 @@
+"""What `predict` stores: its place on Earth, its checksums, and the meaning of the network's output."""
+
+import random
+import subprocess
+import sys
+import types
+
+import dask.array
+import numpy as np
+import pytest
+import rasterio
+import rioxarray
+import xarray
+import zarr
+
+import rasters
+import seamline
+
+LOGITS = rasters.speckled(0, 70, 90)[1]
+READ = dict(scores="probabilities", smoothing=0)
+
+
+@pytest.mark.parametrize("crs", [rasters.UTM, rasterio.CRS.from_epsg(4326), rasterio.CRS.from_proj4("+proj=laea +lat_0=5 +datum=WGS84")])
+@pytest.mark.parametrize("has_holes", [False, True])
+def test_gdal_and_xarray_find_the_place_of_the_store(crs, has_holes, tmp_path):
+    transform, store = rasterio.Affine(0.1, 0, 10, 0, -0.1, 20), tmp_path / "p.zarr"
+    values = np.where(has_holes & (np.arange(90) < 40), np.nan, LOGITS)
+    array = seamline.predict(np.copy, rasters.write(tmp_path / "a.tif", values, crs=crs, transform=transform), store, 32, 0)
+    expected = seamline.label(store, **READ)
+    assert (expected.labels == 255).any() == has_holes and expected.geotransform == transform.to_gdal()
+    xarrays = [rioxarray.open_rasterio(store), rioxarray.open_rasterio(array), xarray.open_zarr(store), xarray.open_dataarray(store)]
+    for opened in xarrays:
+        assert opened.rio.crs == crs and opened.rio.transform().almost_equals(transform, 1e-9)
+    for name in (store, array):
+        with rasterio.open(name) as file:
+            assert file.crs == crs and file.transform.almost_equals(transform, 1e-9)
+    for given in [array, zarr.open(array), *xarrays]:
+        found = seamline.label(given, **READ)
+        assert found.digest == expected.digest and found.geotransform == pytest.approx(transform.to_gdal())
+
+
+def test_a_rotated_image_keeps_its_transform(tmp_path):
+    transform, store = rasters.TRANSFORM @ rasterio.Affine.rotation(30), tmp_path / "p.zarr"
+    seamline.predict(np.copy, rasters.write(tmp_path / "a.tif", LOGITS, transform=transform), store)
+    assert seamline.label(store, **READ).geotransform == transform.to_gdal()
+    assert xarray.open_zarr(store).rio.transform() == transform
+
+
+@pytest.mark.parametrize("writer", ["predict", "a lazy array"])
+def test_a_flipped_bit_changes_no_label(writer, tmp_path):
+    store, draw = tmp_path / "features.zarr", random.Random(1)
+    if writer == "predict":
+        seamline.predict(np.copy, LOGITS, store, 96, 0)
+    else:
+        seamline.Scene(dask.array.from_array(rasters.softmax(LOGITS)), LOGITS.argmax(0)).save(tmp_path)
+    right = seamline.label(store, **READ).digest
+    (chunk,) = store.glob("**/0/0/0")
+    sound, refusals = chunk.read_bytes(), 0
+    for _ in range(40):
+        damaged = bytearray(sound)
+        damaged[draw.randrange(len(sound))] ^= 1 << draw.randrange(8)
+        chunk.write_bytes(damaged)
+        try:
+            assert seamline.label(store, **READ).digest == right
+        except seamline.BadInput:
+            refusals += 1
+    assert refusals >= 38
+
+
+@pytest.mark.parametrize("kind", [np.float32, np.float16])
+@pytest.mark.parametrize("bands", [1, 5])
+@pytest.mark.parametrize("corner", [1, np.nan], ids=["data", "a hole first"])
+def test_probabilities_are_never_taken_for_logits(bands, kind, corner, tmp_path):
+    image = LOGITS[:bands].copy()
+    image[:, :32, :64] *= corner
+
+    def network(window):
+        return kind(rasters.softmax(window) if bands > 1 else 1 / (1 + np.exp(-window)))
+
+    def stored(network, name, **options):
+        return zarr.open(seamline.predict(network, image, tmp_path / name, 32, 0, **options))[:].astype(int)
+
+    with pytest.raises(seamline.BadInput, match='scores="probabilities"'):
+        stored(network, "p.zarr")
+    assert abs(stored(network, "p.zarr", scores="probabilities") - stored(np.copy, "logits.zarr")).max() <= 1
+    assert stored(network, "trusted.zarr", trust_input=True).max() < 200
+    with pytest.raises(seamline.BadInput, match="from 0 to 1"):
+        stored(np.copy, "wrong.zarr", scores="probabilities")
+
+
+def test_logits_may_lie_between_0_and_1_in_a_blank_or_a_later_window(tmp_path):
+    image = LOGITS[:1].copy()
+    image[:, :16, :16], image[:, 48:] = 0.3, np.random.default_rng(0).random((22, 90))
+    stored = zarr.open(seamline.predict(np.copy, image, tmp_path / "p.zarr", 16, 0))[1]
+    assert abs(stored - 255 / (1 + np.exp(-image[0]))).max() < 0.51
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_little_memory_is_needed_for_each_window(is_resumed, tmp_path):
+    """A million pixels a side are 3.8 million windows."""
+    zarr.create_array(tmp_path / "huge.zarr", shape=(1, 400 * 64, 400 * 64), chunks=(1, 512, 512), dtype="uint8")
+    script = """if True:
+        import os, seamline
+        def peak():
+            return next(int(line.split()[1]) << 10 for line in open("/proc/self/status") if line.startswith("VmHWM"))
+        def stop(event, before=peak()):
+            print(peak() - before, flush=True)
+            os._exit(0)
+        seamline.predict(lambda it: it, "huge.zarr", "out.zarr", 64, 0, progress=stop)
+    """
+    for _ in range(1 + is_resumed):
+        grown = int(subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, check=True).stdout)
+    print(f"{grown / 400**2:.0f} bytes a window")
+    assert grown / 400**2 < 250
+
+
+def test_a_ray_cluster_that_grows_gets_more_tasks_at_once(tmp_path, monkeypatch):
+    """Ray's stand-in runs each task as it is sent, and has grown once two are finished."""
+    waits = []
+
+    def wait(pending, timeout):
+        waits.append(len(pending))
+        return pending[:1], pending[1:]
+
+    ray = types.SimpleNamespace(put=lambda it: it, get=lambda it: it, wait=wait)
+    ray.remote = lambda **_: lambda function: types.SimpleNamespace(remote=function)
+    ray.cluster_resources = lambda: {"CPU": 1 if len(waits) < 2 else 40}
+    monkeypatch.setitem(sys.modules, "ray", ray)
+    monkeypatch.setattr("seamline._predict.RESIZE_SECONDS", 0)
+    seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 8, 0, ray=True)
+    assert waits[:3] == [1, 16, 80]

@@ -138,7 +138,6 @@ def test_numbered_bands_in_a_chosen_order_are_not_put_back(logits, prefix):
     assert seamline.label(chosen.to_dataarray("band"), **READ).digest == seamline.label(logits[::-1], **READ).digest
 
 
-@pytest.mark.known_bug("N73")
 def test_nor_are_those_that_were_chosen_from_a_store(logits, tmp_path):
     """N73."""
     xarray.Dataset({f"Band{number}": (("y", "x"), band) for number, band in enumerate(logits, 1)}).to_zarr(tmp_path / "a.zarr")

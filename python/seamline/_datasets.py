@@ -9,7 +9,7 @@ from dataclasses import replace
 from typing import Any
 
 from ._errors import BadInput
-from ._metadata import OF_THE_DATASET, RANGE_NAMES, grid_mapping, own_metadata
+from ._metadata import OF_THE_DATASET, RANGE_NAMES, by_their_numbers, grid_mapping, own_metadata
 
 CODING_NAMES = {"_FillValue", "missing_value", "nodata", "nodatavals", "scale_factor", "add_offset", "scales", "offsets", "_Unsigned", *RANGE_NAMES}
 
@@ -71,13 +71,11 @@ def in_order(bands: list[Any], name: str, classes: Sequence[str]) -> list[Any]:
     by_name = {str(band.name): band for band in bands}
     if sorted(classes) == sorted(by_name):
         return [by_name[it] for it in classes]
-    for prefix in ("Band", "band_"):
-        order = [f"{prefix}{number}" for number in range(1, len(bands) + 1)]
-        if list(by_name) in (order, sorted(order)):
-            return [by_name[it] for it in order]
-        if set(order) == by_name.keys():
+    if order := by_their_numbers(list(by_name)):
+        if list(by_name) not in (order, sorted(order)):
             fix = f"give their store's path, or {HOW_TO_STACK}"
             raise BadInput(f"{name} lists the variables {list(by_name)} out of the order of their numbers; {fix}")
+        return [by_name[it] for it in order]
     if len(bands) > 1 and all(band.encoding.keys() & {"compressor", "compressors"} for band in bands):
         raise BadInput(f"{name} has the variables {list(by_name)} from a Zarr store, which keeps no order; {HOW_TO_STACK}")
     return bands
@@ -86,7 +84,7 @@ def in_order(bands: list[Any], name: str, classes: Sequence[str]) -> list[Any]:
 def check_order_is_chosen(scores: Any, classes: Sequence[str]) -> None:
     """A store sorts its variables. After any arithmetic, that order is the only trace of where they came from."""
     names = [str(band.name) for band in rasters_in(scores)]
-    if len(names) < 3 or names != sorted(names) or names == sorted(classes):
+    if len(names) < 3 or names != sorted(names) or names == sorted(classes) or by_their_numbers(names):
         return
     # Such as class_1, class_2 and class_3, or a, b and c.
     counts = [[int(digits) for digits in re.findall(r"\d+", name)] for name in names]

@@ -191,6 +191,12 @@ def descriptions(array: Any) -> list[str]:
     return [str(names[band - 1] or "") for band in array.band.values.flat if 1 <= band <= len(names)]
 
 
+def by_their_numbers(names: list[Any]) -> list[str] | None:
+    """The names in order, if they are those that GDAL or rioxarray gives to bands that have none."""
+    numbered = ([f"{prefix}{number + 1}" for number in range(len(names))] for prefix in ("Band", "band_"))
+    return next((order for order in numbered if set(order) == set(names)), None)
+
+
 def coordinate_of(coordinate: Any) -> Coordinate:
     """With numbers or words as its values."""
     values, attributes = coordinate.variable, plain(coordinate.attrs)
@@ -200,9 +206,7 @@ def coordinate_of(coordinate: Any) -> Coordinate:
         entries = values.values.ravel().tolist()
         if values.dtype.kind in "Mm" or any(hasattr(entry, "year") for entry in entries):
             attributes["axis"] = "T"
-        # GDAL and rioxarray call variables so for want of names.
-        is_numbered = any(entries == [f"{prefix}{number + 1}" for number in range(len(entries))] for prefix in ("Band", "band_"))
-        are_names = all(isinstance(entry, (str, bytes)) for entry in entries) and not is_numbered
+        are_names = all(isinstance(entry, (str, bytes)) for entry in entries) and entries != by_their_numbers(entries)
         values = np.array([plain(entry) if are_names else "" for entry in entries], str).reshape(values.shape)
     return Coordinate(list(map(as_key, coordinate.dims)), values, attributes)
 

@@ -159,7 +159,7 @@ class Predictions:
         """A hole is 0 in every class. That is no fill value, or xarray would mask each class that is merely unlikely."""
         self._check_is_unmixed()
         shape = (self._read_plan()["classes"], *self.plan.image_shape[1:])
-        attributes = {"_ARRAY_DIMENSIONS": ["band", "y", "x"]} | placing(georeference) | ({"nodata": 0} if has_holes else {})
+        attributes = {"_ARRAY_DIMENSIONS": ["band", "y", "x"], "proj:shape": shape[1:]} | placing(georeference) | ({"nodata": 0} if has_holes else {})
         if self.is_group:
             files = self.array.metadata(shape, np.uint8, attributes)
             finish_group(self.folder, VARIABLE, files, centres(georeference, *shape[1:]), {})

@@ -112,6 +112,11 @@ def test_a_dataset_of_numbered_bands_gives_the_answer_of_its_file(logits, tmp_pa
     dataset = xarray.Dataset({f"Band{number}": (("y", "x"), band) for number, band in enumerate(bands, 1)})
     dataset.to_zarr(path, zarr_format=2, consolidated=is_consolidated)
     opened, expected = xarray.open_zarr(path, consolidated=is_consolidated), seamline.label(path, **READ).digest
+    if not is_consolidated:
+        # Its order is arbitrary, and so cannot be told from a chosen one.
+        with pytest.raises(seamline.BadInput, match="give their store's path"):
+            seamline.label(opened[sorted(opened, reverse=True)], **READ)
+        opened = opened[list(dataset)]
     assert seamline.label(opened, **READ).digest == seamline.label(opened * 1, **READ).digest == expected
 
 

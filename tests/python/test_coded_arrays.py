@@ -226,7 +226,7 @@ def test_what_lies_under_a_mask_in_one_band_is_never_read():
 
 
 @pytest.mark.parametrize("kind, nodata", [(np.uint8, 0), (np.uint8, 255), (np.uint16, 0), (np.float32, 0), (np.float32, -np.inf)])
-def test_an_image_that_is_masked_band_by_band_has_no_data_where_any_band_is_masked(kind, nodata):
+def test_an_image_that_is_masked_band_by_band_follows_its_files_rule_if_it_knows_that(kind, nodata):
     """N50. The file takes such a value for data unless it is in all bands, and so does an array that is not masked (N44)."""
     stored = np.clip(20 * fields()[0] + 100, 1, 254).astype(kind)
     stored[:, :5] = stored[1, 20:30] = nodata
@@ -240,7 +240,8 @@ def test_an_image_that_is_masked_band_by_band_has_no_data_where_any_band_is_mask
     assert (np.asarray(seamline.label(with_nan, **READ)) == 255).sum() == 15 * 64
     xarrays = [KINDS["masked xarray"](name), KINDS["decoded xarray"](name), xarray.open_dataset(name, engine="rasterio", chunks=20)]
     for call in [lambda array: seamline.label(array, **READ), lambda array: seamline.label(fields()[0], guide=array, **READ)]:
-        assert len({call(array).digest for array in [with_nan, rasterio.open(name).read(masked=True), *xarrays]}) == 1
+        assert len({call(array).digest for array in [with_nan, rasterio.open(name).read(masked=True)]}) == 1
+        assert all(np.array_equal(call(array), call(name)) for array in xarrays)
 
 
 @pytest.mark.parametrize("kind", ["rasterio", "lazy xarray"])
@@ -312,6 +313,13 @@ def test_masked_annotations_are_unlabeled(kind):
     assert sum(weights.weights["made_from"]["data"]["class_pixels"]) == drawn.count()
 
 
+def test_signed_numbers_may_stand_for_unsigned_ones():
+    meant = np.uint8(20 * fields()[0] + 100)
+    stored = xarray.DataArray(meant.view(np.int8), attrs={"_Unsigned": "true"})
+    assert len({seamline.label(it, **READ).digest for it in (meant, stored, stored.chunk())}) == 1
+    assert len({seamline.label(seamline.Grid(it, 9, 9)).digest for it in (meant, stored)}) == 1
+
+
 def test_what_an_array_has_lost_of_its_file_is_refused():
     stored = np.round(16 * fields()[0]).astype(np.int16)
     with rasterio.open(tif("masked.tif", stored), "r+") as file:
@@ -324,7 +332,6 @@ def test_what_an_array_has_lost_of_its_file_is_refused():
         (seamline.Grid(rioxarray.open_rasterio("masked.tif"), 1, 1), "a mask"),
         (rioxarray.open_rasterio(tif("scales.tif", stored, [1, 2, 3])), "differ in scale"),
         (rioxarray.open_rasterio("scales.tif", band_as_variable=True), "differ in fill value or scale"),
-        (bands.assign_attrs(_Unsigned="true"), "unsigned"),
         (list(bands), "is a list"),
     ]:
         with pytest.raises(seamline.BadInput, match=words):

@@ -43,7 +43,7 @@ def test_a_rotated_image_keeps_its_transform(tmp_path):
     transform, store = rasters.TRANSFORM @ rasterio.Affine.rotation(30), tmp_path / "p.zarr"
     seamline.predict(np.copy, rasters.write(tmp_path / "a.tif", LOGITS, transform=transform), store)
     assert seamline.label(store, **READ).geotransform == transform.to_gdal()
-    assert xarray.open_zarr(store).rio.transform() == transform
+    assert xarray.open_zarr(store).probabilities.rio.transform() == transform
 
 
 @pytest.mark.parametrize("writer", ["predict", "a lazy array"])

@@ -1,0 +1,30 @@
+# Resuming a network, and the store that it leaves
+<!-- Data in and out: When `predict` may rely on windows that are stored already -->
+
+`predict` checked one stored window, unless a crawler saw that the function's weights or code had changed. The crawler hashed bytecode, closures, tensors and the files that strings named.
+It was mended five times, and still missed `np.load(f"{stem}.npy")`, after which a store held two networks' output. What a function computes cannot be inferred from what it refers to.
+
+| Option | Windows made again | Can it keep another network's? |
+|---|---|---|
+| The crawler, at 38deda38 | 1, or all | Yes |
+| Refuse to resume without a version | None | No, but every existing script would fail on its second run |
+| **Compare all, unless the same `version=` or ONNX bytes vouch** | All, or 1 | Only if the caller reuses a version |
+
+The rule is in `_predictions.py`. A run that is not known to be the plan's network writes the file `changed` before its first chunk, and nothing vouches for such a store again.
+We wanted a full comparison to let a new version adopt the store. But an earlier writer may still be running, and to fence it takes a record beside every chunk, so that was left.
+An ONNX file with external weights vouches for nothing. Nor do a PyTorch module's weights, since its code may differ.
+
+Stores of earlier releases are always compared in full, which also covers the image. So those of 0.2.0, whose digest of an array was another, resume again.
+
+## The store
+- **Checksums.** Of 40 flipped bits, 35 to 40 decoded without an error, and 5 or 6 changed the map. With zstd's own checksum, of 4 bytes a chunk, none changes a label.
+- **A group with coordinates.** GDAL makes nothing of a `GeoTransform` attribute, and xarray opens only groups. The first attempt had CF's scalar `spatial_ref`.
+  GDAL 3.10 lists that as a subdataset which it cannot open, and `rioxarray.open_rasterio` then fails on the whole group. So the CRS is in the attributes `_CRS` and `crs`.
+- **The name that is returned is the array's.** Programs give it to `zarr.open` and index the result, which a group's name would break. The price is that `xarray.open_zarr` wants the output's name.
+- **Memory.** Windows were objects in lists, each with a future. As numbers in arrays, and with no lookups in a new store, 160,000 windows took 147 bytes each, where they took 1,984.
+  Nearly all that is left is the first window's buffers. That window began after 0.03 s and not 10, in one run on a busy machine.
+
+## A network that ends in a softmax
+A second softmax put probabilities off by up to 0.59. Logits are now refused if a window's all lie from 0 to 1 and, with several bands, add up to 1. `scores="probabilities"` takes them rightly.
+The first window alone will not do, since it is often blank. Nor will every window: among millions, some lake's single logit lies from 0 to 1.
+So the check ends with the first window that proves them logits. Several sigmoids are not recognised.

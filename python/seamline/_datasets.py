@@ -11,10 +11,23 @@ from typing import Any
 from ._errors import BadInput
 from ._metadata import OF_THE_DATASET, RANGE_NAMES, by_their_numbers, grid_mapping, own_metadata
 
-CODING_NAMES = {"_FillValue", "missing_value", "nodata", "nodatavals", "scale_factor", "add_offset", "scales", "offsets", "_Unsigned", *RANGE_NAMES}
+CODING_NAMES = {
+    "_FillValue",
+    "missing_value",
+    "nodata",
+    "nodatavals",
+    "scale_factor",
+    "add_offset",
+    "scales",
+    "offsets",
+    "_Unsigned",
+    *RANGE_NAMES,
+}
 
 # Unlike `to_dataarray`, this keeps the variables' nodata value and scale.
-HOW_TO_STACK = 'stack them in the order that you mean, with xarray.concat([dataset["first"], dataset["second"], ...], "band")'
+HOW_TO_STACK = (
+    'stack them in the order that you mean, with xarray.concat([dataset["first"], dataset["second"], ...], "band")'
+)
 
 
 def rasters_in(dataset: Any) -> list[Any]:
@@ -42,13 +55,17 @@ def stacked_variables(dataset: Any, name: str, classes: Sequence[str] = ()) -> A
     else:
         stacked = dataset[names].isel(band=0, missing_dims="ignore").drop_vars("band", errors="ignore").to_array("band")
     stacked.attrs = dict(bands[0].attrs)
-    stacked.encoding = bands[0].encoding | {OF_THE_DATASET: {key: it for key, it in dataset.attrs.items() if key != "transform"}}
+    stacked.encoding = bands[0].encoding | {
+        OF_THE_DATASET: {key: it for key, it in dataset.attrs.items() if key != "transform"}
+    }
     if len(set(codings)) > 1:
         # An array has one valid range, which must then hold those of all its bands.
         stacked.attrs = {key: it for key, it in stacked.attrs.items() if key not in RANGE_NAMES}
         stacked.encoding = {key: it for key, it in stacked.encoding.items() if key not in CODING_NAMES}
         if all(coding.valid_range for coding in codings):
-            ends = [end if stacked.dtype.kind == "f" else int(end) for coding in codings for end in coding.valid_range or ()]
+            ends = [
+                end if stacked.dtype.kind == "f" else int(end) for coding in codings for end in coding.valid_range or ()
+            ]
             stacked.attrs["valid_range"] = [min(ends), max(ends)]
     if len({repr([band.encoding.get(key) for key in sorted(CODING_NAMES)]) for band in bands}) > 1:
         stacked.encoding.pop("_FillValue", None)
@@ -77,7 +94,9 @@ def in_order(bands: list[Any], name: str, classes: Sequence[str]) -> list[Any]:
             raise BadInput(f"{name} lists the variables {list(by_name)} out of the order of their numbers; {fix}")
         return [by_name[it] for it in order]
     if len(bands) > 1 and all(band.encoding.keys() & {"compressor", "compressors"} for band in bands):
-        raise BadInput(f"{name} has the variables {list(by_name)} from a Zarr store, which keeps no order; {HOW_TO_STACK}")
+        raise BadInput(
+            f"{name} has the variables {list(by_name)} from a Zarr store, which keeps no order; {HOW_TO_STACK}"
+        )
     return bands
 
 

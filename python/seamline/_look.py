@@ -68,7 +68,9 @@ class Look:
         else:
             is_mistaken &= is_scattered
         if is_mistaken:
-            fault = "has pixels that are masked in only some bands, as if its file's nodata value had been masked in each"
+            fault = (
+                "has pixels that are masked in only some bands, as if its file's nodata value had been masked in each"
+            )
             raise self.refusal(fault, "give the file's path, or open it without masking")
 
     def check_has_its_nodata(self, sample: Array) -> None:

@@ -106,7 +106,9 @@ def own_metadata(value: Any, name: str) -> Metadata:
         dimensions, fill_value = stated or attributes.get("_ARRAY_DIMENSIONS", ()), plain(value.fill_value)
     is_unnamed = all(it in (None, f"dim_{axis}") for axis, it in enumerate(dimensions))
     names = () if is_unnamed else tuple(map(as_key, dimensions))
-    return Metadata(name, numbers(np.empty(0, value.dtype), name).dtype, tuple(map(int, value.shape)), names, attributes, fill_value)
+    return Metadata(
+        name, numbers(np.empty(0, value.dtype), name).dtype, tuple(map(int, value.shape)), names, attributes, fill_value
+    )
 
 
 def metadata_of(value: Any, name: str) -> Metadata:
@@ -116,14 +118,22 @@ def metadata_of(value: Any, name: str) -> Metadata:
         return with_a_known_crs(own)
     mapping, dimensions = grid_mapping(value), tuple(map(as_key, value.dims))
     of_pixels = [key for key in PLACES_OF_PIXELS if key in value.coords and value[key].ndim == 2]
-    coordinates = {as_key(key): coordinate_of(value[key]) for key in (*value.dims, mapping, *of_pixels) if key in value.coords}
-    attributes = own.attributes | {"grid_mapping": mapping, "coordinates": " ".join(of_pixels), BAND_NAMES: descriptions(value)}
+    coordinates = {
+        as_key(key): coordinate_of(value[key]) for key in (*value.dims, mapping, *of_pixels) if key in value.coords
+    }
+    attributes = own.attributes | {
+        "grid_mapping": mapping,
+        "coordinates": " ".join(of_pixels),
+        BAND_NAMES: descriptions(value),
+    }
     if not coordinates.keys() >= set(dimensions[-2:]):
         # Slicing leaves it stale.
         attributes.pop("transform", None)
     is_named = own.dimensions or coordinates.keys() & set(dimensions)
     shared = plain(value.encoding.get(OF_THE_DATASET, {}))
-    return with_a_known_crs(Metadata(name, own.kind, own.shape, dimensions if is_named else (), attributes, None, shared, coordinates))
+    return with_a_known_crs(
+        Metadata(name, own.kind, own.shape, dimensions if is_named else (), attributes, None, shared, coordinates)
+    )
 
 
 def numbers(value: Any, name: str) -> Array:
@@ -154,7 +164,9 @@ def plain(attribute: Any) -> Any:
     if isinstance(attribute, (float, np.floating)):
         return float(attribute) if math.isfinite(attribute) else repr(float(attribute))
     if isinstance(attribute, (str, bytes)):
-        return (attribute.encode(errors="replace") if isinstance(attribute, str) else attribute).decode(errors="replace")
+        return (attribute.encode(errors="replace") if isinstance(attribute, str) else attribute).decode(
+            errors="replace"
+        )
     return attribute if attribute is None or isinstance(attribute, int) else f"a {type(attribute).__name__}"
 
 
@@ -216,7 +228,11 @@ def telling_values(values: Any) -> Any:
     if values.dtype.kind == "U":
         return {"texts": values.ravel().tolist()}
     lines = np.concatenate([values[:, 0], values[0]]) if values.ndim == 2 else np.asarray(values).ravel()
-    return {"float32" if values.dtype == np.float32 else "numbers": lines.tolist()} if np.isfinite(lines).all() else "other"
+    return (
+        {"float32" if values.dtype == np.float32 else "numbers": lines.tolist()}
+        if np.isfinite(lines).all()
+        else "other"
+    )
 
 
 def with_a_known_crs(metadata: Metadata) -> Metadata:
@@ -258,5 +274,3 @@ def crs_by_parameters(attributes: Any) -> str | None:
         return str(crs.to_wkt())
     log.warning("the map gets no CRS, since the array has only CF's parameters; add one with rio.write_crs")
     return None
-
-

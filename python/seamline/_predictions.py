@@ -150,7 +150,9 @@ class Predictions:
         if (np.maximum(stored, probabilities) - np.minimum(stored, probabilities)).max() > ROUNDING:
             if not is_check:
                 self.folder.put(MIXED_FILE, b"")
-            raise BadInput(f"{self.name} was begun with another network or image, which gave other values on {part}; {START_AFRESH}")
+            raise BadInput(
+                f"{self.name} was begun with another network or image, which gave other values on {part}; {START_AFRESH}"
+            )
 
     def is_finished(self) -> bool:
         return self.array.folder.has(".zarray")
@@ -159,7 +161,11 @@ class Predictions:
         """A hole is 0 in every class. That is no fill value, or xarray would mask each class that is merely unlikely."""
         self._check_is_unmixed()
         shape = (self._read_plan()["classes"], *self.plan.image_shape[1:])
-        attributes = {"_ARRAY_DIMENSIONS": ["band", "y", "x"], "proj:shape": shape[1:]} | placing(georeference) | ({"nodata": 0} if has_holes else {})
+        attributes = (
+            {"_ARRAY_DIMENSIONS": ["band", "y", "x"], "proj:shape": shape[1:]}
+            | placing(georeference)
+            | ({"nodata": 0} if has_holes else {})
+        )
         if self.is_group:
             files = self.array.metadata(shape, np.uint8, attributes)
             finish_group(self.folder, VARIABLE, files, centres(georeference, *shape[1:]), {})

@@ -106,4 +106,6 @@ def is_as_in_its_file(value: Any, values: Any, places: Any) -> bool:
         places = np.random.default_rng(0).choice(places, LOOKUPS)
         rows, columns = np.unravel_index(places, values.shape)[-2:]
         centres = np.reshape(transform, (2, 3)) @ [np.ones(LOOKUPS), columns + 0.5, rows + 0.5]
-        return all(found in bands for found, bands in zip(values.flat[places], file.sample(centres.T.tolist()), strict=True))
+        return all(
+            found in bands for found, bands in zip(values.flat[places], file.sample(centres.T.tolist()), strict=True)
+        )

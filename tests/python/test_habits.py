@@ -73,17 +73,27 @@ def test_variables_in_an_order_that_was_chosen_keep_it(names):
     assert is_right(seamline.label(dataset_of(LOGITS, names), **READ))
 
 
-@pytest.mark.parametrize("kind, nodata", [(np.uint16, 0), (np.uint8, 0), (np.int16, -9999), (np.float32, -9999), (np.uint16, 65535)])
+@pytest.mark.parametrize(
+    "kind, nodata", [(np.uint16, 0), (np.uint8, 0), (np.int16, -9999), (np.float32, -9999), (np.uint16, 65535)]
+)
 def test_the_nodata_value_that_to_dataarray_drops_is_missed(held, kind, nodata, tmp_path):
     values = kind(10 * LOGITS + 100)
     values[:, :, :10] = nodata
     dataset = dataset_of(values, nodata=nodata)
     stack = held(dataset.to_dataarray("band"))
-    for call in [lambda: seamline.label(stack, **READ), lambda: seamline.label(LOGITS, guide=stack, **READ),
-        lambda: seamline.learn([seamline.Scene(stack, LOGITS.argmax(0))], labels=5), lambda: seamline.predict(np.copy, stack, tmp_path / "p.zarr")]:
+    for call in [
+        lambda: seamline.label(stack, **READ),
+        lambda: seamline.label(LOGITS, guide=stack, **READ),
+        lambda: seamline.learn([seamline.Scene(stack, LOGITS.argmax(0))], labels=5),
+        lambda: seamline.predict(np.copy, stack, tmp_path / "p.zarr"),
+    ]:
         with pytest.raises(seamline.BadInput, match=f"assign_attrs.nodata={nodata}"):
             call()
-    for advised in (dataset, stack.assign_attrs(nodata=nodata), xarray.concat([dataset[name] for name in NAMES], "band")):
+    for advised in (
+        dataset,
+        stack.assign_attrs(nodata=nodata),
+        xarray.concat([dataset[name] for name in NAMES], "band"),
+    ):
         assert (seamline.label(advised, **READ).labels == 255).sum() == 400
     assert (seamline.label(stack, trust_input=True, **READ).labels != 255).all()
 

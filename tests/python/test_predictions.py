@@ -20,15 +20,24 @@ LOGITS = rasters.speckled(0, 70, 90)[1]
 READ = dict(scores="probabilities", smoothing=0)
 
 
-@pytest.mark.parametrize("crs", [rasters.UTM, rasterio.CRS.from_epsg(4326), rasterio.CRS.from_proj4("+proj=laea +lat_0=5 +datum=WGS84")])
+@pytest.mark.parametrize(
+    "crs", [rasters.UTM, rasterio.CRS.from_epsg(4326), rasterio.CRS.from_proj4("+proj=laea +lat_0=5 +datum=WGS84")]
+)
 @pytest.mark.parametrize("has_holes", [False, True])
 def test_gdal_and_xarray_find_the_place_of_the_store(crs, has_holes, tmp_path):
     transform, store = rasterio.Affine(0.1, 0, 10, 0, -0.1, 20), tmp_path / "p.zarr"
     values = np.where(has_holes & (np.arange(90) < 40), np.nan, LOGITS)
-    array = seamline.predict(np.copy, rasters.write(tmp_path / "a.tif", values, crs=crs, transform=transform), store, 32, 0)
+    array = seamline.predict(
+        np.copy, rasters.write(tmp_path / "a.tif", values, crs=crs, transform=transform), store, 32, 0
+    )
     expected = seamline.label(store, **READ)
     assert (expected.labels == 255).any() == has_holes and expected.geotransform == transform.to_gdal()
-    xarrays = [rioxarray.open_rasterio(store), rioxarray.open_rasterio(array), xarray.open_zarr(store), xarray.open_dataarray(store)]
+    xarrays = [
+        rioxarray.open_rasterio(store),
+        rioxarray.open_rasterio(array),
+        xarray.open_zarr(store),
+        xarray.open_dataarray(store),
+    ]
     for opened in xarrays:
         assert opened.rio.crs == crs and opened.rio.transform().almost_equals(transform, 1e-9)
     for name in (store, array):
@@ -109,7 +118,9 @@ def test_little_memory_is_needed_for_each_window(is_resumed, tmp_path):
         seamline.predict(lambda it: it, "huge.zarr", "out.zarr", 64, 0, progress=stop)
     """
     for _ in range(1 + is_resumed):
-        grown = int(subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, check=True).stdout)
+        grown = int(
+            subprocess.run([sys.executable, "-c", script], cwd=tmp_path, capture_output=True, check=True).stdout
+        )
     print(f"{grown / 400**2:.0f} bytes a window")
     assert grown / 400**2 < 250
 

@@ -140,3 +140,12 @@ def test_a_ray_cluster_that_grows_gets_more_tasks_at_once(tmp_path, monkeypatch)
     monkeypatch.setattr("seamline._predict.RESIZE_SECONDS", 0)
     seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 8, 0, ray=True)
     assert waits[:3] == [1, 16, 80]
+
+
+def test_a_lost_chunk_is_no_hole_and_is_made_again(tmp_path):
+    store = seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 32, 0)
+    right = seamline.label(store, **READ).digest
+    (tmp_path / "p.zarr/probabilities/0/1/1").unlink()
+    with pytest.raises(seamline.BadInput, match="lacks 1 of its chunks"):
+        seamline.label(store, **READ)
+    assert seamline.label(seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 32, 0), **READ).digest == right

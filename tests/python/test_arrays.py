@@ -102,7 +102,7 @@ def test_with_weights_the_classes_are_not_named_after_the_bands():
         nameless = seamline.learn([seamline.Scene(features, truth % labels)], labels=labels, max_rounds=3)
         beliefs = seamline.marginals(features, weights=nameless).probabilities
         assert len(beliefs) == labels and "class" not in beliefs.coords
-    assert list(seamline.marginals(features[:1], **READ).probabilities["class"]) == ["not water", "water"]
+    assert list(seamline.marginals(features[:1], trust_input=True, **READ).probabilities["class"]) == ["not water", "water"]
 
 
 @pytest.mark.parametrize("is_consolidated", [False, True])
@@ -162,7 +162,7 @@ def test_a_legend_never_gives_a_class_the_name_of_another(logits, names):
     for given in (array, array.chunk(), array.transpose("y", "x", "class"), array.to_dataset(name="scores")):
         with pytest.raises(seamline.BadInput, match="but the legend has"):
             seamline.label(given, legend=legend_of("abcdef"), **READ)
-    for fitting in (names, "ABCDEF"):
+    for fitting in (names, "UVWXYQ"):
         assert seamline.label(array, legend=legend_of(fitting), **READ).digest == seamline.label(logits, **READ).digest
 
 

@@ -99,9 +99,17 @@ def test_a_keyword_is_held_to_the_rules_of_its_flag(keywords, said):
         seamline.label(SMALL, **keywords)
 
 
+@pytest.mark.filterwarnings("ignore::seamline.NotConverged")
 def test_the_engines_warning_is_pythons(logits):
+    first, second = (seamline.Scene(part, part.argmax(0)) for part in (logits[:, :40], logits[:, 40:80]))
+    weights = seamline.learn([first], labels=6, max_rounds=1)
+    with pytest.warns(UserWarning, match="weights"):
+        seamline.learn([second], labels=6, max_rounds=1, weights=weights)
+
+
+def test_the_engines_refusal_speaks_of_keywords(logits):
     probabilities = np.exp(logits) / np.exp(logits).sum(0)
-    with pytest.warns(UserWarning, match='give scores="probabilities"'):
+    with pytest.raises(seamline.BadInput, match='scores="probabilities"'):
         seamline.label(probabilities, scores="logits")
 
 

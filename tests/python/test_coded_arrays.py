@@ -251,7 +251,7 @@ def test_a_stores_nodata_need_not_be_one_number(kind, nodata, holes):
     logits = fields()[0]
     logits[:, :5] = -9999
     zarr.create_array("logits.zarr", data=logits, attributes={"nodata": nodata}, zarr_format=2, fill_value=None, compressors=None)
-    expected, found = (seamline.label(it, **READ) for it in ("logits.zarr", KINDS[kind]("logits.zarr")))
+    expected, found = (seamline.label(it, trust_input=not holes, **READ) for it in ("logits.zarr", KINDS[kind]("logits.zarr")))
     assert (np.asarray(expected) == 255).sum() == holes and found.digest == expected.digest
 
 

@@ -122,7 +122,7 @@ def metadata_of(value: Any, name: str) -> Metadata:
         as_key(key): coordinate_of(value[key]) for key in (*value.dims, mapping, *of_pixels) if key in value.coords
     }
     attributes = own.attributes | {
-        "grid_mapping": mapping,
+        "grid_mapping": as_key(mapping),
         "coordinates": " ".join(of_pixels),
         BAND_NAMES: descriptions(value),
     }

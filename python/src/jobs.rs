@@ -58,7 +58,12 @@ impl Places {
 /// Runs a job with these keywords. A dry run fails if the job would be refused.
 #[pyfunction]
 #[pyo3(signature = (goal, keywords, places = None, origins = BTreeMap::new()))]
-pub fn run(goal: &Bound<'_, PyAny>, keywords: &Bound<'_, PyAny>, places: Option<&Places>, origins: BTreeMap<String, String>) -> PyResult<Call> {
+pub fn run(
+    goal: &Bound<'_, PyAny>,
+    keywords: &Bound<'_, PyAny>,
+    places: Option<&Places>,
+    origins: BTreeMap<String, String>,
+) -> PyResult<Call> {
     let options = JobOptions::from_keywords(read(goal, "goal")?, read(keywords, "a keyword")?).map_err(raise)?;
     let options = options.with_origins(origins);
     let places = places.and_then(Places::hand_over);

@@ -157,3 +157,8 @@ def test_equal_calls_with_arrays_write_the_same_bytes(held, tmp_path):
     for name in ("a.tif", "b.tif"):
         seamline.label(scores, tmp_path / name, guide=scores, pins=LOGITS.argmax(0), **READ)
     assert (tmp_path / "a.tif").read_bytes() == (tmp_path / "b.tif").read_bytes()
+
+
+def test_a_grid_mapping_may_have_any_name(held):
+    array = rasters.as_xarray(LOGITS).logits.drop_vars("spatial_ref").rio.write_crs(32633, grid_mapping_name="my-crs")
+    assert rasterio.CRS.from_user_input(seamline.label(held(array), **READ).crs) == rasters.UTM

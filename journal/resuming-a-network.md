@@ -28,3 +28,6 @@ Stores of earlier releases are always compared in full, which also covers the im
 A second softmax put probabilities off by up to 0.59. Logits are now refused if a window's all lie from 0 to 1 and, with several bands, add up to 1. `scores="probabilities"` takes them rightly.
 The first window alone will not do, since it is often blank. Nor will every window: among millions, some lake's single logit lies from 0 to 1.
 So the check ends with the first window that proves them logits. Several sigmoids are not recognised.
+
+A blind test found the first rule wrong both ways. It passed percent, bytes and an argmax's labels, which are now refused. And it refused one logit that was 0.1 to 0.4 on a black first window.
+So one band is refused at once only if it spans 0.9, and otherwise at the end, if no window has cleared it. A suspect window is stored only after that, or it would spoil the store for the corrected call.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import rasterio.shutil
 
 import chips
 import jobs
@@ -130,6 +131,20 @@ def test_an_alpha_after_three_classes_in_bytes_is_their_mask(tmp_path, form, tot
     assert found.shows(np.where(HOLES, 255, TRUTH % 3))
 
 
+@pytest.mark.parametrize("options", ["ot=UInt16", "ot=Float32&scale=0,255,0,1"])
+def test_a_fourth_class_that_keeps_the_name_alpha_in_a_wider_type_is_not_taken_for_a_mask(tmp_path, options):
+    four = write(tmp_path / "four.tif", np.uint8(20 + 175 * (np.arange(4)[:, None, None] == TRUTH % 4)))
+    rasterio.shutil.copy(f"vrt://{four}?{options}", tmp_path / "a.tif", driver="GTiff")
+    mended = follow(refusal(tmp_path, tmp_path / "a.tif", scores="probabilities"), tmp_path / "b.tif")
+    assert label(tmp_path, mended, scores="probabilities").shows(TRUTH % 4)
+
+
+def test_a_finished_map_or_a_band_of_few_bits_is_no_probability_out_of_255(tmp_path):
+    label(tmp_path, write(tmp_path / "a.tif", LOGITS))
+    for model in tmp_path / "map0.tif", write(tmp_path / "b.tif", np.uint8(127 * HARD[1]), nbits=7):
+        assert "never reaches a half" in refusal(tmp_path, model, scores="probabilities")
+
+
 def test_an_alpha_that_no_sample_meets_still_gives_no_class(tmp_path):
     values = np.concatenate([np.uint8(255 * THREE), ALPHA])
     files = write(tmp_path / "a.tif", values), write(tmp_path / "b.tif", values, transform=chips.moved(0, 300_000))
@@ -176,6 +191,12 @@ def test_a_legend_never_gives_a_band_the_code_of_another_class(tmp_path, form, n
     assert label(tmp_path, model, *chips.legend(tmp_path, classes)).shows(codes[TRUTH])
 
 
+@pytest.mark.parametrize("version", [2, 3])
+def test_names_in_byte_strings_are_compared_with_the_legend_too(tmp_path, version):
+    model = chips.store(tmp_path / "a.zarr", chips.array().assign_coords(band=np.bytes_(NAMES)), zarr_format=version)
+    assert "the legend has" in refusal(tmp_path, model, *chips.legend(tmp_path, sorted(NAMES)))
+
+
 def test_a_legend_may_rename_bands_and_lists_a_single_band_second(tmp_path):
     assert label(tmp_path, write(tmp_path / "a.tif", LOGITS, NAMES), *chips.legend(tmp_path, list("abcde"))).shows(
         TRUTH
@@ -199,7 +220,7 @@ def test_the_dates_of_a_series_are_no_classes_but_may_be_a_guide(tmp_path, name,
     assert label(tmp_path, write(tmp_path / "a.tif", LOGITS), "--guide", model).shows(TRUTH)
 
 
-def test_nor_are_bands_that_have_dates_for_names(tmp_path):
+def test_bands_that_have_dates_for_names_are_no_classes(tmp_path):
     assert "dates" in refusal(tmp_path, write(tmp_path / "a.tif", LOGITS, [str(it)[:10] for it in DATES]))
 
 

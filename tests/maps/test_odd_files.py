@@ -89,6 +89,11 @@ def test_a_nodata_value_that_half_floats_cannot_hold_still_makes_holes(tmp_path,
     assert label(tmp_path, vrt).shows(WITH_HOLES)
 
 
+def test_a_nodata_value_just_beyond_the_range_of_half_floats_makes_holes(tmp_path):
+    model = write(tmp_path / "a.tif", np.where(HOLES, np.float32(65535), LOGITS), nbits=16, nodata=65535)
+    assert label(tmp_path, model).shows(WITH_HOLES)
+
+
 @pytest.mark.parametrize("kind, mark", [("float64", -sys.float_info.max), ("float32", -32768.0), ("float32", 0.0)])
 def test_an_outer_vrts_nodata_counts_beside_that_of_the_vrt_within_it(tmp_path, kind, mark):
     values = LOGITS.astype(kind)

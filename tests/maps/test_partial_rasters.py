@@ -89,6 +89,8 @@ def test_the_advice_for_a_guide_keeps_its_values_and_invents_no_edge(tmp_path, b
     values[-1, TRUTH == 0] = 0
     model, is_covered = write(tmp_path / "a.tif", LOGITS), padded(np.zeros((30, 36)), 10, 20) == 0
     finer = write(tmp_path / "finer.tif", values[:, 10:, 20:].repeat(2, 1).repeat(2, 2), transform=FINER, nodata=nodata)
+    if bands == 4:
+        finer = follow(refusal(tmp_path, model, "--guide", finer), tmp_path / "without alpha.tif")
     warped = follow(refusal(tmp_path, model, "--guide", finer), tmp_path / "warped.tif")
     twin = write(tmp_path / "twin.tif", np.where(is_covered, np.float32(values), np.nan))
     found, wanted = (jobs.label(model, "--scores", "logits", "--guide", it).done["score"] for it in (warped, twin))

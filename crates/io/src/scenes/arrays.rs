@@ -31,7 +31,7 @@ impl ArrayFile {
         let image = ArrayImage::new(Array::open(Directory::new(&folder).open(&name)?.ok_or_else(missing)?)?)?;
         let file = Fingerprint::take(&name, image.blob())?;
         if image.0.element().is_float() {
-            let fix = "make every value a finite float32, with numpy.nan_to_num for example";
+            let fix = "make every value a finite float32, and in annotations write 255 where there is no class";
             image.0.scan(f32::MIN.into()..=f32::MAX.into(), fix)?;
         }
         image.blob().check_unchanged()?;

@@ -6,6 +6,9 @@ use seamline_model::InputError;
 use super::view::{Frame, View};
 use super::{Header, Raster, SIDE_MAX, lent};
 
+/// The options of `gdal_translate` that make a plain band of a fourth one that is called alpha.
+pub(super) const UNSET_ALPHA: &str = "-colorinterp gray,undefined,undefined,undefined";
+
 impl Header {
     /// The row and column at which a raster with the same pixels begins, or how its pixels differ.
     pub(super) fn corner_of(&self, other: &Header) -> Result<[i64; 2], String> {
@@ -74,25 +77,23 @@ impl Raster {
             {
                 let (right, bottom) = (left + across * width, top + down * height);
                 let grid = format!("{crs}-te {left} {bottom} {right} {top} -ts {width} {height}");
-                format!("warp it with: {} {grid} {} OUT.tif", self.gdalwarp(), self.place.for_gdal())
+                format!("warp it{}", self.how_to_warp(&format!("{grid} {}", self.place.for_gdal())))
             }
             _ => "warp it onto that grid, with no data where it does not reach".into(),
         }
     }
 
-    /// The start of a command that warps such a raster, and keeps its values and its holes.
-    pub(super) fn gdalwarp(&self) -> String {
-        let header = &self.header;
-        let has_false_alpha = self.view.alpha.is_none() && matches!(self.alpha_is_a_mask(), Ok(Some(false)));
-        let options = [
-            // Three bytes and an alpha would again be four bytes.
-            (header.is_byte && header.bands == 3 && self.view.alpha.is_none(), " -ot UInt16"),
-            (has_false_alpha, " -nosrcalpha"),
-            (header.has_holes && header.is_byte && header.bands > 1, " -wo UNIFIED_SRC_NODATA=YES"),
-        ];
-        let options: String =
-            options.into_iter().filter_map(|(is_needed, option)| is_needed.then_some(option)).collect();
+    /// The end of a sentence: how to warp such rasters, with these further arguments, and keep their values and holes.
+    pub(super) fn how_to_warp(&self, arguments: &str) -> String {
+        let (header, is_masked) = (&self.header, self.view.alpha.is_some());
+        if !is_masked && matches!(self.alpha_is_a_mask(), Ok(Some(false))) {
+            let command = format!("gdal_translate {UNSET_ALPHA} {} OUT.tif", self.place.for_gdal());
+            return format!(", but first keep GDAL from taking the fourth band for a mask, with: {command}");
+        }
+        // Three bytes and an alpha would again be four bytes.
+        let wider = if header.is_byte && header.bands == 3 && !is_masked { " -ot UInt16" } else { "" };
+        let unified = if header.is_byte && header.has_holes && header.bands > 1 { " -wo UNIFIED_SRC_NODATA=YES" } else { "" };
         // For a COG, the default is cubic, which would make new classes between two codes.
-        format!("gdalwarp -r near -of COG -co BIGTIFF=YES{options} -dstalpha")
+        format!(" with: gdalwarp -r near -of COG -co BIGTIFF=YES{wider}{unified} -dstalpha {arguments} OUT.tif")
     }
 }

@@ -11,6 +11,8 @@ pub struct Doubts {
     pub(crate) series: Option<String>,
     /// Whether nothing names its axes, and its shape would also do for (y, x, classes).
     pub(crate) may_have_classes_last: bool,
+    /// Whether it has a palette or fewer than 8 bits, as a map of classes has.
+    pub(crate) may_hold_codes: bool,
     /// Why it has no transform, although it lies somewhere. It is then given no CRS either.
     pub(crate) unplaced: Option<Unplaced>,
     /// The least and the greatest value that it calls valid, after any scale. Arithmetic leaves those stale.

@@ -100,6 +100,7 @@ impl ArrayMetadata {
             may_have_classes_last: self.may_have_classes_last(axes),
             unplaced,
             valid_range: coding.scaled_range(),
+            may_hold_codes: false,
         };
         Ok(Meaning { axes, element, coding, georef, names: self.band_names(axes), doubts })
     }

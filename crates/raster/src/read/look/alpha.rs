@@ -1,5 +1,8 @@
 //! Whether the last band is a mask. GDAL calls the fourth of any four bytes alpha, and xarray calls no band so.
 
+use seamline_model::{InputError, Pixels};
+
+use crate::read::{Raster, TILE_SIDE};
 use super::scores::{extremes, total_of};
 use super::{Mistake, Tally, Verdict};
 
@@ -78,4 +81,29 @@ impl Tally for LastBand {
             _ => Verdict::Sound,
         }
     }
+}
+
+/// Whether the mask of three probabilities is a fourth. Four classes in bytes keep the name alpha when GDAL converts them
+/// to a wider type, in which that name is otherwise believed.
+pub(super) fn of_mask(raster: &Raster) -> Result<Verdict, InputError> {
+    if raster.header.bands != 3 || raster.header.is_byte {
+        return Ok(Verdict::Sound);
+    }
+    let (image, mut pixels) = (raster.opened()?, Pixels::default());
+    let _reservation = raster.reserve_for_sample(2 * TILE_SIDE * TILE_SIDE)?;
+    for square in raster.squares_of(raster.header.extent()) {
+        if !image.source.values.read_with_alpha(square, &mut pixels)? {
+            break;
+        }
+        let with_data = || pixels.values.as_chunks::<4>().0.iter().filter(|pixel| pixel.iter().any(|&it| it > 0.0));
+        let whole = || with_data().filter(|pixel| total_of(*pixel).is_some());
+        let is_shared = |pixel: &[f32; 4]| pixel[3] > 0.0 && !OPAQUE.contains(&pixel[3]) && total_of(&pixel[..3]).is_none();
+        if 10 * whole().count() >= 9 * with_data().count() && whole().any(is_shared) {
+            return Ok(Verdict::Mistaken(Mistake::ClassAsAlpha));
+        }
+        if with_data().any(|pixel| pixel[3] > 0.0) {
+            break;
+        }
+    }
+    Ok(Verdict::Sound)
 }

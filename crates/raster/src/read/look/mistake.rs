@@ -3,6 +3,7 @@
 use seamline_model::InputError;
 use seamline_store::Place;
 
+use crate::read::align::UNSET_ALPHA;
 use crate::read::doubts::Unplaced;
 use crate::read::lent::is_lent;
 
@@ -14,7 +15,10 @@ pub(in crate::read) enum Mistake {
     Percent,
     /// One band of bytes that end at 1.
     ZerosAndOnes,
+    /// One band that has a palette or few bits, and never reaches a half.
+    CodesAsProbability,
     AlphaAsClass,
+    ClassAsAlpha,
     /// Some pixels have this value in every band.
     UndeclaredNodata(f32),
     /// The bands lie along this dimension, or if it is `None`, have dates for names.
@@ -23,7 +27,7 @@ pub(in crate::read) enum Mistake {
     StaleValidRange,
     Unplaced {
         why: Unplaced,
-        gdalwarp: String,
+        how_to_warp: String,
     },
 }
 
@@ -55,6 +59,14 @@ impl Mistake {
                     translate("-a_scale 0.8 -a_offset 0.1")
                 ),
             ),
+            Mistake::CodesAsProbability => (
+                "it has a palette or fewer than 8 bits, and as a probability out of 255 it never reaches a half".into(),
+                "give a network's scores, and not a map of classes".into(),
+            ),
+            Mistake::ClassAsAlpha => (
+                "its fourth band is called alpha and would be a mask, but looks like the probability of a class".into(),
+                format!("make a plain band of it{}", translate(UNSET_ALPHA)),
+            ),
             Mistake::AlphaAsClass => {
                 let classes: String = (1..bands).map(|band| format!("-b {band} ")).collect();
                 (
@@ -84,9 +96,9 @@ impl Mistake {
                 "many different values lie outside its valid range, which seems to be that of other units".into(),
                 "mend or delete its valid_range, valid_min and valid_max".into(),
             ),
-            Mistake::Unplaced { why: Unplaced::ControlPoints, gdalwarp } => (
+            Mistake::Unplaced { why: Unplaced::ControlPoints, how_to_warp } => (
                 "only control points, RPCs or geolocation arrays place it, and a map cannot keep those".into(),
-                format!("warp it onto a grid{}", with(&gdalwarp)),
+                format!("warp it onto a grid{}", if is_lent(place) { "" } else { &how_to_warp }),
             ),
             Mistake::Unplaced { why: Unplaced::UnevenCoordinates, .. } => (
                 "its coordinates are unevenly spaced, so a map of it would have no place".into(),

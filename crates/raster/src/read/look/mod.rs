@@ -42,7 +42,7 @@ impl Raster {
     /// Refuses a raster whose map would lose its place, or whose data would be taken for holes.
     pub fn check_look(&self) -> Result<(), InputError> {
         if let Some(why) = self.header.doubts.unplaced {
-            return Err(self.refusal(Mistake::Unplaced { why, gdalwarp: self.gdalwarp() }));
+            return Err(self.refusal(Mistake::Unplaced { why, how_to_warp: self.how_to_warp(&self.place.for_gdal()) }));
         }
         let Some(mut range) = self.header.doubts.valid_range.map(StaleRange::new) else { return Ok(()) };
         self.sample(&self.opened()?, None, &mut [&mut range])?;
@@ -56,6 +56,9 @@ impl Raster {
         window: Option<Rect>,
         is_trusted: bool,
     ) -> Result<Raster, InputError> {
+        if !are_logits && !is_trusted {
+            self.judge(alpha::of_mask(&self)?)?;
+        }
         let blank = match are_logits {
             _ if self.header.bands == 1 => None,
             true => (self.header.has_holes && !self.header.is_whole).then_some(Blank::MinusInfinity),

@@ -86,7 +86,7 @@ impl Raster {
     }
 
     /// Some or all of the squares of a rectangle, from the middle one on, in an order that soon reaches all its parts.
-    fn squares_of(&self, rect: Rect) -> Vec<Rect> {
+    pub(super) fn squares_of(&self, rect: Rect) -> Vec<Rect> {
         const GOLDEN_SECTION: f64 = 0.618_033_988_749_895;
         let side = TILE_SIDE as u64;
         let span = |start: u64, end: u64| end.div_ceil(side) - start / side;

@@ -41,18 +41,15 @@ pub(super) struct LogitsOfClasses {
     previous: Vec<f32>,
     adding_up: u64,
     adding_up_to_1: u64,
-    /// Those that lie from 0 to 1 throughout, as sigmoids do. Then their values, and those near each end.
+    /// Those that lie from 0 to 1 throughout, as sigmoids do, and their values in each twentieth of that.
     within_1: u64,
-    values: u64,
-    near_0: u64,
-    near_1: u64,
+    twentieths: [u64; 20],
 }
 
 impl Tally for LogitsOfClasses {
     fn add(&mut self, pixel: &[f32]) {
         let [least, most] = extremes(pixel);
-        let count = |is_meant: fn(&&f32) -> bool| pixel.iter().filter(is_meant).count() as u64;
-        if least >= 0.0 && (least == most || count(|it| **it != 0.0) < 2) {
+        if least >= 0.0 && (least == most || pixel.iter().filter(|&&it| it != 0.0).count() < 2) {
             return;
         }
         self.soft += 1;
@@ -64,17 +61,18 @@ impl Tally for LogitsOfClasses {
         }
         if least >= 0.0 && most <= 1.0 + OVERSHOOT_MAX {
             self.within_1 += 1;
-            self.values += pixel.len() as u64;
-            self.near_0 += count(|it| **it < 0.1);
-            self.near_1 += count(|it| (0.9..1.0).contains(*it));
+            let fractions = pixel.iter().filter(|&&it| 0.0 < it && it < 1.0);
+            fractions.for_each(|it| self.twentieths[((20.0 * it) as usize).min(19)] += 1);
         }
     }
 
     fn verdict(&self) -> Verdict {
         let is_usual = |count: u64| 10 * count >= 9 * self.soft;
         let add_up = is_usual(self.adding_up_to_1) || (is_usual(self.adding_up) && self.changes > 1);
-        let are_sigmoids =
-            self.within_1 == self.soft && self.near_1 > 0 && 5 * (self.near_0 + self.near_1) >= 3 * self.values;
+        let bins = &self.twentieths;
+        let piles_up = |end: usize, inside: usize| bins[end] >= PIXELS_MIN + 2 * bins[inside];
+        let spans_a_half = bins[..10] != [0; 10] && bins[10..] != [0; 10];
+        let are_sigmoids = self.within_1 == self.soft && spans_a_half && (piles_up(0, 3) || piles_up(19, 16));
         match self.soft {
             0..PIXELS_MIN => Verdict::Open,
             _ if add_up || are_sigmoids => Verdict::Mistaken(Mistake::ProbabilitiesAsLogits),
@@ -156,13 +154,14 @@ impl Tally for ProbabilitiesOfClasses {
 /// One band that is said to be a probability. As bytes it must reach 128 for any pixel to get the class.
 pub(super) struct OneByte {
     is_whole: bool,
+    may_hold_codes: bool,
     /// The pixels with each value.
     counts: [u64; 256],
 }
 
 impl OneByte {
     pub fn new(header: &Header) -> OneByte {
-        OneByte { is_whole: header.is_whole, counts: [0; 256] }
+        OneByte { is_whole: header.is_whole, may_hold_codes: header.doubts.may_hold_codes, counts: [0; 256] }
     }
 }
 
@@ -174,13 +173,15 @@ impl Tally for OneByte {
     /// The bytes of a rare class thin out towards their greatest. Percent pile up below 100, and end there, but for flags.
     fn verdict(&self) -> Verdict {
         let count = |least: usize, most: usize| self.counts[least..=most].iter().sum::<u64>();
-        let (likely, sure) = (count(51, 100), count(86, 100));
-        if !self.is_whole || count(101, 199) > 0 {
+        let (likely, sure) = (count(51, 100), count(91, 100));
+        if !self.is_whole || count(if self.may_hold_codes { 128 } else { 101 }, 250) > 0 {
             Verdict::Sound
-        } else if sure >= PIXELS_MIN && 5 * sure >= likely {
+        } else if sure >= 4 * PIXELS_MIN || (sure >= PIXELS_MIN && 8 * sure >= likely) {
             Verdict::Mistaken(Mistake::Percent)
         } else if count(1, 1) > 0 && count(2, 254) == 0 && count(255, 255) < count(1, 1) {
             Verdict::Mistaken(Mistake::ZerosAndOnes)
+        } else if self.may_hold_codes && count(1, 127) > 0 {
+            Verdict::Mistaken(Mistake::CodesAsProbability)
         } else {
             Verdict::Open
         }

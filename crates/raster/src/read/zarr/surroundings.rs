@@ -1,12 +1,15 @@
 //! Gathers what a store says about one of its arrays: the attributes of the groups around it, and its coordinates.
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use seamline_io::Element;
 use seamline_io::memory::Reservation;
 use seamline_model::InputError;
 use seamline_store::Place;
+use serde_json::json;
 use zarrs::array::ArraySubset;
 
-use super::variable::{Variable, metadata};
+use super::variable::{Json, Variable, metadata};
 use crate::read::conventions::{ArrayMetadata, Axes, Coordinate, CoordinateValues, PLACES_OF_PIXELS};
 
 /// All that is said about an array, and the memory for that.
@@ -79,6 +82,8 @@ fn coordinate(
         CoordinateValues::Times
     } else if is_of(&["i", "u", "f"]) && !is_of(&["fixed"]) {
         numbers(&Variable::new(place, json)?, reservation)?
+    } else if is_of(&["S", "null_terminated_bytes"]) {
+        byte_strings(place, json)?
     } else {
         // One of a type that we do not know is only of no use to us.
         let texts = Variable::new(place, json).ok().map(Variable::texts).transpose()?.flatten();
@@ -100,4 +105,23 @@ fn numbers(coordinate: &Variable, reservation: &mut Reservation) -> Result<Coord
         values.extend(element.to_doubles(&coordinate.read(&ArraySubset::new_with_shape(line))?));
     }
     Ok(if element == Element::F32 { CoordinateValues::Float32(values) } else { CoordinateValues::Numbers(values) })
+}
+
+/// Names as netCDF and HDF5 have them. `zarrs` does not know their type, so they are read as so many raw bytes each.
+fn byte_strings(place: Place, mut json: Json) -> Result<CoordinateValues, InputError> {
+    let array = &mut json.value;
+    let in_version_2 = array["dtype"].as_str().and_then(|kind| kind.split_once('S')?.1.parse().ok());
+    let length = in_version_2.or(array["data_type"]["configuration"]["length_bytes"].as_u64());
+    let Some(length @ 1..=256) = length.map(|it| it as usize) else { return Ok(CoordinateValues::Other) };
+    if in_version_2.is_some() {
+        array["dtype"] = json!(format!("|V{length}"));
+        array["fill_value"] = json!(BASE64_STANDARD.encode(vec![0; length]));
+    } else {
+        array["data_type"] = json!(format!("r{}", 8 * length));
+        array["fill_value"] = json!(vec![0; length]);
+    }
+    let names = Variable::new(place, json)?;
+    let _reading = names.reserve(names.array.subset_all().num_elements())?;
+    let text = |name: &[u8]| String::from_utf8_lossy(name).trim_end_matches('\0').to_owned();
+    Ok(CoordinateValues::Texts(names.read(&names.array.subset_all())?.chunks(length).map(text).collect()))
 }

@@ -24,6 +24,8 @@ pub(super) struct LastBand {
     /// Those that are lit, although the other bands are a whole distribution.
     superfluous: u64,
     opaque: u64,
+    /// Those that are opaque where all other bands are 0, which a mask and a class may both be.
+    alone: u64,
     /// Those that are opaque, although the other bands hold scores or colours.
     rivalled: u64,
 }
@@ -31,14 +33,14 @@ pub(super) struct LastBand {
 impl Default for LastBand {
     fn default() -> LastBand {
         let scale = [1.0, 0.0];
-        LastBand { is_watched: true, scale, pixels: 0, not_zero: 0, lit: 0, superfluous: 0, opaque: 0, rivalled: 0 }
+        LastBand { is_watched: true, scale, pixels: 0, not_zero: 0, lit: 0, superfluous: 0, opaque: 0, alone: 0, rivalled: 0 }
     }
 }
 
 impl LastBand {
     /// Whether the bands before it are the probabilities of all the classes.
     pub fn follows_all_classes(&self) -> bool {
-        self.opaque > 0 && 10 * self.superfluous >= 9 * self.lit
+        self.opaque > self.alone && 10 * self.superfluous >= 9 * (self.lit - self.alone)
     }
 
     pub fn is_a_mask(&self) -> bool {
@@ -71,6 +73,7 @@ impl Tally for LastBand {
                 }),
         );
         self.opaque += u64::from(is_opaque);
+        self.alone += u64::from(is_opaque && others.iter().all(|&it| it == 0.0));
         self.rivalled += u64::from(is_opaque && (has_fractions || extremes(others)[1] >= RIVAL_MIN * last / 255.0));
     }
 

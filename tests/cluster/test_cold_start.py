@@ -525,7 +525,6 @@ def test_a_node_deletes_nothing_that_it_did_not_write(folders, when):
     assert theirs.read_text() == "somebody's database"
 
 
-@pytest.mark.known_bug("H36")
 def test_after_a_power_cut_that_empties_one_disk_of_five_the_cluster_needs_no_operator(up):
     """H36. Every machine is back, so there is nothing more to wait for."""
     cluster = up(5)

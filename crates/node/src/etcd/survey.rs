@@ -2,6 +2,7 @@
 
 use seamline_protocol::voters::{self, Log, Report};
 
+use super::directory::Listing;
 use super::peers::{Greeting, Peers};
 use super::supervisor::MemberState;
 
@@ -25,9 +26,12 @@ impl Survey {
         }
         let others: Vec<Report> =
             answers.iter().filter(|answer| answer.address != peers.address).filter_map(report).collect();
-        let newest = voters::complete_log(&own, &others).ok()?;
+        let directory = peers.directory();
+        let is_emptied = |member: &&Listing| answers.iter().any(|it| it.address == member.address && it.has_lost(member));
+        let emptied = directory.members.iter().filter(is_emptied).map(|member| member.id).collect();
+        let newest = voters::recoverable_log(&own, &others, &emptied).ok()?;
         // A node without a vote may remember better than all these logs.
-        let is_outdated = peers.directory().index > newest.position.last_index;
+        let is_outdated = directory.index > newest.position.last_index;
         let is_lone = newest.memberships().any(|voters| voters.len() == 1);
         if is_outdated || (is_lone && !peers.has_company(answers)) {
             return None;

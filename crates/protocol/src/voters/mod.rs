@@ -11,7 +11,7 @@
 mod cold_start;
 mod replacement;
 
-pub use cold_start::{Log, Position, Report, Voters, Wait, cold_start, complete_log};
+pub use cold_start::{Log, Position, Report, Voters, Wait, cold_start, complete_log, recoverable_log};
 pub use replacement::{Candidate, Change, Health, Member, SILENCE_MAX, VOTERS_MAX, VOTERS_MIN, next_change};
 
 /// etcd's number for a member. A node that joins again gets a new one.

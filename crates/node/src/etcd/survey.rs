@@ -27,7 +27,8 @@ impl Survey {
         let others: Vec<Report> =
             answers.iter().filter(|answer| answer.address != peers.address).filter_map(report).collect();
         let directory = peers.directory();
-        let is_emptied = |member: &&Listing| answers.iter().any(|it| it.address == member.address && it.has_lost(member));
+        let is_emptied =
+            |member: &&Listing| answers.iter().any(|it| it.address == member.address && it.has_lost(member));
         let emptied = directory.members.iter().filter(is_emptied).map(|member| member.id).collect();
         let newest = voters::recoverable_log(&own, &others, &emptied).ok()?;
         // A node without a vote may remember better than all these logs.

@@ -111,7 +111,8 @@ impl Legend {
     /// the second class.
     pub fn check_order(&self, bands: &[String]) -> Result<(), String> {
         // In a name of a letter or two, such as a soil's or a climate's, the case may count.
-        let plain = |name: &str| if name.len() > 2 { name.to_lowercase().replace([' ', '_', '-'], "") } else { name.into() };
+        let plain =
+            |name: &str| if name.len() > 2 { name.to_lowercase().replace([' ', '_', '-'], "") } else { name.into() };
         let (names, Codes(codes)) = (self.names().map(plain).collect::<Vec<_>>(), self.codes());
         let own = names.iter().skip(usize::from(bands.len() == 1));
         // Such as the `prob_` in `prob_water` and `prob_trees`.

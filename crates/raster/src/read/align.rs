@@ -92,7 +92,8 @@ impl Raster {
         }
         // Three bytes and an alpha would again be four bytes.
         let wider = if header.is_byte && header.bands == 3 && !is_masked { " -ot UInt16" } else { "" };
-        let unified = if header.is_byte && header.has_holes && header.bands > 1 { " -wo UNIFIED_SRC_NODATA=YES" } else { "" };
+        let unified =
+            if header.is_byte && header.has_holes && header.bands > 1 { " -wo UNIFIED_SRC_NODATA=YES" } else { "" };
         // For a COG, the default is cubic, which would make new classes between two codes.
         format!(" with: gdalwarp -r near -of COG -co BIGTIFF=YES{wider}{unified} -dstalpha {arguments} OUT.tif")
     }

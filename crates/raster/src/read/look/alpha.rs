@@ -2,9 +2,9 @@
 
 use seamline_model::{InputError, Pixels};
 
-use crate::read::{Raster, TILE_SIDE};
 use super::scores::{extremes, total_of};
 use super::{Mistake, Tally, Verdict};
+use crate::read::{Raster, TILE_SIDE};
 
 /// What GDAL stores in an alpha band where there is data.
 const OPAQUE: [f32; 3] = [255.0, 32767.0, 65535.0];
@@ -33,7 +33,17 @@ pub(super) struct LastBand {
 impl Default for LastBand {
     fn default() -> LastBand {
         let scale = [1.0, 0.0];
-        LastBand { is_watched: true, scale, pixels: 0, not_zero: 0, lit: 0, superfluous: 0, opaque: 0, alone: 0, rivalled: 0 }
+        LastBand {
+            is_watched: true,
+            scale,
+            pixels: 0,
+            not_zero: 0,
+            lit: 0,
+            superfluous: 0,
+            opaque: 0,
+            alone: 0,
+            rivalled: 0,
+        }
     }
 }
 
@@ -100,7 +110,8 @@ pub(super) fn of_mask(raster: &Raster) -> Result<Verdict, InputError> {
         }
         let with_data = || pixels.values.as_chunks::<4>().0.iter().filter(|pixel| pixel.iter().any(|&it| it > 0.0));
         let whole = || with_data().filter(|pixel| total_of(*pixel).is_some());
-        let is_shared = |pixel: &[f32; 4]| pixel[3] > 0.0 && !OPAQUE.contains(&pixel[3]) && total_of(&pixel[..3]).is_none();
+        let is_shared =
+            |pixel: &[f32; 4]| pixel[3] > 0.0 && !OPAQUE.contains(&pixel[3]) && total_of(&pixel[..3]).is_none();
         if 10 * whole().count() >= 9 * with_data().count() && whole().any(is_shared) {
             return Ok(Verdict::Mistaken(Mistake::ClassAsAlpha));
         }

@@ -151,9 +151,15 @@ def test_a_lost_chunk_is_no_hole_and_is_made_again(tmp_path):
     assert seamline.label(seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 32, 0), **READ).digest == right
 
 
-@pytest.mark.parametrize("network", [
-    lambda it: 100 * rasters.softmax(it), lambda it: it.argmax(0)[None], lambda it: 0.1 * rasters.softmax(it)[:1],
-], ids=["percent", "labels", "a sigmoid that finds nothing"])
+@pytest.mark.parametrize(
+    "network",
+    [
+        lambda it: 100 * rasters.softmax(it),
+        lambda it: it.argmax(0)[None],
+        lambda it: 0.1 * rasters.softmax(it)[:1],
+    ],
+    ids=["percent", "labels", "a sigmoid that finds nothing"],
+)
 def test_other_output_that_is_no_logits_is_refused_and_not_stored(network, tmp_path):
     with pytest.raises(seamline.BadInput, match="trust_input=True"):
         seamline.predict(network, LOGITS, tmp_path / "p.zarr", 32, 0)

@@ -52,6 +52,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | Data in and out | |
 |---|---|
 | [A confidence that finds mistakes](a-confidence-that-finds-mistakes.md) | Which number tells a reviewer where a map is wrong |
+| [Advice that keeps a map](advice-that-keeps-a-map.md) | What to tell somebody whose raster is on another grid |
 | [Decoding each block once](decoding-each-block-once.md) | Why real files cost three to twelve times the mosaic, and what waits where now |
 | [Features that get no pixel](features-that-get-no-pixel.md) | What `rasterize` does with thin and hidden polygons |
 | [Hostile input](hostile-input.md) | How to keep a few kilobytes from taking gigabytes, and to tell `chmod` from a write |
@@ -62,6 +63,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Reading model folders, and writing results](reading-model-folders.md) | How to read a tile of a file that is larger than memory |
 | [Reading rasters whose blocks are not our tiles](reading-rasters.md) | What to do when a file's blocks are not our tiles |
 | [Reading what GDAL reads](reading-what-gdal-reads.md) | Sidecars, and the files that we misread without a word |
+| [Refusing input by the look of its values](refusing-by-look.md) | When do a raster's values show that it is not what it is given as |
 | [Resuming a network, and the store that it leaves](resuming-a-network.md) | When `predict` may rely on windows that are stored already |
 | [Scores without a survey, and pixels without data](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
 | [What outside services do](what-outside-services-do.md) | How a long job outlasts throttling, expired keys and thin links, and what it takes to reach somebody else's etcd |

@@ -152,7 +152,8 @@ impl<A> Cluster<A> {
         let disk = &self.hosts[host].disk;
         let mut mirrors = disk.mirrors();
         mirrors.retain(|&epoch, _| Some(epoch) != disk.epoch());
-        let (jobs, users) = audit_mirror(disk.originals().chain(disk.durable()).filter(|(name, _)| !disk.is_former(name)));
+        let (jobs, users) =
+            audit_mirror(disk.originals().chain(disk.durable()).filter(|(name, _)| !disk.is_former(name)));
         let with_twins = |job: JobId| jobs.iter().filter(move |it| it.job == job || it.twin_of == Some(job));
         for (former_jobs, former_users) in mirrors.into_values() {
             if former_users > users {

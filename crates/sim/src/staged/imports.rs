@@ -179,7 +179,7 @@ fn meet_in_every_state(how: Return) {
         for theirs in [Unfinished(3), Cancelled(3), Done, Forgotten] {
             for they_have_time in [false, true] {
                 case += 1;
-                let has_time = [case % 3 == 0, they_have_time];
+                let has_time = [case.is_multiple_of(3), they_have_time];
                 println!("ours {ours:?}, theirs {theirs:?}, with time: {has_time:?}");
                 meet(ours, theirs, how, has_time).unwrap();
             }

@@ -1,4 +1,4 @@
-# A100. A round that a recovery has lost can return after its copies were deleted (open)
+# A100. A round that a recovery has lost can return after its copies were deleted
 
 A sweep of the simulator found it. [A19](A19-two-sides-of-a-recovery.md) had admitted one form of it, without a test.
 
@@ -28,3 +28,5 @@ So the outputs were still lost. There was time for only one build, and the reaso
 
 **The tests.** `a_round_that_a_latecomer_brings_back_still_has_the_survivors_copies` in the simulator is expected to fail. `a_round_that_a_latecomer_brings_back_is_recomputed_or_leaves_a_spare` shows what holds.
 The simulator's check is unchanged, so a sweep can meet this again. One seed in 100,000 did.
+
+**Closed since,** by [replacing the merge with an import](../importing-after-a-recovery.md).

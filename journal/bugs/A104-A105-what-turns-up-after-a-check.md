@@ -22,3 +22,5 @@ A real node syncs its folder with the first file that it syncs in each run, so s
 **The tests.** `a_note_of_a_stop_that_turns_up_after_a_recovery_does_not_halt_etcd` and `parts_of_a_ledger_that_a_recovery_could_not_use_do_not_halt_etcd_later`, in `crates/sim/src/staged/merges.rs`. The second is expected to fail.
 
 **The cost.** None. No format changes.
+
+**Closed since,** by [replacing the merge with an import](../importing-after-a-recovery.md).

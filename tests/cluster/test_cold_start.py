@@ -310,8 +310,7 @@ def test_a_recovery_tells_an_outdated_log_from_the_newest(up):
     cluster.start(outdated, newest)
     cluster.recover(at=newest)
     all_serve(cluster, before, after, names=[outdated, newest])
-    has_said_so = lambda name: "another survivor has a newer log" in (cluster.folder / f"logs/{name}.log").read_text()
-    assert has_said_so(outdated) and not has_said_so(newest)
+    assert [(it["job"], it["state"], "recovered_at" in it) for it in cluster.jobs()] == [(before, "done", False), (after, "done", False)]
 
 
 def flip_a_bit_of(cluster, name, report):

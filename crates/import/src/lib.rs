@@ -192,13 +192,9 @@ impl<H: Host> Importer<H> {
             let ImportReply::Receipts(receipts) = self.ask(ImportRequest::Jobs(records.source, offers)).await? else {
                 unreachable!("offers get receipts")
             };
-            for (job, receipt) in jobs.into_iter().zip(receipts) {
-                if receipt.wants_more {
-                    due.push((job, Some(receipt)));
-                } else {
-                    self.receipts.push(receipt);
-                }
-            }
+            let unfinished = jobs.into_iter().zip(&receipts).filter(|(_, receipt)| receipt.wants_more);
+            due.extend(unfinished.map(|(job, &receipt)| (job, Some(receipt))));
+            self.receipts.extend(receipts.iter().filter(|receipt| !receipt.wants_more));
         }
         self.reports.append(&mut records.reports());
         Ok(())

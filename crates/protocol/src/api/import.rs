@@ -91,7 +91,7 @@ pub enum ImportReply {
     Done,
     /// The cluster's users have this version.
     Users(UsersVersion),
-    /// One for each offer, in their order.
+    /// One for each offer, in their order, and then one for each twin that the cluster has.
     Receipts(Vec<Receipt>),
     /// The jobs whose former copies have to be kept.
     Unclaimed(Vec<JobId>),

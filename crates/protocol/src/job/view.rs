@@ -28,7 +28,7 @@ pub struct Standing {
     pub run: RunId,
     /// Queued, running or paused. An ended job runs only to make lost results again.
     pub state: JobState,
-    /// It has paused for its input, and has not [got past that](crate::job::ledger::Fate::paused_until) yet.
+    /// It has paused for its input, and has not [got past that](crate::job::state::State::paused_until) yet.
     pub is_on_trial: bool,
     /// The first round of this run that is not saved.
     pub frontier: Round,

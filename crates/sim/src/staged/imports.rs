@@ -8,12 +8,14 @@ use seamline_model::Round;
 use seamline_protocol::{JobState, Request, audit_etcd};
 
 use super::sources::under_way;
+use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
 use crate::disk::{Ailment, Disk};
 use crate::referee::{Known, Violation, users};
 use crate::scenario::EtcdKind;
 use crate::store::pairs;
+use crate::toy::Toy;
 use crate::world::{Alarm, World};
 
 const LAST_ROUND: Round = 6;
@@ -22,6 +24,8 @@ const LAST_ROUND: Round = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Side {
     Unknown,
+    /// It is unknown, and its key has made another job, which is done or has been forgotten.
+    Resubmitted { is_forgotten: bool },
     Unfinished(Round),
     Cancelled(Round),
     Done,
@@ -45,11 +49,11 @@ fn expected(ours: Side, theirs: Side) -> (Side, Option<Side>) {
     use Side::*;
     match (ours, theirs) {
         (Forgotten, _) | (_, Forgotten) => (Forgotten, None),
-        (Unknown, _) | (Unfinished(_), Done) => (theirs, None),
+        (Unknown | Resubmitted { .. }, _) | (Unfinished(_), Done) => (theirs, None),
         (Unfinished(here), Unfinished(there) | Cancelled(there)) if here <= there => (theirs, None),
         (Unfinished(here), Cancelled(_)) => (Cancelled(here), Some(theirs)),
         (Cancelled(here), Unfinished(there)) if here < there => (ours, Some(Cancelled(there))),
-        (_, Unknown | Unfinished(_)) => (ours, None),
+        (_, Unknown | Resubmitted { .. } | Unfinished(_)) => (ours, None),
         (Cancelled(_) | Done, _) => (ours, (ours != theirs).then_some(theirs)),
     }
 }
@@ -68,6 +72,9 @@ impl World {
     fn play(&mut self, side: Side, has_time: bool) -> Result<Side, Violation> {
         let round = match side {
             Side::Unknown => return Ok(side),
+            Side::Resubmitted { is_forgotten } => {
+ return self.play(if is_forgotten { Side::Forgotten } else { Side::Done }, has_time).map(|_| side);
+ }
             Side::Unfinished(round) | Side::Cancelled(round) => round,
             Side::Done | Side::Forgotten => LAST_ROUND,
         };
@@ -133,7 +140,8 @@ fn meet(ours: Side, theirs: Side, how: Return, has_time: [bool; 2]) -> Result<()
     let their_disks = world.disks();
     world.dismiss_clients();
     world.remove_the_input(ours == Side::Unfinished(2));
-    world.recover_with(if ours == Side::Unknown { vec![Disk::default(); 5] } else { early })?;
+    let is_lost = matches!(ours, Side::Unknown | Side::Resubmitted { .. });
+    world.recover_with(if is_lost { vec![Disk::default(); 5] } else { early })?;
     let ours = world.play(ours, has_time[0])?;
     world.dismiss_clients();
     for _ in 0..if how == Return::Twice { 2 } else { 1 } {
@@ -144,8 +152,11 @@ fn meet(ours: Side, theirs: Side, how: Return, has_time: [bool; 2]) -> Result<()
     let mut wanted = BTreeSet::from_iter(twin.map(|twin| (Some(id), twin)));
     wanted.extend((job != Side::Forgotten).then_some((None, job)));
     let mut found = BTreeSet::new();
-    for status in audit_etcd(&pairs(&world.cluster.store.content)) {
-        assert!(status.job == id || status.twin_of == Some(id));
+    let mut jobs = audit_etcd(&pairs(&world.cluster.store.content));
+    let others = jobs.extract_if(.., |status| status.job != id && status.twin_of != Some(id));
+    let copies: Vec<_> = others.map(|other| world.fewest_copies(other.job, LAST_ROUND).min(3)).collect();
+    assert_eq!(copies, Vec::from_iter((ours == Side::Resubmitted { is_forgotten: false }).then_some(3)));
+    for status in jobs {
         let side = match status.state {
             JobState::Done(_) => Side::Done,
             JobState::Cancelled => Side::Cancelled(status.saved_round),
@@ -175,7 +186,8 @@ fn meet(ours: Side, theirs: Side, how: Return, has_time: [bool; 2]) -> Result<()
 fn meet_in_every_state(how: Return) {
     use Side::*;
     let mut case = how as usize;
-    for ours in [Unknown, Unfinished(2), Unfinished(4), Cancelled(2), Cancelled(3), Done, Forgotten] {
+    let [kept, gone] = [false, true].map(|is_forgotten| Resubmitted { is_forgotten });
+    for ours in [Unknown, kept, gone, Unfinished(2), Unfinished(4), Cancelled(2), Cancelled(3), Done, Forgotten] {
         for theirs in [Unfinished(3), Cancelled(3), Done, Forgotten] {
             for they_have_time in [false, true] {
                 case += 1;
@@ -220,4 +232,35 @@ fn a_machine_that_returns_only_to_leave_hands_over_its_former_data() {
 #[test]
 fn importing_the_same_disks_again_changes_nothing() {
     meet_in_every_state(Return::Twice);
+}
+
+/// Such a ledger takes many offers and many transactions, and reaches the nodes well after their copies are ready.
+#[test]
+fn a_long_ledger_is_imported_whole_and_gets_every_copy() -> Result<(), Violation> {
+    for (case, how) in (0..12).zip([Return::Together, Return::WithPowerCuts, Return::WithPowerCuts].iter().cycle()) {
+        let is_cancelled_here = case % 2 == 0;
+        let mut world = World::staged(config(3), 5, vec![job("toy", Toy::in_a_row(5, 1000), 50 * MILLI)]);
+        world.dice = crate::dice::Dice::new(case);
+        world.run_until(|world| world.known[0].round >= 2)?;
+        let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+        world.run_until(|world| world.known[0].round >= 600)?;
+        world.remove_the_input(true);
+        world.run_for(20)?;
+        let (theirs, their_disks) = (world.known[0].round, world.disks());
+        world.dismiss_clients();
+        world.recover_with(early)?;
+        if is_cancelled_here {
+            world.cancel_the_job()?;
+            world.run_for(60)?;
+        }
+        world.cluster.network.weather.latency = 100 * MILLI;
+        world.bring_back(&their_disks, *how)?;
+
+        let id = if is_cancelled_here { id.twin(theirs + 1) } else { id };
+        let jobs = audit_etcd(&pairs(&world.cluster.store.content));
+        assert_eq!(jobs.len(), 1 + usize::from(is_cancelled_here), "case {case}");
+        assert!(jobs.iter().any(|status| (status.job, status.saved_round) == (id, theirs)), "case {case}");
+        assert!(world.fewest_copies(id, theirs) >= 3, "case {case}");
+    }
+    Ok(())
 }

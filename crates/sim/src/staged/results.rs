@@ -213,51 +213,15 @@ fn recover_without_n0(world: &mut World) -> Result<(), Violation> {
     Ok(())
 }
 
-/// R37. A recovery misses the only node that knows a job, which is submitted and run again. Then that node returns.
-#[test]
-fn a_node_with_the_results_of_a_rival_submission_can_leave() -> Result<(), Violation> {
-    let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 6), MILLI)]);
-    recover_without_the_job(&mut world)?;
-    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
-    world.run_until(|world| !world.has_clients())?;
-    world.run_for(40)?;
-    world.cluster.start(0);
-    (0..3).for_each(|_| world.add_host());
-    world.run_for(30)?;
 
-    // Whichever submission has won, one of these has the other's results.
-    (0..2).for_each(|host| world.cluster.ask_to_leave(host));
-    world.run_until(|world| world.cluster.hosts[..2].iter().all(|host| host.retired))?;
-    world.conclude()
-}
-
-/// R42. The same, but the first submission was cancelled, and so has fewer rounds than its rival.
-#[test]
-fn a_node_with_the_results_of_a_shorter_rival_can_leave() -> Result<(), Violation> {
-    let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(4, 40), 500 * MILLI)]);
-    world.run_until(|world| world.known[0].round >= 2)?;
-    let id = world.scenario.jobs[0].id();
-    world.employ(0, Client { job: 0, request: Request::Cancel(id), role: Role::Owner });
-    recover_without_the_job(&mut world)?;
-    world.known[0] = Default::default();
-    world.employ(0, Client::owner(0, &world.scenario.jobs[0]));
-    world.run_until(|world| !world.has_clients())?;
-    world.run_for(40)?;
-    world.cluster.start(0);
-    world.run_for(30)?;
-    assert!(world.cluster.hosts[0].results(id).next().is_some());
-
-    world.cluster.ask_to_leave(0);
-    world.run_until(|world| world.cluster.hosts[0].retired)
-}
 
 /// A job of so many shards takes its nodes some seconds to import.
-const DISPLACED_SHARDS: u32 = 1000;
+const MANY_SHARDS: u32 = 1000;
 
 /// N0 is down, with the only results of a job. Its key has since gone to other work, whose tiles take `cost`.
-fn about_to_be_displaced(cost: Micros) -> Result<World, Violation> {
-    let mut first = job("toy", Toy::in_a_row(DISPLACED_SHARDS, 2), 10);
-    first.submission.shards = Some(DISPLACED_SHARDS);
+fn about_to_be_imported(cost: Micros) -> Result<World, Violation> {
+    let mut first = job("toy", Toy::in_a_row(MANY_SHARDS, 2), 10);
+    first.submission.shards = Some(MANY_SHARDS);
     let mut world = World::staged(Config { segment_bytes: 16 << 10, ..config(3) }, 3, vec![first]);
     give_the_key_to_other_work(&mut world, cost)?;
     world.cluster.hosts[0].hardware.sync = 400 * MILLI;
@@ -280,7 +244,7 @@ fn submit_other_work(world: &mut World, cost: Micros) -> Result<(), Violation> {
     world.run_for(40)
 }
 
-/// How many results of the displaced job have been imported.
+/// How many results of the lost job have been imported.
 fn imported_results(world: &World) -> u32 {
     let joined = world.cluster.hosts.iter().filter(|host| host.disk.identity == world.cluster.identity);
     let holdings = joined.flat_map(|host| audit(host.disk.present()));
@@ -288,20 +252,10 @@ fn imported_results(world: &World) -> u32 {
     imported.map(|held| held.shard).collect::<BTreeSet<_>>().len() as u32
 }
 
-/// R43.
-#[test]
-fn a_node_that_leaves_as_it_returns_hands_over_the_results_of_a_displaced_job() -> Result<(), Violation> {
-    let mut world = about_to_be_displaced(MILLI)?;
-    world.cluster.start(0);
-    world.cluster.ask_to_leave(0);
-    world.run_until(|world| world.cluster.hosts[0].retired)?;
-    assert_eq!(imported_results(&world), DISPLACED_SHARDS);
-    Ok(())
-}
 
 /// A35. The node can read its results, but not the only copy of their ledger.
 #[test]
-fn a_node_that_leaves_keeps_the_results_of_a_rival_whose_ledger_it_cannot_read() -> Result<(), Violation> {
+fn a_node_that_leaves_keeps_the_results_of_a_job_whose_ledger_it_cannot_read() -> Result<(), Violation> {
     let config = Config { segment_bytes: 1, ..config(3) };
     let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 2), MILLI)]);
     give_the_key_to_other_work(&mut world, MILLI)?;
@@ -325,51 +279,22 @@ fn a_node_that_leaves_keeps_the_results_of_a_rival_whose_ledger_it_cannot_read()
 
 /// R43. The job that has the key is still running.
 #[test]
-fn a_restart_loses_no_result_of_a_displaced_job() -> Result<(), Violation> {
-    let mut world = about_to_be_displaced(100 * SECOND)?;
+fn a_restart_loses_no_result_of_an_imported_job() -> Result<(), Violation> {
+    let mut world = about_to_be_imported(100 * SECOND)?;
     world.cluster.start(0);
     world.run_until(|world| imported_results(world) > 0)?;
-    assert!(imported_results(&world) < DISPLACED_SHARDS && world.known[0].ending.is_none());
+    assert!(imported_results(&world) < MANY_SHARDS && world.known[0].ending.is_none());
     world.kill(0, SECOND)?;
     world.run_for(60)?;
-    assert_eq!(imported_results(&world), DISPLACED_SHARDS);
+    assert_eq!(imported_results(&world), MANY_SHARDS);
     Ok(())
 }
 
-/// R45. The mark of the forgotten job is loose, or in a page.
-#[test]
-fn a_displaced_job_keeps_its_results_although_its_rival_is_forgotten() -> Result<(), Violation> {
-    for is_packed in [false, true] {
-        let mut world = about_to_be_displaced(MILLI)?;
-        if is_packed {
-            for host in 1..4 {
-                world.cluster.hosts[host].config.loose_marks_max = 1;
-                world.kill(host, SECOND)?;
-            }
-        }
-        let id = world.scenario.jobs[0].id();
-        world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
-        world.run_until(|world| world.known[0].forgotten)?;
-        world.run_for(10)?;
-        let keys = crate::store::pairs(&world.cluster.store.content);
-        assert_eq!(keys.iter().all(|(key, _)| !key.ends_with(&id.to_string())), is_packed);
-
-        world.cluster.start(0);
-        world.run_until(|world| imported_results(world) > 0)?;
-        assert!(imported_results(&world) < DISPLACED_SHARDS);
-        world.kill(0, SECOND)?;
-        world.run_for(60)?;
-        assert_eq!(imported_results(&world), DISPLACED_SHARDS);
-        let node = &world.cluster.hosts[0].process.as_ref().unwrap().node;
-        assert!((0..DISPLACED_SHARDS).all(|shard| !node.holds_result(id, shard)));
-    }
-    Ok(())
-}
 
 /// R46. The disk is full when its node returns, and then gives only errors for a minute.
 #[test]
-fn results_that_can_be_read_again_go_to_their_displaced_job() -> Result<(), Violation> {
-    let mut world = about_to_be_displaced(MILLI)?;
+fn results_that_can_be_read_again_go_to_their_job() -> Result<(), Violation> {
+    let mut world = about_to_be_imported(MILLI)?;
     world.cluster.hosts[0].disk.ailment = Some(Ailment::Full);
     world.cluster.start(0);
     world.run_until(|world| world.cluster.hosts[0].process.as_ref().unwrap().node.confirmed().len() == 2)?;
@@ -379,85 +304,16 @@ fn results_that_can_be_read_again_go_to_their_displaced_job() -> Result<(), Viol
     assert_eq!(imported_results(&world), 0);
     world.cluster.hosts[0].disk.ailment = None;
     world.run_for(60)?;
-    assert_eq!(imported_results(&world), DISPLACED_SHARDS);
+    assert_eq!(imported_results(&world), MANY_SHARDS);
     Ok(())
 }
 
-/// N0 is down, with the only logs of a job that has just ended. Its input is gone, and its key has gone to other work.
-fn displaced_before_it_has_results(config: Config, cost: Micros) -> Result<World, Violation> {
-    let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 12), MILLI)]);
-    world.run_until(|world| world.known[0].ending.is_some())?;
-    world.run_for(1)?;
-    world.kill(0, FOR_GOOD)?;
-    assert!(
-        world.known[0].shards == Some(4)
-            && world.cluster.hosts[0].results(world.scenario.jobs[0].id()).next().is_none()
-    );
-    recover_without_n0(&mut world)?;
-    submit_other_work(&mut world, cost)?;
-    Ok(world)
-}
 
-/// R50. Its rival is running, archived or forgotten. N0 returns in one of four ways.
-#[test]
-fn a_displaced_job_keeps_its_logs() -> Result<(), Violation> {
-    for rival in ["runs", "is archived", "is forgotten"] {
-        for n0 in ["stays", "leaves", "is restarted", "cannot read"] {
-            let cost = if rival == "runs" { 100 * SECOND } else { MILLI };
-            let mut world = displaced_before_it_has_results(config(3), cost)?;
-            let id = world.scenario.jobs[0].id();
-            if rival == "is forgotten" {
-                world.employ(0, Client { job: 0, request: Request::Forget(id), role: Role::Owner });
-                world.run_until(|world| world.known[0].forgotten)?;
-            }
-            let disk = &mut world.cluster.hosts[0].disk;
-            match n0 {
-                "cannot read" => disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect(),
-                "is restarted" => disk.ailment = Some(Ailment::Full),
-                _ => {}
-            }
-            world.cluster.start(0);
-            if n0 == "leaves" {
-                world.cluster.ask_to_leave(0);
-            }
-            world.run_for(20)?;
-            if n0 == "is restarted" {
-                world.kill(0, SECOND)?;
-            }
-            world.cluster.hosts[0].disk.unreadable.clear();
-            world.cluster.hosts[0].disk.ailment = None;
-            world.run_for(120)?;
-            assert_eq!(imported_results(&world), 4, "the rival {rival}, and n0 {n0}");
 
-            world.cluster.ask_to_leave(0);
-            world.run_until(|world| world.cluster.hosts[0].retired)?;
-        }
-    }
-    Ok(())
-}
-
-/// R50. One segment with entries cannot be read at first, so the logs have a hole, or lack their beginning or their end.
-#[test]
-fn a_displaced_job_keeps_the_parts_of_its_logs_that_can_be_read() -> Result<(), Violation> {
-    for eighths in 0..=8 {
-        let mut world = displaced_before_it_has_results(Config { segment_bytes: 1, ..config(3) }, MILLI)?;
-        let disk = &mut world.cluster.hosts[0].disk;
-        let mut files: Vec<_> = disk.lengths().map(|(name, _)| name.to_owned()).collect();
-        files.retain(|name| name.ends_with(".log"));
-        assert!(files.len() > 8);
-        disk.unreadable = vec![files.swap_remove((files.len() - 1) * eighths / 8)];
-        world.cluster.start(0);
-        world.run_for(20)?;
-        world.cluster.hosts[0].disk.unreadable.clear();
-        world.run_for(300)?;
-        assert_eq!(imported_results(&world), 4, "at {eighths} eighths");
-    }
-    Ok(())
-}
 
 /// R50. The job was still running. It fails for want of its input, but the rounds that were saved have a result.
 #[test]
-fn a_displaced_job_that_cannot_go_on_keeps_its_saved_rounds() -> Result<(), Violation> {
+fn an_imported_job_that_cannot_go_on_keeps_its_saved_rounds() -> Result<(), Violation> {
     let config = Config { replay_rounds: 2, ..config(3) };
     let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 60), 500 * MILLI)]);
     world.run_until(|world| world.known[0].round >= 20)?;
@@ -544,10 +400,10 @@ fn an_upload_stays_while_its_job_may_be_in_a_file_that_cannot_be_read() -> Resul
     world.conclude()
 }
 
-/// R47. N0 has had a job's upload for over an hour, and sleeps through the recovery. It then hears of the rival at once,
-/// and of the job's new id only later, since that comes with a long description over a busy link.
+/// R47. N0 has had a job's upload for over an hour, and sleeps through the recovery. It then hears of the other work at once,
+/// and of its own job only later, since that comes with a long description over a busy link.
 #[test]
-fn a_displaced_job_keeps_its_upload() -> Result<(), Violation> {
+fn an_imported_job_keeps_its_upload() -> Result<(), Violation> {
     let (mut first, blob) = with_an_upload();
     first.submission.description = "x".repeat(100_000).into();
     let mut world = World::staged(config(3), 3, vec![first]);
@@ -569,29 +425,6 @@ fn a_displaced_job_keeps_its_upload() -> Result<(), Violation> {
     Ok(())
 }
 
-/// R48. N0 returns unable to read its files, and hears of the rival. They come back while it runs, or while it is down.
-#[test]
-fn a_job_whose_files_come_back_after_its_rival_is_known_is_displaced() -> Result<(), Violation> {
-    for is_restarted in [false, true] {
-        let mut world = about_to_be_displaced(MILLI)?;
-        let disk = &mut world.cluster.hosts[0].disk;
-        disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect();
-        world.cluster.start(0);
-        world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
-        world.run_for(10)?;
-        assert!(!world.has_reached("a job is restored from a survivor"));
-        if is_restarted {
-            world.kill(0, SECOND)?;
-        }
-        world.cluster.hosts[0].disk.unreadable.clear();
-        world.run_for(120)?;
-        assert_eq!(imported_results(&world), DISPLACED_SHARDS);
-        for process in world.cluster.hosts.iter().flat_map(|host| &host.process) {
-            assert_eq!(process.node.confirmed().len(), 2);
-        }
-    }
-    Ok(())
-}
 
 fn segment_with_header(disk: &Disk) -> String {
     let has_title = |content: &[u8]| content.windows(3).any(|bytes| bytes == b"toy");
@@ -620,44 +453,6 @@ fn a_summary_waits_for_a_header_that_cannot_be_read() -> Result<(), Violation> {
     Ok(())
 }
 
-/// R58. As in R48, but the job's header and its summary are in two segments, and those come back one after the other.
-#[test]
-fn a_displaced_job_keeps_the_records_that_come_back_apart_from_its_header() -> Result<(), Violation> {
-    for is_forgotten in [false, true] {
-        for is_header_first in [false, true] {
-            let config = Config { segment_bytes: 1, ..config(3) };
-            let mut world = World::staged(config, 3, vec![job("toy", Toy::in_a_row(4, 2), MILLI)]);
-            world.run_until(|world| world.has_reached("a job is archived"))?;
-            world.run_for(10)?;
-            give_the_key_to_other_work(&mut world, MILLI)?;
-            if is_forgotten {
-                world.employ(
-                    0,
-                    Client { job: 0, request: Request::Forget(world.scenario.jobs[0].id()), role: Role::Owner },
-                );
-                world.run_until(|world| world.known[0].forgotten)?;
-            }
-            let disk = &mut world.cluster.hosts[0].disk;
-            let header = segment_with_header(disk);
-            disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect();
-            world.cluster.start(0);
-            world.run_until(|world| world.cluster.hosts[0].is_admitted())?;
-            world.run_for(10)?;
-            world.cluster.hosts[0].disk.unreadable.retain(|name| (*name == header) != is_header_first);
-            world.run_for(60)?;
-            world.cluster.hosts[0].disk.unreadable.clear();
-            world.run_for(120)?;
-
-            let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
-            let displaced =
-                jobs.iter().find(|job| job.job != world.scenario.jobs[0].id() && job.saved_round == 2).unwrap();
-            let case = format!("forgotten: {is_forgotten}, header first: {is_header_first}");
-            assert!(matches!(displaced.state, JobState::Done(_)), "{case}");
-            assert_eq!(imported_results(&world), 4, "{case}");
-        }
-    }
-    Ok(())
-}
 
 /// R60, R61. A recovery misses n0, the only node with a job that has just ended, and whose input is gone. N0 returns unable
 /// to read one of its segments for two minutes, in which the job fails at an early round.
@@ -793,7 +588,7 @@ fn fill_the_disk_after(world: &mut World, seconds: u64) -> Result<(), Violation>
 }
 
 fn is_done_once_any_segment_returns(meanwhile: impl Fn(&mut World) -> Result<(), Violation>) -> Result<(), Violation> {
-    for (rounds, is_displaced, is_restarted) in [(1, false, false), (1, true, false), (6, false, true), (6, true, true)]
+    for (rounds, is_key_reused, is_restarted) in [(1, false, false), (1, true, false), (6, false, true), (6, true, true)]
     {
         for segment in 0.. {
             let config = Config { segment_bytes: 1, ..config(3) };
@@ -807,7 +602,7 @@ fn is_done_once_any_segment_returns(meanwhile: impl Fn(&mut World) -> Result<(),
             let Some(file) = file else { break };
             disk.unreadable = vec![file];
             recover_without_n0(&mut world)?;
-            if is_displaced {
+            if is_key_reused {
                 submit_other_work(&mut world, MILLI)?;
             } else {
                 world.scenario.jobs[0].source.change();
@@ -821,7 +616,7 @@ fn is_done_once_any_segment_returns(meanwhile: impl Fn(&mut World) -> Result<(),
             world.cluster.hosts[0].disk.unreadable.clear();
             world.run_for(60)?;
 
-            let case = format!("segment {segment} of {rounds} rounds, displaced: {is_displaced}");
+            let case = format!("segment {segment} of {rounds} rounds, key reused: {is_key_reused}");
             let jobs = world.cluster.hosts[1].process.as_ref().unwrap().node.confirmed();
             let done = jobs.iter().find(|job| job.saved_round == rounds).expect(&case);
             let holdings = world.cluster.hosts.iter().flat_map(|host| audit(host.disk.present()));

@@ -13,7 +13,7 @@ use crate::report::listing;
 use crate::terminal::{note, print};
 
 const NOT_FENCED: &str = "Machines that were only cut off cannot be stopped from here, and may still be serving \
-    clients. Each joins this cluster when it meets it, and what it had confirmed is merged in.";
+    clients. Each joins this cluster when it meets it, and what it had confirmed is imported.";
 
 const NOT_VOUCHED_FOR: &str = "What only the missing machines knew is lost, unless they come back. That can be a job \
     that was submitted, cancelled or forgotten, or a user who was added or revoked, in the last moments before they \

@@ -53,12 +53,15 @@ pub fn serve(
                 let offer = decode(&offer.0).ok_or_else(invalid)?;
                 receipts.push(Import { source, offer, is_recovering }.take(cx, jobs));
             }
+            // Other nodes may have brought these, and this one may have copies for them.
+            let twins = jobs.ids(|job| job.draft.twin_of().is_some()).into_iter();
+            receipts.extend(twins.map(|twin| final_receipt(jobs, twin)));
             Ok(ImportReply::Receipts(receipts))
         }
         ImportRequest::Cancels(ids) => {
             let cancel = |&id: &JobId| {
                 jobs.edit(id).into_iter().for_each(|job| job.draft.cancel());
-                Receipt { job: id, version: jobs.version(id), wants_more: false }
+                final_receipt(jobs, id)
             };
             Ok(ImportReply::Receipts(ids.iter().map(cancel).collect()))
         }
@@ -81,6 +84,10 @@ pub fn check_not_importing(ledger: &Ledger) -> Result<(), Refusal> {
         return Err(Refusal::Unavailable(format!("job {} is being imported from before a recovery", ledger.job)));
     }
     Ok(())
+}
+
+fn final_receipt(jobs: &Jobs, job: JobId) -> Receipt {
+    Receipt { job, version: jobs.version(job), wants_more: false }
 }
 
 fn recovered_with(cx: &Context, rounds: Round) -> Recovered {
@@ -109,7 +116,7 @@ impl Import {
             }
             self.copy(cx, jobs, id)
         };
-        Receipt { job: id, version: jobs.version(id), wants_more }
+        Receipt { wants_more, ..final_receipt(jobs, id) }
     }
 
     fn forget(&self, cx: &Context, jobs: &mut Jobs) {

@@ -116,8 +116,9 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
         let Some(job) = jobs.edit(id) else { continue };
         // How far the last leader had come in deciding the rounds again is not known for sure.
         let is_half_decided = job.draft.is_rewound() && job.draft.drops_decisions();
-        // A process alone may find its ledger shorter than its logs are folded, and then nothing joins the two.
-        let is_short = !job.draft.has_ended() && folded > job.draft.len();
+        // Damage may leave a process alone with less of a ledger than its logs are folded for, and then nothing joins the two.
+        let has_results = nodes.up.values().any(|peer| peer.results.contains_key(&job.draft.run()));
+        let is_short = !job.draft.has_ended() && (folded > job.draft.len() || has_results);
         if is_half_decided || is_short {
             job.draft.rewind();
         }

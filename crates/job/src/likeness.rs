@@ -115,6 +115,10 @@ impl Grid for EmptyGrid {
         self.score_shift
     }
 
+    fn trust(&self, _: Rect) -> Result<Vec<u8>, InputError> {
+        Err(no_data(&self.name))
+    }
+
     fn can_change(&self) -> bool {
         self.can_change
     }

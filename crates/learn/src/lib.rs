@@ -12,6 +12,7 @@
 //! | `annotations`, `sample` | What a scene's annotations say of each pixel; the windows that the start is fitted on |
 //! | `problem` | The digest of what is minimised, which says whether earlier weights may be started from |
 //! | `features` | From an image's bands to features and kinds of edge |
+//! | `gate`, `units` | The [`Gate`], which knows the annotated ground; the refusal of features in other units |
 //! | `weights`, `weighted` | [`Weights`] and their file; the grid that they make of an image |
 //! | `scenes` | [`Learning`] from annotated scenes, and the [`Plan`] that is made for it first |
 //! | `graphs` | The same for region graphs: [`GraphWeights`], [`GraphPlan`] and [`GraphLearning`] |
@@ -29,6 +30,7 @@ mod confusion;
 mod evaluation;
 mod evidence;
 mod features;
+mod gate;
 mod graphs;
 mod layout;
 mod matrix;
@@ -36,6 +38,7 @@ mod problem;
 mod sample;
 mod scenes;
 mod training;
+mod units;
 mod weighted;
 mod weights;
 
@@ -44,6 +47,7 @@ pub use config::{LearnConfig, Objective};
 pub use confusion::Confusion;
 pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
 pub use features::{Band, Contrast, Recipe};
+pub use gate::{Familiarity, Gate};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use problem::{Problem, Warm};
 pub use scenes::{Learning, Plan};

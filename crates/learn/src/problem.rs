@@ -71,6 +71,11 @@ impl Problem {
         Ok(Problem { shared, classes: of_classes.iter().enumerate().map(class).collect() })
     }
 
+    /// The classes that some annotation allows.
+    pub fn annotated_classes(&self) -> Vec<usize> {
+        (0..self.classes.len()).filter(|&class| self.classes[class].is_some()).collect()
+    }
+
     /// The digest of the whole, if the classes had these numbers. One without a number is new.
     pub fn digest(&self, numbers: &[Option<usize>]) -> Digest {
         let numbered = |(class, number): (&Option<Digest>, &Option<usize>)| {

@@ -3,6 +3,12 @@
 //! A solver reads a few rows at a time. Without windows, their scores are made right into its patch. With them a feature
 //! looks up to 40 pixels around, so scores are made in square blocks, and a thread keeps those of its tile until it is
 //! told to [forget](forget_blocks) them.
+//!
+//! Weights that correct a network are blended with its own scores, and their edges with weak ones, by the [trust](crate::gate):
+//!
+//! ```text
+//! model = fallback + trust * (gain * learned - fallback)
+//! ```
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -13,6 +19,7 @@ use seamline_model::{Grid, Image, InputError, Isa, Patch, Rect, Shape, TileId, T
 use serde::{Deserialize, Serialize};
 
 use crate::features::Features;
+use crate::gate::{Gate, Trust};
 use crate::matrix::{Strided, multiply, padded};
 use crate::weights::Weights;
 
@@ -78,8 +85,11 @@ struct Weighted {
     remainders: Remainders,
     /// `[feature][label]`.
     matrix: Vec<f32>,
-    /// By kind.
-    strengths: Vec<u32>,
+    /// By kind, before they are rounded down: where the trust is 0, and where it is 1.
+    strengths: [Vec<f64>; 2],
+    trust: Option<Trust>,
+    /// What the learned scores are multiplied by, if they are blended with a network's.
+    gain: Option<f32>,
     penalty: Option<Vec<u32>>,
     blocks: Tiling,
     identity: Arc<()>,
@@ -88,25 +98,34 @@ struct Weighted {
 
 impl Weights {
     /// The finest scale for marginals at a temperature, or for a labeling if that is 0.
-    pub fn scale_for(&self, temperature: f64) -> WeightScale {
-        WeightScale::Fine(Steps::fit(self.edge_cost_max(), temperature, f64::INFINITY))
+    pub fn scale_for(&self, gate: Option<&Gate>, temperature: f64) -> WeightScale {
+        WeightScale::Fine(Steps::fit(self.edge_cost_max(gate), temperature, f64::INFINITY))
     }
 
     /// A [grid](Weights::grid)'s unit is 2^-this nats.
-    pub fn fraction_bits(&self, scale: WeightScale) -> u32 {
-        self.bits(scale).edges as u32
+    pub fn fraction_bits(&self, gate: Option<&Gate>, scale: WeightScale) -> u32 {
+        self.bits(gate, scale).edges as u32
     }
 
     fn penalty_max(&self) -> f64 {
         self.penalty.as_ref().map_or(1.0, |table| largest(&table.concat()))
     }
 
-    fn edge_cost_max(&self) -> f64 {
-        largest(&self.recipe.contrast.strengths(&self.strengths)) * self.penalty_max()
+    /// The strength of each kind of edge in nats, where the trust is 0 and where it is 1.
+    fn strengths_by_kind(&self, gate: Option<&Gate>) -> [Vec<f32>; 2] {
+        let learned = self.recipe.contrast.strengths(&self.strengths);
+        match gate.and_then(|gate| gate.fallback.as_ref()) {
+            Some(it) => [self.recipe.contrast.strengths(&it.strengths), learned.iter().map(|nats| it.gain * nats).collect()],
+            None => [learned.clone(), learned],
+        }
     }
 
-    fn bits(&self, scale: WeightScale) -> Bits {
-        let (has_table, edge_cost_max) = (self.penalty.is_some(), self.edge_cost_max());
+    fn edge_cost_max(&self, gate: Option<&Gate>) -> f64 {
+        largest(&self.strengths_by_kind(gate).concat()) * self.penalty_max()
+    }
+
+    fn bits(&self, gate: Option<&Gate>, scale: WeightScale) -> Bits {
+        let (has_table, edge_cost_max) = (self.penalty.is_some(), self.edge_cost_max(gate));
         let finest =
             |value: f64, most: f64, bits: i32| (0..=bits).rev().find(|&bits| value * power_of_two(bits) <= most);
         let WeightScale::Fine(steps) = scale else {
@@ -119,7 +138,7 @@ impl Weights {
         let mut penalties = finest(self.penalty_max(), PENALTY_UNITS_MAX, 200).filter(|_| has_table).unwrap_or(0);
         // A gap is relative to the edges that are cut, and one of them loses a unit of its strength and of its penalty.
         if let Some(table) = self.penalty.as_ref().filter(|_| steps.is_curved()) {
-            let weakest = least_above_zero(&self.recipe.contrast.strengths(&self.strengths));
+            let weakest = least_above_zero(&self.strengths_by_kind(gate).concat());
             let cheapest = least_above_zero(&table.concat());
             while weakest * power_of_two(edges - penalties - 1)
                 >= STRENGTH_UNITS_MIN.max(cheapest * power_of_two(penalties))
@@ -133,32 +152,33 @@ impl Weights {
     /// The model of an image, in which each pixel's best score is 0.
     ///
     /// Scores are rounded up, and strengths and penalties down, so that a bound holds for the weights as they are.
-    pub fn grid(&self, image: Arc<dyn Image>, scale: WeightScale, isa: Isa) -> Result<Arc<dyn Grid>, InputError> {
+    pub fn grid(&self, image: Arc<dyn Image>, gate: Option<&Gate>, scale: WeightScale, isa: Isa) -> Result<Arc<dyn Grid>, InputError> {
         let invalid = |why| InputError::Invalid(format!("{} {why}", image.name()));
-        if !self.is_sound() {
+        if !self.is_sound() || gate.is_some_and(|gate| !gate.fits(&self.recipe, self.classes.len())) {
             return Err(invalid("came with weights that do not fit each other; submit it again"));
         }
         self.recipe.check_bands(&*image)?;
         let Rect { height, width, .. } = image.extent();
         let shape = Shape { height: height as u64, width: width as u64, labels: self.classes.len() };
         let blocks = Tiling::new(shape, self.block()).ok_or_else(|| invalid("is too large; cut it into parts"))?;
-        let bits = self.bits(scale);
+        let bits = self.bits(gate, scale);
         let scaled = |values: &[f32], bits| -> Vec<f64> {
             values.iter().map(|&it| f64::from(it) * power_of_two(bits)).collect()
         };
         let whole = |values: &[f64]| values.iter().map(|&it| it as u32).collect::<Vec<_>>();
-        let mut strengths = scaled(&self.recipe.contrast.strengths(&self.strengths), bits.edges - bits.penalties);
+        let mut by_trust = self.strengths_by_kind(gate).map(|nats| scaled(&nats, bits.edges - bits.penalties));
         let table = self.penalty.as_ref().map(|table| scaled(&table.concat(), bits.penalties));
-        if self.edge_cost_max() == 0.0 {
-            strengths.fill(0.0);
+        if self.edge_cost_max(gate) == 0.0 {
+            by_trust.iter_mut().for_each(|strengths| strengths.fill(0.0));
         }
+        let (strengths, is_blended) = (by_trust.concat(), by_trust[0] != by_trust[1]);
         if largest(&strengths) * table.as_deref().map_or(1.0, largest) > EDGE_UNITS_MAX.into() {
             return Err(invalid("came with a scale that does not fit its weights; submit it again"));
         }
         let remainders = match scale {
             WeightScale::Fine(steps) => Remainders {
-                in_strengths: strengths.iter().any(|it| it.fract() > 0.0),
-                in_zeros: strengths.iter().any(|&it| it > 0.0 && it < 1.0),
+                in_strengths: is_blended || strengths.iter().any(|it| it.fract() > 0.0),
+                in_zeros: strengths.iter().any(|&it| (is_blended || it > 0.0) && it < 1.0),
                 in_penalties: table.as_ref().map_or([false; 2], |table| inexact_penalties(table, shape.labels)),
                 ..steps.remainders(false)
             },
@@ -170,7 +190,9 @@ impl Weights {
             score_shift: (bits.edges - bits.scores) as u32,
             remainders,
             matrix: self.layout().matrix(&self.vector()),
-            strengths: whole(&strengths),
+            strengths: by_trust,
+            trust: gate.map(|gate| gate.over(&image, isa)),
+            gain: gate.and_then(|gate| gate.fallback.as_ref()).map(|fallback| fallback.gain),
             penalty: table.as_deref().map(whole),
             weights: self.clone(),
             identity: Arc::default(),
@@ -209,17 +231,81 @@ fn inexact_penalties(table: &[f64], labels: usize) -> [bool; 2] {
     inexact
 }
 
+/// The trust in the pixels of a rectangle, as far as the model depends on it.
+#[derive(Default)]
+struct Shares {
+    trust: Vec<u8>,
+    rect: Rect,
+}
+
+/// Turns one pixel's learned scores into the model's. The weights only rearrange the classes that they have learned,
+/// so one that was never annotated wins just where the network says so.
+#[inline(always)]
+fn blend(scores: &mut [f32], gain: f32, network: &[f32], is_learned: &[bool], trust: f32) {
+    let best = |scores: &[f32]| {
+        let learned = scores.iter().zip(is_learned);
+        learned.fold(f32::MIN, |best, (&score, &is_learned)| if is_learned && score > best { score } else { best })
+    };
+    let (our_best, its_best) = (best(scores), best(network));
+    for ((score, &given), &is_learned) in scores.iter_mut().zip(network).zip(is_learned) {
+        let corrected = if is_learned { its_best + gain * (*score - our_best) } else { given };
+        *score = given + trust * (corrected - given);
+    }
+}
+
+fn index(rect: Rect, y: u64, x: u64) -> usize {
+    (y - rect.top) as usize * rect.width + (x - rect.left) as usize
+}
+
 impl Weighted {
+    /// Those of `part` and of the other ends of its edges.
+    fn shares(&self, part: Rect) -> Result<Shares, InputError> {
+        let rect = part.grown(1, self.image.extent());
+        match self.trust.as_ref().filter(|_| self.gain.is_some()) {
+            Some(trust) => Ok(Shares { trust: trust.read(rect)?, rect }),
+            None => Ok(Shares::default()),
+        }
+    }
+
+    /// The strengths of those edges of `part` that come from so many rows above and columns to the left. An edge has
+    /// the lesser trust of its two ends.
+    fn edges(&self, kinds: &[u8], (down, right): (u64, u64), shares: &Shares, part: Rect) -> Vec<u32> {
+        let [weak, learned] = &self.strengths;
+        if self.gain.is_none() {
+            return kinds.iter().map(|&kind| learned.get(usize::from(kind)).map_or(0, |&units| units as u32)).collect();
+        }
+        let mut strengths = Vec::with_capacity(kinds.len());
+        for (y, row) in (part.top..).zip(kinds.chunks_exact(part.width + right as usize)) {
+            strengths.extend((part.left..).zip(row).map(|(x, &kind)| {
+                let Some(&weak) = weak.get(usize::from(kind)) else { return 0 };
+                let trust = shares.trust[index(shares.rect, y, x)].min(shares.trust[index(shares.rect, y - down, x - right)]);
+                let learned = learned[usize::from(kind)];
+                (weak + f64::from(trust) / 255.0 * (learned - weak)).min(weak.max(learned)) as u32
+            }));
+        }
+        strengths
+    }
+
     /// Gives `take` the scores in nats of a few pixels at a time, with the row and the column of the first in `part`.
     /// Each pixel's are padded.
-    fn multiply(&self, features: &Features, part: Rect, mut take: impl FnMut(usize, usize, &[f32])) {
-        let lanes = padded(self.shape().labels);
+    fn multiply(&self, features: &Features, shares: &Shares, part: Rect, mut take: impl FnMut(usize, usize, &[f32])) {
+        let (lanes, bands) = (padded(self.shape().labels), self.image.bands());
+        let is_learned: Vec<bool> = self.weights.classes.iter().map(|class| !class.is_absent()).collect();
         let mut product = vec![0.0; BATCH * lanes];
         for y in 0..part.height {
             let row = features.by_pixel(y);
             for x in (0..part.width).step_by(BATCH) {
                 let product = &mut product[..BATCH.min(part.width - x) * lanes];
                 multiply(self.isa, Strided { values: &row.values[x..], ..row }, &self.matrix, lanes, product);
+                if let Some(gain) = self.gain {
+                    let ((given, around), (y, x)) = (&features.given, (part.top + y as u64, part.left + x as u64));
+                    let pixels = (index(*around, y, x)..).zip(&shares.trust[index(shares.rect, y, x)..]);
+                    for (scores, (at, &trust)) in product.chunks_exact_mut(lanes).zip(pixels) {
+                        if given.valid[at] {
+                            blend(scores, gain, &given.values[at * bands..], &is_learned, f32::from(trust) / 255.0);
+                        }
+                    }
+                }
                 take(y, x, product);
             }
         }
@@ -228,7 +314,8 @@ impl Weighted {
     /// Fills the `part` of a patch that covers `rect`.
     fn make(&self, part: Rect, patch: &mut Patch, rect: Rect) -> Result<(), InputError> {
         let (features, labels) = (self.weights.recipe.read(&*self.image, part, self.isa)?, self.shape().labels);
-        self.multiply(&features, part, |y, x, product| {
+        let shares = self.shares(part)?;
+        self.multiply(&features, &shares, part, |y, x, product| {
             let first = ((part.top - rect.top) as usize + y) * rect.width + (part.left - rect.left) as usize + x;
             let pixels =
                 product.chunks_exact(padded(labels)).zip(patch.scores[first * labels..].chunks_exact_mut(labels));
@@ -244,8 +331,8 @@ impl Weighted {
                 },
             );
         });
-        let strength = |&kind: &u8| self.strengths.get(usize::from(kind)).copied().unwrap_or(0);
-        let [across, along]: [Vec<u32>; 2] = features.kinds.map(|kinds| kinds.iter().map(strength).collect());
+        let across = self.edges(&features.kinds[0], (0, 1), &shares, part);
+        let along = self.edges(&features.kinds[1], (1, 0), &shares, part);
         copy_edges([&across, &along], part, patch, rect);
         Ok(())
     }
@@ -295,7 +382,7 @@ impl Grid for Weighted {
     }
 
     fn strength_max(&self) -> u32 {
-        self.strengths.iter().copied().max().unwrap_or(0)
+        largest(&self.strengths[0]).max(largest(&self.strengths[1])) as u32
     }
 
     fn score_shift(&self) -> u32 {
@@ -317,7 +404,7 @@ impl Grid for Weighted {
         for block in self.blocks.covering(rect).map(|id| self.blocks.rect(id)) {
             let part = block.intersection(rect).expect("the block meets the rectangle");
             let features = self.weights.recipe.read(&*self.image, part, self.isa)?;
-            self.multiply(&features, part, |y, x, product| {
+            self.multiply(&features, &self.shares(part)?, part, |y, x, product| {
                 let first = ((part.top - rect.top) as usize + y) * rect.width + (part.left - rect.left) as usize + x;
                 let pixels = product.chunks_exact(padded(labels)).map(|values| &values[..labels]);
                 for (values, costs) in pixels.zip(costs[first * labels..].chunks_exact_mut(labels)) {
@@ -329,6 +416,10 @@ impl Grid for Weighted {
             });
         }
         Ok(costs)
+    }
+
+    fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        self.trust.as_ref().map_or_else(|| Ok(vec![u8::MAX; rect.area()]), |trust| trust.read(rect))
     }
 
     fn can_change(&self) -> bool {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::classes::Linear;
 use crate::features::{Recipe, TERMS};
+use crate::gate::Gate;
 use crate::layout::Layout;
 
 /// The most that an edge may cost, in nats. It is the range of the fast kernel of inference.
@@ -28,15 +29,17 @@ pub struct Weights {
 }
 
 #[derive(Serialize)]
-struct File<'a, Legend, Provenance> {
+struct File<'a, Legend, Scores, Provenance> {
     format: &'a str,
     labels: usize,
     bands: usize,
     legend: Legend,
+    scores: Scores,
     made_from: Provenance,
     features: Vec<String>,
     #[serde(flatten)]
     weights: &'a Weights,
+    gate: Option<&'a Gate>,
 }
 
 impl Weights {
@@ -57,12 +60,13 @@ impl Weights {
         if weights.is_sound() { Ok(weights) } else { Err(invalid(&"its numbers do not fit each other")) }
     }
 
-    /// The text of a weights file, with the legend of its classes and a record of what it was `made_from`.
-    pub fn to_json(&self, legend: impl Serialize, made_from: impl Serialize) -> String {
+    /// The text of a weights file, with the legend of its classes, how a network's `scores` are read if the features
+    /// are those, and a record of what it was `made_from`.
+    pub fn to_json(&self, gate: Option<&Gate>, legend: impl Serialize, scores: impl Serialize, made_from: impl Serialize) -> String {
         let labels = self.classes.len();
         let bands = self.recipe.bands.len();
         let features = self.recipe.names();
-        let file = File { format: FORMAT, labels, bands, legend, made_from, features, weights: self };
+        let file = File { format: FORMAT, labels, bands, legend, scores, made_from, features, weights: self, gate };
         readable(&file)
     }
 

@@ -2,6 +2,8 @@
 //!
 //! Like a [`Grid`](crate::Grid), neither is ever held whole.
 
+use std::sync::Arc;
+
 use crate::{InputError, Label, Rect};
 
 /// The annotation of a pixel that nobody labeled.
@@ -38,6 +40,11 @@ pub trait Image: Send + Sync {
     /// How many of those, at the end, are not features but the *guide*: the image whose contrast edges follow.
     fn guide_bands(&self) -> usize {
         0
+    }
+
+    /// The guide by itself, if it can be read without the features.
+    fn guide(&self) -> Option<Arc<dyn Image>> {
+        None
     }
 
     /// Says that `rect` will be read soon. It is only a hint.

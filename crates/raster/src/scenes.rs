@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::{BandOrder, Inputs, Raster, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
+/// So many levels of folders below the scenes' own are searched for scenes that would be left out.
+const LEVELS_SEARCHED: usize = 4;
 /// In the order in which they are looked for. A folder of arrays may well keep the pictures that those were made from.
 const ENDINGS: [&str; 8] = ["npy", "tif", "tiff", "vrt", "zarr", "png", "jpg", "jpeg"];
 const LAYOUTS: &str = "give a folder of scenes, each a folder with features.tif and annotations.tif, \
@@ -120,7 +122,10 @@ impl ImageFile {
                 }
             }
         }
-        Ok(None)
+        // Only a listing shows a name in capitals, and not every folder can be listed.
+        let names = folder.entries().unwrap_or_default();
+        let mut images = by_stem(folder, &names).into_iter();
+        Ok(images.find(|(found, _)| found.eq_ignore_ascii_case(stem)).map(|(_, place)| place))
     }
 
     /// Opens it, if it is still what was described.
@@ -219,6 +224,7 @@ impl SceneFiles {
         let has = |name: &str| folders.iter().any(|folder| folder == name);
         let mut scenes = if has("images") && has("masks") {
             folders.iter().try_for_each(|name| check_is_no_scene(&place.join(name), "the scenes in images/"))?;
+            check_no_scenes_below(&place, LEVELS_SEARCHED)?;
             paired_by_name(&place, has("guides"))?
         } else {
             in_folders(&place, folders)?
@@ -314,19 +320,65 @@ fn check_is_no_scene(folder: &Place, others: &str) -> Result<(), InputError> {
     Ok(())
 }
 
+/// Refuses scenes that lie deeper than they are looked for. To read them could mix held-out scenes with the others.
+fn check_no_scenes_below(folder: &Place, levels: usize) -> Result<(), InputError> {
+    for inner in plain_folders(folder) {
+        let names = inner.entries().unwrap_or_default();
+        let stems = by_stem(&inner, &names);
+        let has = |wanted: &str| stems.keys().chain(&names).any(|name| name.eq_ignore_ascii_case(wanted));
+        if (has("features") && has("annotations")) || (has("images") && has("masks")) {
+            let fix = "put all the scenes that are meant side by side, and move the rest away";
+            return Err(inner.invalid(format!("it lies too deep to be read as a scene, and would be left out; {fix}")));
+        }
+        if levels > 1 {
+            check_no_scenes_below(&inner, levels - 1)?;
+        }
+    }
+    Ok(())
+}
+
+/// The folders in one, as far as it can be listed, that are neither hidden nor Zarr stores.
+fn plain_folders(parent: &Place) -> Vec<Place> {
+    let mut names = parent.folders().unwrap_or_default();
+    names.retain(|name| !name.starts_with('.') && crate::Format::of(name).is_none());
+    names.sort();
+    names.iter().map(|name| parent.join(name)).collect()
+}
+
 fn in_folders(parent: &Place, mut names: Vec<String>) -> Result<Vec<Annotated>, InputError> {
     // The top of a volume has this, and only root may read it.
     names.retain(|name| name != "lost+found");
     names.sort();
     names.dedup();
-    let found = side_by_side(&names, SCENES_AT_ONCE, |name| Annotated::in_folder(&parent.join(name)))?;
+    let found = side_by_side(&names, SCENES_AT_ONCE, |name| {
+        let folder = parent.join(name);
+        if !name.starts_with('.') && crate::Format::of(name).is_none() {
+            check_holds_no_pairs(&folder)?;
+            check_no_scenes_below(&folder, LEVELS_SEARCHED)?;
+        }
+        Annotated::in_folder(&folder)
+    })?;
     Ok(found.into_iter().flatten().collect())
+}
+
+/// Refuses a folder with `images/` and `masks/` that lies where a single scene is expected.
+fn check_holds_no_pairs(folder: &Place) -> Result<(), InputError> {
+    let inner = plain_folders(folder);
+    if ["images", "masks"].iter().all(|name| inner.contains(&folder.join(name))) {
+        let fix = "name this folder itself, with all the scenes that are meant in it, or move it away";
+        return Err(folder.invalid(format!("it has images/ and masks/ of its own, which would be left out; {fix}")));
+    }
+    Ok(())
 }
 
 /// The scenes whose files have one name, apart from their endings, in `images/`, `masks/` and `guides/`.
 fn paired_by_name(parent: &Place, has_guides: bool) -> Result<Vec<Annotated>, InputError> {
     let images: Vec<_> = images_in(&parent.join("images"))?.into_iter().collect();
     let masks = images_in(&parent.join("masks"))?;
+    let has_image = |stem: &String| images.binary_search_by(|(other, _)| other.cmp(stem)).is_ok();
+    if let Some((stem, mask)) = masks.iter().find(|(stem, _)| !has_image(stem)) {
+        return Err(mask.invalid(format!("images/ has no image called {stem}; add one, or move this away")));
+    }
     let guides = has_guides.then(|| images_in(&parent.join("guides"))).transpose()?;
     side_by_side(&images, SCENES_AT_ONCE, |(stem, image)| {
         let partner = |files: &BTreeMap<String, Place>, folder: &str| {
@@ -338,9 +390,21 @@ fn paired_by_name(parent: &Place, has_guides: bool) -> Result<Vec<Annotated>, In
     })
 }
 
-/// The images in a folder, by their names without the ending.
+/// The images in a folder, by their names without the ending. None may lie in a folder within it.
 fn images_in(folder: &Place) -> Result<BTreeMap<String, Place>, InputError> {
     let names = folder.entries().map_err(|why| folder.unreadable(why))?;
+    let mut inner = vec![folder.clone()];
+    for _ in 0..LEVELS_SEARCHED {
+        inner = inner.iter().flat_map(plain_folders).collect();
+        if let Some(found) = inner.iter().find(|it| !by_stem(it, &it.entries().unwrap_or_default()).is_empty()) {
+            return Err(found.invalid(format!("its images would be left out; move them up into {folder}, or away")));
+        }
+    }
+    Ok(by_stem(folder, &names))
+}
+
+/// Those of a folder's entries that are images, by their names without the ending.
+fn by_stem(folder: &Place, names: &[String]) -> BTreeMap<String, Place> {
     let mut images = BTreeMap::new();
     for wanted in ENDINGS {
         for name in names.iter().filter(|name| !name.starts_with('.')) {
@@ -349,5 +413,5 @@ fn images_in(folder: &Place) -> Result<BTreeMap<String, Place>, InputError> {
             }
         }
     }
-    Ok(images)
+    images
 }

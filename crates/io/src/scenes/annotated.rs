@@ -62,6 +62,10 @@ impl Image for Annotated {
         self.features.guide_bands()
     }
 
+    fn guide(&self) -> Option<Arc<dyn Image>> {
+        self.features.guide()
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.features.read(rect, pixels)
     }

@@ -33,6 +33,10 @@ impl Image for Guided {
         self.guide.bands()
     }
 
+    fn guide(&self) -> Option<Arc<dyn Image>> {
+        Some(self.guide.clone())
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let mut features = Pixels::default();
         let mut guide = Pixels::default();

@@ -11,7 +11,7 @@ use crate::matrix::{Strided, multiply, padded};
 pub const RUN_MAX: usize = 16;
 /// So many runs are enough to score a classifier, or to find the moments of hidden units.
 const RUNS_MAX: usize = 4000;
-/// The parts into which cross-validation cuts a sample. Each is one stretch of it, and so has scenes or areas of its
+/// The parts into which cross-validation cuts a sample. Each has whole stretches of it, and so areas of its
 /// own: held-out pixels that lay among the others would test nothing new.
 pub const FOLDS: usize = 3;
 
@@ -67,9 +67,9 @@ impl Examples {
         sum
     }
 
-    /// The runs outside a fold, and those in it.
-    pub fn split(&self, fold: usize) -> (Vec<Run>, Vec<Run>) {
-        self.runs.iter().cloned().partition(|run| run.examples.start * FOLDS / self.len() != fold)
+    /// The runs outside a fold, and those in it, if each fold has so many stretches of the sample.
+    pub fn split(&self, fold: usize, stretches: usize) -> (Vec<Run>, Vec<Run>) {
+        self.runs.iter().cloned().partition(|run| run.examples.start * FOLDS * stretches / self.len() % FOLDS != fold)
     }
 
     /// The runs whose annotations are in a range.

@@ -44,9 +44,10 @@ impl Perceptron {
         (HIDDEN_WEIGHTS_MAX / (UNITS_MAX * examples.width.max(1))).clamp(1, MEMBERS_MAX) as u64
     }
 
-    /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss.
+    /// Trains on some runs, with a penalty of `decay / 2` times the squared weights on the mean loss. Its scores are
+    /// added to the `offsets`, `[example][label]`, if there are any.
     pub fn train(
-        examples: &Examples,
+        (examples, offsets): (&Examples, &[f32]),
         runs: &[Run],
         allowed_classes: &AllowedClasses,
         hidden_units: usize,
@@ -66,22 +67,24 @@ impl Perceptron {
         let means = mean_features(examples);
         let mut first = Layer::new(width, hidden_units, &mut random);
         let mut second = Layer::new(hidden_units, labels, &mut random);
-        let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0.0); BATCH]);
+        let (mut inputs, mut annotations) = (vec![0.0; BATCH * width], [(0, 0); BATCH]);
         for step in 0..steps {
             for (place, annotation) in annotations.iter_mut().enumerate() {
                 let is_fine = coarse.is_empty() || (!fine.is_empty() && place < FINE_MIN);
                 let pool = if is_fine { &fine } else { &coarse };
                 let (example, given) = pool[random.next() as usize % pool.len()];
-                *annotation = (given, examples.costs[example]);
+                *annotation = (given, example);
                 let centred = examples.features(example).iter().zip(&means).map(|(feature, mean)| feature - mean);
                 inputs[place * width..].iter_mut().zip(centred).for_each(|(input, feature)| *input = feature);
             }
             let mut units = first.forward(&inputs, isa);
             units.iter_mut().for_each(|unit| *unit = unit.max(0.0));
             let mut slopes = second.forward(&units, isa);
-            for (scores, &(annotation, cost)) in slopes.chunks_exact_mut(second.lanes).zip(&annotations) {
+            for (scores, &(annotation, example)) in slopes.chunks_exact_mut(second.lanes).zip(&annotations) {
+                let given = offsets.get(example * labels..(example + 1) * labels).unwrap_or_default();
+                scores.iter_mut().zip(given).for_each(|(score, given)| *score += given);
                 differentiate(scores, labels, allowed_classes.allowed(annotation));
-                scores.iter_mut().for_each(|slope| *slope *= cost);
+                scores.iter_mut().for_each(|slope| *slope *= examples.costs[example]);
             }
             let mut back = second.backward(&slopes, isa);
             for (slope, &unit) in back.iter_mut().zip(&units) {

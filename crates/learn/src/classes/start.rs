@@ -3,6 +3,9 @@
 //! How much a model may learn by heart is decided here, by cross-validation on the sample. The candidates run from a
 //! strongly shrunken linear discriminant to a perceptron with little weight decay. The one that gets most held-out runs
 //! right is fitted to the whole sample, and its scores are scaled until they are as sure as they were right.
+//!
+//! If the features are a network's scores, a perceptron learns only what to add to those, so its decay pulls it towards
+//! the network.
 
 use seamline_model::{Isa, math};
 use serde::{Deserialize, Serialize};
@@ -36,6 +39,8 @@ const HANDICAP: f64 = 1.1;
 const DECAY_PER_SHRINKAGE: f64 = 1e-2;
 /// Calibration expects this share of the annotations to be arbitrary.
 const OUTLIERS: f64 = 0.1;
+/// A correction of a network is used only on familiar ground, so each fold has so many stretches, amid the others'.
+const STRETCHES_FOR_SCORES: usize = 8;
 
 /// A kind of classifier, with its regularisation.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +67,17 @@ pub struct Start {
     pub hidden: Vec<Linear>,
     /// Each class's score, from the features and then the hidden units.
     pub classes: Vec<Linear>,
+    /// Its errors on held-out runs, as a share of the network's, if there is one.
+    pub errors_left: Option<f64>,
+}
+
+/// What every candidate is fitted to.
+struct Data<'a> {
+    examples: &'a Examples,
+    allowed_classes: &'a AllowedClasses,
+    /// The classes that give a network's own scores, if there is one, and those scores as `[example][label]`.
+    network: &'a [Linear],
+    offsets: Vec<f32>,
 }
 
 /// A classifier's record on some runs.
@@ -76,23 +92,27 @@ struct Validation {
 }
 
 impl Start {
-    pub fn choose(examples: &Examples, allowed_classes: &AllowedClasses, may_add_units: bool, isa: Isa) -> Start {
+    /// `network` is empty unless the features are a network's scores.
+    pub fn choose(examples: &Examples, allowed_classes: &AllowedClasses, network: &[Linear], may_add_units: bool, isa: Isa) -> Start {
+        let corrects = !network.is_empty();
+        let offsets = if corrects { evaluate(network, &examples.values, examples.len(), isa) } else { Vec::new() };
+        let data = Data { examples, allowed_classes, network, offsets };
         let examples_per_weight = if may_add_units { Perceptron::examples_per_weight(examples) } else { 0 };
-        let may_add_units = examples_per_weight >= ENOUGH_EXAMPLES;
+        let may_add_units = corrects || examples_per_weight >= ENOUGH_EXAMPLES;
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
         let mut candidates: Vec<_> =
             CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Validation::default())).collect();
         for fold in 0..FOLDS {
-            let (seen, held_out) = examples.split(fold);
+            let (seen, held_out) = examples.split(fold, if corrects { STRETCHES_FOR_SCORES } else { 1 });
             let moments = Moments::robust(examples, &seen, allowed_classes.labels, isa);
             for (candidate, validation) in &mut candidates {
-                let (hidden, classes) = candidate.fit(examples, &seen, &moments, allowed_classes, 1, isa);
+                let (hidden, classes) = candidate.fit(&data, &seen, &moments, 1, isa);
                 validation.add(examples, &held_out, &hidden, &classes, allowed_classes, isa);
             }
         }
         let loss = |(candidate, validation): &(Classifier, Validation)| {
             let is_perceptron = matches!(candidate, Classifier::Perceptron { .. });
-            let is_favoured = is_perceptron == (examples_per_weight >= PLENTY_OF_EXAMPLES);
+            let is_favoured = is_perceptron == (corrects || examples_per_weight >= PLENTY_OF_EXAMPLES);
             if is_favoured { validation.error_rate() } else { HANDICAP * validation.error_rate() }
         };
         let (classifier, held_out) = candidates
@@ -102,7 +122,7 @@ impl Start {
 
         let moments = Moments::robust(examples, &examples.runs, allowed_classes.labels, isa);
         let (hidden, mut classes) =
-            classifier.fit(examples, &examples.runs, &moments, allowed_classes, Perceptron::members(examples), isa);
+            classifier.fit(&data, &examples.runs, &moments, Perceptron::members(examples), isa);
         let mut seen = Validation::default();
         seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
         let factor = held_out.calibration();
@@ -113,7 +133,12 @@ impl Start {
             training_error: seen.error_rate(),
             examples: examples.len(),
         };
-        Start { choice, hidden, classes }
+        let errors_left = corrects.then(|| {
+            let mut alone = Validation::default();
+            alone.add(examples, &examples.runs, &[], network, allowed_classes, isa);
+            (held_out.error_rate() + 0.01) / (alone.error_rate() + 0.01)
+        });
+        Start { choice, hidden, classes, errors_left }
     }
 }
 
@@ -140,20 +165,22 @@ impl Classifier {
     /// The hidden units and the classes, fitted to some runs that have these moments.
     fn fit(
         self,
-        examples: &Examples,
+        &Data { examples, allowed_classes, network, ref offsets }: &Data<'_>,
         runs: &[Run],
         moments: &Moments,
-        allowed_classes: &AllowedClasses,
         members: u64,
         isa: Isa,
     ) -> (Vec<Linear>, Vec<Linear>) {
         match self {
             Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
             Classifier::Perceptron { units, decay } => {
-                let train = |seed| Perceptron::train(examples, runs, allowed_classes, units, decay as f32, seed, isa);
+                let train = |seed| Perceptron::train((examples, offsets), runs, allowed_classes, units, decay as f32, seed, isa);
                 let Perceptron { hidden, mut classes } = Perceptron::average((1..=members).map(train).collect());
-                for (class, &pixels) in classes.iter_mut().zip(&moments.pixels) {
-                    class.weights.splice(..0, vec![0.0; examples.width]);
+                let nothing = Linear { bias: 0.0, weights: vec![0.0; examples.width] };
+                for (label, (class, &pixels)) in classes.iter_mut().zip(&moments.pixels).enumerate() {
+                    let given = network.get(label).unwrap_or(&nothing);
+                    class.weights.splice(..0, given.weights.iter().copied());
+                    class.bias += given.bias;
                     if pixels == 0.0 {
                         *class = Linear::absent(class.weights.len());
                     }

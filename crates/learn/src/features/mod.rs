@@ -42,7 +42,8 @@ pub struct Recipe {
     pub bands: Vec<Band>,
     /// One for each band of its guide. If there are none, the components serve as the guide.
     pub guide: Vec<Band>,
-    /// `[component][band]`: the principal components of the scaled bands, each with a variance of 1.
+    /// `[component][band]`: the principal components of the scaled bands, each with a variance of 1. For a network's
+    /// scores they are those of the guide, whose bands then count too, and after them the scores as they are.
     pub components: Vec<Vec<f32>>,
     /// How many windows there are. Each gives means, and spreads: the fourth roots of variances.
     pub windows: usize,
@@ -65,6 +66,8 @@ pub struct Features {
     pub valid: Vec<bool>,
     /// The kinds of the edges to the left of each pixel, and of those above, laid out as in a `Patch`.
     pub kinds: [Vec<u8>; 2],
+    /// The image's own values, and the rectangle that they cover, which has a margin.
+    pub given: (Pixels, Rect),
 }
 
 impl Features {
@@ -94,6 +97,7 @@ struct Layers {
     present: Plane,
     components: Vec<Plane>,
     guide: Vec<Plane>,
+    given: (Pixels, Rect),
 }
 
 impl Layers {
@@ -146,10 +150,10 @@ impl Recipe {
 
     /// Whether the parts fit each other, as they may not in a file that was edited.
     pub fn is_sound(&self) -> bool {
-        let is_band = |band: &Band| band.least <= band.most && band.deviation > 0.0 && band.mean.is_finite();
         let guide_planes = if self.guide.is_empty() { self.components.len() } else { self.guide.len() };
-        self.bands.iter().chain(&self.guide).all(is_band)
-            && self.components.iter().all(|component| component.len() == self.bands.len())
+        self.bands.iter().chain(&self.guide).all(Band::is_sound)
+            && [self.bands.len(), self.bands.len() + self.guide.len()].contains(&self.mixed_bands())
+            && self.components.iter().all(|component| component.len() == self.mixed_bands())
             && self.components.iter().flatten().all(|number| number.is_finite())
             && self.windows <= WINDOWS_MAX
             && self.leading <= self.components.len()
@@ -185,7 +189,13 @@ impl Recipe {
         self.complete(&mut values, pitch, isa);
 
         let valid = layers.present.rows(0, 0).flatten().map(|&present| present > 0.0).collect();
-        Ok(Features { width: rect.width, values, pitch, depth, valid, kinds: self.contrast.kinds(&layers, isa) })
+        let kinds = self.contrast.kinds(&layers, isa);
+        Ok(Features { width: rect.width, values, pitch, depth, valid, kinds, given: layers.given })
+    }
+
+    /// How many of an image's bands the components are made of.
+    fn mixed_bands(&self) -> usize {
+        self.components.first().map_or(self.bands.len(), Vec::len)
     }
 
     /// The number of features before the hidden units.
@@ -210,7 +220,6 @@ impl Recipe {
             }
             let inner = counts.within(0);
             let mean = |sum: &Plane| sum.zip(&inner, |sum, count| sum / count.max(1.0));
-            let spread = |square: f32, mean: f32| ((square - mean * mean).max(0.0) + VARIANCE_FLOOR).sqrt().sqrt();
             let means: Vec<_> = sums.iter().map(mean).collect();
             means.iter().for_each(&mut append);
             for (squares, means) in squares.iter().zip(&means) {
@@ -240,7 +249,7 @@ impl Recipe {
 
         let zeros = Plane::zeros(rect, margin);
         let (components, guide) = (vec![zeros.clone(); self.components.len()], vec![zeros.clone(); self.guide.len()]);
-        let mut layers = Layers { present: zeros, components, guide };
+        let mut layers = Layers { present: zeros, components, guide, given: Default::default() };
         let mixing = self.components.concat();
         let (depth, width) = (image.bands(), padded(around.width));
         // One row at a time, as `[band][pixel]` and then as `[component][pixel]`.
@@ -256,19 +265,29 @@ impl Recipe {
                     || band.scale(scaled, valid),
                 );
             }
-            let (bands, guide) = scaled.split_at(self.bands.len() * width);
-            multiply(isa, Strided { values: &mixing, steps: (self.bands.len(), 1) }, bands, width, &mut mixed);
+            let (bands, guide) = (&scaled[..self.mixed_bands() * width], &scaled[self.bands.len() * width..]);
+            multiply(isa, Strided { values: &mixing, steps: (self.mixed_bands(), 1) }, bands, width, &mut mixed);
             let planes = layers.components.iter_mut().chain(&mut layers.guide);
             for (plane, row) in planes.zip(mixed.chunks_exact(width).chain(guide.chunks_exact(width))) {
                 plane.at_mut(y, x)[..around.width].copy_from_slice(&row[..around.width]);
             }
             layers.present.at_mut(y, x).iter_mut().zip(valid).for_each(|(into, &valid)| *into = f32::from(valid));
         }
-        Ok(layers)
+        Ok(Layers { given: (pixels, around), ..layers })
     }
 }
 
+/// The fourth root of a variance, from a mean square and a mean.
+#[inline(always)]
+pub fn spread(square: f32, mean: f32) -> f32 {
+    ((square - mean * mean).max(0.0) + VARIANCE_FLOOR).sqrt().sqrt()
+}
+
 impl Band {
+    pub(crate) fn is_sound(&self) -> bool {
+        self.least <= self.most && self.deviation > 0.0 && self.mean.is_finite()
+    }
+
     /// Scales the values that are valid, and makes the others 0.
     #[inline(always)]
     fn scale(self, values: &mut [f32], valid: &[bool]) {

@@ -1,12 +1,13 @@
 //! What is learned from a region graph, and the file that holds it.
 
-use seamline_model::InputError;
-use seamline_model::graph::{Header, Table};
+use seamline_model::{InputError, TileId};
+use seamline_model::graph::{Graph, Header, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::classes::Linear;
 use crate::layout::Layout;
 use crate::training::digest;
+use crate::units::{self, Usual};
 
 const FORMAT: &str = "seamline graph weights 1";
 
@@ -129,6 +130,24 @@ impl GraphWeights {
             format!("{labels} labels, {variable} features a variable and {region} a region")
         };
         Err(InputError::Invalid(format!("{name} has {}, but the weights are for {}", say(found), say(wanted))))
+    }
+
+    /// Refuses a graph whose variables' features are in other units, going by a few of its tiles. Those of regions can only
+    /// move a strength within its learned range.
+    pub fn check_units(&self, graph: &dyn Graph) -> Result<(), InputError> {
+        const TILES: u64 = 8;
+        const EXAMPLES_EACH: usize = 512;
+        let (name, tiles) = (graph.name(), u64::from(graph.header().tiles));
+        self.check(name, graph.header())?;
+        let mut sample = Vec::new();
+        for i in 0..TILES.min(tiles) {
+            let piece = graph.read(TileId((i * tiles / TILES.min(tiles)) as u32))?;
+                let rows = piece.features.variables.chunks_exact(self.standardise.len().max(1));
+                let stride = rows.len().div_ceil(EXAMPLES_EACH).max(1);
+                sample.extend(rows.step_by(stride).flatten());
+        }
+        let of_variables = |&[mean, scale]: &[f32; 2]| (scale > 0.0).then(|| Usual { mean: mean.into(), deviation: 1.0 / f64::from(scale) });
+        units::check(name, &sample, &self.standardise.iter().map(of_variables).collect::<Vec<_>>())
     }
 
     fn is_sound(&self) -> bool {

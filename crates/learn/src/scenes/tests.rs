@@ -56,7 +56,7 @@ impl Scene for Coarse {
 
 fn learning(config: &LearnConfig, isa: Isa) -> (Learning, Plan) {
     let scenes: Vec<_> = open(SCENES).into_iter().map(|scene| Arc::new(Coarse(scene)) as Arc<dyn Scene>).collect();
-    let plan = Plan::survey(&scenes, config, &[vec![0, 1]], None, isa).unwrap();
+    let (plan, _) = Plan::survey(&scenes, config, &[vec![0, 1]], None, false, isa).unwrap();
     assert!(plan.class_pixels[3] > 0 && plan.examples() < 2 * 30 * 34, "some pixels have a group, and some nothing");
     (Learning::new(scenes, &plan, config, isa).unwrap(), plan)
 }
@@ -167,7 +167,7 @@ fn pixels_far_from_any_annotation_are_left_out_whatever_the_tiles() {
     assert!(near < 20_000);
     let losses = [200, 23].map(|tile| {
         let config = config(tile, 1e-4);
-        let plan = Plan::survey(&scenes, &config, &[], None, Isa::best()).unwrap();
+        let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, Isa::best()).unwrap();
         let job = Learning::new(scenes.clone(), &plan, &config, Isa::best()).unwrap();
         let start: Vec<f32> = job.trainer.start();
         let sums = sums_at(&job, &start, 60);
@@ -251,25 +251,25 @@ fn the_grid_of_some_weights_is_the_same_in_any_rectangles_and_on_any_instruction
 fn check_grid(labels: usize, windows: usize) {
     let config = LearnConfig { labels, windows: Some(windows), ..LearnConfig::default() };
     let scenes = open(&format!("scenes:1x150x140,labels={labels},bands=3"));
-    let plan = Plan::survey(&scenes, &config, &[], None, Isa::best()).unwrap();
+    let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, Isa::best()).unwrap();
     let start: Vec<f32> = plan.parameters(&config).iter().map(|parameter| parameter.start).collect();
     let weights = plan.weights(&config, &Trainer::output(TileId(0), &start)).unwrap();
-    assert_eq!(crate::Weights::from_json("it", weights.to_json((), ()).as_bytes()).as_ref(), Ok(&weights));
+    assert_eq!(crate::Weights::from_json("it", weights.to_json(None, (), (), ()).as_bytes()).as_ref(), Ok(&weights));
 
     let features = |rect| weights.recipe.read(&*scenes[0], rect, Isa::best()).unwrap();
     let (grid, all, mut whole) = (
-        weights.grid(scenes[0].clone(), weights.scale_for(0.0), Isa::best()).unwrap(),
+        weights.grid(scenes[0].clone(), None, weights.scale_for(None, 0.0), Isa::best()).unwrap(),
         features(scenes[0].extent()),
         Patch::default(),
     );
     grid.read(grid.shape().rect(), &mut whole).unwrap();
     assert!((1 << 23..=1 << 24).contains(&grid.strength_max()), "the units are the finest that fit");
-    let coarse = weights.grid(scenes[0].clone(), crate::WeightScale::Coarse, Isa::best()).unwrap();
+    let coarse = weights.grid(scenes[0].clone(), None, crate::WeightScale::Coarse, Isa::best()).unwrap();
     assert!((900..=1819).contains(&coarse.strength_max()), "an export's are the finest that fit 16-bit words");
     for isa in Isa::available() {
         let mut patch = Patch::default();
         weights
-            .grid(scenes[0].clone(), weights.scale_for(0.0), isa)
+            .grid(scenes[0].clone(), None, weights.scale_for(None, 0.0), isa)
             .unwrap()
             .read(grid.shape().rect(), &mut patch)
             .unwrap();

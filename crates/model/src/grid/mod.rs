@@ -209,6 +209,11 @@ pub trait Grid: Send + Sync {
         Ok(costs)
     }
 
+    /// If learned weights made the grid, how well they know the ground at each pixel of `rect`, from 0 to 255.
+    fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        Ok(vec![u8::MAX; rect.area()])
+    }
+
     /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read.
     fn expect(&self, _rect: Rect) {}
 

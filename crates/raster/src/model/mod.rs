@@ -341,6 +341,10 @@ where
         self.grid.costs(rect)
     }
 
+    fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        self.grid.trust(rect)
+    }
+
     fn can_change(&self) -> bool {
         true
     }

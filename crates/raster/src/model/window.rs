@@ -84,6 +84,10 @@ impl Grid for Windowed {
         self.grid.costs(self.in_whole(rect))
     }
 
+    fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        self.grid.trust(self.in_whole(rect))
+    }
+
     fn can_change(&self) -> bool {
         self.grid.can_change()
     }

@@ -1,0 +1,96 @@
+//! A look at a sample of an image, before weights are used on it.
+
+use std::sync::Arc;
+
+use seamline_model::{Image, InputError, Isa, Pixels, Rect};
+
+use super::Gate;
+use crate::features::{Band, Recipe};
+use crate::units::{self, Usual};
+
+/// The sample has windows of this side. A small image is covered whole.
+const WINDOW: usize = 32;
+/// The most windows along each side of an image, with few bands and with many.
+const WINDOWS_ALONG: [usize; 2] = [8, 4];
+const FEW_BANDS: usize = 16;
+/// One pixel in so many is taken of each window.
+const STRIDE: usize = 7;
+
+/// How well weights know an image, as shares of its pixels with data.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Familiarity {
+    /// Those where the trust is 0.
+    pub unfamiliar: f64,
+    /// Those among them whose own values are unlike any annotated pixel's too. Known things in a new arrangement, such as
+    /// a lake that fills the image, are unfamiliar but not foreign.
+    pub foreign: f64,
+}
+
+impl Gate {
+    /// Goes by a sample.
+    pub fn familiarity(&self, image: &Arc<dyn Image>, isa: Isa) -> Result<Familiarity, InputError> {
+        let trust = self.over(image, isa);
+        let (mut all, mut unfamiliar, mut foreign) = (0u32, 0u32, 0u32);
+        sample(trust.textures.image(), |window, pixels| {
+            let of_window = trust.read(window)?;
+            all += pixels.len() as u32;
+            for (_, pixel) in pixels.iter().filter(|(at, _)| of_window[*at] == 0) {
+                unfamiliar += 1;
+                foreign += u32::from(self.colours.novelty(&trust.textures.project(pixel), isa) > 1.0);
+            }
+            Ok(())
+        })?;
+        let share = |part: u32| f64::from(part) / f64::from(all.max(1));
+        Ok(Familiarity { unfamiliar: share(unfamiliar), foreign: share(foreign) })
+    }
+}
+
+impl Recipe {
+    /// Refuses an image with this recipe's bands whose features or guide are in other units. A network's scores have
+    /// none to check, since they are normalised as they are read.
+    pub fn check_units(&self, image: &dyn Image, holds_scores: bool) -> Result<(), InputError> {
+        if !holds_scores {
+            check_units(image, &self.bands)?;
+        }
+        image.guide().map_or(Ok(()), |guide| check_units(&*guide, &self.guide))
+    }
+}
+
+fn check_units(image: &dyn Image, bands: &[Band]) -> Result<(), InputError> {
+    let mut values = Vec::new();
+    sample(image, |_, pixels| {
+        values.extend(pixels.iter().flat_map(|(_, pixel)| &pixel[..bands.len()]));
+        Ok(())
+    })?;
+    let usual = |band: &Band| (band.least < band.most).then_some(Usual { mean: band.mean.into(), deviation: band.deviation.into() });
+    units::check(image.name(), &values, &bands.iter().map(usual).collect::<Vec<_>>())
+}
+
+/// Gives `take` some windows, each with the places and the values of some of its pixels. A run of pixels that have one
+/// and the same value in all bands is a fill that the file does not declare, and is left out like those without data.
+fn sample(
+    image: &dyn Image,
+    mut take: impl FnMut(Rect, &[(usize, &[f32])]) -> Result<(), InputError>,
+) -> Result<(), InputError> {
+    let (extent, bands, own_bands) = (image.extent(), image.bands(), image.bands() - image.guide_bands());
+    let spans = |side: usize| {
+        let count = side.div_ceil(WINDOW).min(WINDOWS_ALONG[usize::from(bands > FEW_BANDS)]);
+        let length = (side / count).min(WINDOW);
+        (0..count).map(move |i| ((i * side / count + (side / count - length) / 2) as u64, length))
+    };
+    let row = |(top, height)| spans(extent.width).map(move |(left, width)| Rect { top, left, height, width });
+    let windows: Vec<Rect> = spans(extent.height).flat_map(row).collect();
+    windows.iter().for_each(|&window| image.expect(window));
+    let mut pixels = Pixels::default();
+    for window in windows {
+        image.read(window, &mut pixels)?;
+        let pixel = |at: usize| &pixels.values[at * bands..][..own_bands];
+        let is_fill = |at: usize| pixel(at).iter().chain(pixel(at - 1)).all(|&value| value == pixel(at)[0]);
+        let places = (1..window.area()).step_by(STRIDE).filter(|&at| pixels.valid[at] && !is_fill(at));
+        let taken: Vec<_> = places.map(|at| (at, pixel(at))).collect();
+        if !taken.is_empty() {
+            take(window, &taken)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! Which ground weights know.
+//!
+//! The *novelty* of a place is the distance from its [texture](texture) to the nearest prototype of the annotated
+//! ground. Its unit is the median for annotated ground that was held out. With `most` the trust on the ground itself,
+//!
+//! ```text
+//! trust = clip(most - (novelty / reach - 1), 0, most)
+//! ```
+//!
+//! journal/a-gate-on-familiar-ground.md has the other forms that were tried.
+
+mod fit;
+mod inspection;
+mod prototypes;
+mod texture;
+
+use std::sync::Arc;
+
+use seamline_model::{Image, InputError, Isa, Rect};
+use serde::{Deserialize, Serialize};
+
+use crate::features::{Recipe, TERMS};
+pub use inspection::Familiarity;
+use prototypes::Prototypes;
+use texture::{CELL, Projection, Textures, cells_of};
+
+/// What is kept of the annotated ground, and what becomes of the weights elsewhere.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gate {
+    /// The trust on ground that is just like it.
+    most: f32,
+    /// The novelty from which the trust falls.
+    reach: f32,
+    /// There is one if the features are a network's scores.
+    pub(crate) fallback: Option<Fallback>,
+    /// Of the guide if there is a fallback and a guide, and else of the features.
+    projection: Projection,
+    textures: Prototypes,
+    /// The components of single pixels, of which one in a hundred has a novelty above 1.
+    colours: Prototypes,
+}
+
+/// The model that is left where the trust is 0: the network's scores, with weak edges.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fallback {
+    /// Training fixes the weights' overall size by a rule of its own. This brings them back to the network's nats.
+    pub gain: f32,
+    /// As those of [`Weights`](crate::Weights).
+    pub strengths: Vec<f32>,
+}
+
+/// The trust in some weights, over one image.
+pub struct Trust {
+    gate: Gate,
+    textures: Textures,
+    isa: Isa,
+}
+
+impl Gate {
+    /// Whether the network's scores take over where the weights are not trusted.
+    pub fn has_fallback(&self) -> bool {
+        self.fallback.is_some()
+    }
+
+    /// Whether its parts fit each other and this recipe, as they may not in a file that was edited.
+    pub fn fits(&self, recipe: &Recipe, labels: usize) -> bool {
+        let seen = if self.has_fallback() && !recipe.guide.is_empty() { &recipe.guide } else { &recipe.bands };
+        let is_fallback = |Fallback { gain, strengths }: &Fallback| {
+            recipe.bands.len() == labels
+                && (0.0..=1e3).contains(gain)
+                && strengths.len() == TERMS
+                && strengths.iter().all(|weight| (0.0..=100.0).contains(weight))
+        };
+        (0.0..=1.0).contains(&self.most)
+            && self.reach > 0.0
+            && self.fallback.iter().all(is_fallback)
+            && self.projection.is_sound()
+            && self.projection.bands.len() == seen.len()
+            && self.textures.fit_points_of(self.projection.dimensions())
+            && self.colours.fit_points_of(self.projection.components.len())
+    }
+
+    /// The memory that the trust takes, for an image with this recipe's bands.
+    pub fn reading_bytes(recipe: &Recipe) -> u64 {
+        Textures::bytes(recipe.bands.len() + recipe.guide.len())
+    }
+
+    pub(crate) fn over(&self, image: &Arc<dyn Image>, isa: Isa) -> Trust {
+        let textures = Textures::new(looked_at(image, self.has_fallback()), &self.projection);
+        Trust { gate: self.clone(), textures, isa }
+    }
+}
+
+/// A network's scores say less about the ground than its image does, and have far more bands to read.
+fn looked_at(image: &Arc<dyn Image>, holds_scores: bool) -> Arc<dyn Image> {
+    image.guide().filter(|_| holds_scores).unwrap_or_else(|| image.clone())
+}
+
+impl Trust {
+    /// That of each pixel of a rectangle, from 0 to 255. It is interpolated between the middles of the cells.
+    pub fn read(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        let cells = cells_of(rect.grown(CELL as u64 / 2, self.textures.image().extent()), CELL);
+        let Gate { most, reach, textures, .. } = &self.gate;
+        let of_cell = |texture: &Vec<f32>| 255.0 * (most + 1.0 - textures.novelty(texture, self.isa) / reach).clamp(0.0, *most);
+        let coarse: Vec<f32> = self.textures.of_cells(cells)?.iter().map(of_cell).collect();
+
+        let columns: Vec<_> = (rect.left..rect.right()).map(|x| between(x, cells.left, cells.width)).collect();
+        let mut rows = Vec::with_capacity(cells.height * rect.width);
+        for row in coarse.chunks_exact(cells.width) {
+            rows.extend(columns.iter().map(|&([left, right], share)| row[left] + share * (row[right] - row[left])));
+        }
+        let mut trust = Vec::with_capacity(rect.area());
+        for y in rect.top..rect.bottom() {
+            let (both, share) = between(y, cells.top, cells.height);
+            let [upper, lower] = both.map(|row| &rows[row * rect.width..][..rect.width]);
+            trust.extend(upper.iter().zip(lower).map(|(upper, lower)| (upper + share * (lower - upper) + 0.5) as u8));
+        }
+        Ok(trust)
+    }
+}
+
+/// The two of `count` cells, from the `first`, between whose middles a pixel lies, and how far it is towards the second.
+fn between(pixel: u64, first: u64, count: usize) -> ([usize; 2], f32) {
+    let shifted = (pixel - first * CELL as u64) as usize + CELL / 2;
+    let second = shifted / CELL;
+    ([second.saturating_sub(1), second.min(count - 1)], ((shifted % CELL) as f32 + 0.5) / CELL as f32)
+}

@@ -1,0 +1,117 @@
+//! Whether some features are in other units than those that weights were learned from.
+//!
+//! It goes only by each band's mean and deviation, which weights of every release have. Other ground or another season
+//! moves a band by a few times its size, and snow by ten; other units move it by 39 (bytes and reflectances) or more.
+
+use seamline_model::InputError;
+
+/// A value is far too large at so many times its band's usual size, or at so many deviations from its mean.
+const SIZES_MAX: f64 = 15.0;
+const DEVIATIONS_MAX: f64 = 50.0;
+/// A band is far too small at this share of its usual size.
+const SIZE_MIN: f64 = 1.0 / 25.0;
+/// Fewer examples show nothing.
+const EXAMPLES_MIN: usize = 16;
+/// Infinities, and the codes for missing data in floats, are at least this large. They have no units.
+const INFINITE: f64 = 1e19;
+
+/// What is known of a band from training.
+#[derive(Clone, Copy)]
+pub struct Usual {
+    pub mean: f64,
+    pub deviation: f64,
+}
+
+/// How a sample of one band compares with that.
+struct Found {
+    band: usize,
+    usual: Usual,
+    range: (f64, f64),
+    /// The share of the values that are far too large.
+    too_large: f64,
+    is_too_small: bool,
+}
+
+impl Usual {
+    fn size(self) -> f64 {
+        (self.mean * self.mean + self.deviation * self.deviation).sqrt()
+    }
+
+    fn is_far_below(self, value: f64) -> bool {
+        value.abs() < INFINITE
+            && (value.abs() > SIZES_MAX * self.size() || (value - self.mean).abs() > DEVIATIONS_MAX * self.deviation)
+    }
+}
+
+/// Refuses a sample, `[example][band]`, of what is called `name`. A band that never varied has no `usual`.
+pub fn check(name: &str, sample: &[f32], usual: &[Option<Usual>]) -> Result<(), InputError> {
+    if usual.is_empty() || sample.len() < EXAMPLES_MIN * usual.len() {
+        return Ok(());
+    }
+    let examples = || sample.chunks_exact(usual.len());
+    let count = examples().len() as f64;
+    let measure = |(band, usual): (usize, &Option<Usual>)| {
+        let (usual, values) = ((*usual)?, || examples().map(|example| f64::from(example[band])));
+        let range = values().fold((f64::MAX, f64::MIN), |(least, most), it| (least.min(it), most.max(it)));
+        let too_large = values().filter(|&it| usual.is_far_below(it)).count() as f64 / count;
+        let nonzero = values().filter(|&it| it != 0.0).count() as f64;
+        let size = (values().map(|it| it * it).sum::<f64>() / nonzero).sqrt();
+        Some(Found { band, usual, range, too_large, is_too_small: size < SIZE_MIN * usual.size() })
+    };
+    let found: Vec<Found> = usual.iter().enumerate().filter_map(measure).collect();
+
+    // A band that is mostly 0, such as a rare class's probability, is rightly large where that class fills the image.
+    let large: Vec<&Found> = found.iter().filter(|it| it.too_large > 0.05).collect();
+    let is_spoilt = |example: &&[f32]| large.iter().any(|it| it.usual.is_far_below(example[it.band].into()));
+    let has_grown = examples().filter(is_spoilt).count() as f64 > count / 2.0
+        && (large.len() > 2 || large.len() == found.len() || large.iter().any(|it| it.usual.mean.abs() > it.usual.deviation));
+    // Some bands are rightly small, as infrared is over water, but not as fractions of 1.
+    let small: Vec<&Found> = found.iter().filter(|it| it.is_too_small).collect();
+    let has_fractions = |it: &Found| examples().any(|example| example[it.band].fract() != 0.0);
+    let is_rescaled = |it: &&&Found| {
+        it.usual.mean > it.usual.deviation && it.usual.size() * SIZE_MIN > 1.0 && it.range.1 <= 1.0 && has_fractions(it)
+    };
+    let culprit = match small.len() {
+        _ if has_grown => large.first(),
+        bands if bands == found.len() => small.first(),
+        _ => small.iter().filter(is_rescaled).nth(1),
+    };
+    let Some(Found { band, usual, range: (least, most), .. }) = culprit else { return Ok(()) };
+    let [least, most, mean, deviation] = [*least, *most, usual.mean, usual.deviation].map(|it| it as f32);
+    Err(InputError::Invalid(format!(
+        "{name} seems to be in other units than the weights were learned from: its band {} runs from {least} to \
+         {most}, and had a mean of {mean} and a deviation of {deviation} then; convert it to those units, or learn \
+         weights for these. If it is right as it is, give --trust-input",
+        band + 1
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_refused(usual: &[(f64, f64)], value: impl Fn(usize, f32) -> f32) -> bool {
+        let usual: Vec<_> = usual.iter().map(|&(mean, deviation)| Some(Usual { mean, deviation })).collect();
+        let sample: Vec<f32> = (0..100 * usual.len()).map(|at| value(at % usual.len(), (at * 37 % 101) as f32 / 100.0)).collect();
+        check("it", &sample, &usual).is_err()
+    }
+
+    #[test]
+    fn other_units_are_refused() {
+        let bytes = [(80.0, 20.0); 3];
+        assert!(is_refused(&bytes, |_, noise| 39.0 * (50.0 + 60.0 * noise)));
+        assert!(is_refused(&bytes, |_, noise| noise));
+        assert!(is_refused(&[(3100.0, 800.0); 3], |_, noise| 50.0 + 60.0 * noise));
+        let stack = [(-4.0, 3.0), (-4.0, 3.0), (120.0, 50.0), (120.0, 50.0), (120.0, 50.0)];
+        assert!(is_refused(&stack, |_, noise| 255.0 * noise));
+        assert!(is_refused(&stack, |band, noise| if band < 2 { -8.0 * noise } else { noise }));
+    }
+
+    #[test]
+    fn snow_water_and_a_rare_class_are_not() {
+        let reflectances = [(700.0, 300.0), (900.0, 350.0), (2800.0, 900.0)];
+        assert!(!is_refused(&reflectances, |_, noise| 8000.0 + 2000.0 * noise));
+        assert!(!is_refused(&reflectances, |band, noise| if band < 2 { 400.0 } else { 20.0 } + noise));
+        assert!(!is_refused(&[(0.5, 0.4), (0.5, 0.4), (0.001, 0.03)], |band, noise| f32::from(band == 2) + noise / 99.0));
+    }
+}

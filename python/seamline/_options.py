@@ -20,6 +20,7 @@ Size = Union[int, str]
 class Options(TypedDict, total=False):
     # How to read the model
     weights: Union[Place, Weights, dict[str, Any]]
+    scores: Literal["logits", "probabilities"]
     trust_input: bool
     # What decides the answer
     tolerance: float
@@ -43,7 +44,7 @@ class Options(TypedDict, total=False):
 
 
 class InferenceOptions(Options, total=False):
-    scores: Literal["logits", "probabilities"]
+    filter: bool
     smoothing: float
     sharpness: float
     guide: Union[Place, ArrayLike]

@@ -18,7 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let lag = if is_blended { setting.parse().ok() } else { Some(1) };
     let config =
         LearnConfig { labels: labels.parse()?, tolerance: 0.0, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
-    let scenes = SceneSource::describe(scenes, &Default::default())?.open()?;
+    let scenes = SceneSource::describe(scenes, &Default::default(), Default::default())?.open()?;
     let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, Isa::best())?;
     let program = Learning::new(scenes, &plan, &config, Isa::best())?;
     let tolerance = if is_blended { 0.0 } else { setting.parse()? };

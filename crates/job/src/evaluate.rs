@@ -32,7 +32,12 @@ struct Classes {
 
 /// Scores each map against the annotations beside it, and pools the counts. Unless they are trusted, annotations are
 /// refused if they look like masks of 0 and 255.
-pub fn evaluate(pairs: &[[String; 2]], legend: Option<&str>, threads: usize, is_trusted: bool) -> Result<Scores, InputError> {
+pub fn evaluate(
+    pairs: &[[String; 2]],
+    legend: Option<&str>,
+    threads: usize,
+    is_trusted: bool,
+) -> Result<Scores, InputError> {
     let classes = Classes::new(legend.map(|name| Legend::read(name, None)).transpose()?);
     let (mut counts, mut with_bare_255) = (Counts::default(), None);
     for [map, truth] in pairs {

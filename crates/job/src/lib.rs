@@ -48,13 +48,14 @@ pub use evaluate::evaluate;
 pub use goal::{Goal, Settings};
 pub use likeness::Likeness;
 pub use model::{
-    About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
-    Window, read_graph_weights, read_weights,
+    About, Form, GraphModel, GraphSurvey, Ground, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey,
+    Weighted, WeightsFile, Window, read_graph_weights,
 };
 pub use output::{
     Beginning, Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter,
     Prepared, Sink, Turn, claim_plain_file,
 };
+pub use seamline_raster::FeatureReading;
 pub use seamline_raster::{Proof, is_blank, is_part_of_a_map, is_raster, real_name, rects, sidecars_of, stamp_of};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};

@@ -3,7 +3,7 @@
 use seamline_io::memory::Admitted;
 use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, Turn, curve};
 use seamline_raster::cache::{self, Visit};
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use crate::{About, Task};
 
@@ -17,6 +17,8 @@ pub(crate) struct Sourced {
     pub units: Option<Units>,
     /// See [`About::is_read_as_float32`]. No bound allows for that rounding, so every report names it.
     pub is_read_as_float32: bool,
+    /// See [`About::findings`].
+    pub findings: Map<String, Value>,
     /// The memory that reading the model takes on each thread.
     pub reading_bytes: u64,
     /// What a node could use besides, for decoded blocks.
@@ -73,6 +75,9 @@ impl Sourced {
         }
         if self.is_read_as_float32 {
             event["read_as"] = "float32".into();
+        }
+        if event["event"] == "done" {
+            self.findings.iter().for_each(|(key, value)| event[key] = value.clone());
         }
         event["engine"] = crate::engine().into();
         event.to_string()

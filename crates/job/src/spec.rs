@@ -155,8 +155,16 @@ impl Spec {
             program = Box::new(Wrapped(Masked { program, grid, tiling }));
         }
         let is_read_as_float32 = about.is_read_as_float32;
-        let program =
-            Wrapped(Sourced { program, units, is_read_as_float32, reading_bytes, cache_bytes, held_bytes, admitted });
+        let program = Wrapped(Sourced {
+            program,
+            units,
+            is_read_as_float32,
+            findings: about.findings(),
+            reading_bytes,
+            cache_bytes,
+            held_bytes,
+            admitted,
+        });
         Ok(Arc::new(Wrapped(Contained(program))))
     }
 }

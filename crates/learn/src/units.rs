@@ -64,7 +64,9 @@ pub fn check(name: &str, sample: &[f32], usual: &[Option<Usual>]) -> Result<(), 
     let large: Vec<&Found> = found.iter().filter(|it| it.too_large > 0.05).collect();
     let is_spoilt = |example: &&[f32]| large.iter().any(|it| it.usual.is_far_below(example[it.band].into()));
     let has_grown = examples().filter(is_spoilt).count() as f64 > count / 2.0
-        && (large.len() > 2 || large.len() == found.len() || large.iter().any(|it| it.usual.mean.abs() > it.usual.deviation));
+        && (large.len() > 2
+            || large.len() == found.len()
+            || large.iter().any(|it| it.usual.mean.abs() > it.usual.deviation));
     // Some bands are rightly small, as infrared is over water, but not as fractions of 1.
     let small: Vec<&Found> = found.iter().filter(|it| it.is_too_small).collect();
     let has_fractions = |it: &Found| examples().any(|example| example[it.band].fract() != 0.0);
@@ -92,7 +94,8 @@ mod tests {
 
     fn is_refused(usual: &[(f64, f64)], value: impl Fn(usize, f32) -> f32) -> bool {
         let usual: Vec<_> = usual.iter().map(|&(mean, deviation)| Some(Usual { mean, deviation })).collect();
-        let sample: Vec<f32> = (0..100 * usual.len()).map(|at| value(at % usual.len(), (at * 37 % 101) as f32 / 100.0)).collect();
+        let sample: Vec<f32> =
+            (0..100 * usual.len()).map(|at| value(at % usual.len(), (at * 37 % 101) as f32 / 100.0)).collect();
         check("it", &sample, &usual).is_err()
     }
 
@@ -112,6 +115,8 @@ mod tests {
         let reflectances = [(700.0, 300.0), (900.0, 350.0), (2800.0, 900.0)];
         assert!(!is_refused(&reflectances, |_, noise| 8000.0 + 2000.0 * noise));
         assert!(!is_refused(&reflectances, |band, noise| if band < 2 { 400.0 } else { 20.0 } + noise));
-        assert!(!is_refused(&[(0.5, 0.4), (0.5, 0.4), (0.001, 0.03)], |band, noise| f32::from(band == 2) + noise / 99.0));
+        assert!(
+            !is_refused(&[(0.5, 0.4), (0.5, 0.4), (0.001, 0.03)], |band, noise| f32::from(band == 2) + noise / 99.0)
+        );
     }
 }

@@ -115,7 +115,9 @@ impl Weights {
     fn strengths_by_kind(&self, gate: Option<&Gate>) -> [Vec<f32>; 2] {
         let learned = self.recipe.contrast.strengths(&self.strengths);
         match gate.and_then(|gate| gate.fallback.as_ref()) {
-            Some(it) => [self.recipe.contrast.strengths(&it.strengths), learned.iter().map(|nats| it.gain * nats).collect()],
+            Some(it) => {
+                [self.recipe.contrast.strengths(&it.strengths), learned.iter().map(|nats| it.gain * nats).collect()]
+            }
             None => [learned.clone(), learned],
         }
     }
@@ -152,7 +154,13 @@ impl Weights {
     /// The model of an image, in which each pixel's best score is 0.
     ///
     /// Scores are rounded up, and strengths and penalties down, so that a bound holds for the weights as they are.
-    pub fn grid(&self, image: Arc<dyn Image>, gate: Option<&Gate>, scale: WeightScale, isa: Isa) -> Result<Arc<dyn Grid>, InputError> {
+    pub fn grid(
+        &self,
+        image: Arc<dyn Image>,
+        gate: Option<&Gate>,
+        scale: WeightScale,
+        isa: Isa,
+    ) -> Result<Arc<dyn Grid>, InputError> {
         let invalid = |why| InputError::Invalid(format!("{} {why}", image.name()));
         if !self.is_sound() || gate.is_some_and(|gate| !gate.fits(&self.recipe, self.classes.len())) {
             return Err(invalid("came with weights that do not fit each other; submit it again"));
@@ -278,7 +286,8 @@ impl Weighted {
         for (y, row) in (part.top..).zip(kinds.chunks_exact(part.width + right as usize)) {
             strengths.extend((part.left..).zip(row).map(|(x, &kind)| {
                 let Some(&weak) = weak.get(usize::from(kind)) else { return 0 };
-                let trust = shares.trust[index(shares.rect, y, x)].min(shares.trust[index(shares.rect, y - down, x - right)]);
+                let trust =
+                    shares.trust[index(shares.rect, y, x)].min(shares.trust[index(shares.rect, y - down, x - right)]);
                 let learned = learned[usize::from(kind)];
                 (weak + f64::from(trust) / 255.0 * (learned - weak)).min(weak.max(learned)) as u32
             }));

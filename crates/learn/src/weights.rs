@@ -62,7 +62,13 @@ impl Weights {
 
     /// The text of a weights file, with the legend of its classes, how a network's `scores` are read if the features
     /// are those, and a record of what it was `made_from`.
-    pub fn to_json(&self, gate: Option<&Gate>, legend: impl Serialize, scores: impl Serialize, made_from: impl Serialize) -> String {
+    pub fn to_json(
+        &self,
+        gate: Option<&Gate>,
+        legend: impl Serialize,
+        scores: impl Serialize,
+        made_from: impl Serialize,
+    ) -> String {
         let labels = self.classes.len();
         let bands = self.recipe.bands.len();
         let features = self.recipe.names();

@@ -73,7 +73,9 @@ impl Legend {
             ));
         }
         if let Some(name) = self.names().find(|name| name.contains(char::is_control)) {
-            return Err(format!("the name {name:?} has a tab, a line break or another control character; take that out"));
+            return Err(format!(
+                "the name {name:?} has a tab, a line break or another control character; take that out"
+            ));
         }
         if let Some(class) = self.classes.iter().position(|class| !class.is_sound()) {
             return Err(format!(
@@ -120,8 +122,14 @@ impl Legend {
         };
         let is_shuffled = match bands.iter().map(|band| band.parse().ok()).collect::<Option<Vec<u16>>>() {
             // Bands that are only counted say nothing.
-            Some(numbers) if numbers.first() <= Some(&1) && numbers.windows(2).all(|it| it[1].wrapping_sub(it[0]) == 1) => false,
-            Some(numbers) if numbers.len() > 1 && numbers.iter().all(|it| codes.contains(it)) => !codes.starts_with(&numbers),
+            Some(numbers)
+                if numbers.first() <= Some(&1) && numbers.windows(2).all(|it| it[1].wrapping_sub(it[0]) == 1) =>
+            {
+                false
+            }
+            Some(numbers) if numbers.len() > 1 && numbers.iter().all(|it| codes.contains(it)) => {
+                !codes.starts_with(&numbers)
+            }
             _ => bands.iter().zip(own).any(is_misplaced),
         };
         if !is_shuffled {

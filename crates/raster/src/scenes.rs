@@ -14,7 +14,8 @@ use seamline_model::{Image, InputError, Scene};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::{BandOrder, Inputs, Raster, side_by_side};
+use crate::network::{self, Filter, Network};
+use crate::{BandOrder, Inputs, Raster, ScoreKind, ScoreRecipe, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;
 /// So many levels of folders below the scenes' own are searched for scenes that would be left out.
@@ -39,6 +40,20 @@ pub struct FeatureFiles {
     pub features: ImageFile,
     /// The guide.
     pub guide: Option<ImageFile>,
+    /// What the features hold, if they are a network's scores.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    scores: Option<ScoreKind>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    filter: Option<Filter>,
+}
+
+/// How some features are to be taken.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FeatureReading {
+    /// As a network's scores, or else as they are.
+    pub scores: Option<ScoreRecipe>,
+    /// Whether they are taken even if they look like something else.
+    pub is_trusted: bool,
 }
 
 /// Scenes that have been checked, in the order of their names.
@@ -158,7 +173,9 @@ impl ImageFile {
     /// These classes on the grid of another image. If both are rasters, they may cover only a part of that.
     pub fn laid_on(self, grid: &ImageFile) -> Result<ImageFile, InputError> {
         match (self, grid.raster()) {
-            (ImageFile::Raster(own), Some(grid)) => Ok(ImageFile::Raster(own.laid_on(&grid.header, &grid.name())?.into())),
+            (ImageFile::Raster(own), Some(grid)) => {
+                Ok(ImageFile::Raster(own.laid_on(&grid.header, &grid.name())?.into()))
+            }
             (own, _) => grid.check_same_grid(&own).map(|()| own),
         }
     }
@@ -182,12 +199,12 @@ impl ImageFile {
 
 impl FeatureFiles {
     /// Checks a raster of features, or a folder with `features` and perhaps `guide`. A guide that is named comes first.
-    pub fn describe(name: &str, guide: Option<&str>) -> Result<FeatureFiles, InputError> {
+    pub fn describe(name: &str, guide: Option<&str>, reading: FeatureReading) -> Result<FeatureFiles, InputError> {
         let parse = |name: &str| Place::parse(name).map_err(InputError::Invalid);
         let place = parse(name)?;
         let mut guide = guide.map(|name| ImageFile::describe(&parse(name)?)).transpose()?;
         if crate::is_raster(name) {
-            return FeatureFiles::new(ImageFile::describe(&place)?, guide);
+            return FeatureFiles::new(ImageFile::describe(&place)?, guide, reading);
         }
         let fix = "with --weights, give a raster of features, or a folder with features.npy [H,W,F]";
         let folder = parse(&seamline_io::full_path(name, fix)?)?;
@@ -196,7 +213,7 @@ impl FeatureFiles {
         if guide.is_none() {
             guide = ImageFile::find(&folder, "guide")?;
         }
-        FeatureFiles::new(features, guide)
+        FeatureFiles::new(features, guide, reading)
     }
 
     /// All that they consist of.
@@ -211,26 +228,58 @@ impl FeatureFiles {
 
     /// Opens them as one image, if they are still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
-        let features = self.features.open()?;
-        let Some(guide) = &self.guide else { return Ok(features) };
         // A description may come over the network.
-        self.features.check_same_grid(guide)?;
-        Ok(seamline_io::guided(features, guide.open()?))
+        self.guide.iter().try_for_each(|guide| self.features.check_same_grid(guide))?;
+        let (mut features, guide) = (self.features.open()?, self.guide.as_ref().map(ImageFile::open).transpose()?);
+        if let Some(kind) = self.scores {
+            let network = Network::new(features, kind, self.features.raster().is_some_and(|it| it.header.is_whole));
+            features = match self.filter.zip(guide.clone()) {
+                Some((filter, guide)) => filter.open(network, guide),
+                None => Arc::new(network),
+            };
+        }
+        Ok(guide.into_iter().fold(features, seamline_io::guided))
     }
 
-    fn new(features: ImageFile, guide: Option<ImageFile>) -> Result<FeatureFiles, InputError> {
+    /// How features are made of them, if they are a network's scores.
+    pub fn score_recipe(&self) -> Option<ScoreRecipe> {
+        self.scores.map(|kind| ScoreRecipe { kind, is_filtered: self.filter.is_some() })
+    }
+
+    /// The memory that the filter takes on each thread, with so many classes.
+    pub fn filter_bytes(&self, labels: usize) -> u64 {
+        const USUAL_BANDS: usize = 4;
+        let guide_bands = self.guide.as_ref().and_then(ImageFile::raster).map_or(USUAL_BANDS, |it| it.header.bands);
+        self.filter.map_or(0, |_| Filter::reading_bytes(labels, guide_bands))
+    }
+
+    fn new(features: ImageFile, guide: Option<ImageFile>, reading: FeatureReading) -> Result<FeatureFiles, InputError> {
         if let ImageFile::Array(array) = &features {
             array.check_has_bands()?;
         }
         guide.iter().try_for_each(|guide| features.check_same_grid(guide))?;
-        let (features, guide) = (features.into_image()?, guide.map(ImageFile::into_image).transpose()?);
-        Ok(FeatureFiles { features, guide })
+        let guide = guide.map(ImageFile::into_image).transpose()?;
+        let Some(ScoreRecipe { kind, is_filtered }) = reading.scores else {
+            return Ok(FeatureFiles { features: features.into_image()?, guide, scores: None, filter: None });
+        };
+        let features = match features {
+            ImageFile::Raster(raster) => ImageFile::Raster(kind.take(*raster, None, reading.is_trusted)?.into()),
+            array if kind == ScoreKind::Probabilities || reading.is_trusted => array,
+            array => network::check_are_no_probabilities(&*array.open()?).map(|()| array)?,
+        };
+        let filter = match &guide {
+            Some(guide) if is_filtered && features.open()?.bands() <= network::FEW_LABELS => {
+                Filter::describe(&*guide.open()?)?
+            }
+            _ => None,
+        };
+        Ok(FeatureFiles { features, guide, scores: Some(kind), filter })
     }
 }
 
 impl SceneFiles {
     /// Checks the scenes in a folder, or the one that it is itself. `codes` says what their annotations stand for.
-    pub fn describe(name: &str, codes: Codes) -> Result<SceneFiles, InputError> {
+    pub fn describe(name: &str, codes: Codes, reading: FeatureReading) -> Result<SceneFiles, InputError> {
         let mut place = Place::parse(name).map_err(InputError::Invalid)?;
         if let Place::Path(_) = place {
             let path = seamline_io::full_path(name, LAYOUTS)?;
@@ -242,18 +291,18 @@ impl SceneFiles {
         let mut scenes = if has("images") && has("masks") {
             folders.iter().try_for_each(|name| check_is_no_scene(&place.join(name), "the scenes in images/"))?;
             check_no_scenes_below(&place, LEVELS_SEARCHED)?;
-            paired_by_name(&place, has("guides"))?
+            paired_by_name(&place, has("guides"), reading)?
         } else {
-            in_folders(&place, folders)?
+            in_folders(&place, folders, reading)?
         };
         if let Some(first) = scenes.first() {
             check_is_no_scene(&place, &first.name)?;
         }
         if scenes.is_empty() {
-            scenes.extend(Annotated::in_folder(&place)?);
+            scenes.extend(Annotated::in_folder(&place, reading)?);
         }
         if scenes.is_empty() && place.is_on_the_web() {
-            scenes = in_folders(&place, place.linked_folders()?)?;
+            scenes = in_folders(&place, place.linked_folders()?, reading)?;
         }
         if scenes.is_empty() {
             return Err(InputError::Invalid(format!("{place} holds no scenes; {LAYOUTS}")));
@@ -261,6 +310,12 @@ impl SceneFiles {
         let mut orders = Default::default();
         scenes.iter().try_for_each(|scene| scene.image.check_band_orders(&mut orders))?;
         Ok(SceneFiles { place, scenes, codes })
+    }
+
+    /// The same, with a network's scores left as they are.
+    pub fn unfiltered(mut self) -> SceneFiles {
+        self.scenes.iter_mut().for_each(|scene| scene.image.filter = None);
+        self
     }
 
     /// Where they are.
@@ -299,14 +354,20 @@ impl Annotated {
         features: ImageFile,
         guide: Option<ImageFile>,
         annotations: ImageFile,
+        reading: FeatureReading,
     ) -> Result<Annotated, InputError> {
-        let FeatureFiles { features, guide } = FeatureFiles::new(features, guide)?;
+        let FeatureFiles { features, guide, scores, filter } = FeatureFiles::new(features, guide, reading)?;
         let annotations = annotations.laid_on(&features)?;
-        let image = FeatureFiles { features: features.without_georef(), guide: guide.map(ImageFile::without_georef) };
+        let image = FeatureFiles {
+            features: features.without_georef(),
+            guide: guide.map(ImageFile::without_georef),
+            scores,
+            filter,
+        };
         Ok(Annotated { name: place.to_string(), image, annotations: annotations.without_georef() })
     }
 
-    fn in_folder(folder: &Place) -> Result<Option<Annotated>, InputError> {
+    fn in_folder(folder: &Place, reading: FeatureReading) -> Result<Option<Annotated>, InputError> {
         let missing = |what: &str| folder.invalid(format!("it has no {what}.npy, .tif, .vrt or .zarr; {LAYOUTS}"));
         match (ImageFile::find(folder, "features")?, ImageFile::find(folder, "annotations")?) {
             (None, None) => Ok(None),
@@ -322,7 +383,7 @@ impl Annotated {
                 Err(missing("annotations"))
             }
             (Some(features), Some(annotations)) => {
-                Annotated::new(folder, features, ImageFile::find(folder, "guide")?, annotations).map(Some)
+                Annotated::new(folder, features, ImageFile::find(folder, "guide")?, annotations, reading).map(Some)
             }
         }
     }
@@ -362,7 +423,7 @@ fn plain_folders(parent: &Place) -> Vec<Place> {
     names.iter().map(|name| parent.join(name)).collect()
 }
 
-fn in_folders(parent: &Place, mut names: Vec<String>) -> Result<Vec<Annotated>, InputError> {
+fn in_folders(parent: &Place, mut names: Vec<String>, reading: FeatureReading) -> Result<Vec<Annotated>, InputError> {
     // The top of a volume has this, and only root may read it.
     names.retain(|name| name != "lost+found");
     names.sort();
@@ -373,7 +434,7 @@ fn in_folders(parent: &Place, mut names: Vec<String>) -> Result<Vec<Annotated>, 
             check_holds_no_pairs(&folder)?;
             check_no_scenes_below(&folder, LEVELS_SEARCHED)?;
         }
-        Annotated::in_folder(&folder)
+        Annotated::in_folder(&folder, reading)
     })?;
     Ok(found.into_iter().flatten().collect())
 }
@@ -389,7 +450,7 @@ fn check_holds_no_pairs(folder: &Place) -> Result<(), InputError> {
 }
 
 /// The scenes whose files have one name, apart from their endings, in `images/`, `masks/` and `guides/`.
-fn paired_by_name(parent: &Place, has_guides: bool) -> Result<Vec<Annotated>, InputError> {
+fn paired_by_name(parent: &Place, has_guides: bool, reading: FeatureReading) -> Result<Vec<Annotated>, InputError> {
     let images: Vec<_> = images_in(&parent.join("images"))?.into_iter().collect();
     let masks = images_in(&parent.join("masks"))?;
     let has_image = |stem: &String| images.binary_search_by(|(other, _)| other.cmp(stem)).is_ok();
@@ -403,7 +464,7 @@ fn paired_by_name(parent: &Place, has_guides: bool) -> Result<Vec<Annotated>, In
             ImageFile::describe(files.get(stem).ok_or_else(missing)?)
         };
         let guide = guides.as_ref().map(|guides| partner(guides, "guides")).transpose()?;
-        Annotated::new(image, ImageFile::describe(image)?, guide, partner(&masks, "masks")?)
+        Annotated::new(image, ImageFile::describe(image)?, guide, partner(&masks, "masks")?, reading)
     })
 }
 

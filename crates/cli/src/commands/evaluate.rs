@@ -48,7 +48,12 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         return Err(Failure::BadInput("the last map has no annotations; give the files in pairs, MAP TRUTH".into()));
     };
     let _reading = Reminder::on_terminal("reading the maps and their annotations");
-    let scores = seamline_job::evaluate(pairs, arguments.legend.as_deref(), threads_or_all(arguments.threads), arguments.trust_input);
+    let scores = seamline_job::evaluate(
+        pairs,
+        arguments.legend.as_deref(),
+        threads_or_all(arguments.threads),
+        arguments.trust_input,
+    );
     let scores = scores.map_err(|error| match error {
         InputError::Unreadable(why) => Failure::BadInput(why),
         error => error.into(),

@@ -20,6 +20,9 @@ pub fn of_ending(done: &Value) -> String {
     if let Some(bound) = done.get("log_z_bound") {
         add("log Z", format!("at most {bound}"));
     } else if let Some(objective) = done["objective"].as_f64() {
+        if let Some(scenes) = done.get("scenes") {
+            add("scenes", number(scenes));
+        }
         add("objective", format!("about {objective:.6} for each annotation, in round {}", done["best_round"]));
         add("gradient", format!("{:.1e}", done["gradient"].as_f64().unwrap_or(f64::NAN)));
     } else {
@@ -32,6 +35,9 @@ pub fn of_ending(done: &Value) -> String {
     if let Some(retired) = done.get("retired") {
         let (tiles, gap) = (number(&retired["tiles"]), percent(&retired["gap"]));
         add("retired", format!("{gap} of gap is left in tiles that stopped improving, {tiles} in all"));
+    }
+    if let Some(share) = done["unfamiliar"].as_f64() {
+        add("unfamiliar", format!("about {:.0}% of the image is unlike the annotated ground", 100.0 * share));
     }
     if let Some(kind) = done["read_as"].as_str() {
         add("read as", format!("{kind}; all this is true of the input at that precision"));
@@ -67,6 +73,12 @@ fn of_validation(scores: &Value) -> Vec<String> {
     let by_class = |i: usize| ["class_pixels", "class_accuracy", "class_iou"].map(|key| &scores[key][i]);
     lines.extend(classes.map(|i| row(&format!("class {i}"), by_class(i))));
     lines.push(row("all", ["pixels", "accuracy", "mean_iou"].map(|key| &scores[key])));
+    if let Some(network) = scores.get("network") {
+        lines.push(row("the network", ["pixels", "accuracy", "mean_iou"].map(|key| &network[key])));
+        if ["accuracy", "mean_iou"].iter().any(|key| scores[key].as_f64() < network[key].as_f64()) {
+            lines.push("  THE NETWORK ALONE DOES BETTER on these scenes; annotate more ground like theirs".into());
+        }
+    }
     lines
 }
 

@@ -274,7 +274,8 @@ impl Held {
             return Ok(graph.clone());
         }
         // It was read once, so what stops it now is this machine's trouble.
-        let again = Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.precision, most_of_memory(), true);
+        let again =
+            Held::read(self.path.clone(), self.evidence.clone(), self.tile, self.precision, most_of_memory(), true);
         let again = again.map_err(|error| InputError::Unreadable(error.to_string()))?;
         again.graph.filter(|_| again.digest == self.digest).ok_or_else(|| crate::changed(&self.path))
     }

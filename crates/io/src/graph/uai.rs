@@ -34,7 +34,12 @@ struct Network {
 
 /// Reads a model and its evidence. It is refused if it would take more than `memory_bytes`, or if it looks like a
 /// mistake and is not trusted.
-pub fn read_uai(model: &Path, evidence: Option<&Path>, memory_bytes: u64, is_trusted: bool) -> Result<Whole, InputError> {
+pub fn read_uai(
+    model: &Path,
+    evidence: Option<&Path>,
+    memory_bytes: u64,
+    is_trusted: bool,
+) -> Result<Whole, InputError> {
     let (name, mut budget) = (model.display().to_string(), Budget::new(memory_bytes));
     let text = read_text(model, &mut budget)?;
     let network = Network::parse(&mut Tokens::new(&name, &decode_lossy(&text)), &mut budget)?;
@@ -90,7 +95,8 @@ impl Network {
         }
         let sizes = (0..variables).map(|variable| size(tokens, variable, budget)).collect::<Result<Vec<_>, _>>()?;
         let factors = tokens.number("the number of factors")?;
-        let mut scopes = (0..factors).map(|factor| scope(tokens, factor, &sizes, budget)).collect::<Result<Vec<_>, _>>()?;
+        let mut scopes =
+            (0..factors).map(|factor| scope(tokens, factor, &sizes, budget)).collect::<Result<Vec<_>, _>>()?;
         let families = scopes.iter().filter(|_| kind.eq_ignore_ascii_case("BAYES"));
         let child_sizes = families.map(|scope| scope.last().map_or(1, |&child| sizes[child as usize])).collect();
         // No entry depends on a variable with one label. Without those, a scope is at most log2(entries) long.

@@ -155,6 +155,9 @@ impl GraphModel {
         let mut source = GraphSource::describe(model, options)?;
         let temperature = goal.temperature(settings);
         if let Some((weights, _)) = weights {
+            if !reading.trust_input {
+                weights.check_units(&*source.open()?)?;
+            }
             return GraphModel::weighted(source, weights, temperature);
         }
         if source.is_in_chunks()

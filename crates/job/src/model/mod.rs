@@ -6,6 +6,7 @@ mod origin;
 mod packed;
 mod scenes;
 mod weighted;
+mod weights_file;
 mod window;
 
 use std::path::{Path, PathBuf};
@@ -23,7 +24,8 @@ pub use map::Map;
 use map::{MapModel, MapReading};
 use scenes::Scenes;
 pub use scenes::{SceneSource, Survey};
-pub use weighted::{ImageSource, Weighted, read_weights};
+pub use weighted::{Ground, ImageSource, Weighted};
+pub use weights_file::WeightsFile;
 pub use window::Window;
 
 /// How a MODEL argument is to be read. These are flags of the program, keys in a request and keywords in Python.
@@ -120,6 +122,9 @@ pub struct About {
     /// The files that it was made of, which no output may replace.
     #[serde(default, skip_serializing_if = "Inputs::is_empty")]
     pub inputs: Inputs,
+    /// How well its weights know it, if it is scored by weights that can tell.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ground: Option<Ground>,
 }
 
 /// A model's kind and size.
@@ -153,11 +158,11 @@ impl Model {
             return reading.map.scored(model, reading.purpose(temperature), reading.trust_input);
         }
         let plain = Model::describe_plain(model, reading, goal, settings)?;
-        // Scenes have used the legend, and an image with weights the guide.
+        // Scenes have used the legend, an image with weights the guide, and both the kind of scores.
         let mut rest = reading.map.clone();
         match plain {
-            Model::Scenes(_) => rest.legend = None,
-            Model::Weighted(_) => rest.guide = None,
+            Model::Scenes(_) => (rest.legend, rest.scores) = (None, None),
+            Model::Weighted(_) => (rest.guide, rest.scores) = (None, None),
             _ => {}
         }
         rest.dress(plain, temperature)
@@ -172,7 +177,7 @@ impl Model {
         }
         let purpose = reading.purpose(goal.temperature(settings));
         if let Some(weights) = &reading.weights {
-            return Weighted::describe(model, &reading.map, weights, purpose).map(Model::Weighted);
+            return Weighted::describe(model, reading, weights, purpose).map(Model::Weighted);
         }
         if model.starts_with("mosaic:") {
             return model.parse().map(Model::Mosaic);
@@ -282,7 +287,7 @@ impl Model {
             Model::Weighted(weighted) => weighted.reading_bytes(),
             Model::Graph(graph) => graph.reading_bytes(),
             Model::Map(map) => map.reading_bytes(),
-            Model::Scenes(scenes) => scenes.source.reading_bytes(),
+            Model::Scenes(scenes) => scenes.reading_bytes(),
             Model::Mosaic(_) | Model::Folder(_) => 0,
         }
     }
@@ -292,9 +297,11 @@ impl Model {
         /// Scenes are read again in every round, so any amount helps.
         const SCENES_BYTES: u64 = 2 << 30;
         match self {
-            Model::Weighted(weighted) => weighted.raster().map_or(0, |raster| raster.cache_bytes()),
+            Model::Weighted(weighted) => {
+                weighted.raster().map_or(0, |raster| raster.cache_bytes()) + 8 * weighted.filter_bytes()
+            }
             Model::Map(map) => map.cache_bytes(),
-            Model::Scenes(scenes) if scenes.source.reading_bytes() > 0 => SCENES_BYTES,
+            Model::Scenes(scenes) if scenes.reading_bytes() > 0 => SCENES_BYTES,
             Model::Mosaic(_) | Model::Folder(_) | Model::Graph(_) | Model::Scenes(_) => 0,
         }
     }
@@ -328,7 +335,14 @@ impl About {
             is_read_as_float32: false,
             map: Map::default(),
             inputs: Inputs::default(),
+            ground: None,
         }
+    }
+
+    /// What a job's last report says of it: how many scenes were read, or how much of it is unfamiliar to its weights.
+    pub(crate) fn findings(&self) -> serde_json::Map<String, serde_json::Value> {
+        let scenes = self.survey().ok().map(|survey| ("scenes".into(), survey.plan().scene_pixels.len().into()));
+        scenes.into_iter().chain(self.ground.map(|ground| ("unfamiliar".into(), ground.unfamiliar.into()))).collect()
     }
 
     /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.

@@ -32,7 +32,12 @@ pub(super) fn claim_for_scenes(to: &Destination, config: &LearnConfig, survey: &
     let plan = survey.plan().clone();
     let config = config.clone();
     let legend = Some(survey.legend.clone()).filter(|legend| legend.names().len() > 0);
-    let text = move |output: &[u8], made_from| Some(plan.weights(&config, output)?.to_json(&legend, made_from));
+    let (gate, scores) = (survey.gate.as_deref().cloned(), survey.scores);
+    let text = move |output: &[u8], made_from| {
+        let weights = plan.weights(&config, output)?;
+        let gate = gate.clone().map(|gate| plan.finished_gate(gate, &weights));
+        Some(weights.to_json(gate.as_ref(), &legend, scores, made_from))
+    };
     WeightsSink::claim(to, settled, &survey.record, Box::new(text))
 }
 

@@ -1,5 +1,5 @@
-//! An uploaded grid: square blocks, each a [`Patch`], its [costs](Grid::costs) if the job needs them, and its
-//! [offset](Grid::offset).
+//! An uploaded grid: square blocks, each a [`Patch`], its [costs](Grid::costs) if the job needs them, its
+//! [trust](Grid::trust) if it has any, and its [offset](Grid::offset).
 
 use std::sync::Arc;
 
@@ -20,6 +20,8 @@ pub(super) struct GridCut {
     score_shift: u32,
     #[serde(default)]
     has_costs: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_trust: bool,
     /// Whether each block ends with its offset.
     #[serde(default)]
     has_offsets: bool,
@@ -29,10 +31,11 @@ pub(super) struct GridCut {
 
 impl GridCut {
     /// Blocks as near to the size of a tile as the limits allow, and their number.
-    pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool) -> Option<(GridCut, u32)> {
+    pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool, has_trust: bool) -> Option<(GridCut, u32)> {
         let sizes = (5..=20).filter_map(|power| Tiling::new(grid.shape(), 1 << power));
-        let allowed =
-            sizes.filter(|&blocks| largest_bytes(blocks, has_costs) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX);
+        let allowed = sizes.filter(|&blocks| {
+            largest_bytes(blocks, has_costs, has_trust) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX
+        });
         let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
         let penalty = grid.penalty().map(<[u32]>::to_vec);
         let (strength_max, remainders) = (grid.strength_max(), grid.remainders());
@@ -42,6 +45,7 @@ impl GridCut {
             remainders,
             score_shift: grid.score_shift(),
             has_costs,
+            has_trust,
             has_offsets: true,
             block: blocks.edge(),
         };
@@ -52,12 +56,15 @@ impl GridCut {
         let block = self.blocks(grid.shape()).expect("the plan is this grid's").rect(TileId(piece));
         let mut patch = Patch::default();
         grid.read(block, &mut patch)?;
-        let mut content = Vec::with_capacity(block_bytes(block, grid.shape().labels, self.has_costs));
+        let mut content = Vec::with_capacity(block_bytes(block, grid.shape().labels, self.has_costs, self.has_trust));
         content.extend(patch.scores.iter().flat_map(|score| score.to_le_bytes()));
         content.extend(patch.across.iter().chain(&patch.along).flat_map(|strength| strength.to_le_bytes()));
         if self.has_costs {
             content
                 .extend(seamline_grid_marginals::fine_costs(grid, block)?.iter().flat_map(|cost| cost.to_le_bytes()));
+        }
+        if self.has_trust {
+            content.extend(grid.trust(block)?);
         }
         content.extend(grid.offset(block)?.to_le_bytes());
         Ok(content)
@@ -69,7 +76,7 @@ impl GridCut {
         let blocks = blocks.ok_or_else(|| shelf.invalid("its description breaks the limits of a model"))?;
         Ok((
             Opened::Grid(Arc::new(UploadedGrid { cut: self.clone(), blocks, shelf })),
-            largest_bytes(blocks, self.has_costs) as u64,
+            largest_bytes(blocks, self.has_costs, self.has_trust) as u64,
         ))
     }
 
@@ -87,19 +94,20 @@ impl GridCut {
         let sound = table.is_none_or(|table| table.len() == labels * labels)
             && has_edges_in_range
             && self.score_shift <= SCORE_SHIFT_MAX
-            && largest_bytes(blocks, self.has_costs) <= BLOB_BYTES_MAX;
+            && largest_bytes(blocks, self.has_costs, self.has_trust) <= BLOB_BYTES_MAX;
         sound.then_some(blocks)
     }
 }
 
-fn block_bytes(block: Rect, labels: usize, has_costs: bool) -> usize {
+fn block_bytes(block: Rect, labels: usize, has_costs: bool, has_trust: bool) -> usize {
     block.area() * labels * (size_of::<i16>() + usize::from(has_costs) * size_of::<f32>())
         + (2 * block.area() + block.height + block.width) * size_of::<u32>()
+        + usize::from(has_trust) * block.area()
         + size_of::<i128>()
 }
 
-fn largest_bytes(blocks: Tiling, has_costs: bool) -> usize {
-    block_bytes(blocks.rect(TileId(0)), blocks.shape().labels, has_costs)
+fn largest_bytes(blocks: Tiling, has_costs: bool, has_trust: bool) -> usize {
+    block_bytes(blocks.rect(TileId(0)), blocks.shape().labels, has_costs, has_trust)
 }
 
 struct UploadedGrid {
@@ -111,7 +119,10 @@ struct UploadedGrid {
 impl UploadedGrid {
     fn block(&self, id: TileId) -> Result<Arc<bytes::Bytes>, InputError> {
         let missing = if self.cut.has_offsets { 0 } else { size_of::<i128>() };
-        self.shelf.block(id.0, block_bytes(self.blocks.rect(id), self.shape().labels, self.cut.has_costs) - missing)
+        self.shelf.block(
+            id.0,
+            block_bytes(self.blocks.rect(id), self.shape().labels, self.cut.has_costs, self.cut.has_trust) - missing,
+        )
     }
 }
 
@@ -161,10 +172,20 @@ impl Grid for UploadedGrid {
         let mut costs = vec![0.0; rect.area() * labels];
         for id in self.blocks.covering(rect) {
             let (block, content) = (self.blocks.rect(id), self.block(id)?);
-            let stored = &content[block_bytes(block, labels, false) - size_of::<i128>()..];
+            let stored = &content[block_bytes(block, labels, false, false) - size_of::<i128>()..];
             copy((stored, block), (&mut costs, rect), labels, |bytes| f32::from_le_bytes(bytes).into());
         }
         Ok(costs)
+    }
+
+    fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
+        let mut trust = vec![u8::MAX; rect.area()];
+        for id in self.blocks.covering(rect).filter(|_| self.cut.has_trust) {
+            let (block, content) = (self.blocks.rect(id), self.block(id)?);
+            let start = block_bytes(block, self.shape().labels, self.cut.has_costs, false) - size_of::<i128>();
+            copy((&content[start..], block), (&mut trust, rect), 1, u8::from_le_bytes);
+        }
+        Ok(trust)
     }
 
     /// The blobs cannot change, but the files that they came from could, and a job's records must not tell them apart.
@@ -242,6 +263,7 @@ mod tests {
                 remainders: Remainders::default(),
                 score_shift: 0,
                 has_costs: false,
+                has_trust: false,
                 has_offsets: true,
                 block,
             }),

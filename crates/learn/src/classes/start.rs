@@ -93,7 +93,13 @@ struct Validation {
 
 impl Start {
     /// `network` is empty unless the features are a network's scores.
-    pub fn choose(examples: &Examples, allowed_classes: &AllowedClasses, network: &[Linear], may_add_units: bool, isa: Isa) -> Start {
+    pub fn choose(
+        examples: &Examples,
+        allowed_classes: &AllowedClasses,
+        network: &[Linear],
+        may_add_units: bool,
+        isa: Isa,
+    ) -> Start {
         let corrects = !network.is_empty();
         let offsets = if corrects { evaluate(network, &examples.values, examples.len(), isa) } else { Vec::new() };
         let data = Data { examples, allowed_classes, network, offsets };
@@ -121,8 +127,7 @@ impl Start {
             .expect("there are candidates");
 
         let moments = Moments::robust(examples, &examples.runs, allowed_classes.labels, isa);
-        let (hidden, mut classes) =
-            classifier.fit(&data, &examples.runs, &moments, Perceptron::members(examples), isa);
+        let (hidden, mut classes) = classifier.fit(&data, &examples.runs, &moments, Perceptron::members(examples), isa);
         let mut seen = Validation::default();
         seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
         let factor = held_out.calibration();
@@ -174,7 +179,9 @@ impl Classifier {
         match self {
             Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
             Classifier::Perceptron { units, decay } => {
-                let train = |seed| Perceptron::train((examples, offsets), runs, allowed_classes, units, decay as f32, seed, isa);
+                let train = |seed| {
+                    Perceptron::train((examples, offsets), runs, allowed_classes, units, decay as f32, seed, isa)
+                };
                 let Perceptron { hidden, mut classes } = Perceptron::average((1..=members).map(train).collect());
                 let nothing = Linear { bias: 0.0, weights: vec![0.0; examples.width] };
                 for (label, (class, &pixels)) in classes.iter_mut().zip(&moments.pixels).enumerate() {

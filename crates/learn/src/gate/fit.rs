@@ -26,7 +26,12 @@ type Point = ([u64; 3], Vec<f32>);
 impl Gate {
     /// If the features are a network's scores, `errors_left` is the share of its errors that the first classifier still
     /// made on held-out annotations.
-    pub(crate) fn fit(sample: &Sample<'_>, recipe: &Recipe, errors_left: Option<f64>, isa: Isa) -> Result<Gate, InputError> {
+    pub(crate) fn fit(
+        sample: &Sample<'_>,
+        recipe: &Recipe,
+        errors_left: Option<f64>,
+        isa: Isa,
+    ) -> Result<Gate, InputError> {
         let holds_scores = errors_left.is_some();
         let projection = projection(recipe, holds_scores);
         let [textures, colours] = points(sample, &projection, holds_scores)?;

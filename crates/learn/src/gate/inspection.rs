@@ -62,7 +62,9 @@ fn check_units(image: &dyn Image, bands: &[Band]) -> Result<(), InputError> {
         values.extend(pixels.iter().flat_map(|(_, pixel)| &pixel[..bands.len()]));
         Ok(())
     })?;
-    let usual = |band: &Band| (band.least < band.most).then_some(Usual { mean: band.mean.into(), deviation: band.deviation.into() });
+    let usual = |band: &Band| {
+        (band.least < band.most).then_some(Usual { mean: band.mean.into(), deviation: band.deviation.into() })
+    };
     units::check(image.name(), &values, &bands.iter().map(usual).collect::<Vec<_>>())
 }
 

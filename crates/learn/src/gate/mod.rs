@@ -101,7 +101,8 @@ impl Trust {
     pub fn read(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
         let cells = cells_of(rect.grown(CELL as u64 / 2, self.textures.image().extent()), CELL);
         let Gate { most, reach, textures, .. } = &self.gate;
-        let of_cell = |texture: &Vec<f32>| 255.0 * (most + 1.0 - textures.novelty(texture, self.isa) / reach).clamp(0.0, *most);
+        let of_cell =
+            |texture: &Vec<f32>| 255.0 * (most + 1.0 - textures.novelty(texture, self.isa) / reach).clamp(0.0, *most);
         let coarse: Vec<f32> = self.textures.of_cells(cells)?.iter().map(of_cell).collect();
 
         let columns: Vec<_> = (rect.left..rect.right()).map(|x| between(x, cells.left, cells.width)).collect();

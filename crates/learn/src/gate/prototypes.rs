@@ -37,7 +37,8 @@ impl Prototypes {
 
     fn cluster(points: &[&[f32]], scales: &[f32], isa: Isa) -> Prototypes {
         let count = points.len().min(PROTOTYPES_MAX);
-        let seeds = |(dimension, scale)| (0..count).map(|i| points[i * points.len() / count][dimension] * scale).collect();
+        let seeds =
+            |(dimension, scale)| (0..count).map(|i| points[i * points.len() / count][dimension] * scale).collect();
         let centres = (0usize..).zip(scales.iter().copied()).map(seeds).collect();
         let mut prototypes = Prototypes { scales: scales.to_vec(), centres };
         for _ in 0..PASSES {
@@ -48,7 +49,10 @@ impl Prototypes {
                 let least = least(&squares[..count]);
                 let nearest = squares.iter().position(|&it| it == least).filter(|&it| it < count).unwrap_or(0);
                 members[nearest] += 1.0;
-                sums.iter_mut().zip(*point).zip(scales).for_each(|((sums, value), scale)| sums[nearest] += value * scale);
+                sums.iter_mut()
+                    .zip(*point)
+                    .zip(scales)
+                    .for_each(|((sums, value), scale)| sums[nearest] += value * scale);
             }
             sums.iter_mut().flat_map(|sums| sums.iter_mut().zip(&members)).for_each(|(sum, members)| *sum /= members);
             prototypes.centres = sums;
@@ -69,7 +73,10 @@ impl Prototypes {
                 let mut squares = [0.0; PROTOTYPES_MAX];
                 for ((centres, value), scale) in self.centres.iter().zip(point).zip(&self.scales) {
                     let value = value * scale;
-                    squares.iter_mut().zip(centres).for_each(|(sum, centre)| *sum += (value - centre) * (value - centre));
+                    squares
+                        .iter_mut()
+                        .zip(centres)
+                        .for_each(|(sum, centre)| *sum += (value - centre) * (value - centre));
                 }
                 squares
             },

@@ -48,7 +48,9 @@ impl Projection {
 
     pub fn is_sound(&self) -> bool {
         let is_row = |row: &Vec<f32>| row.len() == self.bands.len() && row.iter().all(|it| it.is_finite());
-        self.components.len() <= COMPONENTS && self.components.iter().all(is_row) && self.bands.iter().all(Band::is_sound)
+        self.components.len() <= COMPONENTS
+            && self.components.iter().all(is_row)
+            && self.bands.iter().all(Band::is_sound)
     }
 }
 
@@ -86,13 +88,15 @@ impl Textures {
         let sums = self.sums(around)?;
         let mut textures = vec![Vec::new(); cells.area()];
         for reach in REACHES {
-            let span = |at: u64, length: usize| (at as usize).saturating_sub(reach)..(at as usize + reach + 1).min(length);
+            let span =
+                |at: u64, length: usize| (at as usize).saturating_sub(reach)..(at as usize + reach + 1).min(length);
             let mut rows = Vec::with_capacity(around.height * cells.width);
             for row in sums.chunks_exact(around.width) {
                 rows.extend((cells.left..cells.right()).map(|x| total(&row[span(x - around.left, around.width)])));
             }
             for ((y, x), texture) in places(cells).zip(&mut textures) {
-                let column = span(y - around.top, around.height).map(|y| &rows[y * cells.width + (x - cells.left) as usize]);
+                let column =
+                    span(y - around.top, around.height).map(|y| &rows[y * cells.width + (x - cells.left) as usize]);
                 let [counts, sums, squares, steps] = total(column);
                 for at in 0..self.components {
                     let [mean, square, step] = [sums, squares, steps].map(|sums| sums[at] / counts[at].max(1.0));
@@ -125,7 +129,9 @@ impl Textures {
         let (mut sums, mut pixels) = (vec![Sums::default(); cells.area()], Pixels::default());
         for (top, sums) in (square.top..).step_by(CELL).zip(sums.chunks_exact_mut(cells.width)) {
             self.image.read(Rect { top, height: CELL.min((square.bottom() - top) as usize), ..square }, &mut pixels)?;
-            for (values, valid) in pixels.values.chunks_exact(square.width * bands).zip(pixels.valid.chunks_exact(square.width)) {
+            for (values, valid) in
+                pixels.values.chunks_exact(square.width * bands).zip(pixels.valid.chunks_exact(square.width))
+            {
                 for ((values, valid), sums) in values.chunks(CELL * bands).zip(valid.chunks(CELL)).zip(&mut *sums) {
                     self.add_row(values.chunks_exact(bands).zip(valid), sums);
                 }
@@ -140,7 +146,11 @@ impl Textures {
     }
 
     /// A pixel that is 0 in all bands is taken for the collar of a scene, which is no ground.
-    fn add_row<'a>(&self, pixels: impl Iterator<Item = (&'a [f32], &'a bool)>, [counts, sums, squares, steps]: &mut Sums) {
+    fn add_row<'a>(
+        &self,
+        pixels: impl Iterator<Item = (&'a [f32], &'a bool)>,
+        [counts, sums, squares, steps]: &mut Sums,
+    ) {
         let mut previous = None;
         for (pixel, _) in pixels.filter(|(pixel, valid)| **valid && pixel.iter().any(|&value| value != 0.0)) {
             let own = self.project(pixel);
@@ -167,7 +177,12 @@ fn total<'a>(parts: impl IntoIterator<Item = &'a Sums>) -> Sums {
 pub fn cells_of(rect: Rect, side: usize) -> Rect {
     let side = side as u64;
     let (top, left) = (rect.top / side, rect.left / side);
-    Rect { top, left, height: (rect.bottom().div_ceil(side) - top) as usize, width: (rect.right().div_ceil(side) - left) as usize }
+    Rect {
+        top,
+        left,
+        height: (rect.bottom().div_ceil(side) - top) as usize,
+        width: (rect.right().div_ceil(side) - left) as usize,
+    }
 }
 
 /// Each row and column of a rectangle, row by row.

@@ -1,7 +1,7 @@
 //! What is learned from a region graph, and the file that holds it.
 
-use seamline_model::{InputError, TileId};
 use seamline_model::graph::{Graph, Header, Table};
+use seamline_model::{InputError, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::classes::Linear;
@@ -142,11 +142,13 @@ impl GraphWeights {
         let mut sample = Vec::new();
         for i in 0..TILES.min(tiles) {
             let piece = graph.read(TileId((i * tiles / TILES.min(tiles)) as u32))?;
-                let rows = piece.features.variables.chunks_exact(self.standardise.len().max(1));
-                let stride = rows.len().div_ceil(EXAMPLES_EACH).max(1);
-                sample.extend(rows.step_by(stride).flatten());
+            let rows = piece.features.variables.chunks_exact(self.standardise.len().max(1));
+            let stride = rows.len().div_ceil(EXAMPLES_EACH).max(1);
+            sample.extend(rows.step_by(stride).flatten());
         }
-        let of_variables = |&[mean, scale]: &[f32; 2]| (scale > 0.0).then(|| Usual { mean: mean.into(), deviation: 1.0 / f64::from(scale) });
+        let of_variables = |&[mean, scale]: &[f32; 2]| {
+            (scale > 0.0).then(|| Usual { mean: mean.into(), deviation: 1.0 / f64::from(scale) })
+        };
         units::check(name, &sample, &self.standardise.iter().map(of_variables).collect::<Vec<_>>())
     }
 

@@ -8,6 +8,7 @@
 //! or less between classes that the [legend](Legend) makes kin. Pixels without data are [holes](holes).
 
 mod costs;
+mod filtered;
 mod guide;
 mod holes;
 mod pins;
@@ -24,13 +25,16 @@ use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Pa
 use seamline_model::{TOP, power_of_two};
 use serde::{Deserialize, Serialize};
 
+use crate::network::{Filter, Network};
 use crate::read::{STRIPE_BYTES, TILE_SIDE};
 use crate::{Legend, Raster, rects};
+use filtered::FilteredGrid;
 use guide::Guide;
 pub use holes::{Holes, with_holes};
 pub use pins::Pins;
 use quantise::Quantiser;
 use scale::Scale;
+pub(crate) use scale::sample_of;
 use scores::Scores;
 pub use window::{Bounds, windowed};
 
@@ -58,6 +62,8 @@ pub struct Scored {
     /// The classes.
     pub legend: Legend,
     guide: Option<Guide>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    filter: Option<Filter>,
     scale: Scale,
     /// 0 for a labeling.
     temperature: f64,
@@ -87,7 +93,8 @@ impl ScoreKind {
         let why = match header.bands {
             // One band of integers is more likely a map of classes than a sigmoid.
             1 if header.is_whole && !(header.is_byte && self == ScoreKind::Probabilities) => {
-                let fix = "give one for each class, or for two classes a sigmoid's floats, or its probabilities as bytes";
+                let fix =
+                    "give one for each class, or for two classes a sigmoid's floats, or its probabilities as bytes";
                 format!("1 band of integers; {fix}")
             }
             1..=LABELS_MAX => return Ok(()),
@@ -111,9 +118,24 @@ impl Scored {
         guide: Option<(&str, f64)>,
     ) -> Result<Scored, InputError> {
         let guide = guide.map(|(name, sharpness)| Guide::describe(name, sharpness, &raster)).transpose()?;
-        let scored =
-            Scored { raster, kind, smoothing, legend, guide, scale: Scale::Plain { bits: 0 }, temperature: 0.0 };
+        let scored = Scored {
+            raster,
+            kind,
+            smoothing,
+            legend,
+            guide,
+            filter: None,
+            scale: Scale::Plain { bits: 0 },
+            temperature: 0.0,
+        };
         scored.check().map(|()| scored)
+    }
+
+    /// The same with the scores put through the edge-aware filter, which follows the guide.
+    pub fn filtered(self) -> Result<Scored, InputError> {
+        let Some(guide) = self.guide() else { return Ok(self) };
+        let _reservation = seamline_io::memory::reserve(guide.reading_bytes, guide.name())?;
+        Ok(Scored { filter: Filter::describe(&*guide.open()?)?, ..self })
     }
 
     fn check(&self) -> Result<(), InputError> {
@@ -153,7 +175,9 @@ impl Scored {
         let shared = if self.is_sparse() { 0 } else { self.cells_bytes(self.raster.block_pixels) };
         let cells = cells - shared.min(self.raster.passing_bytes);
         let decoding = self.rasters().map(|raster| raster.reading_bytes);
-        decoding.chain([guide, cells, 4 * STRIPE_BYTES as u64]).fold(0, u64::saturating_add)
+        let filter =
+            self.filter.and(self.guide()).map_or(0, |it| Filter::reading_bytes(self.shape().labels, it.header.bands));
+        decoding.chain([guide, filter, cells, 4 * STRIPE_BYTES as u64]).fold(0, u64::saturating_add)
     }
 
     /// The memory that a process could use besides, for the blocks that wait for their tiles.
@@ -204,7 +228,12 @@ impl Scored {
             self.guide.as_ref().map(|guide| guide.raster.open().map(|image| (guide.clone(), image))).transpose()?;
         let scores = Scores::new(self.raster.opened()?, quantiser, self.scale.steps());
         let shape = self.shape();
-        Ok(Arc::new(ScoredGrid { scores, shape, has_holes, penalty, strength, score_shift, remainders, guide }))
+        let filter = self.filter.zip(guide.as_ref().map(|(_, image)| image.clone()));
+        let plain = ScoredGrid { scores, shape, has_holes, penalty, strength, score_shift, remainders, guide };
+        let Some((filter, guide)) = filter else { return Ok(Arc::new(plain)) };
+        let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
+        let scores = filter.open(Network::new(self.raster.open()?, self.kind, is_whole), guide);
+        Ok(Arc::new(FilteredGrid { plain, scores, steps: self.scale.steps().ok_or_else(no_export)? }))
     }
 }
 

@@ -45,7 +45,7 @@ const LOG_PROBABILITY_MAX: f64 = 6.0;
 const WINDOWS_ALONG: usize = 8;
 pub(super) const WINDOW: usize = 64;
 
-pub(super) fn sample_of(extent: Rect) -> Vec<Rect> {
+pub(crate) fn sample_of(extent: Rect) -> Vec<Rect> {
     let [height, width] = [extent.height, extent.width].map(|side| side.div_ceil(WINDOWS_ALONG).max(WINDOW));
     let middle = |cell: Rect| {
         let (height, width) = (cell.height.min(WINDOW), cell.width.min(WINDOW));

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! The tie between two neighbours falls exponentially with their distance in the guide, and with that of their own
-//! probabilities. The second keeps thin things, and makes a flat guide harmless. The image is filtered in fixed blocks
+//! probabilities. The second keeps the borders that the guide does not show. The image is filtered in fixed blocks
 //! with a margin, so no value depends on the rectangle asked for. See journal/a-filter-in-front-of-the-crf.md.
 
 use std::sync::Arc;
@@ -47,19 +47,21 @@ struct Filtered {
 }
 
 impl Filter {
-    /// Takes a sample of the guide. A window that is flat all over is a fill, and does not count.
-    pub(crate) fn describe(guide: &dyn Image) -> Result<Filter, InputError> {
+    /// Takes a sample of the guide. A window that is flat all over is a fill, and does not count. `None`
+    /// if all are, since then there is nothing to follow.
+    pub(crate) fn describe(guide: &dyn Image) -> Result<Option<Filter>, InputError> {
         let (bands, mut pixels, mut distances) = (guide.bands(), Pixels::default(), Vec::new());
         for window in sample_of(guide.extent()) {
             guide.read(window, &mut pixels)?;
-            let seconds = (1..window.area()).filter(|&at| at % window.width > 0 && pixels.valid[at - 1] && pixels.valid[at]);
+            let seconds =
+                (1..window.area()).filter(|&at| at % window.width > 0 && pixels.valid[at - 1] && pixels.valid[at]);
             let own: Vec<f32> = seconds.map(|at| distance(&pixels.values, bands, at - 1, at)).collect();
             if own.iter().any(|&distance| distance > 0.0) {
                 distances.extend(own);
             }
         }
         distances.sort_unstable_by(f32::total_cmp);
-        Ok(Filter { contrast: distances.get(distances.len() / 2).map_or(0.0, |median| median.min(f32::MAX)) })
+        Ok(distances.get(distances.len() / 2).map(|median| Filter { contrast: median.min(f32::MAX) }))
     }
 
     /// The logarithms of the filtered probabilities.
@@ -67,10 +69,12 @@ impl Filter {
         Arc::new(Filtered { network, guide, filter: self, blocks: Owner::new() })
     }
 
-    /// The memory that it takes on each thread: for one block in the making, and the nine that a tile touches.
+    /// The memory that it takes on each thread: for one block in the making, and the nine that a tile touches, or
+    /// with many classes two of them.
     pub(crate) fn reading_bytes(labels: usize, guide_bands: usize) -> u64 {
         let making = (BLOCK + 2 * MARGIN).pow(2) * (labels + guide_bands + LANES + 4);
-        ((making + 9 * BLOCK * BLOCK * (labels + 1)) * size_of::<f32>()) as u64
+        ((making + if labels <= super::FEW_LABELS { 9 } else { 2 } * BLOCK * BLOCK * (labels + 1)) * size_of::<f32>())
+            as u64
     }
 }
 

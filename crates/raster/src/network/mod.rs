@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use seamline_model::math::{exp_f32, ln_f32};
 use seamline_model::{Image, InputError, Pixels, Rect};
+use serde::{Deserialize, Serialize};
 
 use crate::ScoreKind;
+use crate::model::sample_of;
 pub use filter::Filter;
 
 /// The classes that a network all but rules out share this much. With five classes that is what a byte of 0 stands for,
@@ -15,6 +17,39 @@ pub use filter::Filter;
 const DOUBT: f32 = 0.005;
 /// A sigmoid in floats may be rounded up to this.
 const SIGMOID_MAX: f32 = 1.01;
+/// With more classes than this the filter would cost more than all the rest, so weights do without it.
+pub(crate) const FEW_LABELS: usize = 32;
+
+/// How features are made of a network's scores. A weights file keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScoreRecipe {
+    /// What is stored.
+    pub kind: ScoreKind,
+    /// Whether they go through the edge-aware filter, if there is a guide.
+    pub is_filtered: bool,
+}
+
+/// Refuses an array of logits in which each pixel's add up to 1, or to 255. A raster has checks of its own.
+pub(crate) fn check_are_no_probabilities(logits: &dyn Image) -> Result<(), InputError> {
+    let (bands, mut pixels, mut found) = (logits.bands(), Pixels::default(), false);
+    for window in sample_of(logits.extent()) {
+        logits.read(window, &mut pixels)?;
+        for values in pixels.values.chunks_exact(bands).filter(|values| values.iter().any(|&value| value != 0.0)) {
+            let sum: f32 = values.iter().sum();
+            found = values.iter().all(|&value| value >= 0.0)
+                && ((sum - 1.0).abs() < 0.02 || (sum - 255.0).abs() <= 3.0 + bands as f32 / 4.0);
+            if !found {
+                return Ok(());
+            }
+        }
+    }
+    let fix = "give --scores probabilities, or if they are logits after all, --trust-input";
+    if found {
+        Err(InputError::Invalid(format!("the logits in {} look like probabilities; {fix}", logits.name())))
+    } else {
+        Ok(())
+    }
+}
 
 /// The probabilities of each class, or their logarithms.
 pub(crate) struct Network {

@@ -42,7 +42,9 @@ impl Raster {
         let corner = corner.map_err(|why| self.off_grid(grid, name, &why))?;
         let frame = Frame { size: [grid.height, grid.width], corner: corner.map(|it| it as i32) };
         if frame.covered_by(&self.header).area() == 0 {
-            return Err(self.place.invalid(format!("it lies wholly outside {name}; check that the two belong together")));
+            return Err(self
+                .place
+                .invalid(format!("it lies wholly outside {name}; check that the two belong together")));
         }
         let mut laid = self.viewed(View { frame: Some(frame), ..View::default() });
         laid.header.georef = grid.georef.clone();
@@ -50,7 +52,11 @@ impl Raster {
     }
 
     fn off_grid(&self, grid: &Header, name: &str, why: &str) -> InputError {
-        InputError::Invalid(format!("{} is on a different grid from {name}: {why}; {}", self.place, self.how_to_align(grid)))
+        InputError::Invalid(format!(
+            "{} is on a different grid from {name}: {why}; {}",
+            self.place,
+            self.how_to_align(grid)
+        ))
     }
 
     fn how_to_align(&self, grid: &Header) -> String {
@@ -63,7 +69,9 @@ impl Raster {
             _ if !grid.is_placed() || !self.header.is_placed() => {
                 "give both a georeference, since otherwise they must have the same size".into()
             }
-            Some(([left, across, 0.0, top, 0.0, down], crs)) if across > 0.0 && down < 0.0 && !lent::is_lent(&self.place) => {
+            Some(([left, across, 0.0, top, 0.0, down], crs))
+                if across > 0.0 && down < 0.0 && !lent::is_lent(&self.place) =>
+            {
                 let (right, bottom) = (left + across * width, top + down * height);
                 let grid = format!("{crs}-te {left} {bottom} {right} {top} -ts {width} {height}");
                 format!("warp it with: {} {grid} {} OUT.tif", self.gdalwarp(), self.place.for_gdal())
@@ -82,7 +90,8 @@ impl Raster {
             (has_false_alpha, " -nosrcalpha"),
             (header.has_holes && header.is_byte && header.bands > 1, " -wo UNIFIED_SRC_NODATA=YES"),
         ];
-        let options: String = options.into_iter().filter_map(|(is_needed, option)| is_needed.then_some(option)).collect();
+        let options: String =
+            options.into_iter().filter_map(|(is_needed, option)| is_needed.then_some(option)).collect();
         format!("gdalwarp -of COG -co BIGTIFF=YES{options} -dstalpha")
     }
 }

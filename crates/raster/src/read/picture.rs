@@ -35,7 +35,8 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let layout = layout(&head).map_err(|why| damaged(place, &*why))?.check(place)?;
     // An RGBA picture of 16 bits keeps its four bands, since weights may have been learned with them.
     let has_alpha = layout.bands == 2 || (layout.bands == 4 && layout.element == Element::U8 && png(&head).is_some());
-    let metadata = Metadata { nodata: transparent(&head), has_alpha, ..Metadata::new(layout.bands) }.with_sidecars(place)?;
+    let metadata =
+        Metadata { nodata: transparent(&head), has_alpha, ..Metadata::new(layout.bands) }.with_sidecars(place)?;
     file::open(&object, Picture { object: object.clone(), layout }, metadata, None, known, block_store)
 }
 

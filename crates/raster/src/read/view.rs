@@ -139,7 +139,8 @@ impl Viewed {
         let last = self.bands - 1;
         let mut pixels = values.chunks_exact(self.bands).zip(&mut *valid);
         let is_opaque_and_full = |pixel: &[T]| {
-            pixel[last].into() == 255.0 && pixel[..last].iter().map(|&it| it.into()).sum::<f32>() >= THREE_BYTES_FULL.into()
+            pixel[last].into() == 255.0
+                && pixel[..last].iter().map(|&it| it.into()).sum::<f32>() >= THREE_BYTES_FULL.into()
         };
         match self.alpha {
             Some(AlphaBand::Mask) => take_alpha(values, valid, self.bands),

@@ -113,12 +113,13 @@ pub struct Learn {
     validate: Option<String>,
 }
 
-/// Fits the help on how to read a model to `learn`, which has a use for only one of those flags.
+/// Fits the help on how to read a model to `learn`, which has a use for only some of those flags.
 pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
         "weights" => flag.help("Start from these weights, if they were learned from the same data and settings"),
         "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
-        "scores" | "smoothing" | "guide" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
+        "scores" => flag.help("The features are a network's logits or probabilities, one band for each class, and the guide is its image. The weights then correct the network, but only on ground like the annotated"),
+        "filter" | "smoothing" | "guide" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
         _ => flag,
     }
 }

@@ -75,7 +75,7 @@ pub struct Marginals {
 #[derive(clap::Args, Serialize, Deserialize)]
 pub struct Learn {
     /// The number of classes. Annotations run from 0 to L - 1, and 255 means unlabeled
-    #[arg(long, value_name = "L", required_unless_present = "legend")]
+    #[arg(long, value_name = "L", required_unless_present_any = ["legend", "scores"])]
     labels: Option<usize>,
 
     // The likelihood gives truer marginals, and is off for scenes because it made worse maps: on Dubai the boundary F

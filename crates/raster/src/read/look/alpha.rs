@@ -60,10 +60,13 @@ impl Tally for LastBand {
         let is_opaque = OPAQUE.iter().any(|opaque| (stored - opaque).abs() < 0.01);
         let has_fractions = self.scale == [1.0, 0.0] && others.iter().any(|it| it.fract() != 0.0);
         self.lit += 1;
-        self.superfluous += u64::from(others.len() > 1 && total_of(others).is_some_and(|total| {
-            // A stray 1 is only rounding.
-            total > 1.0 || has_fractions || self.scale[0] < 1.0
-        }));
+        self.superfluous += u64::from(
+            others.len() > 1
+                && total_of(others).is_some_and(|total| {
+                    // A stray 1 is only rounding.
+                    total > 1.0 || has_fractions || self.scale[0] < 1.0
+                }),
+        );
         self.opaque += u64::from(is_opaque);
         self.rivalled += u64::from(is_opaque && (has_fractions || extremes(others)[1] >= RIVAL_MIN * last / 255.0));
     }

@@ -38,7 +38,10 @@ fn has_classes_last(raster: &Raster, image: &Opened) -> Result<bool, InputError>
     let _reservation = raster.reserve_for_sample(width)?;
     let (mut pixels, mut as_read, mut if_last) = (Pixels::default(), Agreement::default(), Agreement::default());
     for number in 0..ROWS {
-        image.read(Rect { top: (2 * number + 1) * height as u64 / (2 * ROWS), left: 0, height: 1, width }, &mut pixels)?;
+        image.read(
+            Rect { top: (2 * number + 1) * height as u64 / (2 * ROWS), left: 0, height: 1, width },
+            &mut pixels,
+        )?;
         let values = &pixels.values;
         as_read.add(values.chunks_exact(bands).map(|pixel| best_of(pixel.iter())));
         if_last.add((0..bands).map(|band| best_of(values[band..].iter().step_by(bands))));

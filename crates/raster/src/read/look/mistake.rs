@@ -50,7 +50,10 @@ impl Mistake {
             ),
             Mistake::ZerosAndOnes => (
                 "it seems to hold only 0 and 1, but one band of bytes is a probability out of 255".into(),
-                format!("make 0.1 and 0.9 of those, which smoothing can overrule,{}", translate("-a_scale 0.8 -a_offset 0.1")),
+                format!(
+                    "make 0.1 and 0.9 of those, which smoothing can overrule,{}",
+                    translate("-a_scale 0.8 -a_offset 0.1")
+                ),
             ),
             Mistake::AlphaAsClass => {
                 let classes: String = (1..bands).map(|band| format!("-b {band} ")).collect();
@@ -60,7 +63,9 @@ impl Mistake {
                 )
             }
             Mistake::UndeclaredNodata(value) => (
-                format!("some of its pixels hold only {value:?}, which looks like a nodata value that it does not declare"),
+                format!(
+                    "some of its pixels hold only {value:?}, which looks like a nodata value that it does not declare"
+                ),
                 format!("declare that value{}", translate(&format!("-a_nodata {:?}", f64::from(value)))),
             ),
             Mistake::SeriesAsClasses(Some(dimension)) => (
@@ -72,7 +77,8 @@ impl Mistake {
             }
             Mistake::ClassesLast => (
                 format!("its axes look like (y, x, classes), but they have no names, so it would have {bands} classes"),
-                "name its dimensions y, x and band, or put the classes first, as with numpy.moveaxis(array, -1, 0)".into(),
+                "name its dimensions y, x and band, or put the classes first, as with numpy.moveaxis(array, -1, 0)"
+                    .into(),
             ),
             Mistake::StaleValidRange => (
                 "many different values lie outside its valid range, which seems to be that of other units".into(),

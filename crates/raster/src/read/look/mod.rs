@@ -50,7 +50,12 @@ impl Raster {
     }
 
     /// This raster as a network's logits or probabilities, of which `window` is to be solved.
-    pub(crate) fn into_scores(self, are_logits: bool, window: Option<Rect>, is_trusted: bool) -> Result<Raster, InputError> {
+    pub(crate) fn into_scores(
+        self,
+        are_logits: bool,
+        window: Option<Rect>,
+        is_trusted: bool,
+    ) -> Result<Raster, InputError> {
         let (image, mut last) = (self.opened()?, LastBand::default());
         let (header, is_called_alpha) = (&self.header, image.source.values.has_doubtful_alpha());
         let mut by_kind: Box<dyn Tally> = match (are_logits, header.bands) {

@@ -102,7 +102,10 @@ impl Tally for OneLogit {
         let spans = |total: f32| least <= 0.1 * total && (0.85 * total..=total).contains(&most);
         if least < -OVERSHOOT_MAX {
             Verdict::Sound
-        } else if self.pixels >= PIXELS_MIN && least < most && (most <= 1.0 + OVERSHOOT_MAX || spans(100.0) || spans(255.0)) {
+        } else if self.pixels >= PIXELS_MIN
+            && least < most
+            && (most <= 1.0 + OVERSHOOT_MAX || spans(100.0) || spans(255.0))
+        {
             Verdict::Mistaken(Mistake::ProbabilitiesAsLogits)
         } else {
             Verdict::Open
@@ -199,6 +202,10 @@ impl Tally for UndeclaredNodata {
     }
 
     fn verdict(&self) -> Verdict {
-        if self.pixels >= PIXELS_MIN { Verdict::Mistaken(Mistake::UndeclaredNodata(self.value)) } else { Verdict::Sound }
+        if self.pixels >= PIXELS_MIN {
+            Verdict::Mistaken(Mistake::UndeclaredNodata(self.value))
+        } else {
+            Verdict::Sound
+        }
     }
 }

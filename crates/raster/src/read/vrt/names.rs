@@ -34,7 +34,8 @@ impl OfFiles {
     /// Gives them to a VRT that has none of its own, if the files agree on them and they tell the bands apart.
     pub fn fill_in(self, own: &mut Vec<String>) {
         let distinct: HashSet<_> = self.names.iter().flatten().collect();
-        if own.iter().all(String::is_empty) && distinct.len() == own.len() && self.names.iter().all(|it| it.len() == 1) {
+        if own.iter().all(String::is_empty) && distinct.len() == own.len() && self.names.iter().all(|it| it.len() == 1)
+        {
             *own = self.names.into_iter().flatten().collect();
         }
     }

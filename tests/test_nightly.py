@@ -213,3 +213,24 @@ def test_a_cluster_publishes_the_same_weights_and_map(team, first_night):
     finally:
         jobs.run("cluster", "down", cluster)
     assert np.array_equal(read_band(team.current / "map.tif"), read_band(first_night.current / "map.tif"))
+
+
+def test_weights_that_lose_to_the_network_are_never_published(team):
+    scores = team.publish("--scores", "logits")["held_out"]
+    assert scores["learned"]["mean_iou"] > scores["network"]["mean_iou"] > 0.5
+
+    shutil.rmtree(team.folder / "nights")
+    team.annotate(CODES[[1, 2, 0]])
+    write_scene(team.folder / "held-out/a", 0)
+    process = team.run("--scores", "logits")
+    assert process.returncode == 1 and "the network alone does better" in process.stderr
+    assert not team.current.exists()
+
+
+def test_a_mosaic_in_other_units_is_never_published(team):
+    last_night = team.current.resolve()
+    with rasterio.open(team.folder / "mosaic/features.tif") as raster:
+        write_raster(team.folder / "rescaled.tif", 10_000 * raster.read())
+    process = team.run("--mosaic", "rescaled.tif")
+    assert process.returncode == 1 and "other units" in process.stderr
+    assert team.current.resolve() == last_night

@@ -3,6 +3,8 @@
 //! With `x` the labeling, that is `1 / sum over l of exp(scores[p, l] - scores[p, x_p])`, in nats. It is low where the
 //! scores were overruled or nearly tied, and takes one more pass over the model. The neighbours' labels are left out on
 //! purpose: inside a patch that is wrong they all agree. See journal/a-confidence-that-finds-mistakes.md.
+//!
+//! Weights that have no network to fall back on know nothing where their trust is 0, so there it falls to a blind guess's.
 
 use std::sync::Arc;
 
@@ -48,6 +50,7 @@ pub struct Conditionals {
     is_curved: bool,
     /// The label that stands for a pixel without data.
     hole: Option<Label>,
+    falls_with_trust: bool,
     isa: Isa,
 }
 
@@ -75,6 +78,11 @@ impl Confidence for Conditionals {
             rects::copy((&of_patch, part), (&mut confidence, rect), 1);
         }
         seamline_learn::forget_blocks();
+        if self.falls_with_trust {
+            for (confidence, trust) in confidence.iter_mut().zip(self.trust(rect, labels)?) {
+                *confidence -= (1.0 - trust) * (*confidence - 1.0 / self.classes as f32).max(0.0);
+            }
+        }
         Ok(confidence)
     }
 }
@@ -106,8 +114,19 @@ impl Conditionals {
             step,
             stretch,
             hole,
+            falls_with_trust: model.ground.is_some_and(|ground| !ground.has_fallback),
             isa: seamline_io::chosen_isa()?,
         })
+    }
+
+    /// The [trust](Grid::trust) in each pixel of `rect`, from 0 to 1.
+    fn trust(&self, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
+        let mut bytes = vec![0; rect.area()];
+        for square in rects::parts(rect, SQUARE, SQUARE) {
+            rects::copy((&self.grid.trust(square)?, square), (&mut bytes, rect), 1);
+        }
+        let share = |(&byte, &label)| if Some(label) == self.hole { f32::NAN } else { f32::from(byte) / 255.0 };
+        Ok(bytes.iter().zip(labels).map(share).collect())
     }
 
     #[inline(always)]

@@ -46,11 +46,21 @@ impl Gate {
             most,
             reach: if holds_scores { 1.0 } else { REACH_WITHOUT_FALLBACK },
             fallback: holds_scores.then(|| Fallback { gain: 1.0, strengths: FALLBACK_STRENGTHS.to_vec() }),
-            textures: Prototypes::fit(&in_folds(textures), &deviations, 0.5, isa),
-            colours: Prototypes::fit(&in_folds(colours), &vec![1.0; projection.components.len()], 0.99, isa),
+            textures: Prototypes::fit(&in_folds(textures), &deviations, usual_for_textures, isa),
+            colours: Prototypes::fit(&in_folds(colours), &vec![1.0; projection.components.len()], foreign_for_colours, isa),
             projection,
         })
     }
+}
+
+/// The median distance. Textures without any noise coincide, and the least change must not look new.
+fn usual_for_textures(distances: &[f32]) -> f32 {
+    distances[distances.len() / 2].max(0.1)
+}
+
+/// Twice what one pixel in a hundred exceeds, and more than other light or another season would do.
+fn foreign_for_colours(distances: &[f32]) -> f32 {
+    2.0 * distances[distances.len() * 99 / 100].max(0.75)
 }
 
 /// The recipe's leading components. If the guide has some, those come first.

@@ -36,7 +36,7 @@ pub struct Gate {
     /// Of the guide if there is a fallback and a guide, and else of the features.
     projection: Projection,
     textures: Prototypes,
-    /// The components of single pixels, of which one in a hundred has a novelty above 1.
+    /// The components of single pixels, which are *foreign* at a novelty above 1.
     colours: Prototypes,
 }
 

@@ -17,9 +17,9 @@ pub struct Prototypes {
 }
 
 impl Prototypes {
-    /// Takes some points, each with its fold, and what counts as a deviation in each dimension. The share `within` of
-    /// the points would have a [novelty](Self::novelty) of at most 1, if their own fold had not been seen.
-    pub fn fit(points: &[(usize, Vec<f32>)], deviations: &[f32], within: f32, isa: Isa) -> Prototypes {
+    /// Takes some points, each with its fold, and what counts as a deviation in each dimension. `unit` says what distance
+    /// is a [novelty](Self::novelty) of 1, given the sorted distances of all points from the other folds' prototypes.
+    pub fn fit(points: &[(usize, Vec<f32>)], deviations: &[f32], unit: fn(&[f32]) -> f32, isa: Isa) -> Prototypes {
         let scales: Vec<f32> = deviations.iter().map(|deviation| 1.0 / deviation).collect();
         let without = |fold: usize| points.iter().filter(|it| it.0 != fold).map(|it| &it.1[..]).collect::<Vec<_>>();
         let mut distances = Vec::new();
@@ -28,8 +28,7 @@ impl Prototypes {
             distances.extend(points.iter().filter(|it| it.0 == fold).map(|it| others.novelty(&it.1, isa)));
         }
         distances.sort_unstable_by(f32::total_cmp);
-        // Points without any noise coincide, and the least change must not look new.
-        let usual = distances.get((within * distances.len() as f32) as usize).map_or(1.0, |usual| usual.max(0.1));
+        let usual = unit(if distances.is_empty() { &[1.0] } else { &distances });
         let mut all = Prototypes::cluster(&without(FOLDS), &scales, isa);
         all.scales.iter_mut().chain(all.centres.iter_mut().flatten()).for_each(|number| *number /= usual);
         all

@@ -92,6 +92,7 @@ impl Raster {
         ];
         let options: String =
             options.into_iter().filter_map(|(is_needed, option)| is_needed.then_some(option)).collect();
-        format!("gdalwarp -of COG -co BIGTIFF=YES{options} -dstalpha")
+        // For a COG, the default is cubic, which would make new classes between two codes.
+        format!("gdalwarp -r near -of COG -co BIGTIFF=YES{options} -dstalpha")
     }
 }

@@ -38,14 +38,14 @@ class Client:
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
-            name = wait(_native.run(goal, keywords | {"detach": True}), progress)
+            name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins), progress)
         return Job(self, name, _output=None if output is None else os.path.realpath(output))
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access())
-            estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}))
+            estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}, origins=stage.origins))
         return estimate
 
     # `mine` is off by default, since it only narrows the list; no journal entry covers it.

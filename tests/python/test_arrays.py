@@ -102,7 +102,7 @@ def test_with_weights_the_classes_are_not_named_after_the_bands():
         nameless = seamline.learn([seamline.Scene(features, truth % labels)], labels=labels, max_rounds=3)
         beliefs = seamline.marginals(features, weights=nameless).probabilities
         assert len(beliefs) == labels and "class" not in beliefs.coords
-    assert list(seamline.marginals(features[:1], **READ).probabilities["class"]) == ["not water", "water"]
+    assert list(seamline.marginals(features[:1], trust_input=True, **READ).probabilities["class"]) == ["not water", "water"]
 
 
 @pytest.mark.parametrize("is_consolidated", [False, True])
@@ -112,6 +112,11 @@ def test_a_dataset_of_numbered_bands_gives_the_answer_of_its_file(logits, tmp_pa
     dataset = xarray.Dataset({f"Band{number}": (("y", "x"), band) for number, band in enumerate(bands, 1)})
     dataset.to_zarr(path, zarr_format=2, consolidated=is_consolidated)
     opened, expected = xarray.open_zarr(path, consolidated=is_consolidated), seamline.label(path, **READ).digest
+    if not is_consolidated:
+        # Its order is arbitrary, and so cannot be told from a chosen one.
+        with pytest.raises(seamline.BadInput, match="give their store's path"):
+            seamline.label(opened[sorted(opened, reverse=True)], **READ)
+        opened = opened[list(dataset)]
     assert seamline.label(opened, **READ).digest == seamline.label(opened * 1, **READ).digest == expected
 
 
@@ -138,7 +143,6 @@ def test_numbered_bands_in_a_chosen_order_are_not_put_back(logits, prefix):
     assert seamline.label(chosen.to_dataarray("band"), **READ).digest == seamline.label(logits[::-1], **READ).digest
 
 
-@pytest.mark.known_bug("N73")
 def test_nor_are_those_that_were_chosen_from_a_store(logits, tmp_path):
     """N73."""
     xarray.Dataset({f"Band{number}": (("y", "x"), band) for number, band in enumerate(logits, 1)}).to_zarr(tmp_path / "a.zarr")
@@ -158,7 +162,7 @@ def test_a_legend_never_gives_a_class_the_name_of_another(logits, names):
     for given in (array, array.chunk(), array.transpose("y", "x", "class"), array.to_dataset(name="scores")):
         with pytest.raises(seamline.BadInput, match="but the legend has"):
             seamline.label(given, legend=legend_of("abcdef"), **READ)
-    for fitting in (names, "ABCDEF"):
+    for fitting in (names, "UVWXYQ"):
         assert seamline.label(array, legend=legend_of(fitting), **READ).digest == seamline.label(logits, **READ).digest
 
 

@@ -17,8 +17,8 @@ const COLOURS: usize = 1 << 14;
 const DEVIATION_MIN: f32 = 0.02;
 /// Without a fallback there is nothing better than the weights, so they are trusted further.
 const REACH_WITHOUT_FALLBACK: f32 = 2.0;
-/// The fallback's edges cost a tenth of a nat across the sharpest borders, and 1 in flat areas.
-const FALLBACK_STRENGTHS: [f32; TERMS] = [0.1, 0., 0., 0., 0., 0., 0., 0., 0., 0., 0.9, 0., 0., 0., 0., 0.];
+/// The fallback's edges cost 0.05 nats across the sharpest borders, and 0.5 in flat areas.
+const FALLBACK_STRENGTHS: [f32; TERMS] = [0.05, 0., 0., 0., 0., 0., 0., 0., 0., 0., 0.45, 0., 0., 0., 0., 0.];
 
 /// Some numbers, with their scene and the row and column of their cell.
 type Point = ([u64; 3], Vec<f32>);

@@ -26,7 +26,7 @@ const MARGIN: usize = 64;
 /// The stiffness of each of the passes.
 const STIFFNESSES: [f32; 3] = [1e5, 2.5e4, 6.25e3];
 /// A tie falls by a factor of e over this share of the guide's median contrast, and over this distance of probabilities.
-const CONTRAST_SHARE: f32 = 0.3;
+const CONTRAST_SHARE: f32 = 0.25;
 const PROBABILITY_DISTANCE: f32 = 0.025;
 /// So many classes are filtered at once, and so many rows.
 const LANES: usize = 8;

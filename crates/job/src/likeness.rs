@@ -190,6 +190,10 @@ impl EmptyScene {
 
 #[deny(clippy::missing_trait_methods, reason = "a default would hide what the real model says")]
 impl Image for EmptyScene {
+    fn guide(&self) -> Option<Arc<dyn Image>> {
+        None
+    }
+
     fn name(&self) -> &str {
         &self.name
     }

@@ -37,3 +37,6 @@ Of the first 300 such seeds, 8 failed, with two more faults of the same kind:
   After three restarts a node is now spared like one that stutters, until it has lived three times as long as it used to.
 
 With both mended, 1,200 of 1,200 passed.
+
+The recorded check then found two more delays. A new leader of etcd began its predecessor's 3 s only after the election, and under load the quorum was still lost; every voter now counts its last failed greeting.
+And a job waited 29 s for copies although every machine was back; the wait is now doubled only while some node that was away at the loss still is.

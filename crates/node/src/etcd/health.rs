@@ -14,7 +14,7 @@ use super::supervisor::{MemberState, Role};
 const TICK: Duration = Duration::from_millis(100);
 
 /// Greets a member's node until it answers, refuses, or has had all of `patience`. That is less than [`SILENCE_MAX`] only
-/// for a member which has just been silent for so long.
+/// for a member which has just been silent for the rest of that.
 pub async fn examine(peers: &Peers, http: &reqwest::Client, member: &Listing, patience: Duration) -> Health {
     let greeted = async {
         loop {

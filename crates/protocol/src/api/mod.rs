@@ -2,6 +2,7 @@
 
 mod config;
 mod identity;
+mod import;
 mod owners;
 mod publication;
 mod reason;
@@ -10,9 +11,11 @@ mod share;
 mod sharing;
 mod shortage;
 mod users;
+mod version;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
-pub use identity::{ClusterIdentity, Meeting};
+pub use identity::{ClusterIdentity, Epoch, Meeting};
+pub use import::{Extent, FormerCopy, ImportReply, ImportRequest, ImportStage, Offer, Receipt, Source};
 pub use owners::{Deed, FileVersion, Ownership};
 pub use publication::Publication;
 pub use reason::shortened;
@@ -22,3 +25,4 @@ pub use share::{Claim, Priority, Uploader};
 pub use sharing::Sharing;
 pub use shortage::{Resource, Shortage};
 pub use users::{Users, UsersVersion};
+pub(crate) use version::Version;

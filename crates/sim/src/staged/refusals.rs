@@ -13,9 +13,9 @@ use crate::world::World;
 #[test]
 fn a_repeat_of_a_refused_request_is_refused_too() -> Result<(), Violation> {
     let mut world = World::staged(config(3), 3, vec![job("toy", Toy::in_a_row(3, 100), SECOND)]);
-    let id = world.scenario.jobs[0].id();
     let owner = |request| Client { job: 0, request, role: Role::Owner };
     world.run_until(|world| world.known[0].round >= 2)?;
+    let id = world.scenario.jobs[0].id();
 
     world.cluster.network.weather.repeat_percent = 100;
     for number in 0..100 {

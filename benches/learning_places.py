@@ -21,13 +21,14 @@ from typing import Any
 import bench  # puts tools/ on the path
 
 # isort: split
-import annotated
-import jobs
 import numpy as np
 import onnxruntime
 import rasterio
 from numpy.typing import NDArray
 from scipy import ndimage
+
+import annotated
+import jobs
 from score import score
 
 Array = NDArray[Any]
@@ -105,7 +106,17 @@ class Trial:
         weights = self.folder / f"{kind}-{places}-{self.options.seed}.json"
         if not weights.exists():
             with tempfile.TemporaryDirectory(dir=self.folder) as train:
-                jobs.succeed("learn", annotated.write(scenes, train), "--scores", "logits", "--threads", 1, "-o", weights, timeout=7200)
+                jobs.succeed(
+                    "learn",
+                    annotated.write(scenes, train),
+                    "--scores",
+                    "logits",
+                    "--threads",
+                    1,
+                    "-o",
+                    weights,
+                    timeout=7200,
+                )
         return weights
 
     def label(self, place: str, brightness: float, *flags: object) -> list[tuple[Array, Array]]:
@@ -115,9 +126,15 @@ class Trial:
     def report(self, name: str, brightness: float, maps: Sequence[list[tuple[Array, Array]]]) -> None:
         """Takes the maps of each place."""
         pooled = figures([pair for pairs in maps for pair in pairs])
-        both = [(score(pairs), score(self.network[place, brightness])) for place, pairs in zip(PLACES, maps, strict=True)]
-        gains = [" ".join(f"{100 * (ours[key] - its[key]):+.1f}" for ours, its in both) for key in ("accuracy", "mean_iou")]
-        bench.row(name, *(f"{value:.0f}" if key == "patches" else f"{value:.3f}" for key, value in pooled.items()), *gains)
+        both = [
+            (score(pairs), score(self.network[place, brightness])) for place, pairs in zip(PLACES, maps, strict=True)
+        ]
+        gains = [
+            " ".join(f"{100 * (ours[key] - its[key]):+.1f}" for ours, its in both) for key in ("accuracy", "mean_iou")
+        ]
+        bench.row(
+            name, *(f"{value:.0f}" if key == "patches" else f"{value:.3f}" for key, value in pooled.items()), *gains
+        )
 
     def run(self, kind: str, pool: ThreadPoolExecutor) -> None:
         folds = [PLACES, *(PLACES.replace(place, "") for place in PLACES)]
@@ -140,7 +157,17 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(options.jobs) as pool:
         trial = Trial(options.keep or Path(scratch), options)
-        bench.header("", "accuracy", "mean IoU", "boundary F", "patches", "boxiness", "road IoU", "points of accuracy gained, by place", "of mean IoU")
+        bench.header(
+            "",
+            "accuracy",
+            "mean IoU",
+            "boundary F",
+            "patches",
+            "boxiness",
+            "road IoU",
+            "points of accuracy gained, by place",
+            "of mean IoU",
+        )
         for brightness, name in ((1, "network"), (0.8, "network, darker")):
             trial.report(name, brightness, [trial.network[place, brightness] for place in PLACES])
         for kind in options.kinds:

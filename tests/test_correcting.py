@@ -2,11 +2,12 @@
 
 import json
 
-import annotated
-import jobs
 import numpy as np
 import pytest
 import rasterio
+
+import annotated
+import jobs
 import rasters
 from annotated import UNLABELED, write
 
@@ -91,7 +92,15 @@ def test_the_network_is_left_alone_on_other_ground(weights, tmp_path):
 
 def test_a_class_that_was_never_annotated_keeps_the_networks_word(tmp_path):
     scenes = [(logits, np.where(truth == 3, UNLABELED, truth), image) for logits, truth, image in map(scene, range(3))]
-    job = jobs.learn(write(scenes, tmp_path / "a"), "--scores", "logits", "--windows", 0, "--validate", write([scene(0)], tmp_path / "b"))
+    job = jobs.learn(
+        write(scenes, tmp_path / "a"),
+        "--scores",
+        "logits",
+        "--windows",
+        0,
+        "--validate",
+        write([scene(0)], tmp_path / "b"),
+    )
     assert min(job.done["validation"]["class_accuracy"]) > 0.9
 
 
@@ -101,15 +110,24 @@ def test_scores_may_be_stored_in_any_way(weights, tmp_path):
     guide = "--guide", tif(tmp_path / "image.tif", image)
     assert np.array_equal(jobs.label(tif(tmp_path / "a.tif", logits), *weights, *guide).labels, wanted)
     as_bytes = np.uint8(np.rint(255 * probabilities(logits)))
-    for values, kind in ((logits + 30, "logits"), (probabilities(logits), "probabilities"), (as_bytes, "probabilities")):
-        assert np.mean(jobs.label(tif(tmp_path / "b.tif", values), *weights, *guide, "--scores", kind).labels == wanted) > 0.995
+    for values, kind in (
+        (logits + 30, "logits"),
+        (probabilities(logits), "probabilities"),
+        (as_bytes, "probabilities"),
+    ):
+        assert (
+            np.mean(jobs.label(tif(tmp_path / "b.tif", values), *weights, *guide, "--scores", kind).labels == wanted)
+            > 0.995
+        )
     for model in (tif(tmp_path / "c.tif", as_bytes), saved((as_bytes, truth, image), tmp_path)):
         assert "probabilities" in refusal("label", model, *weights, *guide, "-o", tmp_path / "map.tif")
 
 
 def test_one_band_is_a_sigmoid_and_needs_no_guide(tmp_path):
     scenes = [(logits[..., :1] - 5, np.uint8(truth == 0)) for logits, truth, _ in map(scene, range(3))]
-    validation = jobs.learn(write(scenes, tmp_path), "--scores", "logits", "--windows", 0, "--validate", tmp_path).done["validation"]
+    validation = jobs.learn(write(scenes, tmp_path), "--scores", "logits", "--windows", 0, "--validate", tmp_path).done[
+        "validation"
+    ]
     assert validation["network"]["accuracy"] < 0.85 and validation["accuracy"] > 0.95
 
 
@@ -121,7 +139,10 @@ def test_a_stack_of_scores_and_image_is_no_networks_output(tmp_path):
 
 def test_learning_gives_the_same_bits_anywhere(folder, learned):
     flags = "--scores", "logits", "--windows", 1, "--threads", 1, "--shards", 3
-    assert jobs.learn(folder / "train", *flags, env={"SEAMLINE_ISA": "portable"}).labels.tobytes() == learned.labels.tobytes()
+    assert (
+        jobs.learn(folder / "train", *flags, env={"SEAMLINE_ISA": "portable"}).labels.tobytes()
+        == learned.labels.tobytes()
+    )
 
 
 @pytest.fixture(scope="module")
@@ -158,7 +179,16 @@ def test_the_filter_improves_a_real_networks_map(test_data, tmp_path):
 def test_plain_weights_refuse_foreign_ground_unless_it_is_trusted(plain_weights, tmp_path):
     foreign = saved(scene(20, OTHER_COLOURS)[2:], tmp_path)
     assert "unfamiliar" in refusal("label", foreign, *plain_weights, "-o", tmp_path / "map.npy")
-    process = jobs.run("label", foreign, *plain_weights, "--trust-input", "-o", tmp_path / "map.npy", "--confidence", tmp_path / "sure.tif")
+    process = jobs.run(
+        "label",
+        foreign,
+        *plain_weights,
+        "--trust-input",
+        "-o",
+        tmp_path / "map.npy",
+        "--confidence",
+        tmp_path / "sure.tif",
+    )
     assert process.returncode == 0 and "about 100% of the image" in process.stdout + process.stderr
     assert band(tmp_path / "sure.tif").max() <= 0.25
 
@@ -192,7 +222,13 @@ def test_a_graphs_weights_refuse_other_units_too(tmp_path):
         (tmp_path / name).mkdir()
         (tmp_path / name / "graph.json").write_text('{"version": 1, "chunks": 1}')
         chain = {"chain_scopes": np.c_[:199, 1:200], "chain_cost": np.ones(199)}
-        np.savez(tmp_path / name / "chunk-0.npz", scores=np.zeros((200, 2)), features=factor * features, annotations=truth, **chain)
+        np.savez(
+            tmp_path / name / "chunk-0.npz",
+            scores=np.zeros((200, 2)),
+            features=factor * features,
+            annotations=truth,
+            **chain,
+        )
     jobs.succeed("learn", tmp_path / "same", "--labels", 2, "-o", tmp_path / "w.json")
     flags = "--weights", tmp_path / "w.json", "-o", tmp_path / "labels.npy"
     jobs.succeed("label", tmp_path / "same", *flags)

@@ -54,7 +54,8 @@ impl GridCut {
 
     pub fn bytes(&self, shape: Shape) -> Option<u64> {
         let blocks = self.blocks(shape).filter(|blocks| blocks.tiles() <= PIECES_MAX)?;
-        let of_block = |block| block_bytes(blocks.rect(TileId(block)), shape.labels, self.has_costs, self.has_trust) as u64;
+        let of_block =
+            |block| block_bytes(blocks.rect(TileId(block)), shape.labels, self.has_costs, self.has_trust) as u64;
         Some((0..blocks.tiles()).map(of_block).sum())
     }
 

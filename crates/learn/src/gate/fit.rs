@@ -47,7 +47,12 @@ impl Gate {
             reach: if holds_scores { 1.0 } else { REACH_WITHOUT_FALLBACK },
             fallback: holds_scores.then(|| Fallback { gain: 1.0, strengths: FALLBACK_STRENGTHS.to_vec() }),
             textures: Prototypes::fit(&in_folds(textures), &deviations, usual_for_textures, isa),
-            colours: Prototypes::fit(&in_folds(colours), &vec![1.0; projection.components.len()], foreign_for_colours, isa),
+            colours: Prototypes::fit(
+                &in_folds(colours),
+                &vec![1.0; projection.components.len()],
+                foreign_for_colours,
+                isa,
+            ),
             projection,
         })
     }

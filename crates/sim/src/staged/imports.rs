@@ -25,7 +25,9 @@ const LAST_ROUND: Round = 6;
 enum Side {
     Unknown,
     /// It is unknown, and its key has made another job, which is done or has been forgotten.
-    Resubmitted { is_forgotten: bool },
+    Resubmitted {
+        is_forgotten: bool,
+    },
     Unfinished(Round),
     Cancelled(Round),
     Done,
@@ -73,8 +75,8 @@ impl World {
         let round = match side {
             Side::Unknown => return Ok(side),
             Side::Resubmitted { is_forgotten } => {
- return self.play(if is_forgotten { Side::Forgotten } else { Side::Done }, has_time).map(|_| side);
- }
+                return self.play(if is_forgotten { Side::Forgotten } else { Side::Done }, has_time).map(|_| side);
+            }
             Side::Unfinished(round) | Side::Cancelled(round) => round,
             Side::Done | Side::Forgotten => LAST_ROUND,
         };

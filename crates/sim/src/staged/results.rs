@@ -213,8 +213,6 @@ fn recover_without_n0(world: &mut World) -> Result<(), Violation> {
     Ok(())
 }
 
-
-
 /// A job of so many shards takes its nodes some seconds to import.
 const MANY_SHARDS: u32 = 1000;
 
@@ -251,7 +249,6 @@ fn imported_results(world: &World) -> u32 {
     let imported = holdings.filter(|held| held.has_result && held.job != world.scenario.jobs[0].id());
     imported.map(|held| held.shard).collect::<BTreeSet<_>>().len() as u32
 }
-
 
 /// A35. The node can read its results, but not the only copy of their ledger.
 #[test]
@@ -290,7 +287,6 @@ fn a_restart_loses_no_result_of_an_imported_job() -> Result<(), Violation> {
     Ok(())
 }
 
-
 /// R46. The disk is full when its node returns, and then gives only errors for a minute.
 #[test]
 fn results_that_can_be_read_again_go_to_their_job() -> Result<(), Violation> {
@@ -307,9 +303,6 @@ fn results_that_can_be_read_again_go_to_their_job() -> Result<(), Violation> {
     assert_eq!(imported_results(&world), MANY_SHARDS);
     Ok(())
 }
-
-
-
 
 /// R50. The job was still running. It fails for want of its input, but the rounds that were saved have a result.
 #[test]
@@ -425,7 +418,6 @@ fn an_imported_job_keeps_its_upload() -> Result<(), Violation> {
     Ok(())
 }
 
-
 fn segment_with_header(disk: &Disk) -> String {
     let has_title = |content: &[u8]| content.windows(3).any(|bytes| bytes == b"toy");
     disk.durable().find(|(_, content)| has_title(content)).unwrap().0.to_owned()
@@ -452,7 +444,6 @@ fn a_summary_waits_for_a_header_that_cannot_be_read() -> Result<(), Violation> {
     assert!(matches!(confirmed(&world)[0].state, JobState::Done(_)));
     Ok(())
 }
-
 
 /// R60, R61. A recovery misses n0, the only node with a job that has just ended, and whose input is gone. N0 returns unable
 /// to read one of its segments for two minutes, in which the job fails at an early round.
@@ -588,7 +579,8 @@ fn fill_the_disk_after(world: &mut World, seconds: u64) -> Result<(), Violation>
 }
 
 fn is_done_once_any_segment_returns(meanwhile: impl Fn(&mut World) -> Result<(), Violation>) -> Result<(), Violation> {
-    for (rounds, is_key_reused, is_restarted) in [(1, false, false), (1, true, false), (6, false, true), (6, true, true)]
+    for (rounds, is_key_reused, is_restarted) in
+        [(1, false, false), (1, true, false), (6, false, true), (6, true, true)]
     {
         for segment in 0.. {
             let config = Config { segment_bytes: 1, ..config(3) };

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -44,3 +45,19 @@ def digest_of_file(path: Path) -> str:
 def network(window: NDArray[np.float32]) -> NDArray[np.float32]:
     """The function that made the `predict` stores. Their `network.onnx` computes the same."""
     return window / np.float32(64)
+
+
+def includes(new: Any, old: Any) -> bool:
+    """Whether some JSON says all that older JSON did. It may have more keys."""
+    if isinstance(old, dict) and isinstance(new, dict):
+        return all(includes(new.get(key), value) for key, value in old.items())
+    if isinstance(old, list) and isinstance(new, list):
+        return len(new) == len(old) and all(map(includes, new, old))
+    return bool(new == old)
+
+
+def kill_at(call: str, count: int, command: list[str]) -> bool:
+    """Kills a program as one of its threads makes a system call for the `count`th time. Says whether one did."""
+    calls = f"/^{call}(at2?)?$"
+    strace = ["strace", "-f", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:signal=KILL:when={count}"]
+    return subprocess.run([*strace, *command], timeout=300, check=False).returncode == -signal.SIGKILL

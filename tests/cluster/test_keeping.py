@@ -339,13 +339,12 @@ def test_a_job_publishes_its_output_although_its_upload_is_out_of_reach_for_a_wh
     assert state() == "done" and (out / "map.tif").exists() and (out / "sure.tif").exists()
 
 
-def test_a_folder_of_the_last_release_is_refused_and_left_untouched(up):
-    """Release 0.2.0 marked its nodes' folders with `format-3`."""
+def test_a_folder_of_a_later_release_is_refused_and_left_untouched(up):
     cluster = up(3)
     cluster.follow("mosaic:64x64").job()
     cluster.down()
     for marker in list(cluster.folder.glob("n*/format-*")):
-        marker.rename(marker.with_name("format-3"))
+        marker.rename(marker.with_name("format-99"))
     # A node that has kept nothing yet still has the data of its member of etcd.
     shutil.rmtree(cluster.disk("n2") / "files")
     listing = lambda: {path: (path.stat().st_mtime_ns, path.stat().st_ctime_ns, path.stat().st_size) for path in cluster.folder.rglob("*")}

@@ -132,10 +132,25 @@ def test_a_job_waits_to_publish_its_confidence_until_a_node_can_read_its_model(f
 
 
 def test_a_state_folder_is_not_resumed_by_another_engine(upgraded, tmp_path):
-    command = ("label", "mosaic:64x64", "-o", tmp_path / "x.npy", "--state", tmp_path / "state")
-    jobs.succeed(*command)
-    process = upgraded(*command)
-    assert process.returncode == 2 and "another engine" in process.stderr
+    model = rig.write_frustrated(tmp_path, 96, seed=1), "--tile", 16, "--tolerance", 0, "--patience", 10**6
+    command = ("label", *model, "--max-rounds", 10**6, "-o", tmp_path / "x.npy", "--state", tmp_path / "state", "--json")
+    saved = 0
+    for _ in range(2):
+        with subprocess.Popen(jobs.command(*command), stdout=subprocess.PIPE, text=True) as own:
+            while jobs.next_round(own)["round"] <= saved:
+                pass
+            own.kill()
+        process = upgraded(*command)
+        assert process.returncode == 2 and "another engine" in process.stderr
+        fetched = upgraded("fetch", "--state", tmp_path / "state", "-o", tmp_path / "saved.npy", "--json")
+        saved = jobs.events_of(jobs.output_of(fetched))[0]["round"]
+
+
+def test_a_state_folder_gives_its_finished_result_to_another_engine(upgraded, old, tmp_path):
+    command = ("label", "mosaic:64x64", "--state", tmp_path / "state", "--json")
+    jobs.succeed(*command, "-o", tmp_path / "x.npy")
+    events = jobs.events_of(jobs.output_of(upgraded(*command, "-o", tmp_path / "y.npy")))
+    assert events[-1]["engine"] == old and (tmp_path / "x.npy").read_bytes() == (tmp_path / "y.npy").read_bytes()
 
 
 @pytest.mark.filterwarnings("ignore:Dataset has no geotransform")

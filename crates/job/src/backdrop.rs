@@ -14,6 +14,7 @@ pub const BACKDROP_STEP_MAX: u32 = 16;
 const CLIPPED: f32 = 0.02;
 
 /// The image that a model's edges follow, and which of its pixels the model covers.
+#[derive(Clone, Debug)]
 pub struct Backdrop {
     pub(crate) raster: Raster,
     pub(crate) window: Rect,

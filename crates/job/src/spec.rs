@@ -10,10 +10,13 @@ use serde::{Deserialize, Serialize};
 use crate::contained::{Contained, attempt};
 use crate::masked::Masked;
 use crate::sourced::{Sourced, Units};
-use crate::{About, Blobs, Form, Goal, Likeness, Model, Opened, Settings, Task, Upload, engine};
+use crate::{About, Backdrop, Blobs, Form, Goal, Likeness, Model, Opened, Settings, Task, Upload, engine};
 
 /// What [`Spec::open`] gives, and the memory that the model keeps.
 type Opening = ((Opened, u64), Admitted);
+
+/// A larger spec does not record its model's [`About`], since the two might not fit in a submission.
+const RECORDING_BYTES_MAX: usize = 480 << 10;
 
 /// A model and a task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +37,28 @@ pub enum Source {
     Shared(Box<Model>),
     /// Kept by the cluster.
     Uploaded(Box<Upload>),
+    /// Another engine has described it. This much is enough to write the job's result, and to show it.
+    #[serde(skip)]
+    Foreign(Box<About>, Option<Box<Backdrop>>),
+}
+
+/// The part of a stored spec that every later engine has to read. How the model is described may change freely.
+#[derive(Deserialize)]
+struct Lasting {
+    engine: String,
+    task: Task,
+    about: Option<About>,
+    source: LastingSource,
+}
+
+#[derive(Deserialize)]
+struct LastingSource {
+    uploaded: Option<LastingUpload>,
+}
+
+#[derive(Deserialize)]
+struct LastingUpload {
+    about: About,
 }
 
 impl Source {
@@ -42,6 +67,16 @@ impl Source {
         match self {
             Source::Shared(model) => model.about(),
             Source::Uploaded(upload) => upload.about().clone(),
+            Source::Foreign(about, _) => About::clone(about),
+        }
+    }
+
+    /// The image that its edges follow. An uploaded model has none: only the strengths of its edges were sent.
+    pub fn backdrop(&self) -> Option<Backdrop> {
+        match self {
+            Source::Shared(model) => model.backdrop(),
+            Source::Uploaded(_) => None,
+            Source::Foreign(_, backdrop) => backdrop.as_deref().cloned(),
         }
     }
 
@@ -57,7 +92,7 @@ impl Source {
     /// The names of the blobs that the cluster must keep for it.
     pub fn blobs(&self) -> Vec<&str> {
         match self {
-            Source::Shared(_) => Vec::new(),
+            Source::Shared(_) | Source::Foreign(..) => Vec::new(),
             Source::Uploaded(upload) => upload.blobs().collect(),
         }
     }
@@ -71,14 +106,32 @@ impl Spec {
 
     /// The same spec always gives the same bytes.
     pub fn encode(&self) -> Bytes {
-        serde_json::to_vec(self).expect("a spec is JSON").into()
+        #[derive(Serialize)]
+        struct Recorded<'a> {
+            #[serde(flatten)]
+            spec: &'a Spec,
+            about: About,
+        }
+        let plain = serde_json::to_vec(self).expect("a spec is JSON");
+        let Some(model) = self.source.shared().filter(|_| plain.len() <= RECORDING_BYTES_MAX) else { return plain.into() };
+        serde_json::to_vec(&Recorded { spec: self, about: model.about() }).expect("a spec is JSON").into()
     }
 
-    /// Reads what [`Spec::encode`] wrote.
+    /// Reads what [`Spec::encode`] wrote, in this engine or in another.
     pub fn decode(spec: &[u8]) -> Result<Spec, InputError> {
-        serde_json::from_slice(spec).map_err(|error| {
+        let senseless = |error| {
             InputError::Unreadable(format!("a job's spec makes no sense here ({error}); run one version on all nodes"))
-        })
+        };
+        let whole = match serde_json::from_slice::<Spec>(spec) {
+            Ok(own) if own.engine == engine() => return Ok(own),
+            foreign => foreign.map(|spec| spec.source).map_err(senseless),
+        };
+        let Lasting { engine, task, about, source } = serde_json::from_slice(spec).map_err(senseless)?;
+        let source = match about.or(source.uploaded.map(|upload| upload.about)) {
+            Some(about) => Source::Foreign(about.into(), whole.ok().and_then(|it| it.backdrop()).map(Box::new)),
+            None => whole?,
+        };
+        Ok(Spec { engine, source, task })
     }
 
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
@@ -112,17 +165,17 @@ impl Spec {
     ///
     /// Another engine's job is as unreadable here as a file that is missing, so the cluster gives it to other nodes.
     pub(crate) fn open(&self, blobs: Arc<dyn Blobs>) -> Result<(Opened, u64), InputError> {
-        if self.engine != engine() {
-            return Err(InputError::Unreadable(format!(
-                "the job was started by engine {}, and this node has engine {}; \
-                 start nodes of the job's build again, or cancel the job and submit it anew",
-                self.engine,
-                engine()
-            )));
-        }
-        let (opened, reading_bytes): (Opened, u64) = match &self.source {
-            Source::Shared(model) => (model.open()?, model.reading_bytes()),
-            Source::Uploaded(upload) => upload.open(blobs)?,
+        let (opened, reading_bytes): (Opened, u64) = match (&self.source, self.engine == engine()) {
+            (Source::Shared(model), true) => (model.open()?, model.reading_bytes()),
+            (Source::Uploaded(upload), true) => upload.open(blobs)?,
+            _ => {
+                return Err(InputError::Unreadable(format!(
+                    "the job was started by engine {}, and this node has engine {}; \
+                     start nodes of the job's build again, or cancel the job and submit it anew",
+                    self.engine,
+                    engine()
+                )));
+            }
         };
         let about = self.source.about();
         // Results are cut up by what the description says, and that may come over the network.

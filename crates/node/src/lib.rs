@@ -44,6 +44,7 @@ mod publisher;
 mod quarantine;
 mod quota;
 mod recent_log;
+mod release;
 mod sample;
 mod service;
 mod submission;

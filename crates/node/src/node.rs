@@ -57,7 +57,8 @@ impl Node {
     pub fn start(config: NodeConfig, etcd: EtcdConfig, credentials: Credentials) -> Result<Node, String> {
         seamline_io::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
-        let disk = Disk::durable(&config.data).map_err(unusable)?;
+        let seal = |purpose: &str, text: &[u8]| credentials.sealer().seal(purpose, text);
+        let disk = Disk::durable(&config.data, Some(&seal)).map_err(unusable)?;
         forget_handing_over(&config.data).map_err(unusable)?;
         let data = config.data.clone();
         let anchor = Anchor::new(&data).map_err(unusable)?;
@@ -71,7 +72,7 @@ impl Node {
         let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
         let no_thread = |error| format!("cannot start a thread: {error}");
         let etcd_thread = EtcdThread::start().map_err(no_thread)?;
-        let etcd = Arc::new(Etcd::open(&config, etcd, &identity, etcd_thread.runtime.clone()).map_err(unusable)?);
+        let etcd = Arc::new(Etcd::open(&config, etcd, &identity, credentials.sealer(), etcd_thread.runtime.clone()).map_err(unusable)?);
         let operator_token = credentials.operator_token();
 
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;

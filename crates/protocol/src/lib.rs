@@ -96,3 +96,16 @@ pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtc
 pub use runtime::storage::epoch_of;
 pub use transport::link::Packet;
 pub use transport::message::Lane;
+
+/// What nodes and etcd keep, for the crate that converts earlier formats into it.
+#[doc(hidden)]
+pub mod stored {
+    pub use crate::codec::tagged;
+    pub use crate::control::leader::{USERS_KEY, etcd_key};
+    pub use crate::control::leadership::Leadership;
+    pub use crate::job::ledger::{Delta, Header, Ledger, Part};
+    pub use crate::job::result::{ShardResult, report_key};
+    pub use crate::job::state::{KeyHash, Outcome, State, Tombstone};
+    pub use crate::runtime::storage::frame::prefix as frame_prefix;
+    pub use crate::runtime::storage::{Key, SegmentId, file_name};
+}

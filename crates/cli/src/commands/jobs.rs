@@ -8,7 +8,7 @@ use seamline_node::Client;
 use seamline_node::api::{EVERYBODY, Error, JobId, JobView, ShareRequest, State, Window, printable};
 use serde_json::json;
 
-use super::login::{AWAITED, Cluster};
+use super::login::{AWAITED, CLUSTER_VARIABLE, Cluster, Login};
 use super::results::{Answer, begin, fetch};
 use crate::failure::Failure;
 use crate::frontend::Frontend;
@@ -49,7 +49,7 @@ pub enum Command {
     /// Write the best answer that a job has saved so far
     Fetch {
         #[command(flatten)]
-        job: Job,
+        job: SavedJob,
         /// Where it goes. The ending picks the format, as for the job itself
         #[arg(short, long, value_name = "OUT")]
         output: PathBuf,
@@ -130,6 +130,30 @@ pub struct Job {
 
     #[command(flatten)]
     on: Cluster,
+}
+
+/// A job of a cluster's, or the one in a state folder.
+#[derive(clap::Args)]
+pub struct SavedJob {
+    /// The job's name, its key, or the start of its id
+    #[arg(required_unless_present = "state")]
+    job: Option<String>,
+
+    /// The folder of `seamline cluster up`, or https://HOST:PORT of any node (or of several, with commas)
+    #[arg(long, value_name = "DIR_OR_URL", env = CLUSTER_VARIABLE, required_unless_present = "state")]
+    cluster: Option<String>,
+
+    /// Instead of a cluster's job, the one that was run with this --state folder
+    #[arg(long, value_name = "DIR", conflicts_with = "job")]
+    state: Option<PathBuf>,
+
+    #[command(flatten)]
+    login: Login,
+
+    // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
 }
 
 impl Command {
@@ -298,14 +322,27 @@ impl Job {
             published.map_or(Ok(()), |files| reporter.remark(format_args!("wrote {files}")))
         })
     }
+}
 
-    fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
-        let mut reporter = Reporter::new(self.on.json);
+impl SavedJob {
+    fn with(self, mut act: impl FnMut(&Client, JobId) -> Result<(), Failure>) -> Result<(), Failure> {
+        let SavedJob { job, cluster, state, login, json } = self;
+        if let Some(folder) = state {
+            let (client, job) = Client::of_state(&folder)?;
+            return act(&client.heeding(Reporter::new(json).interrupt()), job);
+        }
+        let (job, cluster) = job.zip(cluster).expect("both are required without --state");
+        let named = Job { job, on: Cluster { cluster, login, json } };
+        named.or_namesake(named.find_aloud()?, act)
+    }
+
+    fn fetch(self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
+        let mut reporter = Reporter::new(self.json);
         let to = Destination { path: output, confidence, window: None };
         let reminder = Reminder::new(reporter.notes(), format!("looking at {}", to.path.display()));
         let mut beginning = Some(begin(&to, &reporter));
         drop(reminder);
-        self.or_namesake(self.find_aloud()?, |client, job| {
+        self.with(|client, job| {
             let Answer { files, best, .. } = fetch(&mut beginning, client, job, to.clone(), window, &mut reporter)?;
             reporter.event(&best.report)?;
             reporter.remark(format_args!("wrote {files}, from {}", listing::of_round(&best.report)))

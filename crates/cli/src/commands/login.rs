@@ -52,10 +52,10 @@ pub fn usual_cluster() -> Option<String> {
 pub struct Cluster {
     /// The folder of `seamline cluster up`, or https://HOST:PORT of any node (or of several, with commas)
     #[arg(long, value_name = "DIR_OR_URL", env = CLUSTER_VARIABLE)]
-    cluster: String,
+    pub(super) cluster: String,
 
     #[command(flatten)]
-    login: Login,
+    pub(super) login: Login,
 
     // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
     /// Print one JSON object a line

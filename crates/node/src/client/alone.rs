@@ -1,15 +1,16 @@
 //! One process alone: the same driver as in a cluster, with no peers and no etcd.
 
-use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_io::Size;
-use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Lane, Mode, Profile, Resource};
+use seamline_job::Spec;
+use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Input, JobId, Lane, Mode, Profile, Resource};
 
-use crate::api::{Error, JobRequest};
-use crate::disk::{Disk, Neighbours, replace_file};
+use crate::api::Error;
+use crate::disk::{Disk, Neighbours};
 use crate::driver::{Driver, Surroundings};
 use crate::error::Remedies;
 use crate::machine;
@@ -46,9 +47,18 @@ impl Alone {
     }
 
     pub(super) fn start(&self) -> Result<Driver, Error> {
+        self.start_in(Solitude { opens_models: true })
+    }
+
+    /// A driver that only serves what is saved.
+    pub(super) fn start_idle(&self) -> Result<Driver, Error> {
+        self.start_in(Solitude { opens_models: false })
+    }
+
+    fn start_in(&self, solitude: Solitude) -> Result<Driver, Error> {
         seamline_io::allow_many_files();
         let (disk, mode) = match &self.state {
-            Some(folder) => (Disk::durable(folder).map_err(|error| self.unusable(&error))?, Mode::Alone),
+            Some(folder) => (Disk::durable(folder, None).map_err(|error| self.unusable(&error))?, Mode::Alone),
             None => (Disk::scratch(), Mode::Scratch),
         };
         let threads = self.threads.clamp(1, 4096) as u32;
@@ -70,29 +80,8 @@ impl Alone {
         if self.memory_bytes.is_none() {
             config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
         }
-        Driver::start(config, disk, Solitude, 0)
+        Driver::start(config, disk, solitude, 0)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
-    }
-
-    /// Gives the request the key under which the state folder knows it. A folder serves one job only.
-    pub(super) fn claim(&self, request: &mut JobRequest) -> Result<(), Error> {
-        let Some(folder) = &self.state else { return Ok(()) };
-        let job = serde_json::to_vec_pretty(&request.spec()?).expect("a spec is JSON");
-        request.key = blake3::hash(&job).to_string();
-        let path = folder.join("job.json");
-        match fs::read(&path) {
-            Ok(saved) if saved == job => Ok(()),
-            Ok(_) => Err(Error::Invalid(format!(
-                "{} holds a job with other settings, of another engine, or whose input has changed since (see {}); \
-                 repeat that job's command, or name an empty folder",
-                folder.display(),
-                path.display()
-            ))),
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                replace_file(&path, job).map_err(|error| self.unusable(&error))
-            }
-            Err(error) => Err(self.unusable(&error)),
-        }
     }
 
     pub(super) fn remedies(&self) -> Remedies {
@@ -107,7 +96,7 @@ impl Alone {
         Remedies(vec![(Resource::Memory, for_memory), (Resource::Disk, for_disk)])
     }
 
-    fn unusable(&self, error: &io::Error) -> Error {
+    pub(super) fn unusable(&self, error: &io::Error) -> Error {
         let (folder, fix) = match &self.state {
             Some(folder) => (folder.clone(), "name another with --state"),
             None => (std::env::temp_dir(), "name another in TMPDIR"),
@@ -116,7 +105,9 @@ impl Alone {
     }
 }
 
-struct Solitude;
+struct Solitude {
+    opens_models: bool,
+}
 
 impl Surroundings for Solitude {
     fn send(&mut self, to: Address, _: Lane, _: Bytes) {
@@ -125,6 +116,17 @@ impl Surroundings for Solitude {
 
     fn etcd(&mut self, _: u64, _: EtcdOp, _: Driver) {
         unreachable!("a process alone commits to its own disk");
+    }
+
+    /// A job that is not opened waits, and so stays as its own engine has left it.
+    fn opening(&mut self, job: JobId, spec: Bytes, driver: Driver) -> Box<dyn FnOnce() + Send> {
+        let opens_models = self.opens_models;
+        Box::new(move || {
+            let spec = Spec::decode(&spec);
+            if opens_models && !spec.as_ref().is_ok_and(|spec| spec.engine != seamline_job::engine()) {
+                driver.input(Input::Opened(job, spec.and_then(|spec| spec.program(Arc::new(driver.clone())))));
+            }
+        })
     }
 
     fn met(&mut self, _: ClusterIdentity) {}

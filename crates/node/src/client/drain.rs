@@ -33,10 +33,10 @@ impl Client {
         };
         let mut answer = ask_after(Duration::ZERO);
         let mut is_gone = false;
-        let has_handed_over = loop {
+        loop {
             match self.wait(async { Ok::<_, Error>(timeout(ASK_EVERY, &mut answer).await) })? {
-                // A node of an earlier build answers at once, and says nothing.
-                Ok(Ok(said)) => break said["handed_over"] == true,
+                Ok(Ok(said)) if said["handed_over"] == true => break,
+                Ok(Ok(_)) => return Err(unconfirmed()),
                 Ok(Err(Error::Unavailable(_))) => answer = ask_after(ASK_EVERY / 2),
                 Ok(Err(refusal)) => return Err(refusal),
                 Err(_) => {}
@@ -52,13 +52,6 @@ impl Client {
                 sleep(ASK_EVERY).await;
                 Ok::<_, Error>(())
             })?;
-        }
-        if !has_handed_over {
-            return Err(Error::Stopped(format!(
-                "{} has stopped, but its build cannot say whether it has handed everything over. It has if its data folder \
-                 holds a file named `handed-over`; otherwise keep its disk",
-                node.name
-            )));
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::api::{Error, MemberView, NodeView};
 use crate::net::CLUSTER_HEADER;
 use crate::trust::{Credentials, Token};
-use crate::{ClusterFile, machine};
+use crate::{ClusterFile, machine, release};
 
 /// How long a node has to say that it is alive.
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
@@ -88,7 +88,7 @@ impl Nodes {
     }
 
     pub fn request(&self, node: &str, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("https://{node}/v1/{path}"));
+        let request = self.http.request(method, format!("https://{node}/v1/{path}")).header(release::HEADER, release::RELEASE);
         match &self.known.lock().unwrap().cluster {
             Some(cluster) => request.header(CLUSTER_HEADER, cluster),
             None => request,
@@ -333,11 +333,25 @@ fn from_folder(folder: &Path) -> Result<Known, Error> {
 /// Sends a request. Whatever is not a node's own verdict on it counts as that node being unavailable.
 pub(super) async fn send(request: RequestBuilder) -> Result<Response, Error> {
     let response = request.send().await.map_err(broken)?;
-    if response.status().is_success() { Ok(response) } else { Err(response.json().await.map_err(broken)?) }
+    if response.status().is_success() {
+        return Ok(response);
+    }
+    let note = release::note_on_node(response.headers());
+    Err(match body(response).await? {
+        Error::Invalid(why) => Error::Invalid(why + &note),
+        Error::Refused(why) => Error::Refused(why + &note),
+        Error::NotFound(why) => Error::NotFound(why + &note),
+        error => error,
+    })
 }
 
 pub(super) async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
-    send(request).await?.json().await.map_err(broken)
+    body(send(request).await?).await
+}
+
+async fn body<T: DeserializeOwned>(response: Response) -> Result<T, Error> {
+    let note = release::note_on_node(response.headers());
+    response.json().await.map_err(|error| Error::Unavailable(format!("{error}{note}")))
 }
 
 pub(super) fn broken(error: reqwest::Error) -> Error {

@@ -33,13 +33,8 @@ impl Client {
         let escaped: String = name.bytes().map(|byte| format!("%{byte:02x}")).collect();
         let (cluster, path) = (self.cluster()?, format!("users/{escaped}"));
         // A try that was given up may still arrive, after the name has been given its next token.
-        let known = match self.wait(cluster.call::<Value>(Method::GET, &path)) {
-            Ok(count) => format!("?tokens={}", count["tokens"]),
-            // A node of an earlier build has no such route, and that must not keep a token in force.
-            Err(Error::Invalid(_) | Error::NotFound(_)) => String::new(),
-            Err(error) => return Err(error),
-        };
-        self.wait(cluster.call::<Value>(Method::DELETE, &(path + &known))).map(drop)
+        let known: Value = self.wait(cluster.call(Method::GET, &path))?;
+        self.wait(cluster.call::<Value>(Method::DELETE, &format!("{path}?tokens={}", known["tokens"]))).map(drop)
     }
 
     pub(super) fn cluster(&self) -> Result<&Remote, Error> {

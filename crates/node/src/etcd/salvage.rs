@@ -12,6 +12,7 @@ use seamline_protocol::{EtcdReply, LEADER_KEY, RECORD_PREFIXES, REPORTS_PREFIX};
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
+use super::conversion::Converter;
 use super::directory::client_url;
 use super::gateway::{CallError, Gateway};
 use super::supervisor::Supervisor;
@@ -61,6 +62,12 @@ impl OldMember {
             has_read_all_reports: false,
             _copy: copy,
         })
+    }
+
+    /// Gives the copy today's format, if an earlier release has written it.
+    pub async fn convert(&mut self, converter: &Converter) -> io::Result<()> {
+        persist(&mut self.child, || self.gateway.read_sound(&self.prefix, LEADER_KEY)).await?;
+        converter.convert_copy(&self.gateway, &self.prefix).await
     }
 
     /// The keys and values that make its [records](seamline_protocol::Records::of_etcd).

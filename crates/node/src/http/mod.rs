@@ -93,6 +93,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
         .layer(DefaultBodyLimit::disable()) // The gate has limits of its own.
         .layer(middleware::from_fn_with_state(host.clone(), gate::pass))
+        .layer(middleware::map_response(crate::release::name_in))
         .with_state(host)
         .merge(page::files())
 }

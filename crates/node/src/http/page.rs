@@ -8,7 +8,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use seamline_job::{BACKDROP_STEP_MAX, Backdrop, Layer, Sketch, Source, Spec};
+use seamline_job::{BACKDROP_STEP_MAX, Layer, Sketch, Spec};
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
@@ -105,16 +105,8 @@ pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json
         height: shape.height,
         width: shape.width,
         classes: classes.map(|(class, name)| ClassView { name, colour: legend.colour(class) }).collect(),
-        guide_step_max: backdrop(source).map(|_| BACKDROP_STEP_MAX),
+        guide_step_max: source.backdrop().map(|_| BACKDROP_STEP_MAX),
     }))
-}
-
-/// An uploaded model has none: only the strengths of its edges were sent.
-fn backdrop(source: Source) -> Option<Backdrop> {
-    match source {
-        Source::Shared(model) => model.backdrop(),
-        Source::Uploaded(_) => None,
-    }
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -140,7 +132,7 @@ pub(super) async fn guide(
 ) -> Result<impl IntoResponse, Error> {
     let (decoder, _) = Decoder::wait(&service, job, None).await?;
     let spec = service.best_as_saved(job).await?.spec;
-    if backdrop(Spec::decode(&spec)?.source).is_none() {
+    if Spec::decode(&spec)?.source.backdrop().is_none() {
         return Err(Error::NotFound(format!("job {job} has no guide that the nodes read")));
     }
     let subject = Subject::new(spec, Arc::new(service.driver.clone()));

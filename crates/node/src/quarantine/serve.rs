@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_io::pulse::{self, Pulse};
 use seamline_io::{access, memory};
-use seamline_job::{Blobs, Conditionals, Confidence, Source, Spec};
+use seamline_job::{Blobs, Conditionals, Confidence, Spec};
 use seamline_model::{InputError, Program};
 use seamline_protocol::panic_message;
 
@@ -131,10 +131,7 @@ impl Input {
                 Answer::Confidence(conditionals.of_labels(rect, &labels)?)
             }
             Request::Backdrop(corner, step) => {
-                let backdrop = match Spec::decode(&self.spec)?.source {
-                    Source::Shared(model) => model.backdrop(),
-                    Source::Uploaded(_) => None,
-                };
+                let backdrop = Spec::decode(&self.spec)?.source.backdrop();
                 Answer::Picture(backdrop.expect("the node has seen that it has one").paint(corner, step)?.into())
             }
         })

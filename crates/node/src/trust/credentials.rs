@@ -35,7 +35,17 @@ pub struct Credentials {
     authority: Issuer<'static, KeyPair>,
     certificate_pem: String,
     cluster: Fingerprint,
-    sealing_key: [u8; 32],
+    sealer: Sealer,
+}
+
+/// The part of that secret which makes seals.
+#[derive(Clone)]
+pub(crate) struct Sealer([u8; 32]);
+
+impl Sealer {
+    pub fn seal(&self, purpose: &str, content: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new_keyed(&self.0).update(purpose.as_bytes()).update(&[0]).update(content).finalize()
+    }
 }
 
 impl Credentials {
@@ -86,7 +96,7 @@ impl Credentials {
         let certificate_pem = text[text.find(CERTIFICATE_START)?..].trim_end().to_owned() + "\n";
         Some(Credentials {
             cluster: fingerprint(&CertificateDer::from_pem_slice(certificate_pem.as_bytes()).ok()?),
-            sealing_key: blake3::derive_key("Seamline 2027 seals", key.serialized_der()),
+            sealer: Sealer(blake3::derive_key("Seamline 2027 seals", key.serialized_der())),
             authority: Issuer::new(authority_params(), key),
             certificate_pem,
         })
@@ -115,8 +125,11 @@ impl Credentials {
 
     /// Proves that a node wrote `content`, for this purpose and no other.
     pub(super) fn seal(&self, purpose: &str, content: &[u8]) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new_keyed(&self.sealing_key);
-        hasher.update(purpose.as_bytes()).update(&[0]).update(content).finalize()
+        self.sealer.seal(purpose, content)
+    }
+
+    pub(crate) fn sealer(&self) -> Sealer {
+        self.sealer.clone()
     }
 
     /// The token for an occasion, and always the same for that one.

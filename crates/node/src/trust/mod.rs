@@ -16,6 +16,7 @@ mod token;
 mod users;
 
 pub use credentials::Credentials;
+pub(crate) use credentials::Sealer;
 pub(crate) use registry::{Grant, Registry, TOKEN_WAIT, TokenHash};
 pub use tls::{Identity, foreign_config};
 pub use token::Token;

@@ -24,7 +24,7 @@ pub struct UsersVersion {
     /// How many rows there are, and changes of the owners.
     pub rows: u64,
     /// The sum of their hashes.
-    pub(crate) digest: u64,
+    pub digest: u64,
 }
 
 impl UsersVersion {

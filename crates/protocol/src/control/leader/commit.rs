@@ -26,7 +26,7 @@ pub const LARGE_PREFIX: &str = "large/";
 pub const RECORD_PREFIXES: [&str; 2] = [LARGE_PREFIX, STATE_PREFIX];
 pub const SMALL_BYTES_MAX: usize = 16 << 10;
 const JOBS_PREFIX: &str = "state/job";
-const USERS_KEY: &str = "state/users";
+pub const USERS_KEY: &str = "state/users";
 const CHANGES_MAX: usize = 100;
 const BYTES_MAX: usize = 256 << 10;
 
@@ -281,7 +281,7 @@ fn mark_key(job: JobId) -> String {
 }
 
 /// Keys sort in the order in which their parts apply.
-fn key(job: JobId, part: &Part) -> String {
+pub fn key(job: JobId, part: &Part) -> String {
     match part {
         Part::Header(_) if encoded_len(part) > SMALL_BYTES_MAX => format!("{LARGE_PREFIX}{job}/header"),
         Part::Header(_) => format!("{JOBS_PREFIX}/{job}/header"),

@@ -1,0 +1,96 @@
+//! Which job a `--state` folder holds. It serves one only, whose spec is in its `job.json`.
+
+use std::path::Path;
+use std::{fs, io};
+
+use seamline_job::{Task, engine};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Alone, Client, Place};
+use crate::api::{Error, JobId, JobRequest, JobView, State};
+use crate::disk::replace_file;
+
+const JOB_FILE: &str = "job.json";
+
+impl Client {
+    /// Opens a state folder so that what its job has saved can be fetched. The job does not go on.
+    pub fn of_state(folder: &Path) -> Result<(Client, JobId), Error> {
+        let no_job = || Error::Invalid(format!("{} holds no job; name the folder that --state was given", folder.display()));
+        if !folder.join(JOB_FILE).exists() {
+            return Err(no_job());
+        }
+        let settings =
+            Alone { threads: crate::default_threads(), memory_bytes: None, disk_bytes: None, state: Some(folder.into()) };
+        let client = Client::of_driver(settings.start_idle()?, settings)?;
+        let job = client.held_job()?.ok_or_else(no_job)?;
+        Ok((client, job.job.parse().map_err(Error::Invalid)?))
+    }
+
+    fn held_job(&self) -> Result<Option<JobView>, Error> {
+        let Place::Alone(_, service) = &self.place else { return Ok(None) };
+        Ok(self.wait(service.jobs(|job| job))?.pop())
+    }
+
+    /// Gives the request the key under which the state folder knows it. If another engine has finished that very job
+    /// there, this gives that job, and nothing is to be submitted.
+    pub(super) fn claim_state(&self, settings: &Alone, request: &mut JobRequest) -> Result<Option<JobView>, Error> {
+        let Some(folder) = &settings.state else { return Ok(None) };
+        let spec = request.spec()?;
+        let text = serde_json::to_vec_pretty(&spec).expect("a spec is JSON");
+        request.key = blake3::hash(&text).to_string();
+        let path = folder.join(JOB_FILE);
+        let saved = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => replace_file(&path, &text).map(|()| text.clone()),
+            saved => saved,
+        };
+        let saved = saved.map_err(|error| settings.unusable(&error))?;
+        if saved == text {
+            return Ok(None);
+        }
+
+        let [saved, wanted]: [Value; 2] = [saved, text].map(|text| serde_json::from_slice(&text).unwrap_or_default());
+        let (folder, path) = (folder.display(), path.display());
+        let Some(other) = saved["engine"].as_str().filter(|&other| other != engine()) else {
+            return Err(Error::Invalid(format!(
+                "{folder} holds a job with other settings, or whose input has changed since (see {path}); \
+                 repeat that job's command, or name an empty folder"
+            )));
+        };
+        let why = match self.held_job()?.filter(|job| job.state == State::Done) {
+            None => "No other engine can go on with it",
+            Some(job)
+                if Task::deserialize(&saved["task"]).is_ok_and(|task| task == spec.task)
+                    && confirms(&wanted["source"], &saved["source"])
+                    && is_read_alike(request, &job) =>
+            {
+                return Ok(Some(job));
+            }
+            Some(_) => "Its settings or its input may differ from this command's",
+        };
+        Err(Error::Invalid(format!(
+            "{folder} holds a job of another engine, {other}. {why}. `seamline fetch --state {folder} -o OUT` writes \
+             what it has saved; to run the job again, name an empty folder"
+        )))
+    }
+}
+
+/// Whether this engine's description of a model says all that another engine's did. They may budget memory differently.
+fn confirms(ours: &Value, theirs: &Value) -> bool {
+    match (ours, theirs) {
+        (Value::Object(_), Value::Object(fields)) => {
+            fields.iter().all(|(key, value)| key.ends_with("_bytes") || confirms(&ours[key], value))
+        }
+        (Value::Array(ours), Value::Array(theirs)) => {
+            ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(ours, theirs)| confirms(ours, theirs))
+        }
+        _ => ours == theirs,
+    }
+}
+
+/// Whether the job was given every option of reading that the request has. Its engine may not have known some.
+fn is_read_alike(request: &JobRequest, job: &JobView) -> bool {
+    let reading = json!(request.reading);
+    let mut given = reading.as_object().into_iter().flatten().filter(|(_, value)| !value.is_null() && **value != false);
+    given.all(|(key, value)| job.description.settings.get(key) == Some(value))
+}

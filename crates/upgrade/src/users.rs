@@ -1,0 +1,49 @@
+//! The users, and the hashes of their tokens.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_protocol::Users;
+use serde_json::json;
+
+use crate::ledgers::Ledgers;
+use crate::{Error, Format, Seal, decode, hash64, format3, format4};
+
+const SEAL_PURPOSE: &str = "users";
+const SEAL_BYTES: usize = 16;
+
+pub fn convert(format: Format, value: &[u8], seal: Seal) -> Result<Users, Error> {
+    let mut users = Users::default();
+    users.extend(match format {
+        Format::V3 => rows_of(&decode::<format3::Users>(value)?.table, seal).unwrap_or_default(),
+        Format::V4 => decode::<format4::Users>(value)?.rows,
+    });
+    Ok(users)
+}
+
+/// A row for each file that was published for a user, who may therefore replace it. Format 3 has only its jobs to tell.
+pub fn owners(format: Format, value: &[u8], ledgers: &Ledgers) -> Result<Vec<Bytes>, Error> {
+    let row = |user: &str, name: u64| format!("published {name:016x} {user}").into();
+    Ok(match format {
+        Format::V3 => ledgers.published().map(|(user, path)| row(user, hash64(path.as_bytes()))).collect(),
+        Format::V4 => {
+            let owners = decode::<format4::Users>(value)?.owners;
+            owners.iter().flat_map(|(user, files)| files.keys().map(|&(name, _)| row(user, name))).collect()
+        }
+    })
+}
+
+/// A table that was not sealed with the cluster's key has never counted, and must not come to count now.
+fn rows_of(table: &[u8], seal: Seal) -> Option<Vec<Bytes>> {
+    let (its_seal, text) = str::from_utf8(table).ok()?.split_once('\n')?;
+    if blake3::Hash::from_hex(its_seal).ok()? != seal(SEAL_PURPOSE, text.as_bytes()) {
+        return None;
+    }
+    let mut rows = Vec::new();
+    for (hash, user) in serde_json::from_str::<BTreeMap<String, format3::User>>(text).ok()? {
+        rows.push(json!([hash, user.name, user.role, user.priority]).to_string());
+        rows.extend(user.revoked.then(|| json!(hash).to_string()));
+    }
+    let sealed = |row: &[u8]| [&seal(SEAL_PURPOSE, row).as_bytes()[..SEAL_BYTES], row].concat().into();
+    Some(rows.iter().map(|row| sealed(row.as_bytes())).collect())
+}

@@ -1,0 +1,200 @@
+"""The clusters of earlier releases start with this build, and have lost nothing. tests/corpus has them."""
+
+import contextlib
+import fcntl
+import http.server
+import itertools
+import json
+import subprocess
+import threading
+import urllib.request
+
+import pytest
+import rasterio
+
+import corpus
+import jobs
+import rig
+
+every_release = pytest.mark.parametrize("release", corpus.RELEASES)
+
+# What a status says of a job however it has ended.
+LASTING = "job name key user priority goal settings model submitted saved_round report forget_after_seconds".split()
+
+
+class OldCluster(rig.Cluster):
+    def __init__(self, release, part, folder):
+        super().__init__(folder / part / "cluster")
+        self.release, self.expected = release, corpus.unpack(release, part, folder)
+
+    def run_as(self, user, *words):
+        token = self.folder.parent / f"{user}.token"
+        return jobs.run(*words, "--cluster", self.folder, "--token-file", token, "--json", timeout=rig.HANG_SECONDS)
+
+    def check_result(self, job, expected):
+        path = self.folder.parent / ("fetched.json" if "weights" in expected else "fetched.npy")
+        assert self.ask("fetch", job, "-o", path) == [expected["report"]]
+        if "weights" in expected:
+            assert corpus.includes(json.loads(path.read_text()), expected["weights"])
+        else:
+            assert corpus.digest_of_file(path) == expected["digest"]
+
+    def check_job(self, expected):
+        before = expected["status"]
+        status = self.status(before["job"])
+        assert {key: status[key] for key in LASTING} == {key: before[key] for key in LASTING}
+        if before["state"] == "paused":
+            assert status["state"] == "failed"
+            assert all(words in status["reason"] for words in (self.release, "seamline fetch", "submit it again"))
+        else:
+            assert corpus.includes(status, {key: before.get(key) for key in ("state", "reason", "done", "output")})
+        if "digest" in expected:
+            self.check_result(before["job"], expected)
+        if "events" in expected:
+            events = [it for it in self.ask("watch", before["job"]) if it["event"] != "progress"]
+            assert events == expected["events"]
+
+    def check_all(self):
+        assert corpus.includes(self.ask("user", "list"), self.expected["users"])
+        assert "was revoked" in self.run_as("revoked", "jobs").stderr
+        own = {it["status"]["job"] for it in self.expected["jobs"].values() if it["status"]["user"] == "user"}
+        assert own <= {it["job"] for it in jobs.events_of(jobs.output_of(self.run_as("user", "jobs")))}
+        assert {it["name"] for it in self.jobs()} == self.expected["jobs"].keys()
+        for expected in self.expected["jobs"].values():
+            self.check_job(expected)
+        again = jobs.run("label", "mosaic:8x8", "--key", "key-forgotten-0", "--detach", "--cluster", self.folder)
+        assert again.returncode == 2 and "forgotten" in again.stderr
+
+    def check_new_work(self):
+        jobs.output_of(self.run_as("user", "label", "mosaic:64x64", "-o", self.folder.parent / "new.npy"))
+        assert (jobs.load(self.folder.parent / "new.npy") == jobs.label("mosaic:64x64").labels).all()
+
+
+@pytest.fixture
+def unpack(release, tmp_path):
+    """A stored cluster has its addresses, so only one test at a time can run it."""
+    with contextlib.ExitStack() as stack:
+
+        def unpack(part):
+            archive = corpus.FOLDER / (corpus.RELEASES[0] if part == "own_etcd" else release) / f"{part}.tar.xz"
+            fcntl.flock(stack.enter_context(archive.open()), fcntl.LOCK_EX)
+            cluster = OldCluster(release, part, tmp_path)
+            if part == "own_etcd":
+                command = ["etcd", f"--data-dir={tmp_path}/own_etcd/etcd", *cluster.expected["etcd"].split()]
+                stack.callback(stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+            stack.callback(cluster.close)
+            return cluster
+
+        yield unpack
+
+
+@every_release
+@pytest.mark.parametrize("part", ["cluster", "own_etcd", "recovered"])
+def test_users_jobs_and_results_carry_over(unpack, part):
+    cluster = unpack(part)
+    for _ in range(2):
+        cluster.down()
+        cluster.up("--reset-roots").check_all()
+    cluster.check_new_work()
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_the_rivals_and_the_spare_of_a_merged_cluster_keep_their_ids_and_results(unpack):
+    cluster = unpack("merged").up("--reset-roots")
+    cluster.check_all()
+    cluster.check_result(cluster.expected["spare"]["job"], cluster.expected["spare"])
+    cluster.check_new_work()
+
+
+@every_release
+def test_an_old_result_is_fetched_as_the_map_that_its_release_wrote(unpack, tmp_path):
+    cluster = unpack("cluster").up("--reset-roots")
+    for name in ("map.tif", "map.vrt", "map.zarr"):
+        cluster.ask("fetch", "detached-tif", "-o", tmp_path / name)
+        with rasterio.open(tmp_path / name) as new, rasterio.open(tmp_path / "cluster/maps" / name) as old:
+            assert (new.read() == old.read()).all()
+            assert (new.crs, new.transform, new.nodata) == (old.crs, old.transform, old.nodata)
+            versionless = {key: value for key, value in old.tags().items() if cluster.release not in value}
+            assert new.tags().items() >= versionless.items()
+    cluster.ask("fetch", "window", "-o", tmp_path / "window.tif")
+    with rasterio.open(tmp_path / "window.tif") as window:
+        assert tuple(window.bounds) == (500016, 4099960, 500056, 4099992)
+        assert window.colormap(1)[1][:3] == (0x1B, 0x78, 0x37)
+
+
+@every_release
+def test_old_results_outlast_every_node_that_had_them(unpack):
+    cluster = unpack("cluster").up("--reset-roots")
+    for _ in range(3):
+        cluster.add()
+    for name in ("n1", "n2", "n3"):
+        cluster.leave(name)
+    cluster.check_all()
+
+
+@every_release
+def test_an_old_cluster_that_has_lost_its_quorum_is_recovered(unpack):
+    cluster = unpack("recovered")
+    cluster.start("n1")
+    assert cluster.recover()["recovered"]
+    cluster.wipe("n2", "n3")
+    cluster.start("n2", "n3", "n4", "n5")
+    cluster.check_all()
+
+
+@every_release
+def test_a_node_that_is_killed_again_and_again_while_it_converts_loses_nothing(unpack):
+    cluster = unpack("cluster")
+    for name in ("n1", "n2", "n3"):
+        node = "node", "--data", cluster.disk(name), "--credentials", cluster.credentials
+        for call, count in [("fsync", 5), ("rename", 1), ("unlink", 2), ("rename", 1), ("rename", 3), ("rmdir", 1)]:
+            assert corpus.kill_at(call, count, jobs.command(*node, "--listen", cluster.addresses()[0]))
+            assert not (cluster.disk(name) / "format-5").exists()
+    cluster.up("--reset-roots").check_all()
+
+
+@contextlib.contextmanager
+def counting_relay(target):
+    """Passes calls on to etcd, but only as many transactions as its `allowed` says."""
+
+    class Relay(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if self.path.endswith("kv/txn"):
+                server.allowed -= 1
+                if server.allowed < 0:
+                    return self.send_error(503)
+                server.is_converted = b"request_range" in body
+            with contextlib.suppress(OSError), urllib.request.urlopen(target + self.path, body) as answer:
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(answer.read())
+
+        def log_message(self, *_):
+            pass
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Relay) as server:
+        server.is_converted = False
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+@every_release
+def test_the_conversion_of_etcd_loses_nothing_if_it_is_killed_ever_later(unpack):
+    cluster = unpack("own_etcd")
+    name = json.loads((cluster.folder / "cluster.json").read_text())["id"]
+    node = "node", "--data", cluster.disk("n1"), "--credentials", cluster.credentials, "--cluster-id", name
+    with counting_relay(cluster.expected["etcd"].split()[1]) as relay:
+        where = "--listen", cluster.addresses()[0], "--etcd", f"http://127.0.0.1:{relay.server_port}"
+        for allowed in itertools.count(1):
+            relay.allowed = allowed
+            with subprocess.Popen(jobs.command(*node, *where)) as process:
+                try:
+                    rig.until(lambda: relay.allowed < 0 or relay.is_converted, "the node to get so far")
+                finally:
+                    process.kill()
+            if relay.is_converted:
+                break
+    assert allowed > 8
+    cluster.up().check_all()

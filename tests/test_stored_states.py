@@ -1,0 +1,76 @@
+"""The `--state` folders of earlier releases still give what they have saved. tests/corpus has them."""
+
+import itertools
+import shutil
+from pathlib import Path
+
+import pytest
+
+import corpus
+import jobs
+
+pytestmark = pytest.mark.parametrize("release", corpus.RELEASES)
+
+
+@pytest.fixture
+def expected(release, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return corpus.unpack(release, "state", tmp_path)
+
+
+def fetch(folder):
+    """The report, and the digest of the file."""
+    (report,) = jobs.events_of(jobs.succeed("fetch", "--state", folder, "-o", "out.npy", "--json"))
+    return report, corpus.digest_of_file(Path("out.npy"))
+
+
+@pytest.mark.parametrize("name", ["label", "marginals", "raster"])
+def test_a_finished_job_is_fetched_without_its_input(expected, name):
+    report, digest = fetch(f"state/{name}")
+    assert (report["digest"], digest) == (expected[name]["report"]["digest"], expected[name]["digest"])
+
+
+@pytest.mark.parametrize("name", ["label", "marginals", "raster"])
+def test_the_command_of_a_finished_job_writes_its_old_result(release, expected, name, tmp_path):
+    corpus.unpack(release, "inputs", tmp_path)
+    spec = Path(f"state/{name}/job.json")
+    spec.write_text(spec.read_text().replace(f"/var/corpus/{release}", str(tmp_path)))
+    command = *expected[name]["command"].split(), "--state", f"state/{name}", "-o", "out.npy", "--json"
+    done = jobs.events_of(jobs.succeed(*command))[-1]
+    assert done | {"stats": None} == expected[name]["report"] | {"stats": None}
+    assert corpus.digest_of_file(Path("out.npy")) == expected[name]["digest"]
+
+
+@pytest.mark.parametrize("change", [("seed=1", "seed=2"), ("32", "48"), ("--tile", "--window 0,0,8x8 --tile")])
+def test_another_command_is_not_given_the_old_result(expected, change):
+    process = jobs.run(*expected["label"]["command"].replace(*change).split(), "--state", "state/label", "-o", "x.npy")
+    assert process.returncode == 2 and "may differ" in process.stderr and not Path("x.npy").exists()
+
+
+def test_an_unfinished_job_says_how_to_run_it_again_and_serves_its_saved_round(expected):
+    unfinished = expected["unfinished"]
+    process = jobs.run(*unfinished["command"].split(), "--state", "state/unfinished", "-o", "out.npy")
+    assert process.returncode == 2 and "fetch --state" in process.stderr and "an empty folder" in process.stderr
+    report, digest = fetch("state/unfinished")
+    assert report["round"] >= unfinished["shown"]
+    assert digest == unfinished["by_round"][str(report["round"])]["digest"]
+
+
+@pytest.mark.parametrize("call", ["mkdir", "write", "fsync", "rename", "unlink", "rmdir"])
+def test_a_conversion_that_is_killed_at_any_call_loses_nothing(expected, call):
+    for count in itertools.count(1):
+        folder = shutil.copytree("state/label", Path(f"killed-{count}"))
+        corpus.kill_at(call, count, jobs.command("fetch", "--state", folder, "-o", "out.npy"))
+        was_converted = (folder / "format-5").exists()
+        assert fetch(folder)[1] == expected["label"]["digest"]
+        if was_converted:
+            break
+    assert count > 1
+
+
+def test_a_conversion_that_fails_leaves_the_old_folder_as_it_was(expected):
+    Path("state/label/files/999999999999.log").mkdir()
+    before = {path: path.is_file() and path.read_bytes() for path in Path("state").rglob("*")}
+    process = jobs.run("fetch", "--state", "state/label", "-o", "out.npy")
+    assert process.returncode == 2 and "999999999999.log" in process.stderr
+    assert {path: path.is_file() and path.read_bytes() for path in Path("state").rglob("*")} == before

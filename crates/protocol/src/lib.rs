@@ -68,11 +68,14 @@
 mod api;
 mod codec;
 mod compute;
+#[allow(missing_docs, reason = "what `stored` exports is no interface")]
 mod control;
 mod gateway;
+#[allow(missing_docs, reason = "what `stored` exports is no interface")]
 mod job;
 mod log;
 mod node;
+#[allow(missing_docs, reason = "what `stored` exports is no interface")]
 mod runtime;
 #[cfg(test)]
 mod tests;

@@ -15,6 +15,7 @@ pytestmark = pytest.mark.parametrize("release", corpus.RELEASES)
 @pytest.fixture
 def expected(release, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
+    corpus.unpack(release, "inputs", tmp_path)
     return corpus.unpack(release, "state", tmp_path)
 
 
@@ -32,10 +33,13 @@ def test_a_finished_job_is_fetched_without_its_input(expected, name):
 
 @pytest.mark.parametrize("name", ["label", "marginals", "raster"])
 def test_the_command_of_a_finished_job_writes_its_old_result(release, expected, name, tmp_path):
-    corpus.unpack(release, "inputs", tmp_path)
     spec = Path(f"state/{name}/job.json")
     spec.write_text(spec.read_text().replace(f"/var/corpus/{release}", str(tmp_path)))
     command = *expected[name]["command"].split(), "--state", f"state/{name}", "-o", "out.npy", "--json"
+    if (release, name) == ("0.2.0", "raster"):
+        # That release took another stamp of a file, so nothing shows that the raster is the same.
+        assert "fetch --state" in jobs.run(*command).stderr
+        return
     done = jobs.events_of(jobs.succeed(*command))[-1]
     assert done | {"stats": None} == expected[name]["report"] | {"stats": None}
     assert corpus.digest_of_file(Path("out.npy")) == expected[name]["digest"]
@@ -52,7 +56,7 @@ def test_an_unfinished_job_says_how_to_run_it_again_and_serves_its_saved_round(e
     process = jobs.run(*unfinished["command"].split(), "--state", "state/unfinished", "-o", "out.npy")
     assert process.returncode == 2 and "fetch --state" in process.stderr and "an empty folder" in process.stderr
     report, digest = fetch("state/unfinished")
-    assert report["round"] >= unfinished["shown"]
+    assert report["score"] >= unfinished["by_round"][str(unfinished["shown"])]["report"]["score"]
     assert digest == unfinished["by_round"][str(report["round"])]["digest"]
 
 

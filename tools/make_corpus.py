@@ -176,7 +176,7 @@ def state() -> Any:
     expected = {
         name: {"command": it} | written(f"{it} --state state/{name}", "state.npy") for name, it in lines.items()
     }
-    line = "marginals mosaic:20x20,seed=1 --tile 16 --temperature 100 --tolerance 0 --max-rounds 100000"
+    line = f"label inputs/frustrated {ENDLESS}"
     words = f"{line} --state state/unfinished --json -o state.npy".split()
     with subprocess.Popen([PROGRAM, *words], stdout=subprocess.PIPE) as process:
         rounds = []

@@ -76,9 +76,15 @@ fn add_code(code: TokenStream, add: &mut impl FnMut(&str)) {
     loop {
         rest = match rest {
             [Punct(hash), Group(attribute), rest @ ..] | [Punct(hash), Punct(_), Group(attribute), rest @ ..]
-                if hash.as_char() == '#' && starts(attribute, "doc=") => rest,
+                if hash.as_char() == '#' && starts(attribute, "doc=") =>
+            {
+                rest
+            }
             [Punct(hash), Group(attribute), Ident(item), Ident(_), _, rest @ ..]
-                if hash.as_char() == '#' && item == "mod" && starts(attribute, "cfg(test)") => rest,
+                if hash.as_char() == '#' && item == "mod" && starts(attribute, "cfg(test)") =>
+            {
+                rest
+            }
             [Group(group), rest @ ..] => {
                 add(&format!("{:?}", group.delimiter()));
                 add("(");

@@ -113,7 +113,9 @@ impl Spec {
             about: About,
         }
         let plain = serde_json::to_vec(self).expect("a spec is JSON");
-        let Some(model) = self.source.shared().filter(|_| plain.len() <= RECORDING_BYTES_MAX) else { return plain.into() };
+        let Some(model) = self.source.shared().filter(|_| plain.len() <= RECORDING_BYTES_MAX) else {
+            return plain.into();
+        };
         serde_json::to_vec(&Recorded { spec: self, about: model.about() }).expect("a spec is JSON").into()
     }
 

@@ -72,7 +72,10 @@ impl Node {
         let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
         let no_thread = |error| format!("cannot start a thread: {error}");
         let etcd_thread = EtcdThread::start().map_err(no_thread)?;
-        let etcd = Arc::new(Etcd::open(&config, etcd, &identity, credentials.sealer(), etcd_thread.runtime.clone()).map_err(unusable)?);
+        let etcd = Arc::new(
+            Etcd::open(&config, etcd, &identity, credentials.sealer(), etcd_thread.runtime.clone())
+                .map_err(unusable)?,
+        );
         let operator_token = credentials.operator_token();
 
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;

@@ -41,7 +41,12 @@ pub trait Keys: Sync {
     fn page(&self, start: &str, after: &str, limit: usize) -> impl Future<Output = io::Result<Vec<Pair>>> + Send;
 
     /// If the leader's key is still `expected`, puts some values with their checksums, and deletes some prefixes.
-    fn swap(&self, expected: &Pair, put: Vec<(String, Bytes)>, delete: Vec<String>) -> impl Future<Output = io::Result<bool>> + Send;
+    fn swap(
+        &self,
+        expected: &Pair,
+        put: Vec<(String, Bytes)>,
+        delete: Vec<String>,
+    ) -> impl Future<Output = io::Result<bool>> + Send;
 }
 
 /// The value of the leader's key during a conversion.
@@ -156,8 +161,7 @@ impl<'a, K: Keys> Conversion<'a, K> {
         let ledgers = found.assemble();
         let mut values = Vec::new();
         if let Some(old) = old_users {
-            let mut users = users::convert(format, &old, seal)?;
-            users.extend(users::owners(format, &old, &ledgers)?);
+            let users = users::of_etcd(format, &old, &ledgers, seal)?;
             values.push((stored::USERS_KEY.into(), tagged::encode(&users)));
         }
         for Delta { job, parts } in ledgers.convert(Holder::Authority { merged_at: self.fence.merged_at })? {
@@ -195,7 +199,11 @@ impl<'a, K: Keys> Conversion<'a, K> {
     }
 
     /// Reading renews the fence too, so that nobody takes this node for dead.
-    async fn next_page(&mut self, (start, limit): (&str, usize), last: &mut String) -> Result<Option<Vec<Pair>>, Error> {
+    async fn next_page(
+        &mut self,
+        (start, limit): (&str, usize),
+        last: &mut String,
+    ) -> Result<Option<Vec<Pair>>, Error> {
         self.commit(Vec::new(), Vec::new()).await?;
         let page = self.keys.page(start, last, limit).await?;
         Ok(page.last().map(|it| last.clone_from(&it.key)).map(|()| page))

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::by_names;
-use crate::format4::{self, InputError, Plan, Publication, Recomputed, Recovered, Round, SavedRound, Submission, Summary};
+use crate::format4::{
+    self, InputError, Plan, Publication, Recomputed, Recovered, Round, SavedRound, Submission, Summary,
+};
 
 /// A field that takes no bytes here, and has its default in format 4.
 #[derive(Deserialize)]
@@ -17,32 +19,67 @@ pub struct Absent<T>(PhantomData<T>);
 
 #[derive(Deserialize)]
 pub enum Part {
-Header(Box<Header>), Round(Round, SavedRound), Fate(Round, Box<Fate>) }
+    Header(Box<Header>),
+    Round(Round, SavedRound),
+    Fate(Round, Box<Fate>),
+}
 
 #[derive(Deserialize)]
 pub struct Header {
-pub submission: Submission<Absent<u64>>, pub plan: Plan<Absent<u64>>, pub submitted: Duration }
+    pub submission: Submission<Absent<u64>>,
+    pub plan: Plan<Absent<u64>>,
+    pub submitted: Duration,
+}
 
 #[derive(Deserialize)]
 pub struct Fate {
-pub cancelled: bool, pub failure: Option<InputError>, pub recovered: Option<Recovered>, pub forgotten: bool, pub rewinds: u32, pub caught_up: u32, pub publication: Publication, pub recomputed: Vec<Recomputed>, pub summary: Option<Summary> }
+    pub cancelled: bool,
+    pub failure: Option<InputError>,
+    pub recovered: Option<Recovered>,
+    pub forgotten: bool,
+    pub rewinds: u32,
+    pub caught_up: u32,
+    pub publication: Publication,
+    pub recomputed: Vec<Recomputed>,
+    pub summary: Option<Summary>,
+}
 
 /// The table is a seal in hexadecimal, a newline, and JSON with a [`User`] under each token's hash.
 #[derive(Deserialize)]
 pub struct Users {
-pub version: u64, pub table: Bytes }
+    pub version: u64,
+    pub table: Bytes,
+}
 
 #[derive(Deserialize)]
 pub struct User {
-pub name: String, pub role: String, pub priority: String, pub revoked: bool }
+    pub name: String,
+    pub role: String,
+    pub priority: String,
+    pub revoked: bool,
+}
 
 #[derive(Deserialize)]
 pub struct ClusterIdentity {
-pub origin: u64, pub recoveries: u32, pub nonce: u64, pub survivors: Vec<String> }
+    pub origin: u64,
+    pub recoveries: u32,
+    pub nonce: u64,
+    pub survivors: Vec<String>,
+}
 
 #[derive(Deserialize)]
 pub struct Leadership {
-pub cluster: ClusterIdentity, pub serial: u64, pub term: u64, pub address: String, pub incarnation: u64, pub nodes: u32, pub weak: bool, pub heir: Option<String>, pub recovering: bool, pub halted: Option<String> }
+    pub cluster: ClusterIdentity,
+    pub serial: u64,
+    pub term: u64,
+    pub address: String,
+    pub incarnation: u64,
+    pub nodes: u32,
+    pub weak: bool,
+    pub heir: Option<String>,
+    pub recovering: bool,
+    pub halted: Option<String>,
+}
 
 impl<T: Default + Serialize> Serialize for Absent<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -62,8 +99,29 @@ impl From<Part> for format4::Part {
             })),
             Part::Round(round, saved) => Self::Round(round, saved),
             Part::Fate(rounds, fate) => {
-                let Fate { cancelled, failure, recovered, forgotten, rewinds, caught_up, publication, recomputed, summary } = *fate;
-                let fate = format4::Fate { cancelled, failure, recovered, forgotten, rewinds, caught_up, publication, recomputed, summary, ..Default::default() };
+                let Fate {
+                    cancelled,
+                    failure,
+                    recovered,
+                    forgotten,
+                    rewinds,
+                    caught_up,
+                    publication,
+                    recomputed,
+                    summary,
+                } = *fate;
+                let fate = format4::Fate {
+                    cancelled,
+                    failure,
+                    recovered,
+                    forgotten,
+                    rewinds,
+                    caught_up,
+                    publication,
+                    recomputed,
+                    summary,
+                    ..Default::default()
+                };
                 Self::Fate(rounds, fate.into())
             }
         }

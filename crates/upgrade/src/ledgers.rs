@@ -144,8 +144,8 @@ impl Ledger {
     }
 
     fn merge(&mut self, other: Fate) {
-        let is_later_summary = archived_rounds(&other) > archived_rounds(&self.fate)
-            && archived_rounds(&other) >= Some(self.len());
+        let is_later_summary =
+            archived_rounds(&other) > archived_rounds(&self.fate) && archived_rounds(&other) >= Some(self.len());
         let fate = &mut self.fate;
         fate.caught_up = fate.caught_up.max(other.caught_up);
         if is_later_summary {

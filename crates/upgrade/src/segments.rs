@@ -30,13 +30,20 @@ pub fn list(files: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// Writes all that the `old` segments hold into a folder, and syncs the files. `identity` is the disk's latest epoch.
-pub fn convert(format: Format, old: &[PathBuf], to: &Path, identity: Epoch, holder: Holder, seal: Seal) -> Result<(), Error> {
+pub fn convert(
+    format: Format,
+    old: &[PathBuf],
+    to: &Path,
+    identity: Epoch,
+    holder: Holder,
+    seal: Seal,
+) -> Result<(), Error> {
     let (mut found, mut users, mut epoch) = (Found::new(format), Users::default(), Epoch::default());
     for path in old {
         for (key, value) in frames(format, path, identity)? {
             match key {
                 Key::Ledger { job, nonce } => found.add(job, nonce, &value)?,
-                Key::Users => _ = users.merge(&users::convert(format, &value, seal)?),
+                Key::Users => _ = users.merge(&users::of_mirror(format, &value, seal)?),
                 // What no leader of the latest epoch has checked stays in an earlier one, and so gets imported.
                 Key::Checked(recoveries, nonce) => epoch = epoch.max(Epoch { recoveries, nonce }),
                 _ => {}

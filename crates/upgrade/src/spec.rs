@@ -56,9 +56,7 @@ fn repack_plan(format: Format, about: &mut Value) -> Option<()> {
 
 fn about(format: Format, model: &Value) -> Option<Value> {
     let (kind, it) = model.as_object()?.iter().next()?;
-    let grid = |size: &Value, labels: &Value| {
-        json!({"grid": {"height": size["height"], "width": size["width"], "labels": labels}})
-    };
+    let grid = |size: &Value, labels: &Value| json!({"grid": {"height": size["height"], "width": size["width"], "labels": labels}});
     Some(match kind.as_str() {
         "Mosaic" => json!({"form": grid(it, &180.into())}),
         "Folder" => json!({"form": {"grid": it["shape"]}}),
@@ -134,7 +132,8 @@ impl Inputs {
             self.names.extend(names.map(|name| format!("{folder}/{name}")));
         }
         let graph = text("/Held/path").or(text("/Chunks/path"));
-        self.names.extend(graph.map(|it| if it.to_lowercase().ends_with(".uai") { it } else { format!("{it}/graph.json") }));
+        self.names
+            .extend(graph.map(|it| if it.to_lowercase().ends_with(".uai") { it } else { format!("{it}/graph.json") }));
         self.names.extend(text("/Held/evidence"));
         match value {
             Value::Array(items) => items.iter().for_each(|item| self.find_in(item)),

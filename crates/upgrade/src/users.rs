@@ -7,30 +7,38 @@ use seamline_protocol::Users;
 use serde_json::json;
 
 use crate::ledgers::Ledgers;
-use crate::{Error, Format, Seal, decode, hash64, format3, format4};
+use crate::{Error, Format, Seal, decode, format3, format4, hash64};
 
 const SEAL_PURPOSE: &str = "users";
 const SEAL_BYTES: usize = 16;
 
-pub fn convert(format: Format, value: &[u8], seal: Seal) -> Result<Users, Error> {
+/// Those on a node's disk.
+pub fn of_mirror(format: Format, value: &[u8], seal: Seal) -> Result<Users, Error> {
     let mut users = Users::default();
     users.extend(match format {
-        Format::V3 => rows_of(&decode::<format3::Users>(value)?.table, seal).unwrap_or_default(),
+        Format::V3 => rows_of(value, seal).unwrap_or_default(),
         Format::V4 => decode::<format4::Users>(value)?.rows,
     });
     Ok(users)
 }
 
-/// A row for each file that was published for a user, who may therefore replace it. Format 3 has only its jobs to tell.
-pub fn owners(format: Format, value: &[u8], ledgers: &Ledgers) -> Result<Vec<Bytes>, Error> {
-    let row = |user: &str, name: u64| format!("published {name:016x} {user}").into();
-    Ok(match format {
-        Format::V3 => ledgers.published().map(|(user, path)| row(user, hash64(path.as_bytes()))).collect(),
-        Format::V4 => {
-            let owners = decode::<format4::Users>(value)?.owners;
-            owners.iter().flat_map(|(user, files)| files.keys().map(|&(name, _)| row(user, name))).collect()
+/// Those in etcd. They get a row for each file that was published for a user, who may therefore replace it.
+pub fn of_etcd(format: Format, value: &[u8], ledgers: &Ledgers, seal: Seal) -> Result<Users, Error> {
+    let row = |user: &str, name: u64| Bytes::from(format!("published {name:016x} {user}"));
+    let mut users;
+    match format {
+        Format::V3 => {
+            users = of_mirror(format, &decode::<format3::Users>(value)?.table, seal)?;
+            users.extend(ledgers.published().map(|(user, path)| row(user, hash64(path.as_bytes()))));
         }
-    })
+        Format::V4 => {
+            users = of_mirror(format, value, seal)?;
+            for (user, files) in decode::<format4::Users>(value)?.owners {
+                users.extend(files.keys().map(|&(name, _)| row(&user, name)));
+            }
+        }
+    }
+    Ok(users)
 }
 
 /// A table that was not sealed with the cluster's key has never counted, and must not come to count now.

@@ -46,7 +46,7 @@ impl Client {
                 return Err(unconfirmed());
             }
             is_gone = self.is_gone(nodes, address)?;
-        };
+        }
         while !self.is_gone(nodes, address)? {
             self.wait(async {
                 sleep(ASK_EVERY).await;

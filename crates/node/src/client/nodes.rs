@@ -88,7 +88,8 @@ impl Nodes {
     }
 
     pub fn request(&self, node: &str, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("https://{node}/v1/{path}")).header(release::HEADER, release::RELEASE);
+        let request =
+            self.http.request(method, format!("https://{node}/v1/{path}")).header(release::HEADER, release::RELEASE);
         match &self.known.lock().unwrap().cluster {
             Some(cluster) => request.header(CLUSTER_HEADER, cluster),
             None => request,

@@ -16,12 +16,17 @@ const JOB_FILE: &str = "job.json";
 impl Client {
     /// Opens a state folder so that what its job has saved can be fetched. The job does not go on.
     pub fn of_state(folder: &Path) -> Result<(Client, JobId), Error> {
-        let no_job = || Error::Invalid(format!("{} holds no job; name the folder that --state was given", folder.display()));
+        let no_job =
+            || Error::Invalid(format!("{} holds no job; name the folder that --state was given", folder.display()));
         if !folder.join(JOB_FILE).exists() {
             return Err(no_job());
         }
-        let settings =
-            Alone { threads: crate::default_threads(), memory_bytes: None, disk_bytes: None, state: Some(folder.into()) };
+        let settings = Alone {
+            threads: crate::default_threads(),
+            memory_bytes: None,
+            disk_bytes: None,
+            state: Some(folder.into()),
+        };
         let client = Client::of_driver(settings.start_idle()?, settings)?;
         let job = client.held_job()?.ok_or_else(no_job)?;
         Ok((client, job.job.parse().map_err(Error::Invalid)?))

@@ -73,7 +73,10 @@ async fn attempt(etcd: &Etcd) -> Result<(), seamline_upgrade::Error> {
         // If the other node gets on meanwhile, the first transaction of this one fails.
         sleep(TAKEOVER_AFTER).await;
     } else if let older @ [_, ..] = &older_nodes(etcd).await[..] {
-        let why = format!("Seamline {release} still runs on {}; this node waits until it has stopped everywhere", older.join(", "));
+        let why = format!(
+            "Seamline {release} still runs on {}; this node waits until it has stopped everywhere",
+            older.join(", ")
+        );
         return Err(io::Error::other(why).into());
     }
     etcd.converter.finish(conversion).await?;

@@ -34,7 +34,8 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
     async fn from_request(request: Request, state: &S) -> Result<JsonBody<T>, Response> {
         let note = crate::release::note_on_client(request.headers());
         let body = Bytes::from_request(request, state).await.map_err(IntoResponse::into_response)?;
-        let invalid = |error| Error::Invalid(format!("the request's body makes no sense: {error}{note}")).into_response();
+        let invalid =
+            |error| Error::Invalid(format!("the request's body makes no sense: {error}{note}")).into_response();
         serde_json::from_slice(&body).map(JsonBody).map_err(invalid)
     }
 }

@@ -4,6 +4,7 @@ mod drift;
 mod faults;
 mod operator;
 mod scars;
+mod turnover;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use self::drift::Drift;
 use self::faults::Plots;
 pub use self::faults::Remedy;
 use self::operator::Operator;
+use self::turnover::Turnover;
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
 use crate::client::{Client, Role};
@@ -22,10 +24,11 @@ use crate::cluster::{Cluster, Deed, Notice, Tamper};
 use crate::copies::Copies;
 use crate::dice::Dice;
 use crate::etcd::{ROUND_EVERY, Registry};
+use crate::fault::Fault;
 use crate::hardship::Hardship;
 use crate::host::Host;
 use crate::referee::{Known, Promise, Referee, Violation, require};
-use crate::scenario::{EtcdKind, Scenario};
+use crate::scenario::{EtcdKind, Scenario, TURNOVER_SEEDS};
 
 /// How long a job may take to say that it has too few machines.
 const PAUSE_WITHIN: Micros = 30 * SECOND;
@@ -92,6 +95,7 @@ pub enum Alarm {
     /// The nodes look after their own etcd.
     Greetings,
     Drift(Drift),
+    Turnover(Turnover),
     Visitor,
     Ask(Box<Client>),
     /// A client goes on from the answer that it had at this time.
@@ -135,6 +139,13 @@ impl World {
         cluster.alarm(0, Alarm::Visitor);
         if scenario.has_drift {
             cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
+        }
+        if seed >= TURNOVER_SEEDS
+            && Fault::Scrap.can_strike(scenario.config.mode)
+            && !scenario.is_cramped()
+            && scenario.hardship.is_none_or(|it| it.allows(Fault::Scrap))
+        {
+            cluster.alarm(dice.among(SECOND..=10 * SECOND), Alarm::Turnover(Turnover::Reclaim));
         }
         World::of(scenario, cluster, dice)
     }
@@ -276,6 +287,7 @@ impl World {
                 self.ask(client);
                 self.cluster.alarm(self.dice.among(0..=self.scenario.visitor_gap()), Alarm::Visitor);
             }
+            Alarm::Turnover(step) => self.turn_over(step)?,
             Alarm::Remedy(remedy) => self.apply(remedy),
             Alarm::Ask(client) => self.ask(*client),
             Alarm::GoOn(client, answered) if answered >= self.dismissed_at => self.ask(*client),
@@ -380,8 +392,13 @@ impl World {
         let (job, known) = (self.scenario.jobs[client.job].id(), &self.known[client.job]);
         let can_serve = |host: &&Host| host.is_admitted() && host.disk.can_be_read();
         let hosts = self.cluster.hosts.iter().filter(|host| can_serve(host) && asked >= self.last_storm);
-        let held: BTreeSet<u32> =
-            hosts.flat_map(|host| host.results(job).filter(|&shard| !host.has_removed(job, shard))).collect();
+        let held: BTreeSet<u32> = hosts
+            .flat_map(|host| {
+                host.results(job)
+                    .chain(host.former_results(job, known.round))
+                    .filter(|&shard| !host.has_removed(job, shard))
+            })
+            .collect();
         let has_result = |shard| held.contains(&shard);
         let shards = known.shards.unwrap_or(0);
         if let Request::Watch(_, cursor) = client.request {

@@ -61,6 +61,7 @@ def test_an_unfinished_job_says_how_to_run_it_again_and_serves_its_saved_round(e
 
 
 @pytest.mark.parametrize("call", ["mkdir", "write", "fsync", "rename", "unlink", "rmdir"])
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace, to kill the program at a system call")
 def test_a_conversion_that_is_killed_at_any_call_loses_nothing(expected, call):
     for count in itertools.count(1):
         folder = shutil.copytree("state/label", Path(f"killed-{count}"))

@@ -5,6 +5,7 @@ import fcntl
 import http.server
 import itertools
 import json
+import shutil
 import subprocess
 import threading
 import urllib.request
@@ -143,6 +144,7 @@ def test_an_old_cluster_that_has_lost_its_quorum_is_recovered(unpack):
 
 
 @every_release
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace, to kill the program at a system call")
 def test_a_node_that_is_killed_again_and_again_while_it_converts_loses_nothing(unpack):
     cluster = unpack("cluster")
     for name in ("n1", "n2", "n3"):

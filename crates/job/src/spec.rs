@@ -173,7 +173,7 @@ impl Spec {
             _ => {
                 return Err(InputError::Unreadable(format!(
                     "the job was started by engine {}, and this node has engine {}; \
-                     start nodes of the job's build again, or cancel the job and submit it anew",
+                     start nodes of the job's build again if that has their disk format, or else submit the job anew",
                     self.engine,
                     engine()
                 )));

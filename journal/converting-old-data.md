@@ -9,7 +9,7 @@
 
 ## A node's folder
 
-The new segments are written beside the old ones, and one rename of the format's marker commits them. Converting a segment at a time would need less room, but neither release could then run on a folder whose disk had filled half way. Renaming the whole of `files` would fail where that is a mount point. The tests kill the program at every `mkdir`, `write`, `fsync`, `rename`, `unlink` and `rmdir` of a conversion. They do not cut the power.
+The new segments are written beside the old ones, and one rename of the format's marker commits them. Converting a segment at a time would need less room, but neither release could then run on a folder whose disk had filled half way. Renaming the whole of `files` would fail where that is a mount point. The tests kill the program at every `mkdir`, `write`, `fsync`, `rename`, `unlink` and `rmdir` of a conversion. They do not cut the power. A state folder of 333 MB took 1.5 s, on a busy machine.
 
 ## etcd
 

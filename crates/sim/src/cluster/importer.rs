@@ -151,7 +151,9 @@ impl<A> Cluster<A> {
     fn check_records(&mut self, host: usize) -> Result<(), String> {
         let disk = &self.hosts[host].disk;
         let mut mirrors = disk.mirrors();
-        let (jobs, users) = disk.epoch().and_then(|own| mirrors.remove(&own)).unwrap_or_else(|| audit_mirror([]));
+        mirrors.retain(|&epoch, _| Some(epoch) != disk.epoch());
+        let (jobs, users) =
+            audit_mirror(disk.originals().chain(disk.durable()).filter(|(name, _)| !disk.is_former(name)));
         let with_twins = |job: JobId| jobs.iter().filter(move |it| it.job == job || it.twin_of == Some(job));
         for (former_jobs, former_users) in mirrors.into_values() {
             if former_users > users {

@@ -63,22 +63,26 @@ impl World {
         self.cluster.hosts.iter().for_each(|host| host.mount.set_broken(is_gone));
     }
 
-    /// Given time, an ended job is archived, and a forgotten one's tombstone is packed.
-    fn play(&mut self, side: Side, has_time: bool) -> Result<(), Violation> {
+    /// Given time, an ended job is archived, and a forgotten one's tombstone is packed. Gives what has
+    /// come of it, since a round that is under way may still be saved.
+    fn play(&mut self, side: Side, has_time: bool) -> Result<Side, Violation> {
         let round = match side {
-            Side::Unknown => return Ok(()),
+            Side::Unknown => return Ok(side),
             Side::Unfinished(round) | Side::Cancelled(round) => round,
             Side::Done | Side::Forgotten => LAST_ROUND,
         };
         self.employ(0, Client::owner(0, &self.scenario.jobs[0]));
         self.run_until(|world| world.known[0].round == round)?;
         match side {
-            Side::Unfinished(_) => self.remove_the_input(true),
+            Side::Unfinished(_) => {
+                self.remove_the_input(true);
+                return self.run_for(200).map(|()| Side::Unfinished(self.known[0].round));
+            }
             Side::Cancelled(_) => self.cancel_the_job()?,
             Side::Forgotten => self.order(Request::Forget(self.scenario.jobs[0].id())),
             Side::Unknown | Side::Done => {}
         }
-        self.run_for(if has_time && !matches!(side, Side::Unfinished(_)) { 60 } else { 2 })
+        self.run_for(if has_time { 60 } else { 2 }).map(|()| side)
     }
 
     fn bring_back(&mut self, disks: &[Disk], how: Return) -> Result<(), Violation> {
@@ -125,12 +129,12 @@ fn meet(ours: Side, theirs: Side, how: Return, has_time: [bool; 2]) -> Result<()
     }
     let (id, early) = (world.scenario.jobs[0].id(), world.disks());
     world.order(Request::SetUsers(users(2)));
-    world.play(theirs, has_time[1])?;
+    let theirs = world.play(theirs, has_time[1])?;
     let their_disks = world.disks();
     world.dismiss_clients();
-    world.remove_the_input(false);
+    world.remove_the_input(ours == Side::Unfinished(2));
     world.recover_with(if ours == Side::Unknown { vec![Disk::default(); 5] } else { early })?;
-    world.play(ours, has_time[0])?;
+    let ours = world.play(ours, has_time[0])?;
     world.dismiss_clients();
     for _ in 0..if how == Return::Twice { 2 } else { 1 } {
         world.bring_back(&their_disks, how)?;
@@ -175,7 +179,7 @@ fn meet_in_every_state(how: Return) {
         for theirs in [Unfinished(3), Cancelled(3), Done, Forgotten] {
             for they_have_time in [false, true] {
                 case += 1;
-                let has_time = [case % 3 == 0, they_have_time];
+                let has_time = [case.is_multiple_of(3), they_have_time];
                 println!("ours {ours:?}, theirs {theirs:?}, with time: {has_time:?}");
                 meet(ours, theirs, how, has_time).unwrap();
             }

@@ -1,7 +1,10 @@
 //! Whether the last band is a mask. GDAL calls the fourth of any four bytes alpha, and xarray calls no band so.
 
+use seamline_model::{InputError, Pixels};
+
 use super::scores::{extremes, total_of};
 use super::{Mistake, Tally, Verdict};
+use crate::read::{Raster, TILE_SIDE};
 
 /// What GDAL stores in an alpha band where there is data.
 const OPAQUE: [f32; 3] = [255.0, 32767.0, 65535.0];
@@ -21,6 +24,8 @@ pub(super) struct LastBand {
     /// Those that are lit, although the other bands are a whole distribution.
     superfluous: u64,
     opaque: u64,
+    /// Those that are opaque where all other bands are 0, which a mask and a class may both be.
+    alone: u64,
     /// Those that are opaque, although the other bands hold scores or colours.
     rivalled: u64,
 }
@@ -28,14 +33,24 @@ pub(super) struct LastBand {
 impl Default for LastBand {
     fn default() -> LastBand {
         let scale = [1.0, 0.0];
-        LastBand { is_watched: true, scale, pixels: 0, not_zero: 0, lit: 0, superfluous: 0, opaque: 0, rivalled: 0 }
+        LastBand {
+            is_watched: true,
+            scale,
+            pixels: 0,
+            not_zero: 0,
+            lit: 0,
+            superfluous: 0,
+            opaque: 0,
+            alone: 0,
+            rivalled: 0,
+        }
     }
 }
 
 impl LastBand {
     /// Whether the bands before it are the probabilities of all the classes.
     pub fn follows_all_classes(&self) -> bool {
-        self.opaque > 0 && 10 * self.superfluous >= 9 * self.lit
+        self.opaque > self.alone && 10 * self.superfluous >= 9 * (self.lit - self.alone)
     }
 
     pub fn is_a_mask(&self) -> bool {
@@ -68,6 +83,7 @@ impl Tally for LastBand {
                 }),
         );
         self.opaque += u64::from(is_opaque);
+        self.alone += u64::from(is_opaque && others.iter().all(|&it| it == 0.0));
         self.rivalled += u64::from(is_opaque && (has_fractions || extremes(others)[1] >= RIVAL_MIN * last / 255.0));
     }
 
@@ -78,4 +94,30 @@ impl Tally for LastBand {
             _ => Verdict::Sound,
         }
     }
+}
+
+/// Whether the mask of three probabilities is a fourth. Four classes in bytes keep the name alpha when GDAL converts them
+/// to a wider type, in which that name is otherwise believed.
+pub(super) fn of_mask(raster: &Raster) -> Result<Verdict, InputError> {
+    if raster.header.bands != 3 || raster.header.is_byte {
+        return Ok(Verdict::Sound);
+    }
+    let (image, mut pixels) = (raster.opened()?, Pixels::default());
+    let _reservation = raster.reserve_for_sample(2 * TILE_SIDE * TILE_SIDE)?;
+    for square in raster.squares_of(raster.header.extent()) {
+        if !image.source.values.read_with_alpha(square, &mut pixels)? {
+            break;
+        }
+        let with_data = || pixels.values.as_chunks::<4>().0.iter().filter(|pixel| pixel.iter().any(|&it| it > 0.0));
+        let whole = || with_data().filter(|pixel| total_of(*pixel).is_some());
+        let is_shared =
+            |pixel: &[f32; 4]| pixel[3] > 0.0 && !OPAQUE.contains(&pixel[3]) && total_of(&pixel[..3]).is_none();
+        if 10 * whole().count() >= 9 * with_data().count() && whole().any(is_shared) {
+            return Ok(Verdict::Mistaken(Mistake::ClassAsAlpha));
+        }
+        if with_data().any(|pixel| pixel[3] > 0.0) {
+            break;
+        }
+    }
+    Ok(Verdict::Sound)
 }

@@ -67,7 +67,7 @@ def test_users_and_results_outlast_an_upgrade_and_a_stranded_job_says_why(up, up
     cluster = up(4)
     where = ("--cluster", cluster.folder)
     (tmp_path / "token").write_text(rig.succeed("user", "add", "ada", *where).strip().splitlines()[-1])
-    finished = cluster.follow(*work.arguments)
+    finished = cluster.follow(*work.arguments, "--share", "ada")
     finished.job()
     stranded = cluster.follow(*endless, "--max-rounds", 10**6, "--patience", 10**6)
     stranded.advance()

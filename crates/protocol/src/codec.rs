@@ -21,7 +21,9 @@ pub const DISK_VERSION: u8 = 5;
 /// A stored type may gain a variant, or a field with `#[serde(default)]`. A new name needs `#[serde(rename)]`.
 /// `tests::formats` fails on any change after which something stored would be misread.
 pub mod tagged {
-    use super::{Bytes, DeserializeOwned, Serialize};
+    use bytes::Bytes;
+    use serde::Serialize;
+    use serde::de::DeserializeOwned;
 
     /// A value as it is stored.
     pub fn encode(value: &impl Serialize) -> Bytes {

@@ -74,6 +74,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [A crowd of nodes, and links that stay dead](a-crowd-of-nodes.md) | Why an overloaded leader made more work for itself, and how to get round a dead link |
 | [A tree for weights and gradients](a-tree-for-weights.md) | How large decisions stay out of etcd, and are still durable |
 | [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
+| [Converting old data](converting-old-data.md) | How a new release takes over the folders and the etcd of an old one |
 | [Gradients and weights: large sums, large verdicts, dense state](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
 | [A cluster that is never calm](never-calm.md) | How long to wait for lost copies and silent voters, when machines keep coming and going |
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
@@ -81,6 +82,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Poison](poison.md) | How to tell a tile that kills its node from bad luck |
 | [Recovering without an emptied voter](recovering-without-an-emptied-voter.md) | When the nodes may recover by themselves, though a voter's disk is empty |
 | [Stragglers](stragglers.md) | How not to wait for the slowest machine |
+| [Tagged fields](tagged-fields.md) | How stored values outlast changes of their types |
 | [The cost of a round](the-cost-of-a-round.md) | States as a cache, records as patches, and what a sleeping shard still costs |
 | [The engine's fingerprint](the-engines-fingerprint.md) | How a half-upgraded cluster gives the answer of one build, and not of neither |
 | [etcd under the leader: seats, and a store that can be lost](the-leader-and-etcd.md) | Who commits, and what happens when it or its store is lost |

@@ -21,7 +21,7 @@ const STRIP_BYTES_MAX: usize = 4 << 20;
 /// let mut file = seamline_io::LabelFile::create(&path, window, seamline_io::CodeTable::new(&[]))?;
 /// file.write(window, &[1, 1, 7, 1])?;
 /// assert!(!path.exists());
-/// file.finish()?.publish()?;
+/// file.finish()?.publish_in_new_folder()?;
 /// assert!(path.exists());
 /// # Ok::<(), seamline_io::OutputError>(())
 /// ```

@@ -4,24 +4,21 @@ pub(crate) mod array;
 mod beliefs;
 mod certificate;
 mod codes;
-mod exchange;
 mod export;
 mod graph;
 mod labels;
-pub mod leftovers;
-mod order;
+pub mod names;
 mod picture;
 mod staged;
 
 pub use beliefs::BeliefFile;
 pub use certificate::CertificateFile;
 pub use codes::CodeTable;
-pub use exchange::Seen;
 pub use export::export;
 pub use graph::{GraphLabelFile, GraphMarginalFile};
 pub use labels::LabelFile;
 pub use picture::colour;
-pub use staged::{Finished, Hidden, Staged, Ticket};
+pub use staged::{Finished, Staged, TEMPORARY_PREFIX};
 
 use crate::Size;
 
@@ -47,6 +44,19 @@ pub enum OutputError {
     /// It has to be held whole until it is written, and there is too little memory for that.
     #[error("{0}")]
     NoMemory(String),
+    /// This machine does not see the claim that was made on the output.
+    #[error("the claim on {0} is not there; has its folder been moved or emptied, or is its storage not mounted?")]
+    Unseen(String),
+    /// A writer that this one had not seen has published there, so this one never can.
+    #[error("{path} was not replaced: {by} has published there since {since}")]
+    Overtaken {
+        /// The output.
+        path: String,
+        /// The other writer.
+        by: String,
+        /// When this one took its place.
+        since: &'static str,
+    },
     /// A write failed part of the way.
     #[error("{path} could not be written: {cause}")]
     Failed {

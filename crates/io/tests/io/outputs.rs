@@ -28,7 +28,7 @@ fn write(path: &Path, window: Rect, edge: u64, shuffled: bool) -> usize {
     let mut file = LabelFile::create(path, window, CodeTable::new(&[])).unwrap();
     tiles.into_iter().for_each(|tile| file.write(tile, &labels(tile, 1)).unwrap());
     let step = file.step();
-    file.finish().unwrap().publish().unwrap();
+    file.finish().unwrap().publish_in_new_folder().unwrap();
     step
 }
 

@@ -191,7 +191,7 @@ fn answers_are_written_in_the_order_of_the_variables() {
             let labels: Vec<u32> = numbers(piece).into_iter().map(|v| [1, 2, 0][v]).collect();
             file.write(&decode_labels(header, &encode_labels(piece, &labels)).unwrap())?;
         }
-        file.finish()?.publish().map(|()| std::fs::read(folder.path().join(name)).unwrap())
+        file.finish()?.publish_in_new_folder().map(|()| std::fs::read(folder.path().join(name)).unwrap())
     };
     let marginals = |name: &str| {
         let mut file = GraphMarginalFile::create(&folder.path().join(name), header)?;
@@ -200,7 +200,7 @@ fn answers_are_written_in_the_order_of_the_variables() {
             let values: Vec<f32> = numbers(piece).into_iter().flat_map(|v| rows[v]).copied().collect();
             file.write(&decode_marginals(header, &encode_marginals(piece, &values)).unwrap())?;
         }
-        file.finish()?.publish().map(|()| std::fs::read(folder.path().join(name)).unwrap())
+        file.finish()?.publish_in_new_folder().map(|()| std::fs::read(folder.path().join(name)).unwrap())
     };
     assert_eq!(labels("a.uai.MAP").unwrap(), b"MAP\n3 1 2 0\n");
     assert_eq!(marginals("a.MAR").unwrap(), b"MAR\n3 2 0.25 0.75 3 0.5 0.5 1e-30 2 0.0 1.0\n");

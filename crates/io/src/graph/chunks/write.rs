@@ -26,7 +26,7 @@ where
         Arrays::of(&piece, header).write(&folder.join(file_name(tile)))?;
         progress(piece.own as u64);
     }
-    let file = Staged::create_unordered(&manifest, 0)?;
+    let file = Staged::create(&manifest, 0)?;
     file.write(|file| Ok(serde_json::to_writer(file, &Manifest { version: VERSION, chunks: header.tiles })?))?;
     Ok(file.finish()?.publish_in_new_folder()?)
 }
@@ -161,7 +161,7 @@ impl<'a> Arrays<'a> {
     }
 
     fn write(self, path: &Path) -> Result<(), OutputError> {
-        let file = Staged::create_unordered(path, self.members.iter().map(|(_, _, values)| values.len() as u64).sum())?;
+        let file = Staged::create(path, self.members.iter().map(|(_, _, values)| values.len() as u64).sum())?;
         let members = self.members.iter().map(|(name, header, values)| (&name[..], header.clone(), &values[..]));
         array::archive(file, members)?.publish_in_new_folder()
     }

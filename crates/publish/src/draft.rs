@@ -1,0 +1,512 @@
+//! One writer's way from its claim to its commit.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use seamline_io::{Finished, OutputError};
+use seamline_store::Place;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, Files, Metadata};
+use crate::layout::{SHARED, suffixed};
+use crate::log::{Claim, Event, Log, Standing};
+use crate::nonce;
+use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
+use crate::storage::{Detail, Obstacle, Plan, Staging, Step, both};
+
+/// How long the machines that were in the middle of a request to a store are given to end it, once their claim has been
+/// withdrawn. One that takes longer clears up after itself.
+const LATE_WRITES: Duration = Duration::from_millis(if cfg!(test) { 0 } else { 500 });
+
+/// Whose files a writer may replace. A node writes with its own rights, so the storage cannot tell users apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rights {
+    /// Anybody's, as a command or an operator's job may.
+    #[default]
+    Any,
+    /// Only a version that was committed for its user, whether or not that has been edited since.
+    Own,
+    /// That, or a map without any commit, which an earlier release is known to have published for its user.
+    OwnOrUnlogged,
+}
+
+/// Who writes. The default is a command.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Writer {
+    /// The cluster's user.
+    pub user: Option<String>,
+    /// The id of the job.
+    pub job: Option<String>,
+    /// Whose files it may replace.
+    pub rights: Rights,
+}
+
+/// On what terms a version is published.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// Who writes it.
+    pub writer: Writer,
+    /// Whether `--overwrite` was given.
+    pub overwrite: bool,
+}
+
+/// A file of a version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Part {
+    /// OUT itself, if that is a file.
+    File,
+    /// The file at this path in OUT, if that is a folder.
+    Inner(String),
+    /// One that stays where it is written, at this path in the version's own [`Folder`].
+    InPlace(Area, String),
+}
+
+/// What a commit publishes.
+#[derive(Default)]
+pub struct Contents {
+    /// All the parts that were to be [put](Draft::put). The commit fails unless each is there.
+    pub parts: Vec<Part>,
+    /// The commit writes these itself.
+    pub metadata: Metadata,
+    /// Folders of earlier versions that this one needs too.
+    pub shared: Vec<Folder>,
+    /// The number of the version that it was made from. It then replaces no other.
+    pub parent: Option<u64>,
+    /// The map whose permissions it takes, if not the one at OUT.
+    pub like: Option<Place>,
+    /// As in [`Version`].
+    pub digest: Option<String>,
+    /// As in [`Version`].
+    pub about: serde_json::Value,
+}
+
+/// The map that a version would replace.
+pub struct Occupant<'a> {
+    /// The last that was committed there. Anything may have been done to its files since.
+    pub version: Option<&'a Version>,
+    /// Whether that is still being installed, so that OUT does not show it yet.
+    pub is_pending: bool,
+    /// The folders that would be deleted in time if it were replaced.
+    pub doomed: Vec<Place>,
+}
+
+/// A format's own reasons not to replace a map.
+type Objection<'a> = &'a dyn Fn(&Occupant) -> Result<(), OutputError>;
+
+/// The end of a commit.
+#[derive(Debug, Default)]
+pub struct Published {
+    /// Where the map that it has replaced is kept, if that was edited or unknown.
+    pub set_aside: Option<Place>,
+}
+
+/// A version on its way to OUT. Nothing shows there until it is [committed](Draft::commit).
+#[derive(Clone)]
+pub struct Draft {
+    /// That of its output.
+    pub log: Log,
+    /// On what terms it is published.
+    pub terms: Terms,
+    claim: Claim,
+    /// The folder of the draft in which [`Part::File`] waits.
+    source: String,
+    /// Whether it may have written parts, and whether it may have appended its commit.
+    has_begun: Arc<AtomicBool>,
+    may_be_committed: Arc<AtomicBool>,
+}
+
+impl Draft {
+    /// It must be [claimed](Draft::claim) or [resumed](Draft::resume) before anything is written.
+    pub fn new(log: Log, terms: Terms) -> Draft {
+        // In a store, a late copy is stopped by the want of its source. So no other try may bring that back.
+        let source = if let Place::Url(_) = log.place() { nonce() } else { SHARED.into() };
+        Draft { log, terms, claim: Claim::default(), source, has_begun: Arc::default(), may_be_committed: Arc::default() }
+    }
+
+    /// Refuses, before any work, what the commit of a version with this metadata would refuse as things stand.
+    pub fn check(&self, metadata: &Metadata, objection: Objection) -> Result<(), OutputError> {
+        let Log { storage, layout, tail } = &self.log;
+        let probe = || storage.obstacles(&Files::new(), &Metadata::new());
+        let found = both(storage.width(), || storage.map(&layout.out, Detail::Sizes), probe);
+        self.check_replaceable(tail, &found.map_err(|why| self.log.unusable(why))?.0, metadata, objection)
+    }
+
+    fn check_replaceable(
+        &self,
+        state: &State,
+        found: &Files,
+        metadata: &Metadata,
+        objection: Objection,
+    ) -> Result<(), OutputError> {
+        let Terms { writer, overwrite } = &self.terms;
+        let is_occupied = state.is_pending || files::has_map(found);
+        if is_occupied || !found.is_empty() {
+            self.check_rights(state)?;
+        }
+        if is_occupied {
+            let folders = state.current.iter().chain(&state.previous).flat_map(|it| &it.folders);
+            let doomed = folders.filter(|it| !state.pinned.contains(&it.draft)).map(|it| self.log.place_of(it));
+            objection(&Occupant { version: state.current.as_ref(), is_pending: state.is_pending, doomed: doomed.collect() })?;
+        }
+        let settled = if state.is_pending { &Files::new() } else { found };
+        for obstacle in self.log.storage.obstacles(settled, metadata).map_err(|cause| self.log.failed(cause))? {
+            return Err(self.log.unusable(match obstacle {
+                Obstacle::IgnoresConditions if writer.user.is_some() => {
+                    "its store ignores the conditions of a write, so a job cannot publish there safely; \
+                     leave out --detach, or fetch the answer"
+                }
+                Obstacle::IgnoresConditions if is_occupied => {
+                    "its store ignores the conditions of a write, so nothing can be replaced there safely; \
+                     remove the map first, or name another output"
+                }
+                Obstacle::CannotDelete => {
+                    "the old map has overviews, a mask or arrays that this store cannot delete safely; \
+                     remove that first, or name another output"
+                }
+                Obstacle::AnotherGrid if !overwrite => {
+                    "it holds a map on another grid, which a store cannot replace in one step; \
+                     name another output, or give --overwrite to have no map there for a moment"
+                }
+                _ => continue,
+            }));
+        }
+        Ok(())
+    }
+
+    fn check_rights(&self, state: &State) -> Result<(), OutputError> {
+        let Writer { user, rights, .. } = &self.terms.writer;
+        let why = match (rights, state.current.as_ref().map(|it| &it.author.user)) {
+            (Rights::Any, _) | (Rights::OwnOrUnlogged, None) => return Ok(()),
+            (_, Some(owner @ Some(_))) if owner == user => return Ok(()),
+            (_, Some(Some(owner))) => format!("belongs to {owner}"),
+            _ => format!("is there already, and the cluster has not published it for {}", user.as_deref().unwrap_or("you")),
+        };
+        let fix = "name another output, remove the file, or ask an operator to run the job";
+        Err(OutputError::Unusable(format!("{} {why}; {fix}", self.log.place())))
+    }
+
+    /// Fails if a writer that began at this position could never commit.
+    pub fn check_in_time(&self, seen: Position) -> Result<(), OutputError> {
+        self.log.tail.overtaker(seen).map_or(Ok(()), |other| Err(self.overtaken(&other.author)))
+    }
+
+    /// Appends the claim of a writer that began when the log was at this position. It disturbs no other writer.
+    pub fn claim(&mut self, seen: Position) -> Result<(), OutputError> {
+        let mut claim = Claim { seen, secret: nonce() + &nonce(), ..Claim::default() };
+        let mut outcome = Err(State::clone(&self.log.tail));
+        while let Err(tail) = outcome {
+            let event = Event::Claim { seen, author: self.author(), key: claim.key() };
+            outcome = self.log.append(event, tail.claimed()).map_err(|why| self.log.unusable(why))?;
+        }
+        self.log.tail = outcome.unwrap_or_else(|tail| tail).into();
+        claim.draft.claim = self.log.position();
+        self.claim = claim;
+        Ok(())
+    }
+
+    /// Carries on under a claim that any process has made. All who do so must write the same bytes.
+    pub fn resume(&mut self, claim: Claim) {
+        self.claim = claim;
+    }
+
+    /// Starts again with other content, under the claim of an earlier draft.
+    pub fn follow(&mut self, earlier: &Draft) {
+        self.claim = earlier.claim.clone();
+        self.claim.draft.start += 1;
+        // What is left costs only room, until the next commit.
+        let _ = self.log.discard_drafts(&self.log.tail, |draft| draft == earlier.claim.draft);
+    }
+
+    /// What another process needs in order to [resume](Draft::resume) it.
+    pub fn ticket(&self) -> &Claim {
+        &self.claim
+    }
+
+    fn id(&self) -> DraftId {
+        self.claim.draft
+    }
+
+    fn author(&self) -> Author {
+        Author { user: self.terms.writer.user.clone(), job: self.terms.writer.job.clone() }
+    }
+
+    fn trace(&self) -> Result<(Standing, State), OutputError> {
+        self.log.trace(&self.claim).map_err(|cause| self.log.failed(cause))
+    }
+
+    /// What has become of its claim. This writes nothing.
+    pub fn standing(&self) -> Result<Standing, OutputError> {
+        Ok(self.trace()?.0)
+    }
+
+    /// Says whether its parts are still wanted. They are not once it is committed, and it fails if it never can be.
+    pub fn is_open(&self) -> Result<bool, OutputError> {
+        self.judge(&self.standing()?)
+    }
+
+    fn judge(&self, standing: &Standing) -> Result<bool, OutputError> {
+        match standing {
+            Standing::Open => Ok(true),
+            Standing::Committed | Standing::Published => Ok(false),
+            Standing::Unseen => Err(OutputError::Unseen(self.log.place().to_string())),
+            Standing::Overtaken(other) => Err(self.overtaken(other)),
+            Standing::Withdrawn => Err(self.log.failed(io::Error::other("it was cancelled, or its parts were removed"))),
+        }
+    }
+
+    fn overtaken(&self, by: &Author) -> OutputError {
+        let since = if self.terms.writer.user.is_some() { "the job was submitted" } else { "this one began" };
+        OutputError::Overtaken { path: self.log.place().to_string(), by: by.to_string(), since }
+    }
+
+    /// The error for a write that has failed. A later commit removes a draft's folders, and that is then the reason.
+    fn explain(&self, cause: io::Error) -> OutputError {
+        let reason = (cause.kind() == io::ErrorKind::NotFound).then(|| self.is_open().err()).flatten();
+        reason.unwrap_or_else(|| self.log.failed(cause))
+    }
+
+    /// The folder of its pieces, as the index of a `.vrt` names it.
+    pub fn path_of_pieces(&self) -> String {
+        format!("{}/{}", self.log.layout.area(Area::Pieces).file_name(), self.id())
+    }
+
+    /// The folder of the draft that has a part, and the part's path from there.
+    fn locate(&self, part: &Part) -> (Place, String) {
+        let layout = &self.log.layout;
+        match part {
+            Part::File => (layout.draft(self.id()), format!("/{}/map", self.source)),
+            Part::Inner(path) => (layout.draft(self.id()), format!("/{SHARED}/map/{path}")),
+            Part::InPlace(area, path) => (layout.folder(*area, self.id()), format!("/{path}")),
+        }
+    }
+
+    /// Makes the folder for a part and its like. No other machine makes any, so none brings back one that was removed.
+    pub fn make_room_for(&self, part: &Part) -> Result<(), OutputError> {
+        self.has_begun.store(true, SeqCst);
+        let (folder, path) = self.locate(part);
+        let (within, _) = path.rsplit_once('/').expect("it begins with a slash");
+        self.log.storage.make_folder(&folder, within).map_err(|cause| self.explain(cause))
+    }
+
+    /// Writes a part of this size. It does no harm if another try has done so.
+    pub fn put(&self, part: &Part, content: &mut dyn Read, size: u64) -> Result<(), OutputError> {
+        let ((folder, path), began) = (self.locate(part), Instant::now());
+        let stored = self.log.storage.put(self.id(), &suffixed(&folder, &path), content, size);
+        stored.map_err(|cause| self.explain(cause))?;
+        if matches!(folder, Place::Url(_)) && began.elapsed() >= LATE_WRITES {
+            let (standing, state) = self.trace()?;
+            self.judge(&standing).inspect_err(|_| self.discard(&state))?;
+        }
+        Ok(())
+    }
+
+    /// The same for a chunk of a Zarr that is compressed by gzip.
+    pub fn put_chunk(&self, path: String, content: Bytes) -> Result<(), OutputError> {
+        let content = self.log.storage.sign(self.id(), content);
+        self.put(&Part::Inner(path), &mut &*content, content.len() as u64)
+    }
+
+    /// Takes a nameless file on OUT's disk for [`Part::File`]. If the claim has ended, the commit will say how.
+    pub fn adopt(&self, file: &Finished) -> Result<(), OutputError> {
+        let (folder, path) = self.locate(&Part::File);
+        let Place::Path(name) = suffixed(&folder, &path) else { return Err(self.log.unusable("it is no path")) };
+        let link = || match file.link_as(&name) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(self.log.failed(error)),
+            _ => Ok(()),
+        };
+        if self.standing()? == Standing::Open
+            && let Err(error) = self.make_room_for(&Part::File).and_then(|()| link())
+            && self.standing()? == Standing::Open
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// Says of each part whether it has been written, by any process.
+    pub fn stored(&self, parts: &[Part]) -> Result<Vec<bool>, OutputError> {
+        let found = self.find(parts, Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
+        Ok(found.iter().map(Option::is_some).collect())
+    }
+
+    /// Looks for parts, with one listing for each folder. The `detail` is for those that stay in place.
+    fn find(&self, parts: &[Part], detail: Detail) -> io::Result<Vec<Option<seamline_store::Tagged>>> {
+        let mut listings: Vec<(Place, Files)> = Vec::new();
+        let mut found = Vec::new();
+        for part in parts {
+            let (folder, path) = self.locate(part);
+            if listings.iter().all(|(listed, _)| *listed != folder) {
+                let detail = if let Part::InPlace(..) = part { detail } else { Detail::Sizes };
+                listings.push((folder.clone(), self.log.storage.files(&folder, detail)?));
+            }
+            found.push(listings.iter().find(|(listed, _)| *listed == folder).and_then(|(_, it)| it.get(&path).cloned()));
+        }
+        Ok(found)
+    }
+
+    /// Fails if the commit is bound to, so that a writer of several outputs need not publish some of them in vain.
+    pub fn foresee(&self, contents: &Contents, objection: Objection) -> Result<(), OutputError> {
+        let (standing, state) = self.trace()?;
+        if has_same_answer(&standing, &state, contents) || !self.judge(&standing)? {
+            return Ok(());
+        }
+        let log = Log { tail: state.into(), ..self.log.clone() };
+        Draft { log, ..self.clone() }.check(&contents.metadata, objection)
+    }
+
+    /// Commits the version and installs it. It also succeeds if another process has committed under the same claim, or
+    /// if a later writer has published the same answer.
+    pub fn commit(&self, contents: &Contents, objection: Objection) -> Result<Published, OutputError> {
+        let failed = |cause| self.log.failed(cause);
+        loop {
+            let (standing, state) = self.trace()?;
+            let is_same = has_same_answer(&standing, &state, contents);
+            let is_open = !is_same && self.judge(&standing)?;
+            if state.is_pending && standing != Standing::Published {
+                self.log.settle(state).map_err(failed)?;
+                continue;
+            }
+            if !is_open {
+                self.discard(&state);
+                self.log.collect(&state);
+                return Ok(Published::default());
+            }
+            let (version, plan) = match self.prepare(&state, contents, objection) {
+                // It may have looked at another writer's install, or lost its parts to that writer.
+                Err(_) if self.trace()?.1.at != state.at => continue,
+                prepared => prepared?,
+            };
+            let next = state.committed(self.claim.seen, version).expect("the claim is open, and nothing is pending");
+            self.may_be_committed.store(true, SeqCst);
+            let Ok(committed) = self.log.append(Event::Commit(plan.clone()), next).map_err(failed)? else { continue };
+            let number = committed.version();
+            let state = self.log.install(committed, Some(&plan)).map_err(|cause| {
+                let fix = format!("the new version is committed, and `seamline versions {}` puts it in place", self.log.place());
+                failed(io::Error::new(cause.kind(), format!("{cause}; {fix}")))
+            })?;
+            if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
+                self.log.collect(&state);
+                let is_set_aside = state.retained.contains_key(&(number - 1));
+                return Ok(Published { set_aside: is_set_aside.then(|| self.log.layout.kept(number - 1)) });
+            }
+        }
+    }
+
+    /// Makes sure that all parts are there and that OUT may be replaced, and gives what the commit is to record.
+    fn prepare(&self, state: &State, contents: &Contents, objection: Objection) -> Result<(Version, Arc<Plan>), OutputError> {
+        let Log { storage, layout, .. } = &self.log;
+        let failed = |cause| self.log.failed(cause);
+        let has_lost_its_base = contents.parent.is_some_and(|parent| parent != state.version())
+            || contents.shared.iter().any(|folder| !state.needs(folder.draft));
+        if has_lost_its_base {
+            return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
+        }
+        // A late installer of the last version must have nothing left to move.
+        let fence = || match state.current.as_ref().map(|last| storage.discard(&layout.draft(last.draft))) {
+            Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
+            _ => Ok(()),
+        };
+        let look = || both(storage.width(), || storage.map(&layout.out, Detail::Sizes), fence);
+        let (stored, (found, ())) = both(storage.width(), || self.find(&contents.parts, Detail::Tags), look).map_err(failed)?;
+        self.check_replaceable(state, &found, &contents.metadata, objection)?;
+
+        let mut moved = Step { source: SHARED.into(), ..Step::default() };
+        let mut in_place = [(Area::Pieces, Files::new()), (Area::Extras, Files::new())];
+        for (part, file) in contents.parts.iter().zip(stored) {
+            let Some(file) = file else {
+                let (folder, path) = self.locate(part);
+                return Err(failed(io::Error::other(format!("its part {folder}{path} is missing"))));
+            };
+            match part {
+                Part::File => {
+                    moved.source.clone_from(&self.source);
+                    moved.parts.insert(String::new(), file.size);
+                }
+                Part::Inner(path) => drop(moved.parts.insert(format!("/{path}"), file.size)),
+                Part::InPlace(area, path) => drop(in_place[*area as usize].1.insert(format!("/{path}"), file)),
+            }
+        }
+        let like = contents.like.as_ref().unwrap_or(&layout.out);
+        let staging = Staging { draft: self.id(), parts: moved, metadata: &contents.metadata, found: &found, like };
+        let (mut plan, stamps) = storage.plan(staging).map_err(failed)?;
+        let mut folders = contents.shared.clone();
+        for (area, parts) in in_place.into_iter().filter(|(_, parts)| !parts.is_empty()) {
+            folders.push(Folder { area, draft: self.id(), stamp: files::stamps(&parts).map, bytes: files::bytes(&parts) });
+            plan.in_place.extend(parts);
+        }
+        let version = Version {
+            author: self.author(),
+            time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            digest: contents.digest.clone(),
+            about: contents.about.clone(),
+            folders,
+            draft: self.id(),
+            stamps,
+            ..Version::default()
+        };
+        Ok((version, plan.into()))
+    }
+
+    /// Finishes the install, if it is committed, and says what has become of it then.
+    pub fn finish(&self) -> Result<Standing, OutputError> {
+        loop {
+            match self.trace()? {
+                (Standing::Committed, state) => drop(self.log.settle(state).map_err(|cause| self.log.failed(cause))?),
+                (Standing::Published, state) => {
+                    self.log.collect(&state);
+                    return Ok(Standing::Published);
+                }
+                (standing, _) => return Ok(standing),
+            }
+        }
+    }
+
+    /// Makes sure that no process commits under its claim from now on, and removes the parts. If one has, it is
+    /// [finished](Draft::finish) instead.
+    pub fn withdraw(&self) -> Result<Standing, OutputError> {
+        self.give_up()?;
+        self.finish()
+    }
+
+    fn give_up(&self) -> Result<(), OutputError> {
+        let state = loop {
+            match self.trace()? {
+                (Standing::Open, state) => {
+                    let appended = self.log.append(Event::Withdrawal, state.without(self.id().claim));
+                    if let Ok(state) = appended.map_err(|cause| self.log.failed(cause))? {
+                        break state;
+                    }
+                }
+                (Standing::Withdrawn | Standing::Overtaken(_), state) => break state,
+                _ => return Ok(()),
+            }
+        };
+        if let Place::Url(_) = self.log.place() {
+            std::thread::sleep(LATE_WRITES);
+        }
+        self.discard(&state);
+        Ok(())
+    }
+
+    /// Removes what a writer has left that shares its claim with no other. If that fails, the next commit does it.
+    pub fn abandon(&self) {
+        // A full disk takes no record.
+        if self.has_begun.load(SeqCst) && self.give_up().is_err() && !self.may_be_committed.load(SeqCst) {
+            self.discard(&self.log.tail);
+        }
+    }
+
+    /// Removes the folders of its claim that no version needs. What is left costs only room, until the next commit.
+    fn discard(&self, state: &State) {
+        let _ = self.log.discard_drafts(state, |draft| draft.claim == self.id().claim);
+    }
+}
+
+/// So it is with two clients of one job.
+fn has_same_answer(standing: &Standing, state: &State, contents: &Contents) -> bool {
+    let is_same = |it: &Version| it.digest == contents.digest && (state.is_pending || it.stamps.is_some());
+    matches!(standing, Standing::Overtaken(_)) && contents.digest.is_some() && state.current.as_ref().is_some_and(is_same)
+}

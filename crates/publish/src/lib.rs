@@ -1,0 +1,56 @@
+//! Publishes a result by one commit to a numbered log beside OUT, and keeps what it replaces.
+//!
+//! ```text
+//! read the last number --> claim --> write the parts --> commit --> install --> collect
+//! ```
+//!
+//! The log's one primitive is to create the next record if it is absent. No clock takes part.
+//!
+//! 1. A writer first of all reads the log's last number. Once its request is valid, it appends a *claim*.
+//! 2. It writes its version's parts into folders of its own, from any number of machines. A part is never changed.
+//! 3. If all parts are there, it appends a *commit*. **That may replace only a version whose claim it had seen.**
+//! 4. GDAL reads OUT and not our log, so the version is then *installed*: what is at OUT goes into a folder of kept
+//!    versions, and the parts take its place. Anybody may finish an install, and nobody commits before that is done.
+//! 5. Only what is still as we wrote it is ever deleted, and only once two later versions have been installed.
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `state` | The rule, as a pure function of the log |
+//! | `layout`, `files` | Where everything lies, and how a map's files are named and recognised |
+//! | `storage`, `disk`, `objects` | What the two kinds of storage do in their own ways, above all the install |
+//! | `log` | Reading and appending records |
+//! | `upkeep` | Finishing an install, and deleting what has expired |
+//! | `draft` | One writer's way from its claim to its commit |
+//! | `versions` | Listing the versions, and bringing one back |
+//!
+//! `journal/a-log-beside-the-output.md` has the reasons.
+
+#![forbid(unsafe_code)]
+
+mod disk;
+mod draft;
+mod files;
+mod layout;
+mod log;
+mod objects;
+mod state;
+mod storage;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+mod versions;
+
+pub use draft::{Contents, Draft, Occupant, Part, Published, Rights, Terms, Writer};
+pub use files::{AUXILIARY, Metadata};
+pub use log::{Claim, Log, Standing};
+pub use state::{Area, Author, Folder, Position, Version};
+pub use versions::{Kept, Listed};
+
+fn random() -> u64 {
+    getrandom::u64().expect("the system has randomness")
+}
+
+/// A name that is never used twice.
+fn nonce() -> String {
+    format!("{:016x}", random())
+}

@@ -1,0 +1,250 @@
+//! Reads and appends the records of one output. No record is ever changed or removed, so a late request finds its
+//! number taken.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use seamline_io::{OutputError, access};
+use seamline_store::{Cloud, Place};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Disk, System};
+use crate::layout::{HIDDEN, Layout};
+use crate::objects::Objects;
+use crate::state::{Author, DraftId, Folder, Position, State, Version};
+use crate::storage::{Plan, Storage, each};
+use crate::{files, random};
+
+/// Raise it if an earlier release would misread a record.
+const FORMAT: u32 = 1;
+
+/// The log of one output, as it was when it was read.
+#[derive(Clone)]
+pub struct Log {
+    pub(crate) layout: Layout,
+    pub(crate) storage: Arc<dyn Storage>,
+    pub(crate) tail: Arc<State>,
+}
+
+/// A writer's place in a log. Whoever has it can write that writer's parts, so it is a secret.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub(crate) draft: DraftId,
+    /// What the writer had read when it began.
+    pub(crate) seen: Position,
+    /// The record has its hash.
+    pub(crate) secret: String,
+}
+
+/// What has become of a claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// This machine does not see it: its storage is not mounted, or the log has been removed.
+    Unseen,
+    /// It may still commit.
+    Open,
+    /// It has, and its version is not yet installed.
+    Committed,
+    /// That has been installed, though a later one may have replaced it since.
+    Published,
+    /// It can never commit, since this writer has.
+    Overtaken(Author),
+    /// It has been given up, or its parts were lost before they were installed.
+    Withdrawn,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Event {
+    Claim { seen: Position, author: Author, key: String },
+    Withdrawal,
+    Commit(Arc<Plan>),
+    Install,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Record {
+    format: u32,
+    pub state: State,
+    pub event: Event,
+}
+
+impl Claim {
+    pub(crate) fn key(&self) -> String {
+        files::short(blake3::hash(self.secret.as_bytes()))
+    }
+}
+
+impl Log {
+    /// Reads the log of the output at a path or a URL, and writes nothing. A writer does so first of all.
+    pub fn read(output: &Path) -> Result<Log, OutputError> {
+        let log = Log::unread(output)?;
+        if let Place::Path(path) = log.place() {
+            let fix = "name a file in a folder that exists and that you may write to";
+            let folder = access::to_write(path).and_then(|_| path.with_file_name(".").metadata());
+            folder.map_err(|why| log.unusable(format_args!("{why}; {fix}")))?;
+        }
+        log.reread().map_err(|why| log.unusable(why))
+    }
+
+    /// The same for one who has a [`Claim`] there, and so need not find the last record.
+    pub fn unread(output: &Path) -> Result<Log, OutputError> {
+        let unusable = |why: &dyn std::fmt::Display| {
+            OutputError::Unusable(format!("{} cannot be written: {why}", output.display()))
+        };
+        let named = match output.to_str() {
+            Some(name) => Place::parse(name).map_err(OutputError::Unusable)?,
+            None => Place::Path(access::absolute(output).map_err(|why| unusable(&why))?),
+        };
+        let layout = match &named {
+            Place::Path(path) => match access::target_of_link(path).map_err(|why| unusable(&why))? {
+                Some(target) => Layout { out: Place::Path(target), link: Some(named) },
+                None => Layout { out: named, link: None },
+            },
+            Place::Url(_) if named.is_on_the_web() => return Err(unusable(&"only paths and object stores can be")),
+            Place::Url(_) => Layout { out: named, link: None },
+        };
+        let storage: Arc<dyn Storage> = match layout.out {
+            Place::Path(_) => Arc::new(Disk::new(layout.clone(), Arc::new(System))),
+            Place::Url(_) => Arc::new(Objects::new(layout.clone(), Arc::new(Cloud))),
+        };
+        Ok(Log::in_storage(layout, storage))
+    }
+
+    pub(crate) fn in_storage(layout: Layout, storage: Arc<dyn Storage>) -> Log {
+        Log { layout, storage, tail: State::empty(random() as u32).into() }
+    }
+
+    pub(crate) fn reread(&self) -> io::Result<Log> {
+        let names = self.storage.entries(&self.layout.records())?;
+        let last = names.iter().filter_map(|name| name.strip_suffix(".json")?.parse().ok()).max();
+        let record = last.map(|number| self.record(number)).transpose()?.flatten();
+        let tail = record.map_or_else(|| State::empty(random() as u32), |record| record.state);
+        Ok(Log { tail: tail.into(), ..self.clone() })
+    }
+
+    /// Whether a path or a URL, which has no links, lies among the logs and kept versions of some folder.
+    pub fn holds(name: &Path) -> bool {
+        name.iter().any(|part| part.eq_ignore_ascii_case(HIDDEN))
+    }
+
+    /// OUT. If it was named by a symbolic link, this is the target.
+    pub fn place(&self) -> &Place {
+        &self.layout.out
+    }
+
+    /// That link.
+    pub fn link(&self) -> Option<&Place> {
+        self.layout.link.as_ref()
+    }
+
+    /// Its last number.
+    pub fn position(&self) -> Position {
+        self.tail.at
+    }
+
+    /// Its last version.
+    pub fn current(&self) -> Option<&Version> {
+        self.tail.current.as_ref()
+    }
+
+    /// Where one of a version's folders lies.
+    pub fn place_of(&self, folder: &Folder) -> Place {
+        self.layout.folder(folder.area, folder.draft)
+    }
+
+    /// The error for a failure on the way to OUT.
+    pub fn failed(&self, cause: io::Error) -> OutputError {
+        OutputError::Failed { path: self.place().to_string(), cause }
+    }
+
+    /// The error for an OUT that will not do.
+    pub fn unusable(&self, why: impl std::fmt::Display) -> OutputError {
+        OutputError::Unusable(format!("{} cannot be written: {why}", self.place()))
+    }
+
+    pub(crate) fn record(&self, number: u64) -> io::Result<Option<Record>> {
+        self.storage.read(&self.layout.record(number))?.map(|bytes| self.parse(number, &bytes)).transpose()
+    }
+
+    fn parse(&self, number: u64, bytes: &[u8]) -> io::Result<Record> {
+        let record = serde_json::from_slice(bytes).ok().filter(|it: &Record| it.is_sound(number));
+        record.ok_or_else(|| {
+            let (record, folder) = (self.layout.record(number), self.layout.records().parent());
+            let fix = format!("move {folder} away, with the versions that it keeps, to begin a new log");
+            io::Error::new(ErrorKind::InvalidData, format!("{record} is damaged, or of a later release; {fix}"))
+        })
+    }
+
+    /// Appends the record that leads to this state. If another has taken its number, the error has the state after that.
+    pub(crate) fn append(&self, event: Event, state: State) -> io::Result<Result<State, State>> {
+        let number = state.at.number;
+        let (record, place) = (Record { format: FORMAT, state, event }, self.layout.record(number));
+        let bytes = Bytes::from(serde_json::to_vec(&record)?);
+        if self.storage.create(&place, bytes.clone())? {
+            return Ok(Ok(record.state));
+        }
+        match self.storage.read(&place)? {
+            // A request that was repeated has been refused for its own first try.
+            Some(found) if found == bytes => Ok(Ok(record.state)),
+            Some(found) => Ok(Err(self.parse(number, &found)?.state)),
+            None => Err(io::Error::other(format!("{place} can neither be made nor read"))),
+        }
+    }
+
+    /// Shows `visit` each record from this number on, and gives the last state.
+    pub(crate) fn follow(&self, mut number: u64, mut visit: impl FnMut(&Record)) -> io::Result<Option<State>> {
+        // Most often the first is the last, which two requests side by side tell in the time of one.
+        let at_once = self.storage.width().min(2);
+        let mut last = None;
+        loop {
+            for record in each(at_once, (number..).take(at_once), |&number| self.record(number))? {
+                let Some(record) = record else { return Ok(last) };
+                visit(&record);
+                last = Some(record.state);
+                number += 1;
+            }
+        }
+    }
+
+    /// What has become of a claim, and the last state.
+    pub(crate) fn trace(&self, claim: &Claim) -> io::Result<(Standing, State)> {
+        let own = claim.draft.claim;
+        let mut standing = Standing::Unseen;
+        let tail = self.follow(own.number, |Record { state, event, .. }| {
+            if state.at == own && matches!(event, Event::Claim { key, .. } if *key == claim.key()) {
+                standing = Standing::Open;
+            }
+            if !matches!(standing, Standing::Open | Standing::Committed) {
+                return;
+            }
+            standing = match state.overtaker(claim.seen) {
+                Some(other) if other.draft.claim != own => Standing::Overtaken(other.author.clone()),
+                Some(_) if state.is_pending => Standing::Committed,
+                Some(version) if version.stamps.is_some() => Standing::Published,
+                None if !state.withdrawn.contains(&own.number) => Standing::Open,
+                _ => Standing::Withdrawn,
+            };
+        })?;
+        Ok((standing, tail.unwrap_or_default()))
+    }
+}
+
+impl Record {
+    /// The names in a record become parts of paths, and must lead nowhere else.
+    fn is_sound(&self, number: u64) -> bool {
+        let is_inside = |name: &String| name.split('/').all(|part| part != "..");
+        let is_suffix = |it: &String| it.is_empty() || files::SIDECARS.contains(&&**it) || it.starts_with('/');
+        let is_plan_sound = |plan: &Plan| {
+            let parts = plan.steps.iter().flat_map(|step| step.parts.keys());
+            parts.chain(plan.replaced.keys()).chain(&plan.remove_first).all(|it| is_suffix(it) && is_inside(it))
+                && plan.steps.iter().all(|step| is_inside(&step.source))
+        };
+        let is_version_sound = |it: &Version| it.number > 0 && it.draft.claim.number < it.commit && it.commit <= number;
+        (self.format, self.state.at.number) == (FORMAT, number)
+            && self.state.current.as_ref().map_or(!self.state.is_pending, is_version_sound)
+            && if let Event::Commit(plan) = &self.event { is_plan_sound(plan) } else { true }
+    }
+}

@@ -1,0 +1,194 @@
+//! Installs a version by copies, since a store cannot rename.
+//!
+//! Every object at OUT is first copied to the kept versions. Every write and deletion there then names the tag that the
+//! commit has recorded, so it fails if anything has come since: a file of somebody's, the work of another installer, or
+//! a later version. Only then does the installer look, and it goes on only if the log says that it is not late.
+//!
+//! The same bytes may get the same tag again. So small parts are [signed](crate::storage::Storage::sign), and the others
+//! are moved out of a draft that is discarded before the next commit.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+
+use seamline_store::{Place, Tagged, Upload};
+
+use super::{Objects, WHOLE_BYTES_MAX, tombstone, zarr};
+use crate::files::{self, Files};
+use crate::layout::suffixed;
+use crate::state::Version;
+use crate::storage::{Installed, IsPending, Plan, Storage, each};
+
+/// How often one object is tried, if something else is written there each time or the store confirms no copy.
+const TRIES: usize = 8;
+
+/// So many objects pass through this process at once. Each is held whole.
+const RELAYED_AT_ONCE: usize = 8;
+
+pub(super) struct Installer<'a> {
+    pub objects: &'a Objects,
+    pub version: &'a Version,
+    pub plan: &'a Plan,
+    pub is_pending: IsPending<'a>,
+    /// Names what it sets aside.
+    pub nonce: String,
+}
+
+/// An object that is to be copied, and its size.
+type Source<'a> = (&'a Place, u64);
+
+impl Installer<'_> {
+    pub fn run(&self) -> io::Result<Installed> {
+        let Installer { objects, version, plan, .. } = self;
+        let layout = &objects.layout;
+        let width = objects.width().min(if objects.copies(0)? { usize::MAX } else { RELAYED_AT_ONCE });
+        let remove = |suffixes: Vec<&String>| each(objects.width(), suffixes, |suffix| self.replace(suffix, None));
+
+        let displaced: Files = plan.replaced.clone().into_iter().filter(|(_, file)| file.size > 0).collect();
+        let keep = |&(suffix, file): &(&String, &Tagged)| {
+            Ok(self.keep(suffix, file.size, &layout.kept(version.number - 1))?.map(|kept| (suffix.clone(), kept)))
+        };
+        let kept = each(width, &displaced, keep)?.into_iter().flatten().collect();
+        let (indexes, others) = plan.remove_first.iter().partition(|suffix| zarr::is_index(suffix));
+        remove(indexes)?;
+        remove(others)?;
+
+        let mut installed = Files::new();
+        for step in &plan.steps {
+            let staged = layout.staged(version.draft, &step.source);
+            let put = |&(suffix, &size): &(&String, &u64)| {
+                let name = zarr::name_at_out(suffix, &step.renamed);
+                Ok(self.replace(&name, Some((&suffixed(&staged, suffix), size)))?.map(|tag| (name, Tagged { size, tag })))
+            };
+            installed.extend(each(width, &step.parts, put)?.into_iter().flatten());
+        }
+        let gone: BTreeSet<_> = installed.keys().chain(&plan.remove_first).collect();
+        let (metadata, chunks) = displaced.keys().filter(|it| !gone.contains(it)).partition(|it| files::is_json(it));
+        remove(metadata)?;
+        remove(chunks)?;
+        Ok(Installed { stamps: Some(files::stamps(&installed)), displaced, kept })
+    }
+
+    /// Copies an object at OUT to a kept map, unless that has it. It gives the copy, if the object was still there.
+    fn keep(&self, suffix: &str, mut size: u64, map: &Place) -> io::Result<Option<Tagged>> {
+        let bucket = &self.objects.bucket;
+        let (object, kept) = (suffixed(&self.objects.layout.out, suffix), suffixed(map, suffix));
+        for _ in 0..TRIES {
+            if let Some(tag) = self.transfer((&object, size), &kept, None, false)? {
+                return Ok(Some(Tagged { size, tag }));
+            }
+            match (bucket.head(&object)?, bucket.head(&kept)?) {
+                (Some(now), None) => size = now.size,
+                (_, kept) => return Ok(kept),
+            }
+        }
+        Err(io::Error::other(format!("the store does not confirm the copy of {object}")))
+    }
+
+    /// Puts a part at OUT and gives its tag there, or without one removes the object.
+    fn replace(&self, suffix: &str, part: Option<Source>) -> io::Result<Option<String>> {
+        let Objects { bucket, layout, .. } = self.objects;
+        let object = suffixed(&layout.out, suffix);
+        let is_removed = part.is_some() && self.plan.remove_first.iter().any(|it| it == suffix);
+        let recorded = self.plan.replaced.get(suffix);
+        let mut expected = recorded.filter(|_| !is_removed).cloned();
+        // A late chunk can land only under a name that no reader asks for.
+        let is_fenced = !suffix.starts_with('/') || files::is_json(suffix);
+        for attempt in 0..TRIES {
+            let tag = expected.as_ref().map(|it| it.tag.as_str());
+            match (part, tag) {
+                (Some(part), _) => {
+                    if let Some(tag) = self.transfer(part, &object, tag, is_fenced)? {
+                        return Ok(Some(tag));
+                    }
+                }
+                (None, Some(tag)) if !self.delete(suffix, tag)? => {}
+                (None, _) => return Ok(None),
+            }
+            expected = bucket.head(&object)?;
+            // In this order, so that what was found is no part of a later version.
+            if !(self.is_pending)()? {
+                return Err(io::Error::other("another process has installed it"));
+            }
+            let Some(found) = expected.as_ref().filter(|&found| Some(found) != recorded) else { continue };
+            let own = self.own_part(suffix);
+            if self.is_same(part.or(own.as_ref().map(|(place, size)| (place, *size))), &object, found)? {
+                return Ok(Some(found.tag.clone()));
+            }
+            if !self.is_tombstone(suffix, found)? {
+                let name = format!("{}-{:.7}{attempt}", self.version.number - 1, self.nonce);
+                self.keep(suffix, found.size, &layout.kept(name))?;
+            }
+        }
+        Err(io::Error::other(format!("the store does not confirm the write of {object}")))
+    }
+
+    /// The part that is to come where an object is removed first. Another installer may have put it there already.
+    fn own_part(&self, suffix: &str) -> Option<(Place, u64)> {
+        let staged = |source| suffixed(&self.objects.layout.staged(self.version.draft, source), suffix);
+        let mut steps = self.plan.steps.iter().filter(|step| step.renamed.is_empty());
+        steps.find_map(|step| Some((staged(&step.source), *step.parts.get(suffix)?)))
+    }
+
+    /// Whether the object that was `found` has the bytes of a part. Tags cannot tell, since they need be no digests.
+    fn is_same(&self, part: Option<Source>, object: &Place, found: &Tagged) -> io::Result<bool> {
+        let bucket = &self.objects.bucket;
+        let Some((part, size)) = part.filter(|&(_, size)| size == found.size) else { return Ok(false) };
+        for start in (0..size).step_by(WHOLE_BYTES_MAX as usize) {
+            let range = Some(start..size.min(start + WHOLE_BYTES_MAX));
+            if unless_unconfirmed(bucket.get(object, range.clone()).map(Some))? != Some(bucket.get(part, range)?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_tombstone(&self, suffix: &str, found: &Tagged) -> io::Result<bool> {
+        let own = tombstone(suffix).map(|it| self.objects.sign(self.version.draft, it));
+        let Some(own) = own.filter(|own| own.len() as u64 == found.size) else { return Ok(false) };
+        Ok(own.is_empty() || self.objects.read(&suffixed(&self.objects.layout.out, suffix))? == Some(own))
+    }
+
+    /// Says whether the object with this tag is gone.
+    fn delete(&self, suffix: &str, tag: &str) -> io::Result<bool> {
+        let Objects { bucket, layout, .. } = self.objects;
+        let object = suffixed(&layout.out, suffix);
+        match tombstone(suffix) {
+            Some(blank) if !self.objects.conditions()?.on_deletions => {
+                let blank = self.objects.sign(self.version.draft, blank);
+                Ok(unless_unconfirmed(bucket.put(&object, blank, Some(tag)))?.is_some())
+            }
+            _ => bucket.delete(&object, tag),
+        }
+    }
+
+    /// Copies an object, and gives the new tag if the store has confirmed that. One that `is_fenced` never lands once
+    /// the draft has been discarded.
+    fn transfer(&self, (source, size): Source, target: &Place, expected: Option<&str>, is_fenced: bool) -> io::Result<Option<String>> {
+        let Installer { objects, version, .. } = self;
+        let bucket = &objects.bucket;
+        if objects.copies(size)? {
+            return unless_unconfirmed(bucket.copy(source, target, expected));
+        }
+        if size <= WHOLE_BYTES_MAX && !is_fenced {
+            return unless_unconfirmed(bucket.get(source, None).and_then(|content| bucket.put(target, content, expected)));
+        }
+        // Not every store that heeds the condition of a put heeds that of an upload.
+        let is_as_expected = || Ok::<_, io::Error>(bucket.head(target)?.map(|it| it.tag).as_deref() == expected);
+        let before = bucket.head(source)?.filter(|found| found.size == size);
+        if before.is_none() || !is_as_expected()? {
+            return Ok(None);
+        }
+        let watch = |upload: Upload| match upload {
+            Upload::Begun(id) => objects.note(version.draft, target, id),
+            Upload::Sent if bucket.head(source)? == before && is_as_expected()? => Ok(()),
+            Upload::Sent => Err(ErrorKind::Interrupted.into()),
+        };
+        unless_unconfirmed(bucket.upload(target, (&mut objects.open(source, size)?, size), expected, &watch))
+    }
+}
+
+/// A request that has found an object gone, or whose answer says nothing, calls for a look as one that was refused does.
+fn unless_unconfirmed<T>(outcome: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    use ErrorKind::{Interrupted, NotFound, UnexpectedEof};
+    outcome.or_else(|error| if matches!(error.kind(), NotFound | Interrupted | UnexpectedEof) { Ok(None) } else { Err(error) })
+}

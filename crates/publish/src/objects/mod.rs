@@ -1,0 +1,276 @@
+//! An output in an object store.
+
+mod install;
+mod zarr;
+
+use std::io::{self, ErrorKind, Read};
+use std::sync::{Arc, OnceLock};
+
+use bytes::{Buf, Bytes};
+use seamline_store::{Bucket, Place, Upload};
+
+use crate::files::{self, AUXILIARY, Files, Metadata, SIDECARS};
+use crate::layout::{Layout, suffixed};
+use crate::nonce;
+use crate::state::{DraftId, Stamps, Version};
+use crate::storage::{Detail, Installed, IsPending, Obstacle, Plan, Staging, Step, Storage, each, unless_absent};
+
+/// A larger object is sent and read in parts.
+const WHOLE_BYTES_MAX: u64 = 8 << 20;
+
+/// The parts of an upload take room until it is aborted, and no listing shows them. So the id of a larger one is noted.
+const UNNOTED_BYTES_MAX: u64 = 1 << 20;
+
+/// The folder of those notes in a draft.
+const UPLOADS: &str = "uploads/";
+
+/// A tag that no store has given out.
+const NO_TAG: &str = "00000000000000000000000000000000";
+
+/// Which kinds of request a store refuses if their condition does not hold. Many servers that speak S3 ignore some.
+#[derive(Clone, Copy, PartialEq)]
+struct Conditions {
+    on_puts: bool,
+    on_copies: bool,
+    on_deletions: bool,
+}
+
+pub(crate) struct Objects {
+    layout: Layout,
+    bucket: Arc<dyn Bucket>,
+    conditions: OnceLock<Conditions>,
+}
+
+/// Reads an object from its start to its end.
+struct Download<'a> {
+    bucket: &'a dyn Bucket,
+    object: Place,
+    unread: std::ops::Range<u64>,
+    part: Bytes,
+}
+
+impl Read for Download<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.part.is_empty() && !self.unread.is_empty() {
+            let end = self.unread.end.min(self.unread.start + WHOLE_BYTES_MAX);
+            self.part = self.bucket.get(&self.object, Some(self.unread.start..end))?;
+            self.unread.start = end;
+        }
+        (&mut self.part).reader().read(into)
+    }
+}
+
+impl Objects {
+    pub fn new(layout: Layout, bucket: Arc<dyn Bucket>) -> Objects {
+        Objects { layout, bucket, conditions: OnceLock::new() }
+    }
+
+    /// Tries each kind of request with a condition that does not hold. The objects for that stay, so that it takes
+    /// the time of one request from then on.
+    fn conditions(&self) -> io::Result<Conditions> {
+        if let Some(&known) = self.conditions.get() {
+            return Ok(known);
+        }
+        let bucket = &self.bucket;
+        let probes = ["put", "copy", "delete"].map(|name| self.layout.hidden().join(".probes").join(name));
+        let [put, copy, delete] = &probes;
+        let create = |probe: &Place| bucket.put(probe, "probe".into(), None);
+        let is_refused = |&kind: &usize| {
+            let refusal = match kind {
+                0 => create(put).map(|tag| tag.is_none()),
+                1 => bucket.put(put, "probe".into(), Some(NO_TAG)).map(|tag| tag.is_none()),
+                2 => Ok(bucket.can_copy(put, 0) && matches!(bucket.copy(put, copy, Some(NO_TAG)), Ok(None))),
+                _ => Ok(matches!(bucket.delete(delete, NO_TAG), Ok(false))),
+            };
+            Ok(unless_absent(refusal)? == Some(true))
+        };
+        let mut refused = each(self.width(), 0..4, is_refused)?;
+        if refused.contains(&false) {
+            each(self.width(), probes.clone(), create)?;
+            refused = each(self.width(), 0..4, is_refused)?;
+        }
+        let on_puts = refused[0] && refused[1];
+        Ok(*self.conditions.get_or_init(|| Conditions { on_puts, on_copies: on_puts && refused[2], on_deletions: refused[3] }))
+    }
+
+    /// Whether the store can be left to copy an object. Otherwise that passes through this process.
+    fn copies(&self, size: u64) -> io::Result<bool> {
+        Ok(self.conditions()?.on_copies && self.bucket.can_copy(&self.layout.out, size))
+    }
+
+    /// Notes the id of an upload, so that whoever discards the draft aborts it.
+    fn note(&self, draft: DraftId, object: &Place, upload: &str) -> io::Result<()> {
+        let path = object.to_string().split_off(self.layout.out.parent().to_string().len() + 1);
+        let note = self.layout.draft(draft).join(UPLOADS).join(&nonce());
+        self.bucket.put(&note, serde_json::to_vec(&(path, upload))?.into(), None).map(drop)
+    }
+
+    fn abort_noted(&self, note: &Place) -> io::Result<()> {
+        let noted = self.read(note)?.and_then(|note| serde_json::from_slice::<(String, String)>(&note).ok());
+        noted.map_or(Ok(()), |(path, upload)| self.bucket.abort(&self.layout.out.parent().join(&path), &upload))
+    }
+
+    /// The files at OUT by which a new version's metadata is compared with the old.
+    fn old_metadata(&self, found: &Files, new: &Metadata) -> io::Result<Metadata> {
+        let is_telling = |suffix: &&String| zarr::is_telling(suffix, new) || (*suffix == AUXILIARY && new.contains_key(*suffix));
+        let read = |&suffix: &&String| Ok(self.read(&suffixed(&self.layout.out, suffix))?.map(|it| (suffix.clone(), it)));
+        Ok(each(self.width(), found.keys().filter(is_telling), read)?.into_iter().flatten().collect())
+    }
+}
+
+/// What can take the place of a file that cannot be deleted safely, if anything can.
+fn tombstone(suffix: &str) -> Option<Bytes> {
+    if suffix.ends_with(AUXILIARY) {
+        return Some("<PAMDataset/>\n".into());
+    }
+    (!files::is_json(suffix) && !SIDECARS.contains(&suffix)).then(Bytes::new)
+}
+
+impl Storage for Objects {
+    fn width(&self) -> usize {
+        self.bucket.requests_max()
+    }
+
+    fn read(&self, file: &Place) -> io::Result<Option<Bytes>> {
+        unless_absent(self.bucket.get(file, None))
+    }
+
+    fn open<'a>(&'a self, file: &Place, size: u64) -> io::Result<Box<dyn Read + 'a>> {
+        Ok(Box::new(Download { bucket: &*self.bucket, object: file.clone(), unread: 0..size, part: Bytes::new() }))
+    }
+
+    fn create(&self, record: &Place, content: Bytes) -> io::Result<bool> {
+        Ok(self.bucket.put(record, content, None)?.is_some())
+    }
+
+    fn entries(&self, folder: &Place) -> io::Result<Vec<String>> {
+        self.bucket.entries(folder)
+    }
+
+    fn files(&self, folder: &Place, _: Detail) -> io::Result<Files> {
+        Ok(self.bucket.list(folder)?.into_iter().map(|(path, file)| (format!("/{path}"), file)).collect())
+    }
+
+    fn map(&self, map: &Place, detail: Detail) -> io::Result<Files> {
+        if self.layout.is_zarr() {
+            return self.files(map, detail);
+        }
+        // A kept map has a folder to itself, while OUT may have millions of neighbours.
+        if *map != self.layout.out {
+            let (name, found) = (map.file_name(), self.bucket.list(&map.parent())?);
+            let suffix = |path: &str| path.strip_prefix(&name).filter(|it| it.is_empty() || SIDECARS.contains(it)).map(String::from);
+            return Ok(found.into_iter().filter_map(|(path, file)| Some((suffix(&path)?, file))).collect());
+        }
+        let head = |&suffix: &&str| Ok(self.bucket.head(&suffixed(map, suffix))?.map(|file| (suffix.to_owned(), file)));
+        Ok(each(self.width(), SIDECARS.into_iter().chain([""]), head)?.into_iter().flatten().collect())
+    }
+
+    fn make_folder(&self, _: &Place, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<()> {
+        // Two versions of a single file may have one tag, so only the want of its source stops a late copy of that. A
+        // put that arrived again would bring the source back.
+        if size <= WHOLE_BYTES_MAX && part.file_name() != "map" {
+            let mut whole = vec![0; size as usize];
+            content.read_exact(&mut whole)?;
+            return self.bucket.put(part, whole.into(), None).map(drop);
+        }
+        let watch = |upload: Upload| match upload {
+            Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id),
+            _ => Ok(()),
+        };
+        match self.bucket.upload(part, (content, size), None, &watch) {
+            // A request that was repeated may find that its own first try has completed the upload.
+            Err(error) if error.kind() == ErrorKind::NotFound && self.bucket.head(part)?.is_some() => Ok(()),
+            uploaded => uploaded.map(drop),
+        }
+    }
+
+    fn sign(&self, DraftId { claim, .. }: DraftId, content: Bytes) -> Bytes {
+        /// How gzip's header begins, and where it has a time that no reader heeds: RFC 1952, section 2.3.
+        const GZIP: [u8; 3] = [0x1f, 0x8b, 8];
+        const TIME: std::ops::Range<usize> = 4..8;
+        let signature = claim.log.wrapping_add(claim.number as u32);
+        let mut signed = Vec::from(content);
+        match signed.first() {
+            _ if signed.starts_with(&GZIP) && signed.len() > TIME.end => signed[TIME].copy_from_slice(&signature.to_le_bytes()),
+            Some(b'{' | b'<') => signed.extend((0..u32::BITS).map(|bit| b" \t"[(signature >> bit & 1) as usize]).chain(*b"\n")),
+            _ => {}
+        }
+        signed.into()
+    }
+
+    fn discard(&self, folder: &Place) -> io::Result<()> {
+        let list = || Ok::<_, io::Error>(self.bucket.list(folder)?.into_iter().partition(|(path, _)| path.starts_with(UPLOADS)));
+        let paths = |files: Vec<_>| -> Vec<String> { files.into_iter().map(|(path, _)| path).collect() };
+        let (mut notes, parts): (Vec<_>, Vec<_>) = list()?;
+        if let Some(largest) = parts.iter().map(|(_, part)| part.size).max() {
+            self.bucket.delete_all(folder, &paths(parts))?;
+            // An installer notes its upload before its last look at the source. So it finds that gone, or its note is found.
+            if !self.copies(largest)? {
+                (notes, _) = list()?;
+            }
+        }
+        let notes = paths(notes);
+        each(self.width(), &notes, |note| self.abort_noted(&folder.join(note)))?;
+        self.bucket.delete_all(folder, &notes)
+    }
+
+    fn remove(&self, map: &Place, suffixes: &[&String]) -> io::Result<()> {
+        let paths: Vec<_> = suffixes.iter().map(|suffix| map.file_name() + suffix).collect();
+        self.bucket.delete_all(&map.parent(), &paths)
+    }
+
+    fn obstacles(&self, found: &Files, metadata: &Metadata) -> io::Result<Vec<Obstacle>> {
+        let conditions = self.conditions()?;
+        let is_another_grid =
+            self.layout.is_zarr() && files::has_map(found) && !zarr::is_alike(&self.old_metadata(found, metadata)?, metadata);
+        let must_go = |suffix: &String| tombstone(suffix).is_none() && (is_another_grid || !metadata.contains_key(suffix));
+        let obstacles = [
+            (!conditions.on_puts, Obstacle::IgnoresConditions),
+            (!conditions.on_deletions && found.keys().any(must_go), Obstacle::CannotDelete),
+            (is_another_grid, Obstacle::AnotherGrid),
+        ];
+        Ok(obstacles.into_iter().filter_map(|(is_there, obstacle)| is_there.then_some(obstacle)).collect())
+    }
+
+    fn plan(&self, Staging { draft, mut parts, metadata, found, .. }: Staging) -> io::Result<(Plan, Option<Stamps>)> {
+        let (old, mut metadata) = (self.old_metadata(found, metadata)?, metadata.clone());
+        let is_alike = zarr::is_alike(&old, &metadata);
+        if is_alike {
+            parts.renamed = zarr::take_free_names(&old, &mut metadata);
+        }
+        // No map ever lies beside the sidecar of another. If the two have the same, the map is never without it.
+        let text = |metadata: &Metadata, suffix: &str| metadata.get(suffix).map(|it| it.slice(..it.trim_ascii_end().len()));
+        let is_misleading = |suffix: &&String| match SIDECARS.contains(&suffix.as_str()) {
+            true => !old.contains_key(*suffix) || text(&old, suffix) != text(&metadata, suffix),
+            false => files::is_json(suffix) && !is_alike,
+        };
+        let remove_first = found.keys().filter(is_misleading).cloned().collect();
+
+        let source = nonce();
+        let staged = self.layout.staged(draft, &source);
+        let stage = |&(suffix, content): &(&String, &Bytes)| {
+            let content = self.sign(draft, content.clone());
+            self.bucket.put(&suffixed(&staged, suffix), content.clone(), None)?;
+            Ok((suffix.clone(), content.len() as u64))
+        };
+        let (last, others) = each(self.width(), &metadata, stage)?.into_iter().partition(|(it, _)| zarr::is_index(it));
+        let mut steps = vec![parts];
+        steps.extend([others, last].map(|parts| Step { source: source.clone(), parts, renamed: Vec::new() }));
+        steps.retain(|step| !step.parts.is_empty());
+        Ok((Plan { replaced: found.clone(), remove_first, steps, ..Plan::default() }, None))
+    }
+
+    fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool> {
+        let found = self.files(&self.layout.draft(version.draft), Detail::Sizes)?;
+        let has_all = |step: &Step| step.parts.keys().all(|it| found.contains_key(&format!("/{}/map{it}", step.source)));
+        Ok(plan.steps.iter().all(has_all))
+    }
+
+    fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>> {
+        install::Installer { objects: self, version, plan, is_pending, nonce: nonce() }.run().map(Some)
+    }
+}

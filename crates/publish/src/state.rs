@@ -1,0 +1,245 @@
+//! The rule of the log. Each record holds the whole state after it, so the last record is all that a writer needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A number in a log. A log that is removed and begun again has another id, in which the old numbers mean nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub(crate) log: u32,
+    pub(crate) number: u64,
+}
+
+/// Who has written a version. A command has neither.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Author {
+    /// The cluster's user.
+    pub user: Option<String>,
+    /// The id of the job.
+    pub job: Option<String>,
+}
+
+/// Names the folders into which the parts of one version are written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(crate) struct DraftId {
+    pub claim: Position,
+    /// A writer may start again with other content, under the same claim.
+    pub start: u32,
+}
+
+/// Where the parts lie that an install does not move.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Area {
+    /// `OUT.pieces`, where the index of a `.vrt` finds them.
+    Pieces,
+    /// Beside the log, for what only we read.
+    Extras,
+}
+
+/// Such parts of one draft. Later versions may share them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Folder {
+    /// Where it lies.
+    pub area: Area,
+    pub(crate) draft: DraftId,
+    pub(crate) stamp: String,
+    pub(crate) bytes: u64,
+}
+
+/// Recognises a map's files as they were written.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stamps {
+    pub map: String,
+    /// Viewers write to the sidecar, which is no edit of the map.
+    pub sidecar: Option<String>,
+}
+
+/// What one commit has published.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Version {
+    /// Commits count from 1. Whatever was there before the first is version 0.
+    pub number: u64,
+    /// Who has written it.
+    pub author: Author,
+    /// Seconds since 1970 by its writer's clock. It is only shown.
+    pub time: u64,
+    /// Two versions that have the same hold the same answer.
+    pub digest: Option<String>,
+    /// What its writer wants later ones to know, such as its grid.
+    pub about: serde_json::Value,
+    /// Those of its own, and those that it shares with earlier versions.
+    pub folders: Vec<Folder>,
+    pub(crate) draft: DraftId,
+    /// The number of its commit's record.
+    pub(crate) commit: u64,
+    /// Those of its files where they now lie. Once it is installed, it has none only if its parts were lost before that.
+    pub(crate) stamps: Option<Stamps>,
+}
+
+/// What an install has found at OUT.
+pub(crate) enum Displaced {
+    Nothing,
+    /// The version before, as it was written. Its kept files have these stamps.
+    Intact(Stamps),
+    /// Anything else.
+    Unknown,
+}
+
+/// Claims rise from each version to the next: `previous.claim < current.claim < current.commit <= at.number`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub at: Position,
+    pub current: Option<Version>,
+    /// Whether that has yet to be installed.
+    pub is_pending: bool,
+    /// Until then, the version whose place it takes.
+    pub replaced: Option<Version>,
+    /// The version that is kept until the next install.
+    pub previous: Option<Version>,
+    /// The one that was kept until the last.
+    pub expired: Option<Version>,
+    /// The versions that are kept until somebody removes them, with the numbers of their commits.
+    pub retained: BTreeMap<u64, Option<u64>>,
+    /// The drafts whose folders something outside the log may name.
+    pub pinned: BTreeSet<DraftId>,
+    /// Claims later than that of the current version, which must never commit.
+    pub withdrawn: BTreeSet<u64>,
+}
+
+impl State {
+    /// A log without records.
+    pub fn empty(log: u32) -> State {
+        State { at: Position { log, number: 0 }, ..State::default() }
+    }
+
+    /// The version that stops a writer who had read this position, if one does.
+    pub fn overtaker(&self, seen: Position) -> Option<&Version> {
+        self.current.as_ref().filter(|it| seen.log != self.at.log || it.draft.claim.number > seen.number)
+    }
+
+    /// After a claim, whose number is that of the new state.
+    pub fn claimed(&self) -> State {
+        State { at: Position { number: self.at.number + 1, ..self.at }, ..self.clone() }
+    }
+
+    /// After a claim has been given up.
+    pub fn without(&self, claim: Position) -> State {
+        let mut next = self.claimed();
+        next.withdrawn.insert(claim.number);
+        next
+    }
+
+    /// After a commit by a writer who had read `seen`, if that is allowed.
+    pub fn committed(&self, seen: Position, version: Version) -> Option<State> {
+        let claim = version.draft.claim;
+        if self.is_pending || self.overtaker(seen).is_some() || self.withdrawn.contains(&claim.number) {
+            return None;
+        }
+        assert!(self.last_claim() < claim.number && claim <= self.at, "a commit follows its claim, and that its read");
+        let mut next = self.claimed();
+        let version = Version { number: self.version() + 1, commit: next.at.number, ..version };
+        next.replaced = next.current.replace(version);
+        next.is_pending = true;
+        next.withdrawn.retain(|&other| other > claim.number);
+        Some(next)
+    }
+
+    /// After an install. It has no `stamps` if the version's parts were gone. The previous version expires only if it is
+    /// `unused`: as it was written, and named by no other file.
+    pub fn installed(&self, stamps: Option<Stamps>, displaced: Displaced, is_previous_unused: bool) -> State {
+        assert!(self.is_pending, "only a commit is installed");
+        let mut next = State { is_pending: false, replaced: None, previous: None, expired: None, ..self.claimed() };
+        match &self.previous {
+            Some(previous) if is_previous_unused && stamps.is_some() => next.expired = Some(previous.clone()),
+            Some(previous) => next.retain(previous.number, Some(previous)),
+            None => {}
+        }
+        match (displaced, &self.replaced) {
+            (Displaced::Intact(kept), Some(old)) => next.previous = Some(Version { stamps: Some(kept), ..old.clone() }),
+            // Its index may have been given another name.
+            (Displaced::Nothing, old) => next.pin(old.as_ref()),
+            (_, old) => next.retain(self.version() - 1, old.as_ref()),
+        }
+        next.current.as_mut().expect("there is a commit").stamps = stamps;
+        next
+    }
+
+    fn retain(&mut self, number: u64, version: Option<&Version>) {
+        self.retained.insert(number, version.map(|it| it.commit));
+        self.pin(version);
+    }
+
+    fn pin(&mut self, version: Option<&Version>) {
+        self.pinned.extend(version.iter().flat_map(|it| &it.folders).map(|folder| folder.draft));
+    }
+
+    /// The number of the current version.
+    pub fn version(&self) -> u64 {
+        self.current.as_ref().map_or(0, |it| it.number)
+    }
+
+    fn last_claim(&self) -> u64 {
+        self.current.as_ref().map_or(0, |it| it.draft.claim.number)
+    }
+
+    /// Whether a draft will never be committed from now on.
+    pub fn has_ended(&self, DraftId { claim, .. }: DraftId) -> bool {
+        claim.log == self.at.log && (claim.number <= self.last_claim() || self.withdrawn.contains(&claim.number))
+    }
+
+    /// Whether anything needs the [folders](Folder) of a draft. Once nothing does, no later version can share them.
+    pub fn needs(&self, draft: DraftId) -> bool {
+        let mut folders = [&self.current, &self.replaced, &self.previous].into_iter().flatten().flat_map(|it| &it.folders);
+        self.pinned.contains(&draft) || folders.any(|folder| folder.draft == draft)
+    }
+
+    /// Whether a version is no longer kept.
+    pub fn has_expired(&self, number: u64) -> bool {
+        let is_previous = self.previous.as_ref().is_some_and(|it| it.number == number);
+        number + 1 < self.version() && !is_previous && !self.retained.contains_key(&number)
+    }
+}
+
+impl fmt::Display for DraftId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:08x}-{}-{}", self.claim.log, self.claim.number, self.start)
+    }
+}
+
+impl DraftId {
+    /// The one that is displayed like this.
+    pub fn parse(name: &str) -> Option<DraftId> {
+        let [log, number, start] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        let claim = Position { log: u32::from_str_radix(log, 16).ok()?, number: number.parse().ok()? };
+        Some(DraftId { claim, start: start.parse().ok()? }).filter(|id| id.to_string() == name)
+    }
+}
+
+impl From<DraftId> for String {
+    fn from(id: DraftId) -> String {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for DraftId {
+    type Error = &'static str;
+
+    fn try_from(name: String) -> Result<DraftId, Self::Error> {
+        DraftId::parse(&name).ok_or("that names no draft")
+    }
+}
+
+impl fmt::Display for Author {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match (&self.job, &self.user) {
+            (Some(job), Some(user)) => write!(out, "job {job} of {user}"),
+            (Some(job), None) => write!(out, "job {job}"),
+            (None, Some(user)) => write!(out, "a job of {user}"),
+            (None, None) => write!(out, "a command"),
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Lists the versions of an output, and brings one back.
+
+use std::io;
+
+use seamline_io::OutputError;
+use seamline_store::Place;
+use serde::Serialize;
+
+use crate::draft::{Contents, Draft, Part, Published, Terms, Writer};
+use crate::files;
+use crate::layout::suffixed;
+use crate::log::Log;
+use crate::state::Version;
+use crate::storage::{Detail, each};
+
+/// So many files are brought back at once. A chunk is held whole meanwhile.
+const FILES_AT_ONCE: usize = 16;
+
+/// For how long a version is there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kept {
+    /// It is at OUT.
+    Current,
+    /// Until the next commit.
+    Previous,
+    /// Until somebody removes it, since it was edited or is not ours.
+    SetAside,
+    /// The map is gone, but sidecars that we did not write are left.
+    OnlySidecars,
+}
+
+/// One of an output's versions.
+#[derive(Debug)]
+pub struct Listed {
+    /// By this it is [brought back](Log::restore).
+    pub name: String,
+    /// For how long it is there.
+    pub kept: Kept,
+    /// Where its files are.
+    pub place: Place,
+    /// Their size, with that of its pieces.
+    pub bytes: u64,
+    /// What was committed under its number, if anything was.
+    pub version: Option<Version>,
+}
+
+impl Log {
+    /// Finishes the install that a killed writer has left, if there is one.
+    pub fn finish_install(&self) -> Result<Log, OutputError> {
+        let tail = self.settle((*self.tail).clone()).map_err(|cause| self.failed(cause))?;
+        Ok(Log { tail: tail.into(), ..self.clone() })
+    }
+
+    /// The versions that are there, the oldest first.
+    pub fn versions(&self) -> io::Result<Vec<Listed>> {
+        let Log { storage, layout, tail } = self;
+        let mut names = storage.entries(&layout.all_kept())?;
+        names.sort_by_cached_key(|name| (name.split('-').next().and_then(|it| it.parse::<u64>().ok()), name.clone()));
+        let list = |name: &Option<String>| {
+            let place = name.as_ref().map_or_else(|| layout.out.clone(), |name| layout.kept(name));
+            let found = storage.map(&place, Detail::Sizes)?;
+            let (kept, version) = match name.as_ref().map(|name| name.parse::<u64>()) {
+                _ if found.is_empty() => return Ok(None),
+                _ if !files::has_map(&found) => (Kept::OnlySidecars, None),
+                None => (Kept::Current, tail.current.clone()),
+                Some(Ok(number)) if tail.has_expired(number) => return Ok(None),
+                Some(Ok(number)) => match tail.retained.get(&number) {
+                    Some(&Some(commit)) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
+                    Some(None) => (Kept::SetAside, None),
+                    None => (Kept::Previous, tail.previous.clone().filter(|it| it.number == number)),
+                },
+                Some(Err(_)) => (Kept::SetAside, None),
+            };
+            let pieces: u64 = version.iter().flat_map(|it| &it.folders).map(|folder| folder.bytes).sum();
+            let name = name.clone().unwrap_or_else(|| tail.version().to_string());
+            Ok(Some(Listed { name, kept, place, bytes: files::bytes(&found) + pieces, version }))
+        };
+        Ok(each(storage.width(), names.into_iter().map(Some).chain([None]), list)?.into_iter().flatten().collect())
+    }
+
+    /// Publishes a copy of a kept version as the next one. The output stays its user's.
+    pub fn restore(&self, kept: &Listed) -> Result<Published, OutputError> {
+        let version = kept.version.clone().unwrap_or_default();
+        let writer = Writer { user: version.author.user, job: version.author.job, ..Writer::default() };
+        let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
+        draft.claim(self.position())?;
+        let contents = Contents {
+            shared: version.folders,
+            parent: Some(self.tail.version()),
+            about: version.about,
+            ..Contents::default()
+        };
+        let published = self.copy(&kept.place, &draft, contents).and_then(|it| draft.commit(&it, &|_| Ok(())));
+        published.inspect_err(|_| draft.abandon())
+    }
+
+    fn copy(&self, map: &Place, draft: &Draft, mut contents: Contents) -> Result<Contents, OutputError> {
+        let failed = |cause| self.failed(cause);
+        let mut large = Vec::new();
+        for (suffix, file) in self.storage.map(map, Detail::Sizes).map_err(failed)? {
+            if files::is_json(&suffix) || files::SIDECARS.contains(&&*suffix) {
+                let content = self.storage.read(&suffixed(map, &suffix)).map_err(failed)?;
+                contents.metadata.insert(suffix, content.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?);
+            } else {
+                let part = suffix.strip_prefix('/').map_or(Part::File, |path| Part::Inner(path.into()));
+                draft.make_room_for(&part)?;
+                large.push((part, suffixed(map, &suffix), file.size));
+            }
+        }
+        if large.is_empty() {
+            return Err(self.unusable(format_args!("{map} holds no map")));
+        }
+        let is_gzip = |path: &str| {
+            let array = contents.metadata.get(&format!("/{}/.zarray", path.split('/').next()?))?;
+            Some(serde_json::from_slice::<serde_json::Value>(array).ok()?["compressor"]["id"] == "gzip")
+        };
+        let copy = |(part, source, size): &&(Part, Place, u64)| {
+            Ok(match part {
+                Part::Inner(path) if is_gzip(path) == Some(true) && !files::is_incidental(path) => {
+                    draft.put_chunk(path.clone(), self.storage.read(source)?.ok_or(io::ErrorKind::NotFound)?)
+                }
+                _ => draft.put(part, &mut self.storage.open(source, *size)?, *size),
+            })
+        };
+        let copied = each(self.storage.width().min(FILES_AT_ONCE), &large, copy).map_err(failed)?;
+        copied.into_iter().collect::<Result<(), _>>()?;
+        contents.parts = large.into_iter().map(|(part, ..)| part).collect();
+        Ok(Contents { like: Some(map.clone()), ..contents })
+    }
+}

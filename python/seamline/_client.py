@@ -115,34 +115,39 @@ class Job:
         *,
         window: tuple[int, int, int, int] | None = None,
         confidence: Place | None = None,
+        overwrite: bool = False,
         progress: Progress = None,
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
-        with places_of(output, confidence) as places:
-            return self._fetch(places, output, window, confidence, progress)
+        return self._fetch(places_of(output, confidence), output, window, confidence, overwrite, progress)
 
     def _fetch(
-        self, places: _native.Places, output: Place | None, window: tuple[int, int, int, int] | None, confidence: Place | None, progress: Progress
+        self,
+        places: _native.Places,
+        output: Place | None,
+        window: tuple[int, int, int, int] | None,
+        confidence: Place | None,
+        overwrite: bool,
+        progress: Progress,
     ) -> Any:
         kind = RESULT_OF_GOAL[self.status()["goal"]]
         part = None if window is None else window_text(window)
         with Stage() as stage:
             file = stage.result_path(kind.ENDING) if output is None else output
-            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part, places), progress)
+            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part, places, overwrite), progress)
             report, status = answer["best"]["report"], answer["best"]["status"]
             ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
             return kind._of(answer, report | ending, file, is_kept=output is not None)
 
-    def result(self, output: Place | None = None, *, progress: Progress = None) -> Any:
+    def result(self, output: Place | None = None, *, overwrite: bool = False, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""
         seen: list[Event] = []
-        # The job would give way to a writer that waits at its own output.
-        is_its_own = output is not None and os.path.realpath(output) == self._output
-        with places_of(None if is_its_own else output) as places:
-            try:
-                wait(self.client._cluster().watch(self.name, 1), progress, seen)
-            except KeyboardInterrupt as interrupt:
-                say_what_goes_on(interrupt, self.name)
-                raise
-            result = replace(self._fetch(places, output, None, None, progress), report=seen[-1], rounds=rounds_among(seen))
+        places = places_of(output)
+        try:
+            wait(self.client._cluster().watch(self.name, 1), progress, seen)
+        except KeyboardInterrupt as interrupt:
+            say_what_goes_on(interrupt, self.name)
+            raise
+        fetched = self._fetch(places, output, None, None, overwrite, progress)
+        result = replace(fetched, report=seen[-1], rounds=rounds_among(seen))
         return checked(result, stacklevel=3)

@@ -1,10 +1,8 @@
 """The three jobs, each as one call that returns when it has its answer."""
 from __future__ import annotations
 
-import contextlib
 import os
 import warnings
-from collections.abc import Iterator
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
@@ -47,18 +45,13 @@ def learn(
     return run(Weights, "learn", scenes, output, progress, dict(options))
 
 
-@contextlib.contextmanager
-def places_of(output: Any, confidence: Any = None, certificate: Any = None) -> Iterator[_native.Places]:
+def places_of(output: Any, confidence: Any = None, certificate: Any = None) -> _native.Places:
     """Takes a call's place among the writers of its outputs. It must come before anything that may take long."""
     places = _native.Places()
     path, confidence, certificate = (it if isinstance(it, (str, os.PathLike)) else None for it in (output, confidence, certificate))
-    try:
-        if path is not None:
-            wait(places.take(path, confidence, certificate))
-        yield places
-    finally:
-        if (leaving := places.leave()) is not None:
-            wait(leaving)
+    if path is not None:
+        wait(places.take(path, confidence, certificate))
+    return places
 
 
 def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress, options: dict[str, Any]) -> Kind:
@@ -66,8 +59,8 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
         file = stage.result_path(kind.ENDING) if output is None else output
         seen: list[Event] = []
         try:
-            with places_of(file, options.get("confidence"), options.get("certificate")) as places:
-                answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places), progress, seen)
+            places = places_of(file, options.get("confidence"), options.get("certificate"))
+            answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places), progress, seen)
         except KeyboardInterrupt as interrupt:
             if seen and seen[0]["event"] == "submitted":
                 say_what_goes_on(interrupt, seen[0]["job"])

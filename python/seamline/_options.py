@@ -18,6 +18,8 @@ Size = Union[int, str]
 # Each keyword is off unless it is given. The comment beside its flag, in crates/cli/src/commands/run/ or
 # crates/job/src/model/, says what it gains, why it is off and when to turn it on, and names the journal entry.
 class Options(TypedDict, total=False):
+    # What the output may replace
+    overwrite: bool
     # How to read the model
     weights: Union[Place, Weights, dict[str, Any]]
     trust_input: bool

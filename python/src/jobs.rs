@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use pyo3::prelude::*;
 use pythonize::depythonize;
 use seamline_cli::{Failure, Filter, Frontend, JobOptions, Login, Outcome};
-use seamline_job::{Destination, Window};
+use seamline_job::{Beginning, Destination, Window};
 use seamline_node::Client;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -34,23 +34,11 @@ impl Places {
 
     fn take(&self, path: PathBuf, confidence: Option<PathBuf>, certificate: Option<PathBuf>) -> PyResult<Call> {
         let held = self.0.clone();
-        Call::start(move |caller| {
-            let to = Destination { path, confidence, window: None };
-            let places = seamline_cli::Places::take(&to, certificate.as_deref(), caller);
-            *held.lock().unwrap() = Some(places);
+        Call::start(move |_| {
+            let to = Destination { path, confidence, ..Destination::default() };
+            *held.lock().unwrap() = Some(seamline_cli::Places::take(&to, certificate.as_deref()));
             Ok(())
         })
-    }
-
-    /// Takes them back, unless they have been carried on.
-    fn leave(&self) -> PyResult<Option<Call>> {
-        let leave = |places| {
-            Call::start(move |_| {
-                drop(places);
-                Ok(())
-            })
-        };
-        self.hand_over().map(leave).transpose()
     }
 }
 
@@ -154,12 +142,13 @@ impl Cluster {
         confidence: Option<PathBuf>,
         window: Option<&str>,
         places: &Places,
+        overwrite: bool,
     ) -> PyResult<Call> {
         let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
-        let to = Destination { path, confidence, window: None };
+        let to = Destination { path, confidence, window: None, overwrite };
         let places = places.hand_over();
         self.call(move |client, caller| {
-            let beginning = places.map_or_else(|| seamline_cli::begin(&to, caller), |places| places.beginning);
+            let beginning = places.map_or_else(|| Beginning::now(&to), |places| places.beginning);
             seamline_cli::fetch(&mut Some(beginning), client, client.find(&job)?, to, window, caller)
         })
     }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use seamline_cli::Answer;
 use seamline_io::Staged;
-use seamline_job::{Destination, Inputs};
+use seamline_job::{Beginning, Destination, Inputs, PlainFile};
 
 use crate::jobs::read;
 use crate::raster::Reader;
@@ -33,11 +33,12 @@ pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {
 
 /// Writes the raster that the job itself would have. `values` are its classes, and not their codes, or its probabilities as (y, x, classes).
 #[pyfunction]
-pub fn save_raster(python: Python<'_>, answer: &Bound<'_, PyAny>, values: &[u8], path: PathBuf) -> PyResult<()> {
+pub fn save_raster(python: Python<'_>, answer: &Bound<'_, PyAny>, values: &[u8], path: PathBuf, overwrite: bool) -> PyResult<()> {
     let Answer { best, window, .. } = read(answer, "the answer")?;
     seamline_raster::reread_store_settings();
     let save = || {
-        let mut draft = Destination { path, confidence: None, window }.claim(&best.task, &best.model)?;
+        let to = Destination { path, window, overwrite, ..Destination::default() };
+        let mut draft = to.draft(Beginning::now(&to), &best.task, &best.model)?;
         draft.begin()?;
         draft.paint_whole(values)?;
         draft.prepare(best.report_for_files())?.commit()
@@ -47,35 +48,39 @@ pub fn save_raster(python: Python<'_>, answer: &Bound<'_, PyAny>, values: &[u8],
 
 /// A plain file that is being written. Like the program's outputs, it appears whole or not at all.
 #[pyclass]
-pub struct NewFile(Option<Staged>);
+pub struct NewFile(Option<(PlainFile, Staged)>);
 
 #[pymethods]
 impl NewFile {
     /// Claims a path that is none of the `inputs`, and none of the files that `answer` or the raster `like` was made of.
     #[new]
-    #[pyo3(signature = (path, answer = None, like = None, inputs = Vec::new()))]
+    #[pyo3(signature = (path, answer = None, like = None, inputs = Vec::new(), overwrite = false))]
     fn claim(
         path: PathBuf,
         answer: Option<&Bound<'_, PyAny>>,
         like: Option<&Reader>,
         inputs: Vec<PathBuf>,
+        overwrite: bool,
     ) -> PyResult<NewFile> {
         let answer: Option<Answer> = answer.map(|answer| read(answer, "the answer")).transpose()?;
         let all = answer.map(|answer| answer.best.model.inputs).into_iter().chain(like.map(Reader::inputs));
         Inputs::from_iter(all).and(Inputs::named(inputs)).check_apart([&*path].into_iter()).map_err(raise)?;
-        Ok(NewFile(Some(seamline_job::claim_plain_file(&path, 0).map_err(raise)?)))
+        let file = seamline_job::claim_plain_file(&path, 0).map_err(raise)?;
+        let mut place = PlainFile::begin(&path).map_err(raise)?;
+        place.claim(overwrite).map_err(raise)?;
+        Ok(NewFile(Some((place, file))))
     }
 
     fn write(&self, python: Python<'_>, content: &[u8]) -> PyResult<()> {
-        let file = self.0.as_ref().ok_or_else(published)?;
+        let (_, file) = self.0.as_ref().ok_or_else(published)?;
         python.detach(|| file.write(|mut file| file.write_all(content))).map_err(raise)
     }
 
     /// `sidecar` is the content of its `.aux.xml`.
     #[pyo3(signature = (sidecar = None))]
     fn publish(&mut self, python: Python<'_>, sidecar: Option<&[u8]>) -> PyResult<()> {
-        let file = self.0.take().ok_or_else(published)?;
-        python.detach(|| file.finish()?.hide()?.publish_with_sidecar(sidecar)).map_err(raise)
+        let (place, file) = self.0.take().ok_or_else(published)?;
+        python.detach(|| place.publish(&file.finish()?, sidecar)).map_err(raise)
     }
 }
 

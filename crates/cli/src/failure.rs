@@ -29,6 +29,12 @@ impl Failure {
         }
     }
 
+    /// Its message, without the word that says its kind.
+    pub(crate) fn reason(&self) -> &str {
+        let (Failure::Failed(why) | Failure::BadInput(why) | Failure::Refused(why)) = self;
+        why
+    }
+
     /// As CONTRACT.md gives it.
     pub(crate) fn exit_code(&self) -> u8 {
         match self {
@@ -76,7 +82,7 @@ impl From<OutputError> for Failure {
         match error {
             OutputError::Unusable(why) | OutputError::MayBeInput(why) => Failure::BadInput(why),
             OutputError::NoRoom { .. } | OutputError::NoMemory(_) => Failure::Refused(error.to_string()),
-            OutputError::Failed { .. } => Failure::Failed(error.to_string()),
+            OutputError::Failed { .. } | OutputError::Unseen(_) | OutputError::Overtaken { .. } => Failure::Failed(error.to_string()),
         }
     }
 }

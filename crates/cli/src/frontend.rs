@@ -6,9 +6,6 @@ use serde_json::Value;
 
 use crate::failure::Failure;
 
-/// Removes something that a command has left.
-pub type Undo = Box<dyn FnOnce() + Send>;
-
 /// Is told how a job goes, and may interrupt it.
 pub trait Frontend {
     /// Takes the job's next event, a JSON object. `done` comes only once the output is in place.
@@ -28,9 +25,6 @@ pub trait Frontend {
 
     /// Takes what the user should be told if the process is ended from now on.
     fn say_if_interrupted(&self, _words: String) {}
-
-    /// Takes what must be done if the process is ended from now on, or that nothing must.
-    fn undo_if_interrupted(&self, _undo: Option<Undo>) {}
 
     /// Does the work of writing to a destination, which leaves pieces behind if the process ends in the middle of it.
     fn while_writing<T>(&mut self, _to: &Destination, work: impl FnOnce(&mut Self) -> T) -> T {

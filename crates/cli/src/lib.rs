@@ -24,7 +24,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 
 pub use commands::jobs::Filter;
 pub use commands::login::Login;
-pub use commands::results::{Answer, begin, fetch};
+pub use commands::results::{Answer, fetch};
 pub use commands::run::{JobOptions, Outcome, Places};
 pub use commands::users::create_credentials;
 pub use failure::Failure;

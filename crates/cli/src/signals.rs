@@ -10,8 +10,6 @@ use seamline_node::Interrupt;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::low_level::emulate_default_handler;
 
-use crate::frontend::Undo;
-use crate::reminder::Reminder;
 use crate::terminal;
 
 static INTERRUPT: LazyLock<Interrupt> = LazyLock::new(Interrupt::default);
@@ -19,7 +17,6 @@ static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
 /// The signal that has been deferred, or 0.
 static CAUGHT: AtomicI32 = AtomicI32::new(0);
 static LAST_WORDS: Mutex<Option<String>> = Mutex::new(None);
-static UNDO: Mutex<Option<Undo>> = Mutex::new(None);
 
 /// What ends this command's waiting: a deferred signal.
 pub fn interrupt() -> Interrupt {
@@ -32,12 +29,6 @@ pub fn say_if_interrupted(words: impl Into<String>) {
     listen();
 }
 
-/// Sets what is done before a first signal ends the process.
-pub fn undo_if_interrupted(undo: Option<Undo>) {
-    *UNDO.lock().unwrap() = undo;
-    listen();
-}
-
 /// Does the work of writing to a destination. If that has rasters, a first signal raises the [`interrupt`], and takes
 /// effect when the work has cleared up. A second does not wait.
 pub fn while_writing<T>(to: &Destination, work: impl FnOnce() -> T) -> T {
@@ -45,7 +36,9 @@ pub fn while_writing<T>(to: &Destination, work: impl FnOnce() -> T) -> T {
         return work();
     }
     listen();
-    IS_DEFERRED.store(true, SeqCst);
+    if IS_DEFERRED.swap(true, SeqCst) {
+        return work();
+    }
     let outcome = work();
     IS_DEFERRED.store(false, SeqCst);
     if let signal @ 1.. = CAUGHT.load(SeqCst) {
@@ -91,12 +84,6 @@ fn handle(signal: i32) {
 }
 
 fn end(signal: i32) {
-    // It stays locked, so that the command cannot begin to write meanwhile.
-    let mut undo = UNDO.lock().unwrap();
-    if let Some(undo) = undo.take() {
-        let _clearing_up = Reminder::on_terminal("removing what was written; interrupt again to leave it");
-        undo();
-    }
     if let Some(words) = LAST_WORDS.lock().unwrap().take() {
         // The line may hold a progress bar, and the terminal's echo of Ctrl-C.
         terminal::note(format!("\ninterrupted: {words}"));

@@ -52,10 +52,11 @@ pub use model::{
     Window, read_graph_weights, read_weights,
 };
 pub use output::{
-    Beginning, Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Owner, Painter, Piece, PieceWriter,
-    Prepared, Sink, Turn, claim_plain_file,
+    Beginning, Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Claims, PlainFile, Positions, Painter, Piece, PieceWriter,
+    Prepared, Sink, claim_plain_file,
 };
-pub use seamline_raster::{Proof, is_blank, is_part_of_a_map, is_raster, real_name, rects, sidecars_of, stamp_of};
+pub use seamline_publish::{Author, Rights, Standing, Writer};
+pub use seamline_raster::{is_raster, real_name, rects};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::Task;

@@ -1,6 +1,7 @@
 //! One writer's way from its claim to its commit.
 
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{self, Read, Seek};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant, SystemTime};
@@ -77,8 +78,8 @@ pub struct Contents {
     pub parent: Option<u64>,
     /// The map whose permissions it takes, if not the one at OUT.
     pub like: Option<Place>,
-    /// As in [`Version`].
-    pub digest: Option<String>,
+    /// Its only part, if that is at hand. A writer that is overtaken by these very bytes has nothing to complain of.
+    pub whole: Option<File>,
     /// As in [`Version`].
     pub about: serde_json::Value,
 }
@@ -309,21 +310,20 @@ impl Draft {
         self.put(&Part::Inner(path), &mut &*content, content.len() as u64)
     }
 
-    /// Takes a nameless file on OUT's disk for [`Part::File`]. If the claim has ended, the commit will say how.
-    pub fn adopt(&self, file: &Finished) -> Result<(), OutputError> {
+    /// Takes a nameless file on OUT's disk as the version's only part. If the claim has ended, the commit will say how.
+    pub fn adopt(&self, file: &Finished) -> Result<Contents, OutputError> {
         let (folder, path) = self.locate(&Part::File);
         let Place::Path(name) = suffixed(&folder, &path) else { return Err(self.log.unusable("it is no path")) };
         let link = || match file.link_as(&name) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(self.log.failed(error)),
             _ => Ok(()),
         };
-        if self.standing()? == Standing::Open
-            && let Err(error) = self.make_room_for(&Part::File).and_then(|()| link())
-            && self.standing()? == Standing::Open
-        {
-            return Err(error);
+        let linked = if self.standing()? == Standing::Open { self.make_room_for(&Part::File).and_then(|()| link()) } else { Ok(()) };
+        if linked.is_err() && self.standing()? == Standing::Open {
+            linked?;
         }
-        Ok(())
+        let whole = Some(file.reopen().map_err(|cause| self.log.failed(cause))?);
+        Ok(Contents { parts: vec![Part::File], whole, ..Contents::default() })
     }
 
     /// Says of each part whether it has been written, by any process.
@@ -350,7 +350,7 @@ impl Draft {
     /// Fails if the commit is bound to, so that a writer of several outputs need not publish some of them in vain.
     pub fn foresee(&self, contents: &Contents, objection: Objection) -> Result<(), OutputError> {
         let (standing, state) = self.trace()?;
-        if has_same_answer(&standing, &state, contents) || !self.judge(&standing)? {
+        if self.has_same_answer(&standing, contents) || !self.judge(&standing)? {
             return Ok(());
         }
         let log = Log { tail: state.into(), ..self.log.clone() };
@@ -363,13 +363,11 @@ impl Draft {
         let failed = |cause| self.log.failed(cause);
         loop {
             let (standing, state) = self.trace()?;
-            let is_same = has_same_answer(&standing, &state, contents);
-            let is_open = !is_same && self.judge(&standing)?;
-            if state.is_pending && standing != Standing::Published {
+            if state.is_pending && !matches!(standing, Standing::Published | Standing::Unseen | Standing::Withdrawn) {
                 self.log.settle(state).map_err(failed)?;
                 continue;
             }
-            if !is_open {
+            if self.has_same_answer(&standing, contents) || !self.judge(&standing)? {
                 self.discard(&state);
                 self.log.collect(&state);
                 return Ok(Published::default());
@@ -440,7 +438,6 @@ impl Draft {
         let version = Version {
             author: self.author(),
             time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
-            digest: contents.digest.clone(),
             about: contents.about.clone(),
             folders,
             draft: self.id(),
@@ -503,10 +500,12 @@ impl Draft {
     fn discard(&self, state: &State) {
         let _ = self.log.discard_drafts(state, |draft| draft.claim == self.id().claim);
     }
-}
 
-/// So it is with two clients of one job.
-fn has_same_answer(standing: &Standing, state: &State, contents: &Contents) -> bool {
-    let is_same = |it: &Version| it.digest == contents.digest && (state.is_pending || it.stamps.is_some());
-    matches!(standing, Standing::Overtaken(_)) && contents.digest.is_some() && state.current.as_ref().is_some_and(is_same)
+    /// Whether a later writer has put the same bytes at OUT. So it is with two clients of one job.
+    fn has_same_answer(&self, standing: &Standing, contents: &Contents) -> bool {
+        let (Standing::Overtaken(_), Some(mut own)) = (standing, contents.whole.as_ref()) else { return false };
+        let hash = |content: &mut dyn Read| Ok::<_, io::Error>(blake3::Hasher::new().update_reader(content)?.finalize());
+        let mut compare = || own.rewind().and(Ok(hash(&mut own)? == hash(&mut self.log.storage.open(self.log.place(), 0)?)?));
+        compare().unwrap_or(false)
+    }
 }

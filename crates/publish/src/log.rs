@@ -33,7 +33,7 @@ pub struct Log {
 pub struct Claim {
     pub(crate) draft: DraftId,
     /// What the writer had read when it began.
-    pub(crate) seen: Position,
+    pub seen: Position,
     /// The record has its hash.
     pub(crate) secret: String,
 }

@@ -67,8 +67,6 @@ pub struct Version {
     pub author: Author,
     /// Seconds since 1970 by its writer's clock. It is only shown.
     pub time: u64,
-    /// Two versions that have the same hold the same answer.
-    pub digest: Option<String>,
     /// What its writer wants later ones to know, such as its grid.
     pub about: serde_json::Value,
     /// Those of its own, and those that it shares with earlier versions.

@@ -29,7 +29,7 @@ impl Log {
     }
 
     /// The same for one who has the commit's plan. Without one, it only records that the version is lost.
-    pub(crate) fn install(&self, mut state: State, plan: Option<&Plan>) -> io::Result<State> {
+    pub(crate) fn install(&self, state: State, plan: Option<&Plan>) -> io::Result<State> {
         let version = state.current.clone().expect("there is a commit");
         let is_this = |state: &State| state.is_pending && state.version() == version.number;
         let latest = || Ok(self.follow(state.at.number + 1, |_| {})?.unwrap_or_else(|| state.clone()));
@@ -60,11 +60,12 @@ impl Log {
         };
         let is_unknown = matches!(displaced(), Displaced::Unknown);
         let is_unused = is_intact && !self.has_copy_of_index(&state, is_unknown).unwrap_or(true);
-        while is_this(&state) {
-            let next = state.installed(stamps.clone(), displaced(), is_unused);
-            state = self.append(Event::Install, next)?.unwrap_or_else(|other| other);
+        let mut tail = state.clone();
+        while is_this(&tail) {
+            let next = tail.installed(stamps.clone(), displaced(), is_unused);
+            tail = self.append(Event::Install, next)?.unwrap_or_else(|other| other);
         }
-        Ok(state)
+        Ok(tail)
     }
 
     /// Whether the previous version is as it was written, or has been removed.

@@ -8,7 +8,9 @@ mod environment;
 mod google;
 #[allow(missing_docs, reason = "many of its methods are those of a path")]
 mod place;
+mod threads;
 mod transport;
 mod wire;
 
 pub use place::*;
+pub use threads::side_by_side;

@@ -35,6 +35,9 @@ tokio::task_local! {
 
     /// The same in Google's store, where an object that does not exist has generation 0.
     pub static IF_GENERATION: Option<u64>;
+
+    /// Takes the body of the task's last answer, of which `object_store` tells too little.
+    pub static ANSWER: Arc<Mutex<Vec<u8>>>;
 }
 
 pub fn retries() -> RetryConfig {
@@ -95,7 +98,7 @@ impl Connector {
 
     /// Adds the task's condition, unless the server says that it knows no such thing.
     async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let (Ok(Some(generation)), true) = (IF_GENERATION.try_with(|it| *it), request.method() == "PUT") {
+        if let (Ok(Some(generation)), true) = (IF_GENERATION.try_with(|it| *it), ["DELETE", "PUT"].contains(&request.method().as_str())) {
             request.headers_mut().insert("x-goog-if-generation-match", generation.into());
         }
         let is_for_an_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));
@@ -188,6 +191,7 @@ impl Connector {
         if let Some(code) = (!is_read || !head.status.is_success()).then(|| ErrorCode::of(&body)).flatten() {
             head.extensions.insert(code);
         }
+        let _ = ANSWER.try_with(|answer| answer.lock().unwrap().clone_from(&body));
         Ok(HttpResponse::from_parts(head, body.into()))
     }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use seamline_grid_labeling::{Audit, AuditError, Certificate, Labeling, audit};
 use seamline_io::CertificateFile;
-use seamline_job::{Goal, Reading, Settings, Task};
+use seamline_job::{Goal, PlainFile, Reading, Settings, Task};
 use seamline_model::{Program, Shape};
 use serde_json::json;
 
@@ -44,6 +44,7 @@ fn pixel(text: &str) -> Result<(u64, u64), &'static str> {
 
 pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let Arguments { at: (row, column), output, .. } = arguments;
+    let place = PlainFile::begin(&output);
     let client = arguments.on.connect()?;
     let job = client.find_instead(&arguments.job)?.map_or_else(|| client.find(&arguments.job), Ok)?;
     let best = client.best(job)?;
@@ -75,7 +76,9 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let shift = shift + model.about().fraction_bits.unwrap_or(0);
     let file =
         CertificateFile::create(&output, Shape { height: window.height as u64, width: window.width as u64, ..shape })?;
-    file.finish(shift, &right, &down)?.hide()?.publish_unless_overtaken()?;
+    let mut place = place?;
+    place.claim(false)?;
+    place.publish(&file.finish(shift, &right, &down)?, None)?;
 
     let (round, rect) = (best.round, tiling.rect(tile));
     terminal::print(if arguments.on.json {

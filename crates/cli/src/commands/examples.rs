@@ -9,6 +9,8 @@ const EXAMPLES: &[&str] = &[
     "marginals logits.tif --scores logits --smoothing 1.5 -o probabilities.tif",
     "learn scenes --labels 6 -o weights.json",
     "evaluate labels.tif annotations.tif",
+    "versions labels.tif",
+    "versions labels.tif --restore 3",
     "cluster up demo --nodes 3",
     "cluster status demo",
     "cluster start demo n1",

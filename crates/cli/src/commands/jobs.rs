@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
-use seamline_job::Destination;
+use seamline_job::{Beginning, Destination};
 use seamline_node::Client;
 use seamline_node::api::{Error, JobId, JobView, State, Window, printable};
 use serde_json::json;
 
 use super::login::{AWAITED, Cluster};
-use super::results::{Answer, begin, fetch};
+use super::results::{Answer, fetch};
+use super::run::files::Replacing;
 use crate::failure::Failure;
 use crate::frontend::Frontend;
 use crate::reminder::Reminder;
@@ -59,6 +60,8 @@ pub enum Command {
         /// Only these pixels
         #[arg(long, value_name = "TOP,LEFT,HxW")]
         window: Option<Window>,
+        #[command(flatten)]
+        replacing: Replacing,
     },
     /// Stop a job, or the writing of its output. What it has saved can still be fetched
     Cancel(Job),
@@ -138,7 +141,8 @@ impl Command {
             Command::Cancel(job) => job.cancel(),
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
-            Command::Fetch { job, output, confidence, window } => job.fetch(output, confidence, window),
+            Command::Fetch { job, output, confidence, window, replacing: Replacing { overwrite } } => {
+ job.fetch(Destination { path: output, confidence, window: None, overwrite }, window) }
         }
     }
 }
@@ -276,11 +280,10 @@ impl Job {
         })
     }
 
-    fn fetch(&self, output: PathBuf, confidence: Option<PathBuf>, window: Option<Window>) -> Result<(), Failure> {
+    fn fetch(&self, to: Destination, window: Option<Window>) -> Result<(), Failure> {
         let mut reporter = Reporter::new(self.on.json);
-        let to = Destination { path: output, confidence, window: None };
         let reminder = Reminder::new(reporter.notes(), format!("looking at {}", to.path.display()));
-        let mut beginning = Some(begin(&to, &reporter));
+        let mut beginning = Some(Beginning::now(&to));
         drop(reminder);
         self.or_namesake(self.find_aloud()?, |client, job| {
             let Answer { files, best, .. } = fetch(&mut beginning, client, job, to.clone(), window, &mut reporter)?;

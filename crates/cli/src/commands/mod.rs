@@ -11,6 +11,7 @@ mod node;
 pub mod results;
 pub mod run;
 pub mod users;
+mod versions;
 
 use std::num::NonZero;
 use std::str::FromStr;
@@ -39,6 +40,8 @@ pub enum Command {
     /// Score a map against annotations: accuracy, IoU, the quality of borders, and speckle
     #[command(after_help = evaluate::EXAMPLE)]
     Evaluate(evaluate::Arguments),
+    /// List the versions that are kept of an output, or bring one back
+    Versions(versions::Arguments),
     /// Start, inspect and stop a cluster on this machine; create or recover any cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -79,6 +82,7 @@ impl Command {
             Command::User(_) => Some(login::AWAITED),
             Command::Credentials { .. } => Some("the disk of the credentials"),
             Command::Audit(_) => Some("the cluster, the model or the disk of the output"),
+            Command::Versions(_) => Some("the storage of the output"),
             Command::Completions { .. } => Some("the reader of the script"),
         }
     }
@@ -90,6 +94,7 @@ impl Command {
             Command::Marginals(arguments) => run::command(Goal::Marginals, arguments),
             Command::Learn(arguments) => run::command(Goal::Learn, arguments),
             Command::Evaluate(arguments) => evaluate::run(arguments),
+            Command::Versions(arguments) => versions::run(arguments),
             Command::Cluster(command) => cluster::run(command),
             Command::Node(arguments) => node::run(arguments),
             Command::Credentials { folder } => users::make_credentials(&folder),

@@ -22,11 +22,6 @@ pub struct Answer {
     pub window: Option<Rect>,
 }
 
-/// Takes a command's place among the writers of its outputs. It must come before anything that may take long.
-pub fn begin(to: &Destination, frontend: &impl Frontend) -> Beginning {
-    Beginning::now(to, |withdrawal| frontend.undo_if_interrupted(Some(withdrawal)))
-}
-
 /// Writes the best answer that a job has saved so far, or a window of it. `beginning` is taken once the job is found.
 pub fn fetch(
     beginning: &mut Option<Beginning>,
@@ -38,13 +33,10 @@ pub fn fetch(
 ) -> Result<Answer, Failure> {
     let _writing = Reminder::new(frontend.notes(), format!("fetching and writing {}", to.path.display()));
     frontend.while_writing(&to.clone(), |frontend| {
-        frontend.undo_if_interrupted(None);
         let claim = |best: &BestView| {
             to.window = window.map(|window| window.within(&best.model)).transpose()?;
-            Ok::<_, Failure>(match beginning.take() {
-                Some(beginning) => to.claim_since(beginning, &best.task, &best.model)?,
-                None => to.claim(&best.task, &best.model)?,
-            })
+            let beginning = beginning.take().unwrap_or_else(|| Beginning::now(&to));
+            Ok::<_, Failure>(to.draft(beginning, &best.task, &best.model)?)
         };
         let (best, draft) = client.write(job, claim, |done| frontend.step("writing", done))?;
         let files = publish(draft, best.report_for_files(), frontend)?;

@@ -11,7 +11,7 @@ use seamline_node::Interrupt;
 use serde_json::Value;
 
 use crate::failure::Failure;
-use crate::frontend::{Frontend, Undo};
+use crate::frontend::Frontend;
 use crate::{signals, terminal};
 use progress::Progress;
 
@@ -108,10 +108,6 @@ impl Frontend for Reporter {
 
     fn say_if_interrupted(&self, words: String) {
         signals::say_if_interrupted(words);
-    }
-
-    fn undo_if_interrupted(&self, undo: Option<Undo>) {
-        signals::undo_if_interrupted(undo);
     }
 
     fn while_writing<T>(&mut self, to: &Destination, work: impl FnOnce(&mut Self) -> T) -> T {

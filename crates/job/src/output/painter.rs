@@ -2,7 +2,8 @@
 
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
-use seamline_raster::{Attempt, Block, Content, Encoder, Output, Pass, PieceWriter, cache, rects, z_order};
+use seamline_publish::{Claim, Draft, Log, Terms};
+use seamline_raster::{MapDraft, Block, Content, Encoder, Output, PieceWriter, cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
 use super::confidence::Confidence;
@@ -21,8 +22,7 @@ const OVERHEAD_BYTES: u64 = 28 << 20;
 #[serde(deny_unknown_fields)]
 pub struct Piece {
     pub(super) layer: Layer,
-    attempt: Attempt,
-    pass: Pass,
+    claim: Claim,
     layout: [usize; 3],
     pub(super) rect: Rect,
     /// Whether the painter should store the blocks if it can, or else send them back.
@@ -56,12 +56,11 @@ pub struct Canvas<'a> {
 }
 
 impl Piece {
-    pub(super) fn new(layer: &Layer, output: &Output, rect: Rect) -> Piece {
+    pub(super) fn new(layer: &Layer, MapDraft { output, draft, .. }: &MapDraft, rect: Rect) -> Piece {
         let layout = output.product.layout();
         Piece {
             layer: layer.clone(),
-            attempt: output.attempt,
-            pass: output.pass,
+            claim: draft.ticket().clone(),
             layout,
             rect,
             store_if_possible: output.is_in_many_files(),
@@ -107,8 +106,7 @@ impl Painter {
         if !fits(window.top, window.height, shape.height) || !fits(window.left, window.width, shape.width) {
             return Err(misfit());
         }
-        let mut output = piece.layer.output(&self.task, &self.model, piece.attempt)?;
-        output.pass = piece.pass;
+        let output = piece.layer.output(&self.task, &self.model)?;
         if output.product.layout() != piece.layout || !output.product.has_piece(piece.rect) {
             return Err(misfit());
         }
@@ -121,8 +119,15 @@ impl Painter {
         &self,
         piece: &Piece,
     ) -> Result<impl FnOnce() -> Result<PieceWriter, OutputError> + Send + use<>, OutputError> {
-        let (output, rect) = (self.output(piece)?, piece.rect);
-        Ok(move || output.located()?.piece_writer(rect))
+        let (output, Piece { layer, claim, rect, .. }) = (self.output(piece)?, piece.clone());
+        Ok(move || {
+            let mut draft = Draft::new(Log::unread(&layer.path)?, Terms::default());
+            draft.resume(claim);
+            if !draft.is_open()? {
+                return Err(draft.log.unusable("its version has been committed"));
+            }
+            MapDraft::new(output, draft)?.piece_writer(rect)
+        })
     }
 
     /// Starts on a piece.

@@ -154,6 +154,7 @@ impl Disk {
             let mut buffer = vec![0; READ_BYTES.min(segment.end - segment.start) as usize];
             for start in segment.clone().step_by(READ_BYTES as usize) {
                 let part = &mut buffer[..READ_BYTES.min(segment.end - start) as usize];
+                pulse::beat();
                 file.read_exact_at(part, start)?;
                 hasher.update(part);
             }

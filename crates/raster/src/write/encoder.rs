@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::assembler::BlockAssembler;
 use super::pyramid::{self, Pyramid};
-use super::{Attempt, Output, Product, zarr};
+use super::{Output, Product, zarr};
 use crate::{Format, rects};
 
 /// A part of a result, ready to be stored.
@@ -34,7 +34,7 @@ pub struct Encoder {
 
 enum Layout {
     Cog(Pyramid),
-    Zarr(BlockAssembler, Attempt),
+    Zarr(BlockAssembler),
 }
 
 impl Encoder {
@@ -49,7 +49,7 @@ impl Encoder {
                 Layout::Cog(Pyramid::new(&own, own.extent(), 0..pyramid::extents(&own).len()))
             }
             Format::Zarr => {
-                Layout::Zarr(BlockAssembler::new(piece, product.chunk_side(), product.content), output.attempt)
+                Layout::Zarr(BlockAssembler::new(piece, product.chunk_side(), product.content))
             }
         };
         Encoder { piece, file_origin, product: product.clone(), layout }
@@ -74,10 +74,10 @@ impl Encoder {
         let part = Rect { top, left, ..part };
         match &mut self.layout {
             Layout::Cog(pyramid) => pyramid.add(part, values),
-            Layout::Zarr(assembler, attempt) => {
+            Layout::Zarr(assembler) => {
                 let mut blocks = Vec::new();
                 assembler.add(part, values, |Rect { top, left, .. }, chunk| {
-                    let bytes = zarr::encode_chunk(&chunk, (top, left), &self.product, *attempt).into();
+                    let bytes = zarr::encode_chunk(&chunk, &self.product).into();
                     blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
                     Ok(())
                 })?;

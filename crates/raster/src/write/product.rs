@@ -102,8 +102,8 @@ impl Product {
         self.side_for(CHUNKS_ALONG).clamp(self.content.block(), self.content.block_max())
     }
 
-    pub(super) fn chunks(&self) -> impl Iterator<Item = Rect> {
-        rects::parts(self.extent(), self.chunk_side(), self.chunk_side())
+    pub(super) fn chunks_of(&self, piece: Rect) -> impl Iterator<Item = Rect> {
+        rects::parts(piece, self.chunk_side(), self.chunk_side())
     }
 
     pub(super) fn piece_side(&self) -> usize {

@@ -219,9 +219,9 @@ fn new_tag(written: PutResult) -> String {
 
 /// S3 answers `200 OK` before it has made a copy, so only the result in the body says that it has.
 fn tag_of_copy(answer: &str) -> Option<String> {
-    let (_, result) = answer.split_once("<CopyObjectResult")?;
-    let (tag, _) = result.split_once("<ETag>")?.1.split_once("</ETag>")?;
-    Some(["&quot;", "&#34;", "\""].iter().fold(tag.to_owned(), |tag, quote| tag.replace(quote, "")))
+    let document = roxmltree::Document::parse(answer.trim_start()).ok()?;
+    let tag = document.descendants().find(|node| node.has_tag_name("ETag"))?.text()?;
+    Some(tag.trim().trim_matches('"').into())
 }
 
 /// Makes a request with a condition, in the words of the object's store.

@@ -1,5 +1,6 @@
 //! A path or a URL. Every byte of a raster passes here, and so through [`seamline_io::access`].
 
+mod bucket;
 mod object;
 mod once;
 mod remote;
@@ -8,20 +9,20 @@ mod store;
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::fmt;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
-use seamline_io::{Directory, Files, Seen, access};
+use seamline_io::{Directory, Files, access};
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
+pub use bucket::{Bucket, Cloud, Tagged, Upload};
 pub use object::{Object, ReadAt, Stamp};
 pub use once::WriteOnceFolder;
-pub use remote::{Listed, Versions};
 use remote::{Remote, Whole};
 pub use store::Held;
 pub use store::{holding_stores, reread_store_settings};
@@ -42,22 +43,6 @@ const GDAL_PREFIXES: [(&str, &str); 4] =
 
 /// Nanoseconds since 1970, by the clock of whoever keeps the file.
 pub type Moment = i64;
-
-/// The one rename or request that publishes something.
-pub type LastStep = Box<dyn FnOnce(Replaced) -> io::Result<()> + Send>;
-
-/// What a [`LastStep`] is to replace.
-#[derive(Clone)]
-pub struct Replaced {
-    /// The [version](Place::version) of an object.
-    pub version: Option<String>,
-    /// Its generation in Google's store, if anything else must stay.
-    pub generation: Option<u64>,
-    /// What was on a disk, if anything else must stay.
-    seen: Option<Seen>,
-    /// Whether anything else must stay.
-    is_binding: bool,
-}
 
 /// How often a walk has come to each folder by a link. A few links that fan out could otherwise make it take exponential time.
 #[derive(Default)]
@@ -88,27 +73,6 @@ pub struct ListedFile {
     pub name: String,
     pub size: u64,
     pub stamp: Stamp,
-}
-
-/// One of the files under a folder, with what no tool can set.
-pub struct DatedFile {
-    /// Its path from there.
-    pub name: String,
-    pub size: u64,
-    /// Whether it is neither a link nor anything else but a file.
-    pub is_plain: bool,
-    /// When it was last written, moved, linked or given other rights.
-    pub touched: Moment,
-    /// It changes at any of those.
-    pub status: Stamp,
-}
-
-impl DatedFile {
-    pub fn on_disk(name: String, file: &fs::Metadata) -> DatedFile {
-        let touched = moment(file.ctime(), file.ctime_nsec());
-        let status = Stamp::of(&(file.ino(), file.len(), moment(file.mtime(), file.mtime_nsec()), touched));
-        DatedFile { name, size: file.len(), is_plain: file.is_file(), touched, status }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -367,201 +331,6 @@ impl Place {
             Place::Url(url) => Remote::to_read(url)?.inventory(possible),
         }
     }
-
-    /// The files under this folder, if there is one, in the order of their names. On a disk no link is followed, and a
-    /// folder that lies deeper than a Zarr's arrays is given in place of its files.
-    pub fn dated_files(&self) -> io::Result<Vec<DatedFile>> {
-        fn walk(folder: &Path, prefix: &str, found: &mut Vec<DatedFile>) -> io::Result<()> {
-            let entries = match access::to_read(folder).and_then(fs::read_dir) {
-                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-                entries => entries?,
-            };
-            for entry in entries {
-                seamline_io::pulse::beat();
-                let entry = entry?;
-                let name = format!("{prefix}{}", entry.file_name().to_string_lossy());
-                match access::unless_absent(entry.metadata())? {
-                    Some(file) if file.is_dir() && prefix.is_empty() => walk(&entry.path(), &(name + "/"), found)?,
-                    Some(file) => found.push(DatedFile::on_disk(name, &file)),
-                    None => {}
-                }
-            }
-            Ok(())
-        }
-        let mut found = Vec::new();
-        match self {
-            Place::Path(path) => walk(path, "", &mut found)?,
-            Place::Url(url) => found = Remote::to_read(url)?.dated_files()?,
-        }
-        found.sort_by(|one, other| one.name.cmp(&other.name));
-        Ok(found)
-    }
-
-    /// The last bytes of each of some [files](Place::dated_files) under this folder. A file that is too short gives none.
-    pub fn tails(&self, files: &[DatedFile], length: u64) -> io::Result<Vec<Bytes>> {
-        if let Place::Url(url) = self {
-            return Remote::to_read(url)?.tails(files, length);
-        }
-        let tail = |file: &DatedFile| match self.join(&file.name).open()? {
-            Some(file) if file.size() >= length => file.read(file.size() - length..file.size()),
-            _ => Ok(Bytes::new()),
-        };
-        files.iter().map(|file| tail(file).map_err(io::Error::other)).collect()
-    }
-
-    /// Makes or replaces the file, whole and durably, with what `content` holds.
-    pub fn put(&self, content: &mut dyn io::Read) -> io::Result<()> {
-        match self {
-            Place::Path(path) => {
-                let file = seamline_io::Staged::create_unordered(path, 0).map_err(io::Error::other)?;
-                let written = file.write(|mut file: &File| io::copy(content, &mut file));
-                written.and_then(|_| file.finish()?.publish()).map_err(io::Error::other)
-            }
-            Place::Url(url) => Remote::to_write(url)?.put(content),
-        }
-    }
-
-    /// Writes a small file that is never written again.
-    pub fn put_once(&self, content: &[u8]) -> io::Result<()> {
-        match self {
-            Place::Path(_) => self.put(&mut &*content),
-            Place::Url(url) => Remote::to_write(url)?.put_once(Bytes::copy_from_slice(content)),
-        }
-    }
-
-    /// When an object was written. It must exist.
-    pub fn written(&self) -> io::Result<Option<Moment>> {
-        if let Place::Url(url) = self { Remote::to_read(url)?.written().map(Some) } else { Ok(None) }
-    }
-
-    /// Gives a file on a disk another name, in one step that fails if the file is gone.
-    pub fn move_to(&self, target: &Place) -> io::Result<()> {
-        match (self, target) {
-            (Place::Path(source), Place::Path(target)) => seamline_io::leftovers::replace_file(source, target),
-            _ => Err(ErrorKind::Unsupported.into()),
-        }
-    }
-
-    /// The same onto an output.
-    pub fn move_over(&self, target: &Place, replaced: &Replaced) -> io::Result<()> {
-        match (self, target, replaced.seen) {
-            (Place::Path(source), Place::Path(target), Some(seen)) => seen.replace(source, target),
-            _ => self.move_to(target),
-        }
-    }
-
-    /// What is here now. If that `is_binding`, nothing that comes later is replaced, as far as the storage can see to it.
-    pub fn to_replace(&self, is_binding: bool) -> io::Result<Replaced> {
-        let seen = match self {
-            Place::Path(path) if is_binding => Some(Seen::at(path)?),
-            _ => None,
-        };
-        let generation = match self {
-            Place::Url(url) if is_binding => Remote::to_read(url)?.generation()?,
-            _ => None,
-        };
-        Ok(Replaced { version: self.version()?, generation, seen, is_binding })
-    }
-
-    /// The ETag of an object that exists, and that we may see.
-    pub fn version(&self) -> io::Result<Option<String>> {
-        if let Place::Url(url) = self { Remote::to_read(url)?.version() } else { Ok(None) }
-    }
-
-    /// Removes an object. S3 keeps it if it has another [version](Place::version) by now.
-    pub fn remove_version(&self, version: String) -> io::Result<()> {
-        self.parent().remove_unless_changed(vec![Listed { name: self.file_name(), version: Some(version) }])
-    }
-
-    /// Does all of a [put](Place::put) but its last step, which it gives. On a disk the content waits at `staged`. In a
-    /// store that has the id of an upload, by which any process can [abort](Place::abort_upload) it.
-    pub fn stage_at(&self, staged: Place, content: &mut dyn io::Read) -> io::Result<LastStep> {
-        if let Place::Url(url) = self {
-            let upload = Remote::to_write(url)?.upload(content, |id| staged.put(&mut id.as_bytes()))?;
-            return Ok(Box::new(move |replaced| upload.complete(Some(replaced))));
-        }
-        staged.put(content)?;
-        let target = self.clone();
-        Ok(Box::new(move |replaced| staged.move_over(&target, &replaced)))
-    }
-
-    /// Whether only a [copy](Place::copy_over) can name what it is to replace here, and no upload.
-    pub fn is_in_googles_store(&self) -> bool {
-        matches!(self, Place::Url(url) if url.starts_with("gs:"))
-    }
-
-    /// Has Google's store copy this object onto an output.
-    pub fn copy_over(&self, target: &Place, replaced: &Replaced) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.copy_over(Remote::to_write(&target.to_string())?, replaced.generation)
-    }
-
-    /// Aborts the upload to this object that was [staged](Place::stage_at) there, if one was.
-    pub fn abort_upload(&self, staged: &Place) -> io::Result<()> {
-        let Some(id) = staged.text().map_err(io::Error::other)? else { return Ok(()) };
-        Remote::to_write(&self.to_string())?.abort(id.as_str().into_owned())
-    }
-
-    /// Makes the folders that this file needs. A store has none.
-    pub fn make_folders(&self) -> io::Result<()> {
-        if let Place::Path(path) = self { seamline_io::leftovers::make_folders_for(path) } else { Ok(()) }
-    }
-
-    /// Removes the file, if there is one.
-    pub fn remove(&self) -> io::Result<()> {
-        match self {
-            Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_file(&*path))),
-            Place::Url(url) => absent_is_fine(Remote::to_write(url)?.remove()),
-        }
-    }
-
-    /// Removes the folder, if there is one, with all that is in it.
-    pub fn remove_all(&self) -> io::Result<()> {
-        match self {
-            Place::Path(path) => absent_is_fine(access::to_write(path).and_then(|path| fs::remove_dir_all(&*path))),
-            Place::Url(_) => self.remove_files(self.files()?.into_iter().map(|file| file.name)),
-        }
-    }
-
-    /// All objects under a folder of a store.
-    pub fn files(&self) -> io::Result<Vec<Listed>> {
-        Remote::to_read(&self.to_string())?.files()
-    }
-
-    /// Removes objects under a folder of a store, by their relative paths, in few requests.
-    pub fn remove_files(&self, names: impl Iterator<Item = String>) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.remove_files(names)
-    }
-
-    /// Removes some of a folder's [files](Place::files). S3 keeps those that have changed since they were listed.
-    pub fn remove_unless_changed(&self, files: Vec<Listed>) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.remove_unless_changed(files)
-    }
-
-    /// Whether the store heeds the versions in [`Place::copy_files`]. To find out, this object is copied to `probe`.
-    pub fn heeds_conditions_of_copies(&self, probe: &Place) -> io::Result<bool> {
-        Remote::to_write(&self.to_string())?.heeds_conditions_of_copies(Remote::to_write(&probe.to_string())?)
-    }
-
-    /// Begins an upload for each of some files under this folder, and gives their ids.
-    pub fn begin_uploads<'a>(&self, names: impl Iterator<Item = &'a str>) -> io::Result<Vec<String>> {
-        Remote::to_write(&self.to_string())?.begin_uploads(names)
-    }
-
-    /// Aborts them. Each is given by its file's relative path and its id.
-    pub fn abort_uploads(&self, uploads: Vec<(String, String)>) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.abort_uploads(uploads)
-    }
-
-    /// Like [`Place::copy_files`], but this process reads each file, and completes one of those uploads with it.
-    pub fn relay_files(&self, target: &Place, files: &[[String; 2]], ids: &[String]) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.relay_files(Remote::to_write(&target.to_string())?, files, ids)
-    }
-
-    /// Has a store copy files from this folder to another. Each is given by its old and its new relative path, and
-    /// replaces only the version that is named, or else nothing.
-    pub fn copy_files(&self, target: &Place, files: &[[String; 2]], versions: &Versions) -> io::Result<()> {
-        Remote::to_write(&self.to_string())?.copy_files(Remote::to_write(&target.to_string())?, files, versions)
-    }
 }
 
 impl Text {
@@ -569,10 +338,6 @@ impl Text {
     pub fn as_str(&self) -> Cow<'_, str> {
         String::from_utf8_lossy(&self.bytes)
     }
-}
-
-fn absent_is_fine(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 fn moment(seconds: i64, nanoseconds: i64) -> Moment {

@@ -123,16 +123,6 @@ impl Object {
         }
     }
 
-    /// One that also changes when the file is replaced by the same bytes.
-    pub fn dated_stamp(&self) -> Stamp {
-        match &self.body {
-            Body::Local(_) => self.listed_stamp(),
-            Body::Remote { meta, .. } | Body::Downloaded { meta, .. } => {
-                Stamp::of(&(self.listed_stamp(), modified(meta)))
-            }
-        }
-    }
-
     pub fn stamp(&self) -> Result<Stamp, InputError> {
         match &self.body {
             Body::Local(blob) => Ok(Stamp::of(&Fingerprint::take("", &**blob)?)),

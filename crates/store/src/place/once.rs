@@ -1,9 +1,9 @@
 //! A folder whose files are written once and never change.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
-use seamline_io::{Staged, leftovers};
+use seamline_io::{Staged, names};
 use seamline_model::InputError;
 
 use super::{Place, Remote};
@@ -39,12 +39,7 @@ impl WriteOnceFolder {
     pub fn put(&self, file: &str, content: Bytes) -> io::Result<bool> {
         let place = self.0.join(file);
         let written = match &place {
-            Place::Path(path) => {
-                leftovers::make_folders_for(path)?;
-                let staged = Staged::create_unordered(path, content.len() as u64).map_err(io::Error::other)?;
-                staged.write(|mut file| file.write_all(&content)).map_err(io::Error::other)?;
-                staged.finish().map_err(io::Error::other)?.publish_new()
-            }
+            Place::Path(path) => names::make_folders_for(path).and_then(|()| Staged::write_new(path, &mut &*content)),
             Place::Url(url) => Remote::to_write(url)?.put_new(content),
         };
         match written {

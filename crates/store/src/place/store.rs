@@ -14,7 +14,7 @@ use object_store::multipart::MultipartStore;
 
 use crate::environment::variable;
 use crate::transport::{Connector, Keys, retries};
-pub(super) use crate::transport::{IF_GENERATION, IF_MATCH, root_cause};
+pub(super) use crate::transport::{ANSWER, IF_GENERATION, IF_MATCH, root_cause};
 use crate::wire::Wire;
 use crate::{aws, azure, google};
 

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use seamline_grid_labeling::{Labeling, certify};
-use seamline_io::{CertificateFile, Finished, Size, Ticket};
-use seamline_job::{Model, Task};
+use seamline_io::{CertificateFile, Finished, OutputError, Size};
+use seamline_job::{Model, PlainFile, Task};
 use seamline_model::{Program, Round};
 use serde_json::Value;
 
@@ -14,7 +14,7 @@ use crate::failure::Failure;
 pub struct Certificate {
     pub path: PathBuf,
     file: CertificateFile,
-    ticket: Option<Ticket>,
+    pub place: PlainFile,
     labeling: Labeling,
     fraction_bits: u32,
 }
@@ -22,7 +22,7 @@ pub struct Certificate {
 impl Certificate {
     pub fn claim(
         path: &Path,
-        ticket: Option<Ticket>,
+        place: Result<PlainFile, OutputError>,
         model: &Model,
         task: &Task,
         memory: Size,
@@ -33,23 +33,19 @@ impl Certificate {
         let labeling = Labeling::new(open_grid(model, "--certificate")?, *config)?.with_isa(seamline_io::chosen_isa()?);
         let file = CertificateFile::create(path, labeling.tiling().shape()).map_err(Failure::from);
         let (file, ()) = Failure::both(file, check_room_to_certify(&labeling, memory))?;
-        if ticket.is_none() {
-            let why = format!("{} could not be written when the command began; run it again", path.display());
-            return Err(Failure::BadInput(why));
-        }
         Ok(Certificate {
             path: path.into(),
             file,
-            ticket,
+            place: place?,
             labeling,
             fraction_bits: model.about().fraction_bits.unwrap_or(0),
         })
     }
 
     /// Proves the bound of a `done` event.
-    pub fn finish(self, done: &Value) -> Result<Finished, Failure> {
+    pub fn finish(self, done: &Value) -> Result<(PlainFile, Finished), Failure> {
         let proof = certify(&self.labeling, done["bound_round"].as_u64().expect("the controller names it") as Round)?;
-        Ok(self.file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?.with_ticket(self.ticket))
+        Ok((self.place, self.file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?))
     }
 }
 

@@ -14,13 +14,24 @@ pub struct Files {
     pub certificate: Option<PathBuf>,
     pub confidence: Option<PathBuf>,
     pub validate: Option<String>,
+    pub overwrite: bool,
 }
 
 impl Files {
     /// Where the result goes, if anywhere.
     pub fn destination(&self) -> Option<Destination> {
-        Some(Destination { path: self.output.clone()?, confidence: self.confidence.clone(), window: None })
+        Some(Destination { path: self.output.clone()?, confidence: self.confidence.clone(), window: None, overwrite: self.overwrite })
     }
+}
+
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default)]
+pub struct Replacing {
+    // Off by default, since either is most often a slip of the hand. Turn it on when you mean it: what it replaces is
+    // kept all the same. There is no gain to measure. See journal/a-log-beside-the-output.md.
+    /// Replace a raster that Seamline did not write, or a map by a part of itself. `seamline versions` brings it back
+    #[arg(long)]
+    pub overwrite: bool,
 }
 
 /// The flags with which a job writes nothing.
@@ -125,7 +136,7 @@ pub fn for_scenes(flag: Arg) -> Arg {
 
 impl From<Label> for Files {
     fn from(Label { model, output, confidence, certificate }: Label) -> Files {
-        Files { model, output, confidence, certificate, validate: None }
+        Files { model, output, confidence, certificate, ..Files::default() }
     }
 }
 

@@ -35,6 +35,9 @@ pub struct Arguments<GoalFiles: clap::Args, GoalSettings: clap::Args> {
     #[command(flatten)]
     files: GoalFiles,
 
+    #[command(flatten)]
+    replacing: files::Replacing,
+
     #[command(flatten, next_help_heading = "What decides the answer")]
     settings: GoalSettings,
 
@@ -169,7 +172,7 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
     pub fn into_options(self, goal: Goal) -> JobOptions {
         JobOptions {
             goal,
-            files: self.files.into(),
+            files: Files { overwrite: self.replacing.overwrite, ..self.files.into() },
             settings: settings::given(&self.settings),
             dry_run: self.trial.dry_run,
             reading: self.reading,
@@ -185,6 +188,7 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
     {
         let arguments = Self {
             files: keywords.take()?,
+            replacing: keywords.take()?,
             settings: keywords.take()?,
             json: false,
             trial: keywords.take()?,

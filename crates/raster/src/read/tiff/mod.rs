@@ -55,6 +55,12 @@ fn parse(object: &Arc<Object>) -> Result<Arc<TiffFile>, InputError> {
     Ok(Arc::new(file))
 }
 
+/// The XML in which GDAL keeps a file's items of metadata.
+pub(crate) fn tiff_metadata(place: &Place) -> Result<String, InputError> {
+    let tiff = parse(&Arc::new(place.open()?.ok_or_else(|| place.changed())?))?;
+    Ok(tiff.ifds()[0].tag(crate::tags::GDAL_METADATA).and_then(|tag| tag.value.as_str()).unwrap_or_default().into())
+}
+
 /// Tells a file that could not be read from one that is wrong.
 fn explain(place: &Place, error: TiffError) -> InputError {
     if let TiffError::Io(cause, _) = &error

@@ -1,0 +1,126 @@
+//! A writer's place in the logs of all the paths of its [`Destination`].
+//!
+//! A command reads, claims and commits in one process. A job that owns its output does each in another: its client
+//! reads, a node claims at the submission, and any node commits.
+
+use seamline_io::OutputError;
+use seamline_publish::{Claim, Log, Position, Standing, Terms, Writer};
+use serde::{Deserialize, Serialize};
+
+use super::{Destination, Draft};
+use crate::{About, Task};
+
+/// The logs as a command has read them. It does that first of all, since to open a model or to reach a cluster may take
+/// hours, and the result of a command that begins meanwhile must stay.
+///
+/// If one cannot be read, that is told with the [draft](Destination::draft), after any fault of the model's.
+pub struct Beginning(Result<Vec<Log>, OutputError>);
+
+/// The last number of each log, as a job's client has read it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Positions(Vec<Position>);
+
+/// A job's claim in each log. Whoever has these can write its pieces, so they are a secret.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claims(Vec<Claim>);
+
+impl Beginning {
+    /// This writes nothing.
+    pub fn now(to: &Destination) -> Beginning {
+        Beginning(to.paths().map(Log::read).collect())
+    }
+}
+
+impl Destination {
+    /// Makes sure, before any work, that a command can write the result of this task here.
+    pub fn draft(&self, Beginning(logs): Beginning, task: &Task, model: &About) -> Result<Draft, OutputError> {
+        self.checked(logs, &Writer::default(), task, model)
+    }
+
+    fn checked(
+        &self,
+        logs: Result<Vec<Log>, OutputError>,
+        writer: &Writer,
+        task: &Task,
+        model: &About,
+    ) -> Result<Draft, OutputError> {
+        model.inputs.check_apart(self.paths())?;
+        let draft = Draft::new(self, self.versions(logs?, writer), task, model)?;
+        draft.check(model).map(|()| draft)
+    }
+
+    fn versions(&self, logs: Vec<Log>, writer: &Writer) -> Vec<seamline_publish::Draft> {
+        let terms = Terms { writer: writer.clone(), overwrite: self.overwrite };
+        logs.into_iter().map(|log| seamline_publish::Draft::new(log, terms.clone())).collect()
+    }
+
+    /// Reads the logs for a job that is yet to be submitted, and writes nothing.
+    pub fn positions(&self) -> Result<Positions, OutputError> {
+        Ok(Positions(Beginning::now(self).0?.iter().map(Log::position).collect()))
+    }
+
+    /// Refuses what a [claim](Destination::claim) would, and appends nothing.
+    pub fn check(&self, writer: &Writer, task: &Task, model: &About) -> Result<(), OutputError> {
+        self.checked(Beginning::now(self).0, writer, task, model).map(drop)
+    }
+
+    /// Gives a job that is being submitted its place in the order of writers. A claim that is never used stops nobody.
+    pub fn claim(&self, Positions(seen): &Positions, writer: &Writer, task: &Task, model: &About) -> Result<Claims, OutputError> {
+        let mut draft = self.checked(Beginning::now(self).0, writer, task, model)?;
+        let seen = || seen.iter().copied().chain(std::iter::repeat(Position::default()));
+        draft.versions().zip(seen()).try_for_each(|(version, seen)| version.check_in_time(seen))?;
+        draft.versions().zip(seen()).try_for_each(|(version, seen)| version.claim(seen))?;
+        Ok(Claims(draft.versions().map(|version| version.ticket().clone()).collect()))
+    }
+
+    fn resumed(&self, Claims(claims): &Claims, writer: &Writer) -> Result<Vec<seamline_publish::Draft>, OutputError> {
+        let mut versions = self.versions(self.paths().map(Log::unread).collect::<Result<_, _>>()?, writer);
+        versions.iter_mut().zip(claims).for_each(|(version, claim)| version.resume(claim.clone()));
+        Ok(versions)
+    }
+
+    /// Goes on with a job's output from where other processes have got, even if they are still at work. To drop this
+    /// draft removes nothing.
+    pub fn resume(&self, claims: &Claims, writer: &Writer, task: &Task, model: &About) -> Result<Draft, OutputError> {
+        let versions = self.resumed(claims, writer)?;
+        versions.iter().try_for_each(|version| version.is_open().map(drop))?;
+        // Its outputs were checked at its submission, and it no longer needs its input.
+        model.inputs.check_still_apart(self.paths())?;
+        Ok(Draft::new(self, versions, task, model)?.shared())
+    }
+
+    /// What has become of a job's claims, as this machine sees it. That writes nothing.
+    pub fn standing(&self, claims: &Claims) -> Result<Standing, OutputError> {
+        self.for_each_claim(claims, seamline_publish::Draft::standing)
+    }
+
+    /// Finishes the installs of what has been committed. If that is everything, it gives the names of the files.
+    pub fn finish(&self, claims: &Claims) -> Result<Option<String>, OutputError> {
+        let is_published = self.for_each_claim(claims, seamline_publish::Draft::finish)? == Standing::Published;
+        Ok(is_published.then(|| self.paths().map(|path| path.display().to_string()).collect::<Vec<_>>().join(" and ")))
+    }
+
+    /// Makes sure that no process commits under these claims from now on, and removes what they have left.
+    pub fn withdraw(&self, claims: &Claims) -> Result<Standing, OutputError> {
+        self.for_each_claim(claims, seamline_publish::Draft::withdraw)
+    }
+
+    /// Gives the standing that is furthest from being published. OUT is committed last, so it comes first here.
+    fn for_each_claim(
+        &self,
+        claims: &Claims,
+        act: fn(&seamline_publish::Draft) -> Result<Standing, OutputError>,
+    ) -> Result<Standing, OutputError> {
+        let outcomes: Vec<_> = self.resumed(claims, &Writer::default())?.iter().map(act).collect();
+        let progress = |standing: &Standing| match standing {
+            Standing::Unseen => 0,
+            Standing::Overtaken(_) => 1,
+            Standing::Withdrawn => 2,
+            Standing::Open => 3,
+            Standing::Committed => 4,
+            Standing::Published => 5,
+        };
+        let standings: Vec<_> = outcomes.into_iter().collect::<Result<_, _>>()?;
+        Ok(standings.into_iter().min_by_key(progress).expect("there is OUT"))
+    }
+}

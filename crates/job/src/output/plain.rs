@@ -1,0 +1,43 @@
+//! Publishes a file that one process writes on a disk: an array, a picture, weights or a certificate.
+
+use std::path::Path;
+
+use seamline_io::{Finished, OutputError};
+use seamline_publish::{AUXILIARY, Contents, Draft, Log, Metadata, Terms};
+use seamline_raster::{check_outside_other_maps, check_plain_occupant, real_name};
+
+/// The place of such a file that is no job's OUT.
+pub struct PlainFile(Draft);
+
+impl PlainFile {
+    /// Reads its log. From now on it replaces no file of a writer that begins later.
+    pub fn begin(path: &Path) -> Result<PlainFile, OutputError> {
+        Ok(PlainFile(Draft::new(Log::read(path)?, Terms::default())))
+    }
+
+    /// Makes sure that it may replace what is there, and takes its place in the order of writers.
+    pub fn claim(&mut self, overwrite: bool) -> Result<(), OutputError> {
+        self.0.terms.overwrite = overwrite;
+        check_name(&self.0)?;
+        check(&self.0)?;
+        self.0.claim(self.0.log.position())
+    }
+
+    /// Puts the file in place, with what its `.aux.xml` is to hold.
+    pub fn publish(self, file: &Finished, sidecar: Option<&[u8]>) -> Result<(), OutputError> {
+        let PlainFile(draft) = &self;
+        let metadata = sidecar.map(|content| (AUXILIARY.into(), content.to_vec().into())).into_iter().collect();
+        let commit = |contents| draft.commit(&Contents { metadata, ..contents }, &|it| check_plain_occupant(draft, it));
+        draft.adopt(file).and_then(commit).map(drop).inspect_err(|_| draft.abandon())
+    }
+}
+
+/// Refuses any output whose name belongs to another.
+pub(super) fn check_name(Draft { log, terms, .. }: &Draft) -> Result<(), OutputError> {
+    let real = real_name(log.place().to_string().as_ref()).map_err(|cause| log.failed(cause))?;
+    check_outside_other_maps(&real, terms.writer.rights)
+}
+
+pub(super) fn check(draft: &Draft) -> Result<(), OutputError> {
+    draft.check(&Metadata::new(), &|occupant| check_plain_occupant(draft, occupant))
+}

@@ -39,7 +39,7 @@ class Client:
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
             name = wait(_native.run(goal, keywords | {"detach": True}), progress)
-        return Job(self, name, _output=None if output is None else os.path.realpath(output))
+        return Job(self, name)
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
@@ -61,9 +61,7 @@ class Client:
         """A job that was submitted before, by anybody. Give its name, its key, or the start of its id.
 
         Another user's job can be cancelled or forgotten only if it was found by its id."""
-        job = Job(self, *wait(self._cluster().find(name)))
-        output = job.status().get("output")
-        return replace(job, _output=os.path.realpath(output["path"])) if output else job
+        return Job(self, *wait(self._cluster().find(name)))
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}
@@ -80,8 +78,6 @@ class Job:
     name: str
     """Its id."""
     _objection_to_ending: str | None = field(default=None, repr=False, compare=False)
-    _output: str | None = field(default=None, repr=False, compare=False)
-    """The file that the cluster writes for it."""
 
     def status(self) -> Event:
         """Its `state`, with the `reason` if it waits, its `saved_round`, and that round's `report`."""

@@ -106,6 +106,11 @@ impl Layout {
     }
 }
 
+/// The version that the folder of a kept map or of an installer is for.
+pub(crate) fn number_in(name: &str) -> Option<u64> {
+    name.split('-').next()?.parse().ok()
+}
+
 /// One of the [files](crate::files::Files) of the map at this place.
 pub(crate) fn suffixed(map: &Place, suffix: &str) -> Place {
     match map {

@@ -11,10 +11,10 @@ use seamline_store::{Cloud, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Disk, System};
-use crate::layout::{HIDDEN, Layout};
+use crate::layout::{HIDDEN, Layout, number_in};
 use crate::objects::Objects;
 use crate::state::{Author, DraftId, Folder, Position, State, Version};
-use crate::storage::{Plan, Storage, each};
+use crate::storage::{Plan, Storage, both, each};
 use crate::{files, random};
 
 /// Raise it if an earlier release would misread a record.
@@ -118,10 +118,12 @@ impl Log {
     }
 
     pub(crate) fn reread(&self) -> io::Result<Log> {
-        let names = self.storage.entries(&self.layout.records())?;
+        let Log { storage, layout, .. } = self;
+        let (names, kept) = both(storage.width(), || storage.entries(&layout.records()), || storage.entries(&layout.all_kept()))?;
         let last = names.iter().filter_map(|name| name.strip_suffix(".json")?.parse().ok()).max();
         let record = last.map(|number| self.record(number)).transpose()?.flatten();
-        let tail = record.map_or_else(|| State::empty(random() as u32), |record| record.state);
+        let base = kept.iter().filter_map(|name| number_in(name)?.checked_add(1)).max().unwrap_or(0);
+        let tail = record.map_or_else(|| State { base, ..State::empty(random() as u32) }, |record| record.state);
         Ok(Log { tail: tail.into(), ..self.clone() })
     }
 

@@ -91,6 +91,8 @@ pub(crate) enum Displaced {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct State {
     pub at: Position,
+    /// The number of whatever was at OUT before the first commit. It is 0 unless an earlier log has left kept versions.
+    pub base: u64,
     pub current: Option<Version>,
     /// Whether that has yet to be installed.
     pub is_pending: bool,
@@ -177,7 +179,7 @@ impl State {
 
     /// The number of the current version.
     pub fn version(&self) -> u64 {
-        self.current.as_ref().map_or(0, |it| it.number)
+        self.current.as_ref().map_or(self.base, |it| it.number)
     }
 
     fn last_claim(&self) -> u64 {

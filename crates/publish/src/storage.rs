@@ -80,6 +80,16 @@ pub(crate) trait Storage: Send + Sync {
     /// A small file, if it is there.
     fn read(&self, file: &Place) -> io::Result<Option<Bytes>>;
 
+    /// Whether there is such a file, with this first byte.
+    fn begins_with(&self, file: &Place, byte: u8) -> io::Result<bool> {
+        let mut first = [!byte];
+        match unless_absent(self.open(file, 1).and_then(|mut content| content.read(&mut first))) {
+            // A store refuses any range of an empty object.
+            Err(error) if error.kind() != ErrorKind::Unsupported => Err(error),
+            _ => Ok(first == [byte]),
+        }
+    }
+
     /// The content of a file of this size.
     fn open<'a>(&'a self, file: &Place, size: u64) -> io::Result<Box<dyn Read + 'a>>;
 

@@ -12,6 +12,9 @@ use crate::storage::{Detail, Installed, Plan, both, each};
 /// So many expired versions are looked for, in case those who were to delete them were killed.
 const EXPIRED_MAX: u64 = 4;
 
+/// A file with one of these in its name may be a copy of an index.
+const IN_NAMES_OF_COPIES: [&str; 6] = [".vrt", ".bak", ".backup", ".old", ".orig", ".copy"];
+
 impl Log {
     /// Finishes the install that is pending in this state, if one is, and gives a later state.
     pub(crate) fn settle(&self, state: State) -> io::Result<State> {
@@ -89,11 +92,14 @@ impl Log {
         }
         let Log { storage, layout, .. } = self;
         let parent = layout.out.parent();
-        let (mut names, logged) = both(storage.width(), || storage.entries(&parent), || storage.entries(&layout.hidden()))?;
-        names.retain(|name| name.to_ascii_lowercase().contains(".vrt") && !logged.contains(name));
-        names.retain(|name| !name.ends_with(".pieces") && !files::is_incidental(name));
+        let mut names = storage.entries(&parent)?;
+        names.retain(|name| IN_NAMES_OF_COPIES.iter().any(|part| name.to_ascii_lowercase().contains(part)));
+        names.retain(|name| *name != layout.out.file_name() && !name.ends_with(".pieces") && !files::is_incidental(name));
         let set_aside = is_any_set_aside.then(|| layout.kept(state.version() - 1));
         let shows_them = |index: &Place| {
+            if !index.file_name().ends_with(".vrt") && !storage.begins_with(index, b'<')? {
+                return Ok(false);
+            }
             let text = storage.read(index)?.unwrap_or_default();
             Ok(paths.iter().any(|path| String::from_utf8_lossy(&text).contains(path)))
         };

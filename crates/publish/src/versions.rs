@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::draft::{Contents, Draft, Part, Published, Terms, Writer};
 use crate::files;
-use crate::layout::suffixed;
+use crate::layout::{number_in, suffixed};
 use crate::log::Log;
 use crate::state::Version;
 use crate::storage::{Detail, each};
@@ -56,7 +56,7 @@ impl Log {
     pub fn versions(&self) -> io::Result<Vec<Listed>> {
         let Log { storage, layout, tail } = self;
         let mut names = storage.entries(&layout.all_kept())?;
-        names.sort_by_cached_key(|name| (name.split('-').next().and_then(|it| it.parse::<u64>().ok()), name.clone()));
+        names.sort_by_cached_key(|name| (number_in(name), name.clone()));
         let list = |name: &Option<String>| {
             let place = name.as_ref().map_or_else(|| layout.out.clone(), |name| layout.kept(name));
             let found = storage.map(&place, Detail::Sizes)?;

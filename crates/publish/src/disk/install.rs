@@ -19,7 +19,7 @@ use seamline_store::Place;
 use super::permissions::Permissions;
 use super::{Disk, path_of};
 use crate::files::{self, AUXILIARY, SIDECARS};
-use crate::layout::{SHARED, suffixed};
+use crate::layout::{SHARED, number_in, suffixed};
 use crate::state::Version;
 use crate::storage::{Detail, Installed, IsPending, Plan, Storage, unless_absent};
 use crate::{nonce, random};
@@ -62,11 +62,6 @@ pub(super) fn install(disk: &Disk, version: &Version, plan: &Plan, is_pending: I
     Ok(Some(Installed { stamps: version.stamps.clone().filter(|_| is_whole), displaced: kept.clone(), kept }))
 }
 
-/// The version for which an installer has made the folder of this name.
-fn number_of(name: &str) -> Option<u64> {
-    name.split_once('-')?.0.parse().ok()
-}
-
 fn is_takeover(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
 }
@@ -99,7 +94,7 @@ impl Installer<'_> {
         let mut names = self.disk.entries(&self.own.parent())?;
         let own = names.iter().position(|name| *name == self.own.file_name()).ok_or(ErrorKind::NotFound)?;
         names.remove(own);
-        names.retain(|name| number_of(name).is_some());
+        names.retain(|name| number_in(name).is_some());
         Ok(names)
     }
 
@@ -109,7 +104,7 @@ impl Installer<'_> {
         self.disk.make_shared(&self.own)?;
         loop {
             let others = self.others()?;
-            if others.iter().any(|name| number_of(name) > Some(self.version.number)) || !is_pending()? {
+            if others.iter().any(|name| number_in(name) > Some(self.version.number)) || !is_pending()? {
                 return Ok(false);
             }
             if others.is_empty() {

@@ -211,6 +211,7 @@ impl Storage for Disk {
     }
 
     fn open<'a>(&'a self, file: &Place, _: u64) -> io::Result<Box<dyn Read + 'a>> {
+        self.look(file)?.filter(fs::Metadata::is_file).ok_or(ErrorKind::NotFound)?;
         Ok(Box::new(self.open_file(file)?))
     }
 
@@ -291,7 +292,7 @@ impl Storage for Disk {
         for (depth, name) in within.split('/').skip(1).enumerate() {
             inner = inner.join(name);
             // All but the first become folders of OUT.
-            if depth == 0 { self.make_shared(&inner)? } else { drop(self.make_plain(&inner)?) }
+            if depth == 0 { self.make_shared(&inner)? } else { self.make_plain(&inner).map(drop)? }
         }
         Ok(())
     }

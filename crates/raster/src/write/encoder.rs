@@ -90,7 +90,7 @@ impl Encoder {
     pub fn is_complete(&self) -> bool {
         match &self.layout {
             Layout::Cog(pyramid) => pyramid.is_complete(),
-            Layout::Zarr(assembler, _) => assembler.is_complete(),
+            Layout::Zarr(assembler) => assembler.is_complete(),
         }
     }
 }

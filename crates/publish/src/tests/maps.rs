@@ -1,0 +1,192 @@
+//! Tiny maps of the three shapes, a place to publish them, and a reader that knows nothing of the log.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use seamline_io::{OutputError, names};
+use seamline_store::Place;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use super::bucket::{Client, Server};
+use super::world::Process;
+use crate::disk::{Disk, FileSystem};
+use crate::layout::{Layout, suffixed};
+use crate::objects::Objects;
+use crate::storage::{Detail, Storage};
+use crate::{AUXILIARY, Area, Contents, Draft, Log, Part, Published, Terms};
+
+pub const NAMES: [&str; 3] = ["map.tif", "map.vrt", "map.zarr"];
+const PIECES: usize = 2;
+const GZIP_HEADER: &[u8] = b"\x1f\x8b\x08\0\0\0\0\0";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Calls {
+    /// As on a local disk.
+    All,
+    /// As on NFS.
+    OnlyLinks,
+    /// As on exFAT through FUSE.
+    OnlyRenames,
+}
+
+pub enum Medium {
+    Disk(TempDir, Calls),
+    Store(Arc<Mutex<Server>>),
+}
+
+pub struct Site {
+    pub medium: Medium,
+    pub out: Place,
+}
+
+struct Mount(Calls, Option<Process>);
+
+impl FileSystem for Mount {
+    fn before_call(&self) -> io::Result<()> {
+        self.1.iter().try_for_each(Process::before_call)
+    }
+
+    fn rename_new(&self, file: &Path, name: &Path) -> io::Result<()> {
+        match self.0 {
+            Calls::All => names::rename_new(file, name),
+            Calls::OnlyLinks if !file.is_dir() => std::fs::hard_link(file, name),
+            _ => Err(ErrorKind::Unsupported.into()),
+        }
+    }
+
+    fn exchange(&self, one: &Path, other: &Path) -> io::Result<()> {
+        if self.0 == Calls::All { names::exchange(one, other) } else { Err(ErrorKind::Unsupported.into()) }
+    }
+}
+
+/// Some answers have the same sidecar, and some have none.
+pub fn sidecar_of(answer: u64) -> Option<String> {
+    (!answer.is_multiple_of(4)).then(|| format!("<names {}/>", answer % 2))
+}
+
+impl Site {
+    /// In memory where there is such a file system, since every step is synced.
+    pub fn on_disk(name: &str, calls: Calls) -> Site {
+        let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        Site { out: Place::Path(folder.path().join(name)), medium: Medium::Disk(folder, calls) }
+    }
+
+    pub fn in_store(name: &str, server: Arc<Mutex<Server>>) -> Site {
+        Site { out: Place::Url(format!("s3://maps/{name}")), medium: Medium::Store(server) }
+    }
+
+    /// The log as a process reaches it, unread.
+    pub fn log_for(&self, process: Option<&Process>) -> Log {
+        let (layout, process) = (Layout { out: self.out.clone(), link: None }, process.cloned());
+        let storage: Arc<dyn Storage> = match &self.medium {
+            Medium::Disk(_, calls) => Arc::new(Disk::new(layout.clone(), Arc::new(Mount(*calls, process)))),
+            Medium::Store(server) => Arc::new(Objects::new(layout.clone(), Arc::new(Client(server.clone(), process)))),
+        };
+        Log::in_storage(layout, storage)
+    }
+
+    pub fn log(&self) -> Log {
+        self.log_for(None).reread().unwrap()
+    }
+
+    pub fn claim(&self) -> Draft {
+        let mut draft = Draft::new(self.log(), Terms::default());
+        draft.claim(draft.log.position()).unwrap();
+        draft
+    }
+
+    pub fn publish(&self, answer: u64) -> Published {
+        publish(&self.claim(), answer).unwrap()
+    }
+
+    /// A file's text, without what signs it.
+    pub fn read(&self, file: &Place) -> Option<String> {
+        let content = match &self.medium {
+            Medium::Disk(..) => Bytes::from(std::fs::read(file.to_string()).ok()?),
+            Medium::Store(server) => server.lock().unwrap().objects.get(&file.to_string())?.0.clone(),
+        };
+        let start = if content.starts_with(&GZIP_HEADER[..3]) { GZIP_HEADER.len() } else { 0 };
+        Some(String::from_utf8_lossy(&content[start..]).trim_end().into())
+    }
+
+    /// Writes a file as a user does, in place or by a rename. Says whether its folder was there.
+    pub fn write(&self, file: &Place, text: &str, is_in_place: bool) -> bool {
+        match &self.medium {
+            Medium::Disk(..) if is_in_place => std::fs::write(file.to_string(), text).is_ok(),
+            Medium::Disk(folder, _) => {
+                let mine = tempfile::NamedTempFile::new_in(folder).unwrap();
+                std::fs::write(&mine, text).is_ok() && mine.persist(file.to_string()).is_ok()
+            }
+            Medium::Store(server) => !server.lock().unwrap().store(file.to_string(), text.to_owned().into()).is_empty(),
+        }
+    }
+
+    /// The texts of all files under a folder.
+    pub fn texts_in(&self, folder: &Place) -> Vec<String> {
+        let files = self.log_for(None).storage.files(folder, Detail::Sizes).unwrap();
+        files.keys().filter_map(|path| self.read(&suffixed(folder, path))).collect()
+    }
+
+    /// The files that have the pixels of the map at OUT, for each way to open it.
+    pub fn views(&self) -> Vec<Vec<Place>> {
+        let out = &self.out;
+        if !out.file_name().ends_with(".zarr") {
+            let pieces = |index: &str| index.lines().map(|piece| out.parent().join(piece)).collect();
+            return Vec::from_iter(self.read(out).map(|text| if text.contains(".pieces/") { pieces(&text) } else { vec![out.clone()] }));
+        }
+        let json = |path| serde_json::from_str::<Value>(&self.read(&out.join(path))?).ok();
+        let arrays = [json("labels/.zarray"), json(".zmetadata").map(|index| index["metadata"]["labels/.zarray"].clone())];
+        let chunk = |array: &Value, column| out.join(&format!("labels/0{}{column}", array["dimension_separator"].as_str().unwrap()));
+        arrays.iter().flatten().map(|array| (0..PIECES).map(|column| chunk(array, column)).collect()).collect()
+    }
+
+    /// The answer that each of those shows, which must be whole. A user's edits are passed over.
+    pub fn answers(&self) -> Vec<u64> {
+        let answer = |files: Vec<Place>| {
+            let texts = files.iter().map(|file| self.read(file).unwrap_or_else(|| panic!("{file} is missing")));
+            let mut answers: Vec<u64> = texts.filter(|it| !it.starts_with("by hand")).map(|it| it.parse().unwrap()).collect();
+            answers.dedup();
+            assert!(answers.len() <= 1, "OUT is a mixture of {answers:?}");
+            answers.pop()
+        };
+        let mut answers: Vec<_> = self.views().into_iter().filter_map(answer).collect();
+        answers.dedup();
+        answers
+    }
+}
+
+/// Writes the parts of a map whose every pixel is this answer.
+pub fn write(draft: &Draft, answer: u64) -> Result<Contents, OutputError> {
+    let (layout, mut text) = (&draft.log.layout, answer.to_string());
+    let mut contents = Contents { about: answer.into(), ..Contents::default() };
+    let mut put = |part: Part, text: &str| {
+        draft.make_room_for(&part)?;
+        contents.parts.push(part.clone());
+        match part {
+            Part::Inner(path) => draft.put_chunk(path, [GZIP_HEADER, text.as_bytes()].concat().into()),
+            _ => draft.put(&part, &mut text.as_bytes(), text.len() as u64),
+        }
+    };
+    if layout.is_zarr() {
+        (0..PIECES).try_for_each(|column| put(Part::Inner(format!("labels/0.{column}")), &text))?;
+        let array = json!({"shape": [1, PIECES], "dimension_separator": ".", "compressor": {"id": "gzip"}});
+        let files = [("/.zmetadata", json!({"metadata": {"labels/.zarray": array}})), ("/labels/.zarray", array), ("/.zgroup", json!({}))];
+        contents.metadata.extend(files.map(|(suffix, json)| (suffix.into(), json.to_string().into())));
+        return Ok(contents);
+    }
+    if layout.is_mosaic() {
+        (0..PIECES).try_for_each(|piece| put(Part::InPlace(Area::Pieces, piece.to_string()), &text))?;
+        text = (0..PIECES).map(|piece| format!("{}/{piece}\n", draft.path_of_pieces())).collect();
+    }
+    put(Part::File, &text)?;
+    contents.metadata.extend(sidecar_of(answer).map(|text| (AUXILIARY.into(), text.into())));
+    Ok(contents)
+}
+
+pub fn publish(draft: &Draft, answer: u64) -> Result<Published, OutputError> {
+    let contents = if draft.is_open()? { write(draft, answer)? } else { Contents::default() };
+    draft.commit(&contents, &|_| Ok(()))
+}

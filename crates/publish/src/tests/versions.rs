@@ -1,0 +1,143 @@
+//! What is kept, shared and refused, with one writer at a time.
+
+use fastrand::Rng;
+use seamline_io::OutputError;
+
+use super::bucket::{Habits, Server};
+use super::maps::{self, Calls, NAMES, Site};
+use crate::layout::suffixed;
+use crate::{AUXILIARY, Area, Contents, Kept, Part};
+
+fn sites(name: &str) -> [Site; 3] {
+    let store = |has_random_tags| Site::in_store(name, Server::new(Habits { has_random_tags, ..Habits::default() }, Rng::with_seed(0)));
+    [Site::on_disk(name, Calls::All), store(false), store(true)]
+}
+
+fn listing(site: &Site) -> Vec<(u64, Kept)> {
+    site.log().versions().unwrap().iter().map(|it| (it.name.parse().unwrap(), it.kept)).collect()
+}
+
+fn publish_all(site: &Site, answers: impl IntoIterator<Item = u64>) {
+    answers.into_iter().for_each(|answer| drop(site.publish(answer)));
+}
+
+#[test]
+fn a_version_is_kept_until_the_next_commit_and_can_be_brought_back() {
+    for site in NAMES.into_iter().flat_map(sites) {
+        publish_all(&site, 1..=3);
+        assert_eq!(listing(&site), [(2, Kept::Previous), (3, Kept::Current)]);
+        for answer in [2, 3, 2] {
+            site.log().restore(&site.log().versions().unwrap()[0]).unwrap();
+            assert_eq!(site.answers(), [answer]);
+            assert_eq!(listing(&site).len(), 2);
+        }
+    }
+}
+
+#[test]
+fn an_edited_version_is_kept_for_good() {
+    for site in NAMES.into_iter().flat_map(sites) {
+        site.publish(1);
+        site.write(&site.views()[0][0], "7", true);
+        publish_all(&site, 2..=5);
+        assert_eq!(listing(&site), [(1, Kept::SetAside), (4, Kept::Previous), (5, Kept::Current)]);
+        site.log().restore(&site.log().versions().unwrap()[0]).unwrap();
+        assert_eq!(site.read(&site.views()[0][0]).unwrap(), "7");
+    }
+}
+
+#[test]
+fn what_was_kept_stays_when_the_records_are_removed() {
+    for site in NAMES.into_iter().flat_map(sites) {
+        publish_all(&site, 1..=2);
+        site.log().storage.discard(&site.log().layout.records()).unwrap();
+        publish_all(&site, 3..=6);
+        let all = site.texts_in(&site.out.parent());
+        assert_eq!(["1", "2", "3"].map(|answer| all.contains(&answer.into())), [true, true, false]);
+    }
+}
+
+#[test]
+fn a_viewers_sidecar_outlives_its_map_and_does_not_keep_that() {
+    for site in sites("map.tif") {
+        site.publish(1);
+        site.write(&suffixed(&site.out, AUXILIARY), "statistics", true);
+        publish_all(&site, 2..=4);
+        assert_eq!(listing(&site), [(1, Kept::OnlySidecars), (3, Kept::Previous), (4, Kept::Current)]);
+    }
+}
+
+#[test]
+fn a_copy_of_an_index_keeps_its_pieces_even_if_it_is_put_back_by_hand() {
+    for is_put_back in [false, true] {
+        for site in sites("map.vrt") {
+            site.publish(1);
+            let (index, pieces) = (site.read(&site.out).unwrap(), site.views().concat());
+            site.publish(2);
+            site.write(&if is_put_back { site.out.clone() } else { site.out.parent().join("backup.vrt") }, &index, false);
+            publish_all(&site, 3..=5);
+            assert!(pieces.iter().all(|piece| site.read(piece).as_deref() == Some("1")));
+        }
+    }
+}
+
+#[test]
+fn nothing_is_committed_with_a_part_missing() {
+    for site in sites("map.zarr") {
+        site.publish(1);
+        let draft = site.claim();
+        let mut contents = maps::write(&draft, 2).unwrap();
+        contents.parts.push(Part::Inner("labels/0.9".into()));
+        assert!(matches!(draft.commit(&contents, &|_| Ok(())), Err(OutputError::Failed { .. })));
+        assert_eq!((site.answers(), listing(&site)), (vec![1], vec![(1, Kept::Current)]));
+    }
+}
+
+/// A new index over the pieces of the current version, with a part that only we read.
+fn update(site: &Site, multipliers: &str) -> impl FnOnce() -> Result<(), OutputError> + use<> {
+    let (draft, index) = (site.claim(), site.read(&site.out).unwrap());
+    let parent = draft.log.current().unwrap().clone();
+    let parts = vec![Part::File, Part::InPlace(Area::Extras, "multipliers".into())];
+    for (part, text) in parts.iter().zip([&index, multipliers]) {
+        draft.make_room_for(part).unwrap();
+        draft.put(part, &mut text.as_bytes(), text.len() as u64).unwrap();
+    }
+    let shared = parent.folders.into_iter().filter(|folder| folder.area == Area::Pieces).collect();
+    move || draft.commit(&Contents { parts, shared, parent: Some(parent.number), ..Contents::default() }, &|_| Ok(())).map(drop)
+}
+
+#[test]
+fn shared_pieces_and_extra_parts_last_as_long_as_their_versions() {
+    for site in sites("map.vrt") {
+        let texts_in = |area| {
+            let mut texts = site.texts_in(&site.log().layout.area(area));
+            texts.sort();
+            texts.concat()
+        };
+        site.publish(1);
+        ["a", "b", "c"].into_iter().for_each(|multipliers| update(&site, multipliers)().unwrap());
+        assert_eq!((site.answers(), texts_in(Area::Extras)), (vec![1], "bc".into()));
+        publish_all(&site, 2..=3);
+        assert_eq!([Area::Pieces, Area::Extras].map(texts_in), ["2233", ""]);
+    }
+}
+
+#[test]
+fn an_update_replaces_only_the_version_that_it_was_made_from() {
+    for site in sites("map.vrt") {
+        site.publish(1);
+        let (earlier, later) = (update(&site, "a"), update(&site, "b"));
+        earlier().unwrap();
+        assert!(matches!(later(), Err(OutputError::Overtaken { .. })));
+    }
+}
+
+#[test]
+fn a_store_that_ignores_conditions_takes_only_new_names() {
+    for name in NAMES {
+        let site = Site::in_store(name, Server::new(Habits { ignores_conditions_of_puts: true, ..Habits::default() }, Rng::with_seed(0)));
+        site.publish(1);
+        assert!(matches!(maps::publish(&site.claim(), 2), Err(OutputError::Unusable(_))));
+        assert_eq!(site.answers(), [1]);
+    }
+}

@@ -12,7 +12,7 @@ use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, Files, Metadata};
-use crate::layout::{SHARED, suffixed};
+use crate::layout::{SHARED, STAGED, suffixed};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::nonce;
 use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
@@ -278,8 +278,8 @@ impl Draft {
     fn locate(&self, part: &Part) -> (Place, String) {
         let layout = &self.log.layout;
         match part {
-            Part::File => (layout.draft(self.id()), format!("/{}/map", self.source)),
-            Part::Inner(path) => (layout.draft(self.id()), format!("/{SHARED}/map/{path}")),
+            Part::File => (layout.draft(self.id()), format!("/{}/{STAGED}", self.source)),
+            Part::Inner(path) => (layout.draft(self.id()), format!("/{SHARED}/{STAGED}/{path}")),
             Part::InPlace(area, path) => (layout.folder(*area, self.id()), format!("/{path}")),
         }
     }

@@ -22,6 +22,9 @@ pub(crate) const HIDDEN: &str = ".seamline";
 /// The folder in a draft that all machines write to.
 pub(crate) const SHARED: &str = "parts";
 
+/// The name in such a folder of what is to become OUT.
+pub(crate) const STAGED: &str = "map";
+
 #[derive(Clone)]
 pub(crate) struct Layout {
     /// Without a link at its end.
@@ -65,7 +68,7 @@ impl Layout {
 
     /// What is to become OUT, in one of a draft's folders.
     pub fn staged(&self, draft: DraftId, source: &str) -> Place {
-        self.draft(draft).join(source).join("map")
+        self.draft(draft).join(source).join(STAGED)
     }
 
     pub fn area(&self, area: Area) -> Place {

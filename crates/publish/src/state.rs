@@ -200,7 +200,7 @@ impl State {
     /// Whether a version is no longer kept.
     pub fn has_expired(&self, number: u64) -> bool {
         let is_previous = self.previous.as_ref().is_some_and(|it| it.number == number);
-        number + 1 < self.version() && !is_previous && !self.retained.contains_key(&number)
+        (self.base..self.version().saturating_sub(1)).contains(&number) && !is_previous && !self.retained.contains_key(&number)
     }
 }
 

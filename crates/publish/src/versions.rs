@@ -65,6 +65,7 @@ impl Log {
                 _ if !files::has_map(&found) => (Kept::OnlySidecars, None),
                 None => (Kept::Current, tail.current.clone()),
                 Some(Ok(number)) if tail.has_expired(number) => return Ok(None),
+                Some(Ok(number)) if number < tail.base => (Kept::SetAside, None),
                 Some(Ok(number)) => match tail.retained.get(&number) {
                     Some(&Some(commit)) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
                     Some(None) => (Kept::SetAside, None),

@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use seamline_store::{Bucket, Place, Upload};
 
 use crate::files::{self, AUXILIARY, Files, Metadata, SIDECARS};
-use crate::layout::{Layout, suffixed};
+use crate::layout::{Layout, STAGED, suffixed};
 use crate::nonce;
 use crate::state::{DraftId, Stamps, Version};
 use crate::storage::{Detail, Installed, IsPending, Obstacle, Plan, Staging, Step, Storage, each, unless_absent};
@@ -98,6 +98,25 @@ impl Objects {
         Ok(self.conditions()?.on_copies && self.bucket.can_copy(&self.layout.out, size))
     }
 
+    /// Writes a part. It `is_fenced` if its condition at OUT may hold again, so that only the want of its source stops a
+    /// late copy. A put that arrived again would bring that back, so such a part is sent as an upload.
+    fn stage(&self, draft: DraftId, part: &Place, (content, size): (&mut dyn Read, u64), is_fenced: bool) -> io::Result<()> {
+        if size <= WHOLE_BYTES_MAX && !is_fenced {
+            let mut whole = vec![0; size as usize];
+            content.read_exact(&mut whole)?;
+            return self.bucket.put(part, whole.into(), None).map(drop);
+        }
+        let watch = |upload: Upload| match upload {
+            Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id),
+            _ => Ok(()),
+        };
+        match self.bucket.upload(part, (content, size), None, &watch) {
+            // A request that was repeated may find that its own first try has completed the upload.
+            Err(error) if error.kind() == ErrorKind::NotFound && self.bucket.head(part)?.is_some() => Ok(()),
+            uploaded => uploaded.map(drop),
+        }
+    }
+
     /// Notes the id of an upload, so that whoever discards the draft aborts it.
     fn note(&self, draft: DraftId, object: &Place, upload: &str) -> io::Result<()> {
         let path = object.to_string().split_off(self.layout.out.parent().to_string().len() + 1);
@@ -170,22 +189,8 @@ impl Storage for Objects {
     }
 
     fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<()> {
-        // Two versions of a single file may have one tag, so only the want of its source stops a late copy of that. A
-        // put that arrived again would bring the source back.
-        if size <= WHOLE_BYTES_MAX && part.file_name() != "map" {
-            let mut whole = vec![0; size as usize];
-            content.read_exact(&mut whole)?;
-            return self.bucket.put(part, whole.into(), None).map(drop);
-        }
-        let watch = |upload: Upload| match upload {
-            Upload::Begun(id) if size > UNNOTED_BYTES_MAX => self.note(draft, part, id),
-            _ => Ok(()),
-        };
-        match self.bucket.upload(part, (content, size), None, &watch) {
-            // A request that was repeated may find that its own first try has completed the upload.
-            Err(error) if error.kind() == ErrorKind::NotFound && self.bucket.head(part)?.is_some() => Ok(()),
-            uploaded => uploaded.map(drop),
-        }
+        // Two versions of a single file may have one tag.
+        self.stage(draft, part, (content, size), part.file_name() == STAGED)
     }
 
     fn sign(&self, DraftId { claim, .. }: DraftId, content: Bytes) -> Bytes {
@@ -248,13 +253,14 @@ impl Storage for Objects {
             true => !old.contains_key(*suffix) || text(&old, suffix) != text(&metadata, suffix),
             false => files::is_json(suffix) && !is_alike,
         };
-        let remove_first = found.keys().filter(is_misleading).cloned().collect();
+        let remove_first: Vec<_> = found.keys().filter(is_misleading).cloned().collect();
 
         let source = nonce();
         let staged = self.layout.staged(draft, &source);
         let stage = |&(suffix, content): &(&String, &Bytes)| {
             let content = self.sign(draft, content.clone());
-            self.bucket.put(&suffixed(&staged, suffix), content.clone(), None)?;
+            let takes_a_free_name = !found.contains_key(suffix) || remove_first.contains(suffix);
+            self.stage(draft, &suffixed(&staged, suffix), (&mut &*content, content.len() as u64), takes_a_free_name)?;
             Ok((suffix.clone(), content.len() as u64))
         };
         let (last, others) = each(self.width(), &metadata, stage)?.into_iter().partition(|(it, _)| zarr::is_index(it));
@@ -266,7 +272,7 @@ impl Storage for Objects {
 
     fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool> {
         let found = self.files(&self.layout.draft(version.draft), Detail::Sizes)?;
-        let has_all = |step: &Step| step.parts.keys().all(|it| found.contains_key(&format!("/{}/map{it}", step.source)));
+        let has_all = |step: &Step| step.parts.keys().all(|it| found.contains_key(&format!("/{}/{STAGED}{it}", step.source)));
         Ok(plan.steps.iter().all(has_all))
     }
 

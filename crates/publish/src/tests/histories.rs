@@ -120,9 +120,10 @@ impl History {
         let is_all_known = state.is_pending || allowed.iter().all(|it| it.stamps.is_some());
         assert!(is_all_known || !self.by_hand.lock().unwrap().is_empty(), "a version was lost");
         for answer in site.answers() {
-            assert!(allowed.iter().any(|it| it.about == answer), "OUT shows {answer}, and the log has {state:#?}");
+            assert!(allowed.iter().any(|it| it.about == answer), "OUT shows {answer}, and the log has {state:?}");
             let sidecar = site.read(&suffixed(&site.out, AUXILIARY)).filter(|text| text != "<PAMDataset/>");
-            assert!(sidecar == sidecar_of(answer) || (sidecar.is_none() && state.is_pending), "{answer} has {sidecar:?}");
+            let own = sidecar_of(answer).filter(|_| !site.out.file_name().ends_with(".zarr"));
+            assert!(sidecar == own || (sidecar.is_none() && state.is_pending), "{answer} has {sidecar:?}");
         }
         let is_moving = state.is_pending && matches!(site.medium, Medium::Disk(_, Calls::OnlyLinks | Calls::OnlyRenames));
         assert!(!site.views().is_empty() || state.version() <= u64::from(state.is_pending) || is_moving, "OUT is gone");
@@ -165,7 +166,7 @@ impl History {
         }
         assert_eq!(site.texts_in(&log.layout.drafts()), [""; 0], "a draft is left");
         let left: Vec<_> = all.iter().filter(|text| text.parse().is_ok_and(|answer: u64| answer < ANSWERS)).collect();
-        assert!(left.is_empty() || !is_untouched, "an old version is left: {:#?}", log.versions());
+        assert!(left.is_empty() || !is_untouched, "an old version is left: {:?}", log.versions());
     }
 }
 

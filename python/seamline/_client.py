@@ -36,9 +36,13 @@ class Client:
     ) -> Job:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
+        # To stage a lazy array may take hours, and a map that is begun meanwhile must stay.
+        paths = (output, options.get("confidence"))
+        path, confidence = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
+        seen = None if path is None else wait(self._cluster().positions(path, confidence))
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
-            name = wait(_native.run(goal, keywords | {"detach": True}), progress)
+            name = wait(_native.run(goal, keywords | {"detach": True}, seen=seen), progress)
         return Job(self, name)
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:

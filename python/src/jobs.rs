@@ -44,9 +44,15 @@ impl Places {
 
 /// Runs a job with these keywords. A dry run fails if the job would be refused.
 #[pyfunction]
-#[pyo3(signature = (goal, keywords, places = None))]
-pub fn run(goal: &Bound<'_, PyAny>, keywords: &Bound<'_, PyAny>, places: Option<&Places>) -> PyResult<Call> {
+#[pyo3(signature = (goal, keywords, places = None, seen = None))]
+pub fn run(
+    goal: &Bound<'_, PyAny>,
+    keywords: &Bound<'_, PyAny>,
+    places: Option<&Places>,
+    seen: Option<&Bound<'_, PyAny>>,
+) -> PyResult<Call> {
     let options = JobOptions::from_keywords(read(goal, "goal")?, read(keywords, "a keyword")?).map_err(raise)?;
+    let options = options.having_seen(seen.map(|seen| read(seen, "seen")).transpose()?);
     let places = places.and_then(Places::hand_over);
     Call::start(move |caller| match options.run_hosted(places, caller)? {
         Outcome::Estimated(estimate) if estimate.refusal.is_some() => {
@@ -113,6 +119,12 @@ impl Cluster {
             let objection = client.objection_to_ending(&status, &job)?.map(|why| why.to_string());
             Ok((status.job, objection))
         })
+    }
+
+    fn positions(&self, path: PathBuf, confidence: Option<PathBuf>) -> PyResult<Call> {
+        let to = Destination { path, confidence, ..Destination::default() }.absolute();
+        let (address, login) = (self.address.clone(), self.login.clone());
+        Call::start(move |caller| Ok(login.connect(address.as_deref(), caller)?.patient().read_positions(&to)?))
     }
 
     fn status(&self, job: String) -> PyResult<Call> {

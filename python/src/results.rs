@@ -33,7 +33,13 @@ pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {
 
 /// Writes the raster that the job itself would have. `values` are its classes, and not their codes, or its probabilities as (y, x, classes).
 #[pyfunction]
-pub fn save_raster(python: Python<'_>, answer: &Bound<'_, PyAny>, values: &[u8], path: PathBuf, overwrite: bool) -> PyResult<()> {
+pub fn save_raster(
+    python: Python<'_>,
+    answer: &Bound<'_, PyAny>,
+    values: &[u8],
+    path: PathBuf,
+    overwrite: bool,
+) -> PyResult<()> {
     let Answer { best, window, .. } = read(answer, "the answer")?;
     seamline_raster::reread_store_settings();
     let save = || {

@@ -43,6 +43,9 @@ def test_a_job_is_found_by_its_name_its_key_or_the_start_of_its_id(users):
     again = finish(ben, "--name", "north field")
     refused = jobs.run("forget", "north field", env=ben)
     assert refused.returncode == 2 and his in refused.stderr and again in refused.stderr
+    assert ask(ada, "jobs", "--user", "ben") == []
+    for job in (his, again):
+        ask(ben, "share", job, "ada")
     assert [job["job"] for job in ask(ada, "jobs", "--user", "ben")] == [his, again]
     for word in ("south field", hers[:3], ""):
         assert jobs.run("status", word, env=ben).returncode == 2

@@ -82,7 +82,9 @@ impl From<OutputError> for Failure {
         match error {
             OutputError::Unusable(why) | OutputError::MayBeInput(why) => Failure::BadInput(why),
             OutputError::NoRoom { .. } | OutputError::NoMemory(_) => Failure::Refused(error.to_string()),
-            OutputError::Failed { .. } | OutputError::Unseen(_) | OutputError::Overtaken { .. } => Failure::Failed(error.to_string()),
+            OutputError::Failed { .. } | OutputError::Unseen(_) | OutputError::Overtaken { .. } => {
+                Failure::Failed(error.to_string())
+            }
         }
     }
 }

@@ -31,8 +31,8 @@ pub use folder::{Fingerprint, Folder, Purpose, Scale};
 pub use mosaic::Mosaic;
 pub use npy::Element;
 pub use output::{
-    BeliefFile, CertificateFile, CodeTable, Finished, GraphLabelFile, GraphMarginalFile, LabelFile,
-    OutputError, Staged, TEMPORARY_PREFIX, colour, export, names,
+    BeliefFile, CertificateFile, CodeTable, Finished, GraphLabelFile, GraphMarginalFile, LabelFile, OutputError,
+    Staged, TEMPORARY_PREFIX, colour, export, names,
 };
 pub use scenes::{ArrayFile, Codes, Parcels, annotated, guided};
 pub use size::Size;

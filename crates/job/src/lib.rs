@@ -52,8 +52,8 @@ pub use model::{
     Window, read_graph_weights, read_weights,
 };
 pub use output::{
-    Beginning, Block, Canvas, Conditionals, Confidence, Destination, Draft, Inputs, Claims, PlainFile, Positions, Painter, Piece, PieceWriter,
-    Prepared, Sink, claim_plain_file,
+    Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Painter, Piece,
+    PieceWriter, PlainFile, Positions, Prepared, Sink, claim_plain_file, is_url,
 };
 pub use seamline_publish::{Author, Rights, Standing, Writer};
 pub use seamline_raster::{is_raster, real_name, rects};

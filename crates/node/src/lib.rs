@@ -10,8 +10,7 @@
 //! | [`trust`], `privacy` | Who is a node, who is a user, and who sees which job |
 //! | [`api`], `service`, `submission`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting`, `painters` | A node's part in writing a raster: one piece at a time on each thread |
-//! | `publisher` | The leader's part in writing the outputs of jobs whose clients have left |
-//! | `errands`, `peers`, `handover` | Calls to an output's storage that may hang, and finding a node for which they do not |
+//! | `output`, `storage`, `peers` | Writing the outputs of jobs whose clients have left: in the node, in its child, and with other nodes |
 //! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
 //! | `activity`, `recent_log` | What all the nodes are doing and have lately logged, gathered only when somebody asks |
 //! | `quota` | How much of a node they may take |
@@ -24,37 +23,34 @@ mod client;
 mod config;
 mod disk;
 mod driver;
-mod errands;
 mod error;
 pub mod etcd;
 mod expiry;
-mod handover;
 mod http;
 mod machine;
 mod net;
 mod node;
-mod occupants;
-mod ownership;
+mod output;
 mod painters;
 mod painting;
 mod peers;
 mod pool;
 mod privacy;
-mod publisher;
 mod quarantine;
 mod quota;
 mod recent_log;
 mod sample;
 mod service;
+mod storage;
 mod submission;
 mod tiles;
 pub mod trust;
 
-pub use client::{Alone, Client, Interrupt, Order};
+pub use client::{Alone, Client, Interrupt, Order, serve_quarantine};
 pub use config::{ClusterFile, Member, NodeConfig};
 pub use disk::{check_format, create_private_folder, has_handed_over};
 pub use machine::{default_memory_bytes, default_threads};
 pub use node::Node;
 pub use pool::{watch_idleness, watch_waiting};
-pub use quarantine::{allow_quarantine, node_memory_bytes, serve_quarantine};
+pub use quarantine::{allow_quarantine, node_memory_bytes};
 pub use recent_log::RecentLog;

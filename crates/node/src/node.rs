@@ -23,7 +23,7 @@ use crate::peers::Peers;
 use crate::quarantine::Subject;
 use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry, User};
-use crate::{NodeConfig, expiry, handover, http, machine, publisher};
+use crate::{NodeConfig, expiry, http, machine, output};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -115,15 +115,10 @@ impl Node {
             observer,
             drain: drain.clone(),
         };
-        tasks.spawn(publisher::supervise(
-            host.acting_for(User::first_operator()),
-            host.registry.clone(),
-            operator_token,
-        ));
+        tasks.spawn(output::hold_leases(host.acting_for(User::first_operator()), operator_token, memory_bytes));
         tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
         let service = host.acting_for(User::first_operator());
-        let for_peers =
-            for_peers.merge(handover::routes(&peers, service.clone())).merge(service.second_opinions(&peers));
+        let for_peers = for_peers.merge(output::routes(&peers, service.clone())).merge(service.second_opinions(&peers));
         let routes = http::routes(host).merge(net::for_peers(for_peers));
         tasks.spawn(net::serve(listener, identity, routes, traffic, memory_bytes));
         Ok(Node { data, driver, etcd, drain, anchor, displaced, _tasks: tasks, _etcd_thread: etcd_thread })

@@ -36,6 +36,12 @@ impl Peers {
         others.into_iter().take(ASKED_MAX).map(|it| it.profile.address).collect()
     }
 
+    /// The same without those of this machine.
+    pub fn on_other_machines(&self, mut membership: Membership) -> Vec<Address> {
+        membership.members.retain(|it| it.profile.machine != self.own_machine);
+        self.some(membership)
+    }
+
     pub fn ask(&self, node: &Address, question: &str, limit: Duration) -> RequestBuilder {
         self.http.post(format!("https://{node}{}/{question}", self.path)).timeout(limit)
     }

@@ -59,8 +59,8 @@ impl Service {
     /// A misspelled name would show the job to whoever gets that name one day.
     pub async fn check_users_exist(&self, names: &[String]) -> Result<(), Error> {
         let names: Vec<_> = names.iter().filter(|name| *name != EVERYBODY).collect();
-        let Some(grant) = self.grant.as_ref().filter(|_| !names.is_empty()) else { return Ok(()) };
-        let users = grant.registry.list().await?;
+        let Some(registry) = self.registry.as_ref().filter(|_| !names.is_empty()) else { return Ok(()) };
+        let users = registry.list().await?;
         match names.into_iter().find(|name| users.iter().all(|user| user.name != **name)) {
             Some(name) => Err(Error::Invalid(format!("there is no user {name:?} to share the job with"))),
             None => Ok(()),

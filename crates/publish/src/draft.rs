@@ -30,7 +30,7 @@ pub enum Rights {
     Any,
     /// Only a version that was committed for its user, whether or not that has been edited since.
     Own,
-    /// That, or a map without any commit, which an earlier release is known to have published for its user.
+    /// That, or a map without any commit, which an earlier release has published.
     OwnOrUnlogged,
 }
 
@@ -124,7 +124,14 @@ impl Draft {
     pub fn new(log: Log, terms: Terms) -> Draft {
         // In a store, a late copy is stopped by the want of its source. So no other try may bring that back.
         let source = if let Place::Url(_) = log.place() { nonce() } else { SHARED.into() };
-        Draft { log, terms, claim: Claim::default(), source, has_begun: Arc::default(), may_be_committed: Arc::default() }
+        Draft {
+            log,
+            terms,
+            claim: Claim::default(),
+            source,
+            has_begun: Arc::default(),
+            may_be_committed: Arc::default(),
+        }
     }
 
     /// Refuses, before any work, what the commit of a version with this metadata would refuse as things stand.
@@ -145,12 +152,16 @@ impl Draft {
         let Terms { writer, overwrite } = &self.terms;
         let is_occupied = state.is_pending || files::has_map(found);
         if is_occupied || !found.is_empty() {
-            self.check_rights(state)?;
+            self.check_rights(state, is_occupied)?;
         }
         if is_occupied {
             let folders = state.current.iter().chain(&state.previous).flat_map(|it| &it.folders);
             let doomed = folders.filter(|it| !state.pinned.contains(&it.draft)).map(|it| self.log.place_of(it));
-            objection(&Occupant { version: state.current.as_ref(), is_pending: state.is_pending, doomed: doomed.collect() })?;
+            objection(&Occupant {
+                version: state.current.as_ref(),
+                is_pending: state.is_pending,
+                doomed: doomed.collect(),
+            })?;
         }
         let settled = if state.is_pending { &Files::new() } else { found };
         for obstacle in self.log.storage.obstacles(settled, metadata).map_err(|cause| self.log.failed(cause))? {
@@ -177,13 +188,17 @@ impl Draft {
         Ok(())
     }
 
-    fn check_rights(&self, state: &State) -> Result<(), OutputError> {
+    fn check_rights(&self, state: &State, has_map: bool) -> Result<(), OutputError> {
         let Writer { user, rights, .. } = &self.terms.writer;
         let why = match (rights, state.current.as_ref().map(|it| &it.author.user)) {
-            (Rights::Any, _) | (Rights::OwnOrUnlogged, None) => return Ok(()),
+            (Rights::Any, _) => return Ok(()),
+            (Rights::OwnOrUnlogged, None) if has_map => return Ok(()),
             (_, Some(owner @ Some(_))) if owner == user => return Ok(()),
             (_, Some(Some(owner))) => format!("belongs to {owner}"),
-            _ => format!("is there already, and the cluster has not published it for {}", user.as_deref().unwrap_or("you")),
+            _ => format!(
+                "is there already, and the cluster has not published it for {}",
+                user.as_deref().unwrap_or("you")
+            ),
         };
         let fix = "name another output, remove the file, or ask an operator to run the job";
         Err(OutputError::Unusable(format!("{} {why}; {fix}", self.log.place())))
@@ -254,7 +269,9 @@ impl Draft {
             Standing::Committed | Standing::Published => Ok(false),
             Standing::Unseen => Err(OutputError::Unseen(self.log.place().to_string())),
             Standing::Overtaken(other) => Err(self.overtaken(other)),
-            Standing::Withdrawn => Err(self.log.failed(io::Error::new(io::ErrorKind::Interrupted, "it was cancelled, or its parts were removed"))),
+            Standing::Withdrawn => Err(self
+                .log
+                .failed(io::Error::new(io::ErrorKind::Interrupted, "it was cancelled, or its parts were removed"))),
         }
     }
 
@@ -318,7 +335,11 @@ impl Draft {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(self.log.failed(error)),
             _ => Ok(()),
         };
-        let linked = if self.standing()? == Standing::Open { self.make_room_for(&Part::File).and_then(|()| link()) } else { Ok(()) };
+        let linked = if self.standing()? == Standing::Open {
+            self.make_room_for(&Part::File).and_then(|()| link())
+        } else {
+            Ok(())
+        };
         if linked.is_err() && self.standing()? == Standing::Open {
             linked?;
         }
@@ -342,7 +363,8 @@ impl Draft {
                 let detail = if let Part::InPlace(..) = part { detail } else { Detail::Sizes };
                 listings.push((folder.clone(), self.log.storage.files(&folder, detail)?));
             }
-            found.push(listings.iter().find(|(listed, _)| *listed == folder).and_then(|(_, it)| it.get(&path).cloned()));
+            found
+                .push(listings.iter().find(|(listed, _)| *listed == folder).and_then(|(_, it)| it.get(&path).cloned()));
         }
         Ok(found)
     }
@@ -382,7 +404,10 @@ impl Draft {
             let Ok(committed) = self.log.append(Event::Commit(plan.clone()), next).map_err(failed)? else { continue };
             let number = committed.version();
             let state = self.log.install(committed, Some(&plan)).map_err(|cause| {
-                let fix = format!("the new version is committed, and `seamline versions {}` puts it in place", self.log.place());
+                let fix = format!(
+                    "the new version is committed, and `seamline versions {}` puts it in place",
+                    self.log.place()
+                );
                 failed(io::Error::new(cause.kind(), format!("{cause}; {fix}")))
             })?;
             if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
@@ -394,7 +419,12 @@ impl Draft {
     }
 
     /// Makes sure that all parts are there and that OUT may be replaced, and gives what the commit is to record.
-    fn prepare(&self, state: &State, contents: &Contents, objection: Objection) -> Result<(Version, Arc<Plan>), OutputError> {
+    fn prepare(
+        &self,
+        state: &State,
+        contents: &Contents,
+        objection: Objection,
+    ) -> Result<(Version, Arc<Plan>), OutputError> {
         let Log { storage, layout, .. } = &self.log;
         let failed = |cause| self.log.failed(cause);
         let has_lost_its_base = contents.parent.is_some_and(|parent| parent != state.version())
@@ -408,7 +438,8 @@ impl Draft {
             _ => Ok(()),
         };
         let look = || both(storage.width(), || storage.map(&layout.out, Detail::Sizes), fence);
-        let (stored, (found, ())) = both(storage.width(), || self.find(&contents.parts, Detail::Tags), look).map_err(failed)?;
+        let (stored, (found, ())) =
+            both(storage.width(), || self.find(&contents.parts, Detail::Tags), look).map_err(failed)?;
         self.check_replaceable(state, &found, &contents.metadata, objection)?;
 
         let mut moved = Step { source: SHARED.into(), ..Step::default() };
@@ -432,7 +463,12 @@ impl Draft {
         let (mut plan, stamps) = storage.plan(staging).map_err(failed)?;
         let mut folders = contents.shared.clone();
         for (area, parts) in in_place.into_iter().filter(|(_, parts)| !parts.is_empty()) {
-            folders.push(Folder { area, draft: self.id(), stamp: files::stamps(&parts).map, bytes: files::bytes(&parts) });
+            folders.push(Folder {
+                area,
+                draft: self.id(),
+                stamp: files::stamps(&parts).map,
+                bytes: files::bytes(&parts),
+            });
             plan.in_place.extend(parts);
         }
         let version = Version {
@@ -504,8 +540,10 @@ impl Draft {
     /// Whether a later writer has put the same bytes at OUT. So it is with two clients of one job.
     fn has_same_answer(&self, standing: &Standing, contents: &Contents) -> bool {
         let (Standing::Overtaken(_), Some(mut own)) = (standing, contents.whole.as_ref()) else { return false };
-        let hash = |content: &mut dyn Read| Ok::<_, io::Error>(blake3::Hasher::new().update_reader(content)?.finalize());
-        let mut compare = || own.rewind().and(Ok(hash(&mut own)? == hash(&mut self.log.storage.open(self.log.place(), 0)?)?));
+        let hash =
+            |content: &mut dyn Read| Ok::<_, io::Error>(blake3::Hasher::new().update_reader(content)?.finalize());
+        let mut compare =
+            || own.rewind().and(Ok(hash(&mut own)? == hash(&mut self.log.storage.open(self.log.place(), 0)?)?));
         compare().unwrap_or(false)
     }
 }

@@ -119,7 +119,8 @@ impl Log {
 
     pub(crate) fn reread(&self) -> io::Result<Log> {
         let Log { storage, layout, .. } = self;
-        let (names, kept) = both(storage.width(), || storage.entries(&layout.records()), || storage.entries(&layout.all_kept()))?;
+        let (names, kept) =
+            both(storage.width(), || storage.entries(&layout.records()), || storage.entries(&layout.all_kept()))?;
         let last = names.iter().filter_map(|name| name.strip_suffix(".json")?.parse().ok()).max();
         let record = last.map(|number| self.record(number)).transpose()?.flatten();
         let base = kept.iter().filter_map(|name| number_in(name)?.checked_add(1)).max().unwrap_or(0);

@@ -12,6 +12,13 @@ pub struct Position {
     pub(crate) number: u64,
 }
 
+impl Position {
+    /// Whether both are of one log. Two readings of a log without records are not.
+    pub fn is_in_log_of(self, other: Position) -> bool {
+        self.log == other.log
+    }
+}
+
 /// Who has written a version. A command has neither.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Author {
@@ -193,7 +200,8 @@ impl State {
 
     /// Whether anything needs the [folders](Folder) of a draft. Once nothing does, no later version can share them.
     pub fn needs(&self, draft: DraftId) -> bool {
-        let mut folders = [&self.current, &self.replaced, &self.previous].into_iter().flatten().flat_map(|it| &it.folders);
+        let mut folders =
+            [&self.current, &self.replaced, &self.previous].into_iter().flatten().flat_map(|it| &it.folders);
         self.pinned.contains(&draft) || folders.any(|folder| folder.draft == draft)
     }
 

@@ -94,7 +94,9 @@ impl Log {
         let parent = layout.out.parent();
         let mut names = storage.entries(&parent)?;
         names.retain(|name| IN_NAMES_OF_COPIES.iter().any(|part| name.to_ascii_lowercase().contains(part)));
-        names.retain(|name| *name != layout.out.file_name() && !name.ends_with(".pieces") && !files::is_incidental(name));
+        names.retain(|name| {
+            *name != layout.out.file_name() && !name.ends_with(".pieces") && !files::is_incidental(name)
+        });
         let set_aside = is_any_set_aside.then(|| layout.kept(state.version() - 1));
         let shows_them = |index: &Place| {
             if !index.file_name().ends_with(".vrt") && !storage.begins_with(index, b'<')? {

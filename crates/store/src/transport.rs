@@ -98,7 +98,9 @@ impl Connector {
 
     /// Adds the task's condition, unless the server says that it knows no such thing.
     async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if let (Ok(Some(generation)), true) = (IF_GENERATION.try_with(|it| *it), ["DELETE", "PUT"].contains(&request.method().as_str())) {
+        if let (Ok(Some(generation)), true) =
+            (IF_GENERATION.try_with(|it| *it), ["DELETE", "PUT"].contains(&request.method().as_str()))
+        {
             request.headers_mut().insert("x-goog-if-generation-match", generation.into());
         }
         let is_for_an_upload = request.uri().query().is_some_and(|query| query.contains("uploadId="));

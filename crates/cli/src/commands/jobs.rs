@@ -160,7 +160,8 @@ impl Command {
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
             Command::Fetch { job, output, confidence, window, replacing: Replacing { overwrite } } => {
- job.fetch(Destination { path: output, confidence, window: None, overwrite }, window) }
+                job.fetch(Destination { path: output, confidence, window: None, overwrite }, window)
+            }
         }
     }
 }

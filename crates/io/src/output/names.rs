@@ -35,7 +35,11 @@ fn rename_with(file: &Path, name: &Path, flags: RenameFlags) -> io::Result<()> {
 /// File systems have many ways to say that they lack a call.
 fn or_unsupported(error: io::Error) -> io::Error {
     let ways = [Errno::INVAL, Errno::NOSYS, Errno::PERM, Errno::NOTSUP, Errno::OPNOTSUPP];
-    if Errno::from_io_error(&error).is_some_and(|it| ways.contains(&it)) { ErrorKind::Unsupported.into() } else { error }
+    if Errno::from_io_error(&error).is_some_and(|it| ways.contains(&it)) {
+        ErrorKind::Unsupported.into()
+    } else {
+        error
+    }
 }
 
 /// Makes a name durable. A folder that may not be read, or whose file system has no such call, cannot be helped.

@@ -24,6 +24,16 @@ pub struct Positions(Vec<Position>);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claims(Vec<Claim>);
 
+impl Positions {
+    /// A node has read these. Wherever its client turns out to read the same log, the client's earlier reading counts.
+    pub fn or_earlier(self, before: &Positions, after: &Positions) -> Positions {
+        let readings = self.0.into_iter().zip(&before.0).zip(&after.0);
+        Positions(
+            readings.map(|((node, before), after)| if node.is_in_log_of(*after) { *before } else { node }).collect(),
+        )
+    }
+}
+
 impl Beginning {
     /// This writes nothing.
     pub fn now(to: &Destination) -> Beginning {
@@ -65,7 +75,13 @@ impl Destination {
     }
 
     /// Gives a job that is being submitted its place in the order of writers. A claim that is never used stops nobody.
-    pub fn claim(&self, Positions(seen): &Positions, writer: &Writer, task: &Task, model: &About) -> Result<Claims, OutputError> {
+    pub fn claim(
+        &self,
+        Positions(seen): &Positions,
+        writer: &Writer,
+        task: &Task,
+        model: &About,
+    ) -> Result<Claims, OutputError> {
         let mut draft = self.checked(Beginning::now(self).0, writer, task, model)?;
         let seen = || seen.iter().copied().chain(std::iter::repeat(Position::default()));
         draft.versions().zip(seen()).try_for_each(|(version, seen)| version.check_in_time(seen))?;

@@ -3,7 +3,7 @@
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
 use seamline_publish::{Claim, Draft, Log, Terms};
-use seamline_raster::{MapDraft, Block, Content, Encoder, Output, PieceWriter, cache, rects, z_order};
+use seamline_raster::{Block, Content, Encoder, MapDraft, Output, PieceWriter, cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
 use super::confidence::Confidence;

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use seamline_job::{About, Destination, Goal, Model, Reading, Settings, Source, Spec, Task, Upload};
+use seamline_job::{About, Destination, Goal, Model, Positions, Reading, Settings, Source, Spec, Task, Upload};
 use seamline_model::{InputError, Round};
 use seamline_protocol::{Estimate, JobState, JobStatus, Priority, Publication};
 use serde::{Deserialize, Serialize};
@@ -62,10 +62,15 @@ pub struct JobRequest {
     pub engine: Option<String>,
     // Off by default, since the nodes must be allowed to write there. Set it if no client will wait for the job. No
     // gain in time was measured. See journal/publishing-without-a-client.md.
-    /// Where the cluster is to publish the result, with no client's help. Every node must be able to write there.
+    /// Where the cluster is to publish the result, with no client's help.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub output: Option<Destination>,
+    /// The output's positions when the client began. The job replaces nothing that was begun later. By default, the
+    /// node that takes the request reads them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Object>>)]
+    pub seen: Option<Positions>,
 }
 
 impl JobRequest {
@@ -84,6 +89,7 @@ impl JobRequest {
             rounds_ahead: None,
             priority: None,
             output: None,
+            seen: None,
             engine: Some(seamline_job::engine().into()),
         }
     }

@@ -65,10 +65,7 @@ impl Client {
         }
         if output.is_some() {
             order.request.output = output;
-            self.check_readable(&order.request).map_err(|error| match error {
-                Error::Unreadable(why) => Error::Invalid(format!("the cluster cannot publish the output: {why}")),
-                error => error,
-            })?;
+            self.check_writable(&order.request)?;
         }
         Ok(order)
     }
@@ -148,31 +145,20 @@ impl Order<'_> {
     }
 
     /// Uploads and submits. `progress` is told which part of the model is safe, from 0 to 1.
-    pub fn submit(self, progress: impl FnMut(f32)) -> Result<JobId, Error> {
-        self.submit_if(|| Ok(()), progress)
-    }
-
-    /// The same, unless `check` fails once the model is safe.
-    pub fn submit_if<E: From<Error>>(
-        mut self,
-        check: impl Fn() -> Result<(), E>,
-        mut progress: impl FnMut(f32),
-    ) -> Result<JobId, E> {
+    pub fn submit(mut self, mut progress: impl FnMut(f32)) -> Result<JobId, Error> {
         if self.transfer.as_ref().is_some_and(|transfer| !transfer.unsent().is_empty()) {
             self.check_room()?;
             self.send(&mut progress)?;
         }
         for _ in 0..RESENDS_MAX {
-            check()?;
             match (self.client.submit(&self.request), &self.transfer) {
                 (Err(Error::NotFound(_) | Error::Unreadable(_)), Some(transfer)) => {
                     self.client.wait(transfer.resend(&self.client.place, &mut progress))?;
                 }
-                (outcome, _) => return Ok(outcome?),
+                (outcome, _) => return outcome,
             }
         }
-        check()?;
-        Ok(self.client.submit(&self.request)?)
+        self.client.submit(&self.request)
     }
 
     fn send(&mut self, progress: impl FnMut(f32)) -> Result<(), Error> {

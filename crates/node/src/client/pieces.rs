@@ -12,6 +12,7 @@ use futures_util::future::{FutureExt, LocalBoxFuture};
 use futures_util::stream::{self, FuturesUnordered, Stream, StreamExt, TryStreamExt};
 use reqwest::Method;
 use seamline_io::OutputError;
+use seamline_io::pulse::{self, Pulse};
 use seamline_job::{Draft, Piece};
 use seamline_model::Round;
 use tokio::task::spawn_blocking;
@@ -65,6 +66,7 @@ enum News {
 pub(super) struct Dealer<'a> {
     place: &'a Place,
     draft: &'a Draft,
+    storing: &'a Storing,
     job: JobId,
     round: Round,
     waiting: VecDeque<Piece>,
@@ -75,10 +77,20 @@ pub(super) struct Dealer<'a> {
 }
 
 impl<'a> Dealer<'a> {
-    pub fn new(place: &'a Place, draft: &'a Draft, job: JobId, round: Round) -> Dealer<'a> {
+    pub fn new(place: &'a Place, draft: &'a Draft, storing: &'a Storing, job: JobId, round: Round) -> Dealer<'a> {
         let waiting = draft.pieces().into();
         let last_progress = Instant::now();
-        Dealer { place, draft, job, round, waiting, unable: BTreeMap::new(), last_progress, silence_max: SILENCE_MAX }
+        Dealer {
+            place,
+            draft,
+            storing,
+            job,
+            round,
+            waiting,
+            unable: BTreeMap::new(),
+            last_progress,
+            silence_max: SILENCE_MAX,
+        }
     }
 
     /// Has every piece written, and tells `progress` which part of them is. Gives the number that nodes have stored.
@@ -207,19 +219,19 @@ impl<'a> Dealer<'a> {
     }
 
     fn assign(&self, worker: Worker, piece: Piece) -> LocalBoxFuture<'a, News> {
-        let Dealer { place, draft, job, round, silence_max, .. } = *self;
+        let Dealer { place, draft, storing, job, round, silence_max, .. } = *self;
         Box::pin(async move {
             let mut asked = piece.clone();
             asked.store_if_possible &= worker.stores;
             let outcome = match place {
                 Place::Alone(_, service) => match service.paint(job, round, asked).await {
-                    Ok((words, _turn)) => receive(draft, &piece, words.map(Ok)).await,
+                    Ok((words, _turn)) => receive(draft, storing, &piece, words.map(Ok)).await,
                     Err(error) => Err(Failure::Cluster(error)),
                 },
                 Place::Cluster(remote) => {
                     let words = stream::once(remote.paint(&worker.node, job, round, asked)).try_flatten();
                     let is_silent = Cell::new(false);
-                    let outcome = receive(draft, &piece, until_silent(words, silence_max, &is_silent)).await;
+                    let outcome = receive(draft, storing, &piece, until_silent(words, silence_max, &is_silent)).await;
                     if is_silent.get() {
                         return News::Silent(worker, piece);
                     }
@@ -243,6 +255,7 @@ fn until_silent<T>(items: impl Stream<Item = T>, limit: Duration, is_silent: &Ce
 /// Listens to a painter, stores what it sends, and says whether it has stored the piece by itself.
 async fn receive(
     draft: &Draft,
+    storing: &Storing,
     piece: &Piece,
     words: impl Stream<Item = Result<Painted, Error>>,
 ) -> Result<bool, Failure> {
@@ -258,11 +271,11 @@ async fn receive(
                     let mut writer = begun.map_or_else(begin, Ok)?;
                     writer.add(block).map(|()| writer)
                 };
-                writer = Some(store_blocking(store).await?);
+                writer = Some(storing.run(store).await?);
             }
             Painted::Finished { is_stored } => {
                 if let Some(writer) = writer {
-                    store_blocking(move || writer.finish()).await?;
+                    storing.run(move || writer.finish()).await?;
                 }
                 return Ok(is_stored);
             }
@@ -274,10 +287,32 @@ async fn receive(
     Err(Failure::Cluster(Error::Unavailable("a node broke off in the middle of a piece".into())))
 }
 
-async fn store_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, OutputError> + Send + 'static,
-) -> Result<T, Failure> {
-    spawn_blocking(work).await.expect("storing does not panic").map_err(Failure::Storage)
+/// Counts the calls to the storage that are under way on other threads.
+#[derive(Default)]
+pub(super) struct Storing(Cell<usize>);
+
+impl Storing {
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, OutputError> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let pulse = Pulse::current();
+        self.0.update(|calls| calls + 1);
+        let outcome = spawn_blocking(move || pulse.during(work)).await.expect("storing does not panic");
+        self.0.update(|calls| calls - 1);
+        pulse::beat();
+        outcome.map_err(Failure::Storage)
+    }
+
+    /// Gives signs of life while this thread waits only for the cluster, so that the storage is not blamed for that.
+    pub async fn excuse_other_waits(&self) -> ! {
+        loop {
+            sleep(RETRY_AFTER_MAX).await;
+            if self.0.get() == 0 {
+                pulse::beat();
+            }
+        }
+    }
 }
 
 impl Place {

@@ -71,6 +71,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(jobs::put_blob))
         .routes(routes!(jobs::renew_blobs))
         .routes(routes!(jobs::check))
+        .routes(routes!(jobs::positions))
         .routes(routes!(jobs::estimate))
         .routes(routes!(jobs::list_jobs, jobs::submit))
         .routes(routes!(jobs::status, jobs::forget))
@@ -104,6 +105,7 @@ impl Host {
             quotas: self.quotas.clone(),
             painters: self.painters.clone(),
             peers: Some(self.peers.clone()),
+            registry: Some(self.registry.clone()),
             sees_all_jobs: user.role.sees_all_jobs(),
             remedies: Arc::default(),
             user,

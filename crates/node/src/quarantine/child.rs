@@ -40,7 +40,7 @@ struct Order {
     _is_open: Arc<()>,
 }
 
-/// Says how to start a process that calls [`serve_quarantine`](super::serve_quarantine), and how much nicer than the
+/// Says how to start a process that calls [`serve_quarantine`](crate::serve_quarantine), and how much nicer than the
 /// node its solver's threads are. Without this, all input is read in this process.
 pub fn allow_quarantine(launcher: fn() -> io::Result<Command>, niceness: u8) {
     // Its folders are to be known before any of them hangs.
@@ -256,7 +256,11 @@ impl Process {
     fn pass_on(&self, number: u64, news: News) {
         let mut calls = self.calls.lock().unwrap();
         let Some(calls) = calls.as_mut() else { return };
-        let caller = if matches!(news, News::Working) { calls.get(&number).cloned() } else { calls.remove(&number) };
+        let caller = if matches!(news, News::Working | News::Note(_)) {
+            calls.get(&number).cloned()
+        } else {
+            calls.remove(&number)
+        };
         if let Some(caller) = caller {
             let _ = caller.send(news);
         }

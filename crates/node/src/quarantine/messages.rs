@@ -5,13 +5,14 @@ use std::sync::mpsc;
 
 use bytes::Bytes;
 use seamline_io::access::{Fence, Landmarks};
-use seamline_job::Likeness;
+use seamline_job::{Block, Likeness, Piece};
 use seamline_model::{InputError, Needs, OwnedTurn, Rect, Round, Step, TileId};
 use seamline_protocol::{Claim, Submission};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::api::{Error, JobRequest};
+use crate::storage::{Call, Fault, Note};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ToChild {
@@ -47,6 +48,7 @@ pub(super) enum ToNode {
 pub(super) enum News {
     /// It has lately computed, or read something.
     Working,
+    Note(Note),
     Answered(Result<Answer, InputError>),
     Panicked(String),
 }
@@ -55,11 +57,29 @@ pub(super) enum News {
 pub(super) enum Request {
     Check(Json<Box<JobRequest>>, Claim),
     Open,
-    Advance { turn: OwnedTurn, upcoming: Option<(TileId, Round)>, cache_bytes: u64 },
+    Advance {
+        turn: OwnedTurn,
+        upcoming: Option<(TileId, Round)>,
+        cache_bytes: u64,
+    },
     OpenConfidence,
-    Confidence { rect: Rect, labels: Bytes },
+    Confidence {
+        rect: Rect,
+        labels: Bytes,
+    },
     Backdrop([u64; 2], u32),
     StoredBytes,
+    Output(Json<Call>),
+    /// Its answer is that of an output.
+    Piece(PieceStep),
+}
+
+/// A subject stores one piece at a time.
+#[derive(Serialize, Deserialize)]
+pub(super) enum PieceStep {
+    Begin(Json<Piece>),
+    Add(Block),
+    Finish,
 }
 
 /// One for each kind of [`Request`], in the same order.
@@ -72,6 +92,7 @@ pub(super) enum Answer {
     Confidence(Vec<f32>),
     Picture(Bytes),
     StoredBytes(Option<u64>),
+    Output(Json<Result<serde_json::Value, Fault>>),
 }
 
 /// A value of the HTTP API, which only JSON can carry.

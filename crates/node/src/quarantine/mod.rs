@@ -13,12 +13,14 @@
 //! | Module | What it is |
 //! |---|---|
 //! | `subject` | One job or request: its calls, and what is done when one dies, stalls or is no longer wanted |
+//! | `output` | Other children, which use the storage of outputs |
 //! | `child` | The node's end of a child, and the watch on the memory of all of them |
 //! | `serve` | The child's end |
 //! | `messages` | What passes between the two |
 
 mod child;
 mod messages;
+mod output;
 mod serve;
 mod subject;
 
@@ -35,7 +37,8 @@ pub use child::allow_quarantine;
 use child::children_memory_bytes;
 pub(crate) use child::{children_cpu_time, peak_memory_bytes};
 use messages::{Answer, Json, Request};
-pub use serve::serve_quarantine;
+pub(crate) use output::{OutputChild, SILENCE_MAX, has_lately_been_silent};
+pub(crate) use serve::serve;
 use subject::Setback;
 pub(crate) use subject::{Subject, stalled_bytes};
 
@@ -211,15 +214,8 @@ impl Confidence for IsolatedConfidence {
 
 #[cfg(test)]
 mod tests {
+    use super::output::NoBlobs;
     use super::*;
-
-    struct NoBlobs;
-
-    impl seamline_job::Blobs for NoBlobs {
-        fn get(&self, name: &str) -> Result<Bytes, String> {
-            Err(format!("there is no {name}"))
-        }
-    }
 
     /// H97.
     #[test]

@@ -12,14 +12,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_io::pulse::{self, Pulse};
 use seamline_io::{access, memory};
-use seamline_job::{Blobs, Conditionals, Confidence, Source, Spec};
+use seamline_job::{Blobs, Conditionals, Confidence, Painter, PieceWriter, Source, Spec};
 use seamline_model::{InputError, Program};
 use seamline_protocol::panic_message;
 
-use super::messages::{Answer, Json, News, Request, ToChild, ToNode, inbox, outbox, write};
+use super::messages::{Answer, Json, News, PieceStep, Request, ToChild, ToNode, inbox, outbox, write};
 use crate::api::Error;
 use crate::machine::{self, Activity};
 use crate::pool::Pool;
+use crate::storage::{self, Fault};
 use crate::submission::submission;
 
 /// How often the threads that serve calls are looked at.
@@ -37,8 +38,8 @@ pub(super) fn parent_memory_bytes() -> Option<u64> {
     machine::private_memory_bytes(*PARENT.get()?)
 }
 
-/// Serves the node that has started this process. `limit_memory` is told the node's memory, before any input is read.
-pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
+/// See [`serve_quarantine`](crate::serve_quarantine).
+pub(crate) fn serve(limit_memory: fn(u64), write_output: storage::Write) -> io::Result<()> {
     // If the machine runs out of memory, the kernel is to take this process and not the node.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     PARENT.get_or_init(std::os::unix::process::parent_id);
@@ -58,7 +59,7 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
     // This must have left the process before any input can kill it.
     write(&mut to_node, &ToNode::Ready).ok_or(io::ErrorKind::BrokenPipe)?;
     let outbox = outbox(to_node)?;
-    let parent = Arc::new(Parent { outbox, wanted: Mutex::default(), last_wanted: AtomicU64::new(0) });
+    let parent = Arc::new(Parent { outbox, write_output, wanted: Mutex::default(), last_wanted: AtomicU64::new(0) });
     let calls = Arc::new(Calls::default());
     let (watched, told) = (calls.clone(), parent.clone());
     std::thread::Builder::new().name("watch".into()).spawn(move || watched.tell_of_progress(&told))?;
@@ -80,7 +81,7 @@ pub fn serve_quarantine(limit_memory: fn(u64)) -> io::Result<()> {
                 solvers.limit_threads(calls.begin());
                 let pool = if matches!(request, Request::Advance { .. }) { &solvers } else { &readers };
                 let (input, calls) = (subjects[&subject].clone(), calls.clone());
-                pool.spawn(move || input.parent.tell(number, calls.serve(number, || input.answer(request))));
+                pool.spawn(move || input.parent.tell(number, calls.serve(number, || input.answer(number, request))));
             }
             ToChild::Blob(number, blob) => parent.take_blob(number, blob),
             ToChild::Settings { .. } => unreachable!("they come once"),
@@ -94,6 +95,7 @@ struct Input {
     spec: Bytes,
     parent: Arc<Parent>,
     may_cache: bool,
+    piece: Mutex<Option<PieceWriter>>,
     program: Mutex<Option<Arc<dyn Program>>>,
     conditionals: Mutex<Option<Arc<Conditionals>>>,
 }
@@ -101,10 +103,10 @@ struct Input {
 impl Input {
     fn new(spec: Bytes, parent: &Arc<Parent>, may_cache: bool) -> Arc<Input> {
         let (program, conditionals) = Default::default();
-        Arc::new(Input { spec, parent: parent.clone(), may_cache, program, conditionals })
+        Arc::new(Input { spec, parent: parent.clone(), may_cache, piece: Mutex::default(), program, conditionals })
     }
 
-    fn answer(&self, request: Request) -> Result<Answer, InputError> {
+    fn answer(&self, number: u64, request: Request) -> Result<Answer, InputError> {
         Ok(match request {
             Request::Check(Json(request), claim) => {
                 Answer::Checked(submission(*request, claim, self.parent.clone()).map(Box::new).map_err(Json))
@@ -123,6 +125,12 @@ impl Input {
                 }
                 Answer::Advanced(program.advance(turn.as_turn())?)
             }
+            Request::Output(Json(call)) => {
+                let parent = self.parent.clone();
+                let notes = Arc::new(move |note| parent.tell(number, News::Note(note)));
+                Answer::Output(Json(call.carry_out(self.parent.write_output, notes)))
+            }
+            Request::Piece(step) => Answer::Output(Json(self.store(step).map(|()| serde_json::Value::Null))),
             Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
             Request::Confidence { rect, labels } => {
@@ -138,6 +146,20 @@ impl Input {
                 Answer::Picture(backdrop.expect("the node has seen that it has one").paint(corner, step)?.into())
             }
         })
+    }
+
+    fn store(&self, step: PieceStep) -> Result<(), Fault> {
+        let mut writer = self.piece.lock().unwrap_or_else(PoisonError::into_inner);
+        match step {
+            PieceStep::Begin(Json(piece)) => {
+                let painter = Spec::decode(&self.spec)
+                    .and_then(|spec| Painter::new(&spec, false, || unreachable!("it paints nothing")));
+                *writer = Some(painter.map_err(Error::from)?.piece_writer(&piece)?()?);
+            }
+            PieceStep::Add(block) => writer.as_mut().expect("the piece has been begun").add(block)?,
+            PieceStep::Finish => writer.take().expect("the piece has been begun").finish()?,
+        }
+        Ok(())
     }
 
     fn program(&self) -> Result<Arc<dyn Program>, InputError> {
@@ -169,6 +191,7 @@ fn opened<T: Clone>(place: &Mutex<Option<T>>, open: impl FnOnce() -> Result<T, I
 }
 
 struct Parent {
+    write_output: storage::Write,
     outbox: mpsc::Sender<ToNode>,
     /// Who waits for which blob.
     wanted: Mutex<HashMap<u64, mpsc::Sender<Result<Bytes, String>>>>,

@@ -33,7 +33,7 @@ const BLOCKED_AFTER: Duration = Duration::from_secs(1);
 const GRACE: Duration = Duration::from_secs(2);
 
 /// A caller counts its waits and reads no clock, so that time in which the whole machine was frozen does not count.
-const WAIT: Duration = Duration::from_millis(500);
+pub(super) const WAIT: Duration = Duration::from_millis(500);
 
 /// The child that all subjects share. It lives for as long as any of them does.
 static SHARED: Mutex<Weak<Child>> = Mutex::new(Weak::new());
@@ -281,7 +281,7 @@ impl Subject {
             match call.news.recv_timeout(WAIT) {
                 Ok(News::Answered(answer)) => return answer.map_err(Setback::Input),
                 Ok(News::Panicked(message)) => return Err(Setback::Panic(message)),
-                Ok(News::Working) => silent_for = Duration::ZERO,
+                Ok(News::Working | News::Note(_)) => silent_for = Duration::ZERO,
                 Err(RecvTimeoutError::Timeout) => silent_for += WAIT,
                 Err(RecvTimeoutError::Disconnected) => return Err(call.death()),
             }
@@ -327,7 +327,7 @@ impl Stalled {
     fn is_under_way(&mut self) -> bool {
         loop {
             match self.call.news.try_recv() {
-                Ok(News::Working) => {}
+                Ok(News::Working | News::Note(_)) => {}
                 Ok(News::Answered(_) | News::Panicked(_)) => self.has_returned = true,
                 Err(error) => return error == TryRecvError::Empty && !self.has_returned,
             }

@@ -34,6 +34,8 @@ pub(crate) struct Quotas {
     check_is_waiting: Notify,
     /// The same threads for models that have stalled before, and so may hang, or that have had to make way.
     pub slow_checks: Quota,
+    /// Processes that read, check or claim the output of a request.
+    pub output_checks: Quota,
     /// Threads that decode outputs.
     pub decoders: Quota,
     /// Lists of all jobs, dry runs, and large submissions, for as long as the protocol has them.
@@ -62,6 +64,7 @@ impl Quotas {
             checks: Quota::new(4),
             check_is_waiting: Notify::new(),
             slow_checks: Quota::with(4, 2, Yields::AllButOneOfEachUser),
+            output_checks: Quota::new(8),
             decoders: Quota::new(4),
             large_questions: Quota::new(4),
             renewals: Quota::new(32),

@@ -2,7 +2,7 @@
 
 mod config;
 mod identity;
-mod owners;
+mod lease;
 mod publication;
 mod reason;
 mod requests;
@@ -13,7 +13,7 @@ mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
-pub use owners::{Deed, FileVersion, Ownership};
+pub use lease::{Lease, LeaseReport, ReleaseCause};
 pub use publication::Publication;
 pub use reason::shortened;
 pub(crate) use reason::with_short_reason;

@@ -1,6 +1,6 @@
 //! How far the cluster has come with writing the output of a job that owns one.
 //!
-//! The writing is done by the leader's driver, and can be repeated from the start. So all that has to be agreed is
+//! The writing is done under a [lease](crate::Lease), and can be repeated. So all that has to be agreed is
 //! whether it is still wanted, and how it ended.
 
 use serde::{Deserialize, Serialize};

@@ -12,7 +12,6 @@
 
 pub mod entry;
 pub mod footprint;
-pub mod headway;
 pub mod ledger;
 pub mod marks;
 pub mod patch;

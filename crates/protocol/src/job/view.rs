@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Address, JobId, JobState, Member};
+use crate::api::{Address, JobId, JobState, Lease, Member};
 use crate::job::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 
 /// A node's place in [`View::members`].
@@ -42,6 +42,8 @@ pub struct Standing {
     pub retired: bool,
     /// The thousandths of the frontier round that are done.
     pub progress: u16,
+    /// The second, by the leader's clock, in which clients last saw it get further. It has none in the queue.
+    pub moved_at: Option<u64>,
     /// See [`JobStatus::waits_for`](crate::JobStatus::waits_for).
     pub waits_for: Option<String>,
 }
@@ -97,6 +99,8 @@ pub enum Change {
     /// The report of an archived job's next round that was decided again.
     Report(RunId, String),
     Remove(JobId),
+    /// Who writes a job's output, if anybody is to.
+    Lease(JobId, Option<Lease>),
     /// A member that has long been down is dropped, and the last member takes its place.
     Depart(Place),
 }
@@ -105,6 +109,8 @@ pub enum Change {
 pub struct View {
     pub members: Vec<Member>,
     pub jobs: BTreeMap<JobId, JobView>,
+    /// A job may be archived, and so have left the others, before its output is written.
+    pub leases: BTreeMap<JobId, Lease>,
 }
 
 impl View {
@@ -134,6 +140,8 @@ impl View {
                 job.reports.push(report.clone());
             }
             Change::Remove(job) => _ = self.jobs.remove(job),
+            Change::Lease(job, Some(lease)) => _ = self.leases.insert(*job, lease.clone()),
+            Change::Lease(job, None) => _ = self.leases.remove(job),
             Change::Depart(place) if (*place as usize) < self.members.len() => self.drop_member(*place),
             Change::Depart(_) => {}
         }
@@ -161,6 +169,7 @@ impl View {
             let run = view.standing.run;
             changes.extend(view.reports.iter().map(|report| Change::Report(run, report.clone())));
         }
+        changes.extend(self.leases.iter().map(|(&job, lease)| Change::Lease(job, Some(lease.clone()))));
         changes
     }
 

@@ -46,10 +46,6 @@ pub enum Input {
     },
     /// The nodes that run the voters of the cluster's own etcd, as far as this node knows.
     Voters(Vec<Address>),
-    /// What the driver waits for, if it has long got no further with an [output](crate::Node::unpublished).
-    PublisherWaits(JobId, Option<String>),
-    /// If this node leads, it is to hand over to that one, which can write an output that this one cannot.
-    HandOver(Address),
     /// Calls that have stalled, and are no longer tasks, still hold so much memory.
     StalledBytes(u64),
     /// The job of each task that has lately neither computed nor read anything, and so needs no processor.

@@ -1,13 +1,13 @@
 //! What a node believes about the cluster and its jobs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_model::Round;
 
 use crate::api::{BlobId, JobId, Refusal};
 use crate::job::footprint::Footprint;
-use crate::job::headway::Headway;
 use crate::job::ledger::{Ledger, LogName, resolve};
 use crate::job::plan::{Plan, RunId};
 use crate::job::view::{Place, Slot, View};
@@ -19,7 +19,7 @@ use crate::runtime::storage::Storage;
 #[derive(Default)]
 pub struct World {
     pub view: View,
-    pub headway: Headway,
+    pub clocks: Clocks,
     /// This node's place in the view.
     pub me: Option<Place>,
     pub mirror: Mirror,
@@ -28,6 +28,20 @@ pub struct World {
     /// has checked the mirror.
     pub held_back: BTreeMap<LogName, Ledger>,
     pub decisions: Decisions,
+}
+
+/// The time of day for the leader that made the view and for this node, at one moment.
+#[derive(Clone, Copy, Default)]
+pub struct Clocks {
+    pub of_leader: Duration,
+    pub own: Duration,
+}
+
+impl Clocks {
+    /// A time in the view, by this node's clock.
+    pub fn own_time(self, of_leader: Duration) -> Duration {
+        of_leader.saturating_add(self.own).saturating_sub(self.of_leader)
+    }
 }
 
 impl World {

@@ -360,6 +360,8 @@ pub struct News {
     /// The same for the ledgers that the node holds back.
     pub lacking_held_back: Vec<(LogName, Option<Version>)>,
     pub view: Option<ViewNews>,
+    /// The leader's time of day.
+    pub wall: std::time::Duration,
     /// A node that could use help.
     pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.

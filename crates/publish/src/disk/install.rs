@@ -41,12 +41,18 @@ struct Installer<'a> {
     own: Place,
 }
 
-pub(super) fn install(disk: &Disk, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>> {
+pub(super) fn install(
+    disk: &Disk,
+    version: &Version,
+    plan: &Plan,
+    is_pending: IsPending,
+) -> io::Result<Option<Installed>> {
     let layout = &disk.layout;
     let mut tries = 0;
     let is_whole = loop {
         let own = layout.installs().join(&format!("{}-{}", version.number, nonce()));
-        let installer = Installer { disk, version, out: &layout.out, staged: layout.staged(version.draft, SHARED), own };
+        let installer =
+            Installer { disk, version, out: &layout.out, staged: layout.staged(version.draft, SHARED), own };
         let outcome = installer.run(plan, is_pending);
         // If anything is left in it, it stays for the next installer.
         let _ = fs::remove_dir(&*disk.pin(&installer.own)?);
@@ -115,7 +121,9 @@ impl Installer<'_> {
                     self.disk.rename(&other.join(&name), &self.own.join(&name))?;
                 }
                 match fs::remove_dir(&*self.disk.pin(&other)?) {
-                    Err(error) if error.kind() != ErrorKind::DirectoryNotEmpty && !is_takeover(&error) => return Err(error),
+                    Err(error) if error.kind() != ErrorKind::DirectoryNotEmpty && !is_takeover(&error) => {
+                        return Err(error);
+                    }
                     _ => {}
                 }
             }

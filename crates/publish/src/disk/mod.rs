@@ -255,7 +255,10 @@ impl Storage for Disk {
             let is_plain = entry.is_file() && !path.contains(char::REPLACEMENT_CHARACTER);
             if is_plain {
                 found.insert(path.into(), Tagged { size: entry.len(), tag: String::new() });
-            } else if !entry.is_dir() || path.contains(char::REPLACEMENT_CHARACTER) || path.matches('/').count() > DEPTH_MAX {
+            } else if !entry.is_dir()
+                || path.contains(char::REPLACEMENT_CHARACTER)
+                || path.matches('/').count() > DEPTH_MAX
+            {
                 found.insert(path.into(), Tagged { size: 1, tag: nonce() });
             }
             Ok(())

@@ -32,7 +32,8 @@ impl Permissions {
         let Some(found) = access::unless_absent(path.metadata())? else { return Ok(None) };
         let mut acl = [0; ACL_BYTES_MAX];
         let acl = rustix::fs::getxattr(path, ACL, &mut acl).ok().map(|length| acl[..length].to_vec());
-        let (owner, group, mode) = (found.uid(), found.gid(), found.mode() & if found.is_dir() { 0o3777 } else { 0o777 });
+        let (owner, group, mode) =
+            (found.uid(), found.gid(), found.mode() & if found.is_dir() { 0o3777 } else { 0o777 });
         Ok(Some(Permissions { is_folder: found.is_dir(), owner, group, mode, acl }))
     }
 
@@ -68,7 +69,8 @@ impl Permissions {
     pub fn restrict(&self, folder: &Path) -> io::Result<()> {
         let closed: u32 = [GROUP, OTHERS].into_iter().filter(|class| self.mode & class & READ == 0).sum();
         let Some(folder) = (if closed == 0 { None } else { open(folder)? }) else { return Ok(()) };
-        let _ = fchown(&folder, Some(self.owner), Some(self.group)).or_else(|_| fchown(&folder, None, Some(self.group)));
+        let _ =
+            fchown(&folder, Some(self.owner), Some(self.group)).or_else(|_| fchown(&folder, None, Some(self.group)));
         set_mode(&folder, folder.metadata()?.mode() & !closed)
     }
 }

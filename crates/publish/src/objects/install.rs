@@ -57,7 +57,9 @@ impl Installer<'_> {
             let staged = layout.staged(version.draft, &step.source);
             let put = |&(suffix, &size): &(&String, &u64)| {
                 let name = zarr::name_at_out(suffix, &step.renamed);
-                Ok(self.replace(&name, Some((&suffixed(&staged, suffix), size)))?.map(|tag| (name, Tagged { size, tag })))
+                Ok(self
+                    .replace(&name, Some((&suffixed(&staged, suffix), size)))?
+                    .map(|tag| (name, Tagged { size, tag })))
             };
             installed.extend(each(width, &step.parts, put)?.into_iter().flatten());
         }
@@ -163,14 +165,22 @@ impl Installer<'_> {
 
     /// Copies an object, and gives the new tag if the store has confirmed that. One that `is_fenced` never lands once
     /// the draft has been discarded.
-    fn transfer(&self, (source, size): Source, target: &Place, expected: Option<&str>, is_fenced: bool) -> io::Result<Option<String>> {
+    fn transfer(
+        &self,
+        (source, size): Source,
+        target: &Place,
+        expected: Option<&str>,
+        is_fenced: bool,
+    ) -> io::Result<Option<String>> {
         let Installer { objects, version, .. } = self;
         let bucket = &objects.bucket;
         if objects.copies(size)? {
             return unless_unconfirmed(bucket.copy(source, target, expected));
         }
         if size <= WHOLE_BYTES_MAX && !is_fenced {
-            return unless_unconfirmed(bucket.get(source, None).and_then(|content| bucket.put(target, content, expected)));
+            return unless_unconfirmed(
+                bucket.get(source, None).and_then(|content| bucket.put(target, content, expected)),
+            );
         }
         // Not every store that heeds the condition of a put heeds that of an upload.
         let is_as_expected = || Ok::<_, io::Error>(bucket.head(target)?.map(|it| it.tag).as_deref() == expected);
@@ -190,5 +200,7 @@ impl Installer<'_> {
 /// A request that has found an object gone, or whose answer says nothing, calls for a look as one that was refused does.
 fn unless_unconfirmed<T>(outcome: io::Result<Option<T>>) -> io::Result<Option<T>> {
     use ErrorKind::{Interrupted, NotFound, UnexpectedEof};
-    outcome.or_else(|error| if matches!(error.kind(), NotFound | Interrupted | UnexpectedEof) { Ok(None) } else { Err(error) })
+    outcome.or_else(
+        |error| if matches!(error.kind(), NotFound | Interrupted | UnexpectedEof) { Ok(None) } else { Err(error) },
+    )
 }

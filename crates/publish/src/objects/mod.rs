@@ -90,7 +90,11 @@ impl Objects {
             refused = each(self.width(), 0..4, is_refused)?;
         }
         let on_puts = refused[0] && refused[1];
-        Ok(*self.conditions.get_or_init(|| Conditions { on_puts, on_copies: on_puts && refused[2], on_deletions: refused[3] }))
+        Ok(*self.conditions.get_or_init(|| Conditions {
+            on_puts,
+            on_copies: on_puts && refused[2],
+            on_deletions: refused[3],
+        }))
     }
 
     /// Whether the store can be left to copy an object. Otherwise that passes through this process.
@@ -112,8 +116,10 @@ impl Objects {
 
     /// The files at OUT by which a new version's metadata is compared with the old.
     fn old_metadata(&self, found: &Files, new: &Metadata) -> io::Result<Metadata> {
-        let is_telling = |suffix: &&String| zarr::is_telling(suffix, new) || (*suffix == AUXILIARY && new.contains_key(*suffix));
-        let read = |&suffix: &&String| Ok(self.read(&suffixed(&self.layout.out, suffix))?.map(|it| (suffix.clone(), it)));
+        let is_telling =
+            |suffix: &&String| zarr::is_telling(suffix, new) || (*suffix == AUXILIARY && new.contains_key(*suffix));
+        let read =
+            |&suffix: &&String| Ok(self.read(&suffixed(&self.layout.out, suffix))?.map(|it| (suffix.clone(), it)));
         Ok(each(self.width(), found.keys().filter(is_telling), read)?.into_iter().flatten().collect())
     }
 }
@@ -158,7 +164,9 @@ impl Storage for Objects {
         // A kept map has a folder to itself, while OUT may have millions of neighbours.
         if *map != self.layout.out {
             let (name, found) = (map.file_name(), self.bucket.list(&map.parent())?);
-            let suffix = |path: &str| path.strip_prefix(&name).filter(|it| it.is_empty() || SIDECARS.contains(it)).map(String::from);
+            let suffix = |path: &str| {
+                path.strip_prefix(&name).filter(|it| it.is_empty() || SIDECARS.contains(it)).map(String::from)
+            };
             return Ok(found.into_iter().filter_map(|(path, file)| Some((suffix(&path)?, file))).collect());
         }
         let head = |&suffix: &&str| Ok(self.bucket.head(&suffixed(map, suffix))?.map(|file| (suffix.to_owned(), file)));
@@ -195,15 +203,21 @@ impl Storage for Objects {
         let signature = claim.log.wrapping_add(claim.number as u32);
         let mut signed = Vec::from(content);
         match signed.first() {
-            _ if signed.starts_with(&GZIP) && signed.len() > TIME.end => signed[TIME].copy_from_slice(&signature.to_le_bytes()),
-            Some(b'{' | b'<') => signed.extend((0..u32::BITS).map(|bit| b" \t"[(signature >> bit & 1) as usize]).chain(*b"\n")),
+            _ if signed.starts_with(&GZIP) && signed.len() > TIME.end => {
+                signed[TIME].copy_from_slice(&signature.to_le_bytes())
+            }
+            Some(b'{' | b'<') => {
+                signed.extend((0..u32::BITS).map(|bit| b" \t"[(signature >> bit & 1) as usize]).chain(*b"\n"))
+            }
             _ => {}
         }
         signed.into()
     }
 
     fn discard(&self, folder: &Place) -> io::Result<()> {
-        let list = || Ok::<_, io::Error>(self.bucket.list(folder)?.into_iter().partition(|(path, _)| path.starts_with(UPLOADS)));
+        let list = || {
+            Ok::<_, io::Error>(self.bucket.list(folder)?.into_iter().partition(|(path, _)| path.starts_with(UPLOADS)))
+        };
         let paths = |files: Vec<_>| -> Vec<String> { files.into_iter().map(|(path, _)| path).collect() };
         let (mut notes, parts): (Vec<_>, Vec<_>) = list()?;
         if let Some(largest) = parts.iter().map(|(_, part)| part.size).max() {
@@ -225,9 +239,11 @@ impl Storage for Objects {
 
     fn obstacles(&self, found: &Files, metadata: &Metadata) -> io::Result<Vec<Obstacle>> {
         let conditions = self.conditions()?;
-        let is_another_grid =
-            self.layout.is_zarr() && files::has_map(found) && !zarr::is_alike(&self.old_metadata(found, metadata)?, metadata);
-        let must_go = |suffix: &String| tombstone(suffix).is_none() && (is_another_grid || !metadata.contains_key(suffix));
+        let is_another_grid = self.layout.is_zarr()
+            && files::has_map(found)
+            && !zarr::is_alike(&self.old_metadata(found, metadata)?, metadata);
+        let must_go =
+            |suffix: &String| tombstone(suffix).is_none() && (is_another_grid || !metadata.contains_key(suffix));
         let obstacles = [
             (!conditions.on_puts, Obstacle::IgnoresConditions),
             (!conditions.on_deletions && found.keys().any(must_go), Obstacle::CannotDelete),
@@ -243,7 +259,8 @@ impl Storage for Objects {
             parts.renamed = zarr::take_free_names(&old, &mut metadata);
         }
         // No map ever lies beside the sidecar of another. If the two have the same, the map is never without it.
-        let text = |metadata: &Metadata, suffix: &str| metadata.get(suffix).map(|it| it.slice(..it.trim_ascii_end().len()));
+        let text =
+            |metadata: &Metadata, suffix: &str| metadata.get(suffix).map(|it| it.slice(..it.trim_ascii_end().len()));
         let is_misleading = |suffix: &&String| match SIDECARS.contains(&suffix.as_str()) {
             true => !old.contains_key(*suffix) || text(&old, suffix) != text(&metadata, suffix),
             false => files::is_json(suffix) && !is_alike,
@@ -266,7 +283,8 @@ impl Storage for Objects {
 
     fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool> {
         let found = self.files(&self.layout.draft(version.draft), Detail::Sizes)?;
-        let has_all = |step: &Step| step.parts.keys().all(|it| found.contains_key(&format!("/{}/map{it}", step.source)));
+        let has_all =
+            |step: &Step| step.parts.keys().all(|it| found.contains_key(&format!("/{}/map{it}", step.source)));
         Ok(plan.steps.iter().all(has_all))
     }
 

@@ -51,7 +51,11 @@ impl Server {
     }
 
     pub fn store(&mut self, key: String, content: Bytes) -> String {
-        let tag = if self.habits.has_random_tags { self.random.u64(..).to_string() } else { blake3::hash(&content).to_string() };
+        let tag = if self.habits.has_random_tags {
+            self.random.u64(..).to_string()
+        } else {
+            blake3::hash(&content).to_string()
+        };
         self.objects.insert(key, (content, tag.clone()));
         tag
     }
@@ -67,10 +71,13 @@ impl Server {
     fn serve(&mut self, Request(write, key, condition): Request) -> io::Result<Option<String>> {
         let (content, is_ignored) = match &write {
             Write::Complete(upload, _) if !self.uploads.contains(upload) => return Err(ErrorKind::NotFound.into()),
-            Write::Put(content) | Write::Complete(_, content) => (Some(content.clone()), self.habits.ignores_conditions_of_puts),
-            Write::Copy(source) => {
-                (Some(self.objects.get(source).ok_or(ErrorKind::NotFound)?.0.clone()), self.habits.ignores_conditions_of_copies)
+            Write::Put(content) | Write::Complete(_, content) => {
+                (Some(content.clone()), self.habits.ignores_conditions_of_puts)
             }
+            Write::Copy(source) => (
+                Some(self.objects.get(source).ok_or(ErrorKind::NotFound)?.0.clone()),
+                self.habits.ignores_conditions_of_copies,
+            ),
             Write::Delete => (None, self.habits.ignores_conditions_of_deletions),
         };
         match (condition.filter(|_| !is_ignored), self.objects.get(&key).map(|(_, tag)| tag.clone())) {
@@ -131,7 +138,11 @@ impl Bucket for Client {
 
     fn list(&self, folder: &Place) -> io::Result<Vec<(String, Tagged)>> {
         let (server, prefix) = (self.server()?, format!("{folder}/"));
-        Ok(server.objects.iter().filter_map(|(key, it)| Some((key.strip_prefix(&prefix)?.into(), tagged(it)))).collect())
+        Ok(server
+            .objects
+            .iter()
+            .filter_map(|(key, it)| Some((key.strip_prefix(&prefix)?.into(), tagged(it))))
+            .collect())
     }
 
     fn put(&self, object: &Place, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {

@@ -44,7 +44,8 @@ struct History {
 impl History {
     fn claim(&self, process: &Process) -> Result<Draft, OutputError> {
         let log = self.site.log_for(Some(process));
-        let mut draft = Draft::new(log.reread().map_err(|why| log.failed(why))?, Terms { overwrite: true, ..Terms::default() });
+        let mut draft =
+            Draft::new(log.reread().map_err(|why| log.failed(why))?, Terms { overwrite: true, ..Terms::default() });
         let now = process.now();
         draft.claim(draft.log.position())?;
         let testimony = Testimony { had_read_by: now, claimed_after: now, ..Testimony::default() };
@@ -122,9 +123,13 @@ impl History {
         for answer in site.answers() {
             assert!(allowed.iter().any(|it| it.about == answer), "OUT shows {answer}, and the log has {state:#?}");
             let sidecar = site.read(&suffixed(&site.out, AUXILIARY)).filter(|text| text != "<PAMDataset/>");
-            assert!(sidecar == sidecar_of(answer) || (sidecar.is_none() && state.is_pending), "{answer} has {sidecar:?}");
+            assert!(
+                sidecar == sidecar_of(answer) || (sidecar.is_none() && state.is_pending),
+                "{answer} has {sidecar:?}"
+            );
         }
-        let is_moving = state.is_pending && matches!(site.medium, Medium::Disk(_, Calls::OnlyLinks | Calls::OnlyRenames));
+        let is_moving =
+            state.is_pending && matches!(site.medium, Medium::Disk(_, Calls::OnlyLinks | Calls::OnlyRenames));
         assert!(!site.views().is_empty() || state.version() <= u64::from(state.is_pending) || is_moving, "OUT is gone");
     }
 
@@ -145,7 +150,10 @@ impl History {
         }
         for (claim, testimony) in writers.iter() {
             assert!(!testimony.has_succeeded || commits.contains(claim), "a success without a commit");
-            assert!(!testimony.was_stopped || !commits.contains(claim) || lost.contains(claim), "a commit after its end");
+            assert!(
+                !testimony.was_stopped || !commits.contains(claim) || lost.contains(claim),
+                "a commit after its end"
+            );
         }
         commits.len()
     }
@@ -181,11 +189,16 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
         is_flaky: random.bool(),
     };
     let calls = random.choice([Calls::All, Calls::All, Calls::OnlyLinks, Calls::OnlyRenames]).unwrap();
-    let site = if is_in_a_store { Site::in_store(name, Server::new(habits, random.fork())) } else { Site::on_disk(name, calls) };
+    let site = if is_in_a_store {
+        Site::in_store(name, Server::new(habits, random.fork()))
+    } else {
+        Site::on_disk(name, calls)
+    };
     for _ in 0..random.u8(..3) {
         site.publish(random.u64(..ANSWERS));
     }
-    let history = Arc::new(History { site, writers: Mutex::default(), job: Mutex::default(), by_hand: Mutex::default() });
+    let history =
+        Arc::new(History { site, writers: Mutex::default(), job: Mutex::default(), by_hand: Mutex::default() });
     // About the calls that one writer makes.
     let length = if is_in_a_store { 60 } else { 250 };
     let (has_a_user, has_late_requests) = (random.bool(), random.bool());
@@ -215,7 +228,8 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
             let is_cancelled = has_a_user || roles.iter().any(|&(role, _)| role == 10);
             match outcome {
                 Ok(()) | Err(OutputError::Overtaken { .. }) => {}
-                Err(OutputError::Failed { cause, .. }) if is_cancelled && cause.kind() == std::io::ErrorKind::Interrupted => {}
+                Err(OutputError::Failed { cause, .. })
+                    if is_cancelled && cause.kind() == std::io::ErrorKind::Interrupted => {}
                 Err(error) => assert!(process.is_killed(), "a writer has failed: {error}"),
             }
         });
@@ -231,10 +245,14 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
 
 fn run_many(is_in_a_store: bool) {
     let variable = |name| std::env::var(name).ok().map(|number| number.parse::<u64>().unwrap());
-    let seeds = variable("SEAMLINE_HISTORY").map_or(0..variable("SEAMLINE_HISTORIES").unwrap_or(400), |seed| seed..seed + 1);
+    let seeds =
+        variable("SEAMLINE_HISTORY").map_or(0..variable("SEAMLINE_HISTORIES").unwrap_or(400), |seed| seed..seed + 1);
     let counts = each(4, seeds, |&seed| Ok(run(seed, is_in_a_store))).unwrap();
     let [processes, killed, commits, files] = [0, 1, 2, 3].map(|kind| counts.iter().map(|it| it[kind]).sum::<usize>());
-    println!("{} histories: {processes} processes, {killed} killed, {commits} commits, {files} files by hand", counts.len());
+    println!(
+        "{} histories: {processes} processes, {killed} killed, {commits} commits, {files} files by hand",
+        counts.len()
+    );
 }
 
 #[test]

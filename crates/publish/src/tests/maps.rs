@@ -135,11 +135,16 @@ impl Site {
         let out = &self.out;
         if !out.file_name().ends_with(".zarr") {
             let pieces = |index: &str| index.lines().map(|piece| out.parent().join(piece)).collect();
-            return Vec::from_iter(self.read(out).map(|text| if text.contains(".pieces/") { pieces(&text) } else { vec![out.clone()] }));
+            return Vec::from_iter(
+                self.read(out).map(|text| if text.contains(".pieces/") { pieces(&text) } else { vec![out.clone()] }),
+            );
         }
         let json = |path| serde_json::from_str::<Value>(&self.read(&out.join(path))?).ok();
-        let arrays = [json("labels/.zarray"), json(".zmetadata").map(|index| index["metadata"]["labels/.zarray"].clone())];
-        let chunk = |array: &Value, column| out.join(&format!("labels/0{}{column}", array["dimension_separator"].as_str().unwrap()));
+        let arrays =
+            [json("labels/.zarray"), json(".zmetadata").map(|index| index["metadata"]["labels/.zarray"].clone())];
+        let chunk = |array: &Value, column| {
+            out.join(&format!("labels/0{}{column}", array["dimension_separator"].as_str().unwrap()))
+        };
         arrays.iter().flatten().map(|array| (0..PIECES).map(|column| chunk(array, column)).collect()).collect()
     }
 
@@ -147,7 +152,8 @@ impl Site {
     pub fn answers(&self) -> Vec<u64> {
         let answer = |files: Vec<Place>| {
             let texts = files.iter().map(|file| self.read(file).unwrap_or_else(|| panic!("{file} is missing")));
-            let mut answers: Vec<u64> = texts.filter(|it| !it.starts_with("by hand")).map(|it| it.parse().unwrap()).collect();
+            let mut answers: Vec<u64> =
+                texts.filter(|it| !it.starts_with("by hand")).map(|it| it.parse().unwrap()).collect();
             answers.dedup();
             assert!(answers.len() <= 1, "OUT is a mixture of {answers:?}");
             answers.pop()
@@ -173,7 +179,11 @@ pub fn write(draft: &Draft, answer: u64) -> Result<Contents, OutputError> {
     if layout.is_zarr() {
         (0..PIECES).try_for_each(|column| put(Part::Inner(format!("labels/0.{column}")), &text))?;
         let array = json!({"shape": [1, PIECES], "dimension_separator": ".", "compressor": {"id": "gzip"}});
-        let files = [("/.zmetadata", json!({"metadata": {"labels/.zarray": array}})), ("/labels/.zarray", array), ("/.zgroup", json!({}))];
+        let files = [
+            ("/.zmetadata", json!({"metadata": {"labels/.zarray": array}})),
+            ("/labels/.zarray", array),
+            ("/.zgroup", json!({})),
+        ];
         contents.metadata.extend(files.map(|(suffix, json)| (suffix.into(), json.to_string().into())));
         return Ok(contents);
     }

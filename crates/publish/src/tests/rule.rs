@@ -42,7 +42,11 @@ impl Model {
             }
             Phase::HasClaimed(seen, known, draft) => {
                 if self.cancelled & bit == 0 && self.log.overtaker(seen).is_none() {
-                    steps.push(Model { log: self.log.without(draft.claim), cancelled: self.cancelled | bit, ..self.clone() });
+                    steps.push(Model {
+                        log: self.log.without(draft.claim),
+                        cancelled: self.cancelled | bit,
+                        ..self.clone()
+                    });
                 }
                 let folders = vec![Folder { area: Area::Pieces, draft, stamp: String::new(), bytes: 0 }];
                 let committed = self.log.committed(seen, Version { draft, folders, ..Version::default() });
@@ -75,10 +79,16 @@ impl Model {
         let last = self.commits.len() as u64;
         for &number in self.edited.iter().chain(&[last.saturating_sub(1), last]) {
             assert!(!self.log.has_expired(number), "a version has expired too soon");
-            assert!(number == 0 || self.log.needs(self.commits[number as usize - 1].1), "a kept version loses its pieces");
+            assert!(
+                number == 0 || self.log.needs(self.commits[number as usize - 1].1),
+                "a kept version loses its pieces"
+            );
         }
         for number in (1..last.saturating_sub(1)).filter(|it| !self.edited.contains(it) && !self.log.is_pending) {
-            assert!(self.log.has_expired(number) && !self.log.needs(self.commits[number as usize - 1].1), "a version stays");
+            assert!(
+                self.log.has_expired(number) && !self.log.needs(self.commits[number as usize - 1].1),
+                "a version stays"
+            );
         }
     }
 }
@@ -86,7 +96,8 @@ impl Model {
 /// Gives the number of states.
 fn explore(writers: usize, seen: Seen) -> usize {
     let writers = vec![Phase::Idle; writers];
-    let mut waiting = vec![Model { log: State::empty(1), writers, claimed: 0, cancelled: 0, commits: vec![], edited: vec![] }];
+    let mut waiting =
+        vec![Model { log: State::empty(1), writers, claimed: 0, cancelled: 0, commits: vec![], edited: vec![] }];
     let mut visited = HashSet::new();
     while let Some(model) = waiting.pop() {
         model.check_what_is_kept();

@@ -9,7 +9,9 @@ use crate::layout::suffixed;
 use crate::{AUXILIARY, Area, Contents, Kept, Part};
 
 fn sites(name: &str) -> [Site; 3] {
-    let store = |has_random_tags| Site::in_store(name, Server::new(Habits { has_random_tags, ..Habits::default() }, Rng::with_seed(0)));
+    let store = |has_random_tags| {
+        Site::in_store(name, Server::new(Habits { has_random_tags, ..Habits::default() }, Rng::with_seed(0)))
+    };
     [Site::on_disk(name, Calls::All), store(false), store(true)]
 }
 
@@ -74,7 +76,11 @@ fn a_copy_of_an_index_keeps_its_pieces_even_if_it_is_put_back_by_hand() {
             site.publish(1);
             let (index, pieces) = (site.read(&site.out).unwrap(), site.views().concat());
             site.publish(2);
-            site.write(&if is_put_back { site.out.clone() } else { site.out.parent().join("backup.vrt") }, &index, false);
+            site.write(
+                &if is_put_back { site.out.clone() } else { site.out.parent().join("backup.vrt") },
+                &index,
+                false,
+            );
             publish_all(&site, 3..=5);
             assert!(pieces.iter().all(|piece| site.read(piece).as_deref() == Some("1")));
         }
@@ -103,7 +109,11 @@ fn update(site: &Site, multipliers: &str) -> impl FnOnce() -> Result<(), OutputE
         draft.put(part, &mut text.as_bytes(), text.len() as u64).unwrap();
     }
     let shared = parent.folders.into_iter().filter(|folder| folder.area == Area::Pieces).collect();
-    move || draft.commit(&Contents { parts, shared, parent: Some(parent.number), ..Contents::default() }, &|_| Ok(())).map(drop)
+    move || {
+        draft
+            .commit(&Contents { parts, shared, parent: Some(parent.number), ..Contents::default() }, &|_| Ok(()))
+            .map(drop)
+    }
 }
 
 #[test]
@@ -135,7 +145,10 @@ fn an_update_replaces_only_the_version_that_it_was_made_from() {
 #[test]
 fn a_store_that_ignores_conditions_takes_only_new_names() {
     for name in NAMES {
-        let site = Site::in_store(name, Server::new(Habits { ignores_conditions_of_puts: true, ..Habits::default() }, Rng::with_seed(0)));
+        let site = Site::in_store(
+            name,
+            Server::new(Habits { ignores_conditions_of_puts: true, ..Habits::default() }, Rng::with_seed(0)),
+        );
         site.publish(1);
         assert!(matches!(maps::publish(&site.claim(), 2), Err(OutputError::Unusable(_))));
         assert_eq!(site.answers(), [1]);

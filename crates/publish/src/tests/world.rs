@@ -64,7 +64,8 @@ impl Schedule {
     /// If all processes are frozen, time passes until one wakes.
     fn pass_turn(&mut self) {
         self.now = self.now.max(self.wakes.iter().flatten().copied().min().unwrap_or(0));
-        let awake: Vec<_> = (0..self.wakes.len()).filter(|&it| self.wakes[it].is_some_and(|at| at <= self.now)).collect();
+        let awake: Vec<_> =
+            (0..self.wakes.len()).filter(|&it| self.wakes[it].is_some_and(|at| at <= self.now)).collect();
         self.running = self.random.choice(awake);
     }
 }

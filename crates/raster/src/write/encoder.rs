@@ -48,9 +48,7 @@ impl Encoder {
                 let own = product.window(piece);
                 Layout::Cog(Pyramid::new(&own, own.extent(), 0..pyramid::extents(&own).len()))
             }
-            Format::Zarr => {
-                Layout::Zarr(BlockAssembler::new(piece, product.chunk_side(), product.content))
-            }
+            Format::Zarr => Layout::Zarr(BlockAssembler::new(piece, product.chunk_side(), product.content)),
         };
         Encoder { piece, file_origin, product: product.clone(), layout }
     }

@@ -99,7 +99,9 @@ impl MapDraft {
             let files: Vec<_> = std::iter::once(place).chain(log.link()).flat_map(world_files).collect();
             let look = |file: &Place| if let Ok(Some(_)) = file.open_sidecar() { Err(file.clone()) } else { Ok(()) };
             crate::side_by_side(&files, files.len(), look).map_err(|file| {
-                log.unusable(format_args!("the map has no georeference, and {file} would give it one; remove that first"))
+                log.unusable(format_args!(
+                    "the map has no georeference, and {file} would give it one; remove that first"
+                ))
             })?;
         }
         self.draft.check(&self.output.metadata(&Provenance::new()), objection)
@@ -110,6 +112,14 @@ impl MapDraft {
         let Draft { log, terms, .. } = &self.draft;
         if terms.overwrite && terms.writer.rights == Rights::Any {
             return Ok(());
+        }
+        if terms.writer.rights != Rights::Any
+            && occupant.version.is_none()
+            && !access::inspect_output(|| predates_logs(log.place(), self.output.format))
+                .map_err(|why| log.unusable(why))?
+        {
+            let fix = "name another output, remove the file, or ask an operator to run the job";
+            return Err(log.unusable(format_args!("it is there already, and the cluster has not published it; {fix}")));
         }
         match access::inspect_output(|| self.own_map(occupant)).map_err(|why| log.unusable(why))? {
             None => Err(foreign(log, terms.writer.rights)),
@@ -170,10 +180,24 @@ fn has_provenance(place: &Place, format: Format) -> Result<bool, InputError> {
     }
 }
 
+/// Whether a release without logs has written a map. Any other map that has no log is somebody's copy.
+fn predates_logs(place: &Place, format: Format) -> Result<bool, InputError> {
+    let metadata = match format {
+        Format::Tiff => unless_invalid(tiff_metadata(place))?.unwrap_or_default(),
+        Format::Vrt => String::from_utf8_lossy(&head(place)?).into(),
+        Format::Zarr => String::from_utf8_lossy(&head(&place.join(".zattrs"))?).into(),
+    };
+    Ok(["seamline 0.1.", "seamline 0.2.", "seamline 0.3."].iter().any(|release| metadata.contains(release)))
+}
+
+fn head(place: &Place) -> Result<Vec<u8>, InputError> {
+    let Some(file) = place.open()? else { return Ok(Vec::new()) };
+    Ok(file.read(0..file.size().min(HEAD_BYTES))?.to_vec())
+}
+
 /// Whether these bytes are somewhere in the head of a file.
 fn has_in_its_head(place: &Place, wanted: &[u8]) -> Result<bool, InputError> {
-    let Some(file) = place.open()? else { return Ok(false) };
-    Ok(file.read(0..file.size().min(HEAD_BYTES))?.windows(wanted.len()).any(|bytes| bytes == wanted))
+    Ok(head(place)?.windows(wanted.len()).any(|bytes| bytes == wanted))
 }
 
 /// Tells a file that makes no sense from storage that fails.
@@ -194,14 +218,19 @@ pub fn check_outside_other_maps(real_name: &Path, rights: Rights) -> Result<(), 
     let is_a_zarr = |folder: &Path| {
         let name = folder.to_string_lossy();
         let is_allowed = || access::to_read(folder).is_ok() || access::url_to_read(&name).is_ok();
-        let has = |file| Place::parse(&name).is_ok_and(|it| !matches!(access::inspect_output(|| it.join(file).open()), Ok(None)));
+        let has = |file| {
+            Place::parse(&name).is_ok_and(|it| !matches!(access::inspect_output(|| it.join(file).open()), Ok(None)))
+        };
         has_ending(folder, &[".zarr"]) && is_allowed() && [".zmetadata", ".zattrs"].into_iter().any(has)
     };
     let is_in_a_map = || {
         real_name.ancestors().any(|path| has_ending(path, &COMPANIONS)) || real_name.ancestors().skip(1).any(is_a_zarr)
     };
     if Log::holds(real_name) || (rights != Rights::Any && is_in_a_map()) {
-        return Err(OutputError::Unusable(format!("{} would be part of a map; name another output", real_name.display())));
+        return Err(OutputError::Unusable(format!(
+            "{} would be part of a map; name another output",
+            real_name.display()
+        )));
     }
     Ok(())
 }

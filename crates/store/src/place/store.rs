@@ -13,8 +13,8 @@ use object_store::http::HttpBuilder;
 use object_store::multipart::MultipartStore;
 
 use crate::environment::variable;
-use crate::transport::{Connector, Keys, retries};
 pub(super) use crate::transport::{ANSWER, IF_GENERATION, IF_MATCH, root_cause};
+use crate::transport::{Connector, Keys, retries};
 use crate::wire::Wire;
 use crate::{aws, azure, google};
 

@@ -20,7 +20,12 @@ pub struct Files {
 impl Files {
     /// Where the result goes, if anywhere.
     pub fn destination(&self) -> Option<Destination> {
-        Some(Destination { path: self.output.clone()?, confidence: self.confidence.clone(), window: None, overwrite: self.overwrite })
+        Some(Destination {
+            path: self.output.clone()?,
+            confidence: self.confidence.clone(),
+            window: None,
+            overwrite: self.overwrite,
+        })
     }
 }
 

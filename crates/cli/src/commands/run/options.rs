@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use seamline_io::Size;
-use seamline_job::{Goal, Model, Reading, Settings};
+use seamline_job::{Goal, Model, Positions, Reading, Settings};
 use seamline_node::Alone;
 use seamline_node::api::{Input, JobRequest, Priority};
 use serde::de::DeserializeOwned;
@@ -164,6 +164,11 @@ pub struct OnCluster {
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long)]
     key: Option<String>,
+
+    /// What the caller has read of the output's logs, before some slow work of its own.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub seen: Option<Positions>,
 }
 
 fn one_or_several<'de, D: Deserializer<'de>>(given: D) -> Result<Vec<String>, D::Error> {
@@ -224,6 +229,12 @@ impl JobOptions {
             Goal::Marginals => Arguments::<files::Marginals, settings::Marginals>::read(goal, keywords),
             Goal::Learn => Arguments::<files::Learn, settings::Learn>::read(goal, keywords),
         }
+    }
+
+    /// For a detached job whose caller has [read](seamline_node::Client::read_positions) its output's logs already.
+    pub fn having_seen(mut self, seen: Option<Positions>) -> JobOptions {
+        self.on.seen = seen;
+        self
     }
 
     /// Refuses an option that would have no effect.

@@ -19,7 +19,12 @@ pub fn save(client: &Client, job: JobId, to: &Destination, frontend: &mut impl F
     let local = to.with_paths(|path: &Path| {
         let mut name = folder.path().join(path.file_name().unwrap_or_default());
         if names.contains(&name) {
-            name = PathBuf::from(format!("{}/{}-{}", folder.path().display(), names.len(), name.file_name().unwrap_or_default().display()));
+            name = PathBuf::from(format!(
+                "{}/{}-{}",
+                folder.path().display(),
+                names.len(),
+                name.file_name().unwrap_or_default().display()
+            ));
         }
         names.push(name.clone());
         name

@@ -174,6 +174,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
         lacking,
         lacking_held_back: super::recovery::lacking_held_back(peer, jobs),
         view,
+        wall: cx.wall,
         lender,
         discard: std::mem::take(&mut peer.discard),
         rejected: peer.rejected.clone(),

@@ -8,10 +8,9 @@ use super::sessions::mark_down;
 use crate::api::Address;
 use crate::control::follower::CROWD;
 use crate::control::leadership::Leadership;
-use crate::job::headway::Headway;
 use crate::job::view::{Change, Place, View};
 use crate::runtime::context::Context;
-use crate::runtime::world::World;
+use crate::runtime::world::{Clocks, World};
 
 pub struct Takeover {
     /// When the leadership was won, and later when etcd had been read.
@@ -20,7 +19,7 @@ pub struct Takeover {
     expected: Option<usize>,
     /// The last leader, which is not waited for.
     predecessor: Address,
-    headway: Headway,
+    clocks: Clocks,
 }
 
 /// How many nodes a new leader should hear from, if anything says so.
@@ -46,7 +45,7 @@ impl Takeover {
             began: cx.now,
             expected: expected_nodes(cx, last, &world.view),
             predecessor: last.address.clone(),
-            headway: world.headway.clone(),
+            clocks: world.clocks,
         }
     }
 
@@ -57,7 +56,7 @@ impl Takeover {
         }
         for id in jobs.ids(|job| job.plan().is_some() && !job.committed.has_ended()) {
             if let Some(job) = jobs.edit(id) {
-                job.inherit_standstill(cx, nodes, self.headway.of(id));
+                job.inherit_standstill(cx, nodes, self.clocks);
             }
         }
     }

@@ -289,7 +289,7 @@ impl Job {
         let new = self.standing();
         match old {
             Some(old) if *old == new => {}
-            Some(old) if *old == (Standing { progress: old.progress, ..new.clone() }) => {
+            Some(old) if *old == (Standing { progress: old.progress, moved_at: old.moved_at, ..new.clone() }) => {
                 board.post_quietly(Change::Standing(new))
             }
             _ => board.post(Change::Standing(new)),
@@ -308,6 +308,7 @@ impl Job {
 
             retired: self.retired,
             progress: self.progress,
+            moved_at: self.standstill.moved_at.map(|time| time.as_secs()),
             waits_for: self.waits_for().cloned(),
         }
     }

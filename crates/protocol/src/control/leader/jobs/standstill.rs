@@ -16,6 +16,7 @@ use crate::api::JobState;
 use crate::control::leader::nodes::Nodes;
 use crate::job::view::Place;
 use crate::runtime::context::Context;
+use crate::runtime::world::Clocks;
 
 /// A job stands still after so many failure timeouts. That is long enough for a hung disk to be reported first.
 const TIMEOUTS: u32 = 6;
@@ -30,10 +31,8 @@ const RESTART: &str = "its work to start again";
 pub struct Standstill {
     /// The next new round, and the most tiles that have been seen to have done that round.
     reached: (Round, u64),
-    /// Since when it has been running or paused without getting further.
-    since: Option<Duration>,
-    /// How long it had done so before that, under earlier leaders or none.
-    inherited: Duration,
+    /// The time of day since which it has been running or paused without getting further.
+    pub moved_at: Option<Duration>,
     reason: Option<String>,
 }
 
@@ -57,51 +56,39 @@ impl Job {
         ((u64::from(thousandths) + 1) * tiles).saturating_sub(1) / 1000
     }
 
-    /// Goes on counting from when this node saw the job get further, or else from its last round or its submission.
-    pub fn inherit_standstill(&mut self, cx: &Context, nodes: &Nodes, seen_at: Option<Duration>) {
-        let standing = nodes.view().standing(self.committed.run());
-        if standing.is_some_and(|standing| matches!(standing.state, JobState::Queued(_))) {
-            return;
-        }
+    /// Goes on counting from the step that the view records, or else from the job's last round or its submission.
+    pub fn inherit_standstill(&mut self, cx: &Context, nodes: &Nodes, clocks: Clocks) {
         let submitted = self.committed.header.as_ref().map_or(cx.wall, |header| header.submitted);
-        let mut moved_at = submitted + self.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed);
+        let mut moved_at = Some(submitted + self.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed));
         let mut most_done = self.tiles_done(nodes);
-        if let Some(standing) = standing.filter(|standing| standing.frontier == self.frontier) {
-            // If it fell and rose again, the other nodes would take that for a step.
+        if let Some(standing) = nodes.view().standing(self.committed.run()).filter(|it| it.frontier == self.frontier) {
             self.progress = standing.progress;
-            moved_at = seen_at.unwrap_or(moved_at);
+            moved_at = standing.moved_at.map(|second| clocks.own_time(Duration::from_secs(second)));
             let done_before = self.most_tiles_in(standing.progress);
             if most_done > done_before && !self.is_catching_up() {
                 // Tiles were finished while nobody led.
-                moved_at = cx.wall;
-            } else {
-                most_done = done_before;
-                if standing.waits_for.is_some() {
-                    // This node saw that step a moment later than the last leader did, and must not take back its word.
-                    moved_at = moved_at.min(cx.wall.saturating_sub(limit(cx)));
-                }
+                moved_at = Some(cx.wall);
             }
+            most_done = most_done.max(done_before);
         }
-        let inherited = cx.wall.saturating_sub(moved_at);
-        self.standstill = Standstill {
-            reached: (self.next_new_round(), if self.is_catching_up() { 0 } else { most_done }),
-            since: Some(cx.now),
-            inherited,
-            reason: (inherited >= limit(cx)).then(|| reason(cx, RESTART)),
-        };
+        let reached = (self.next_new_round(), if self.is_catching_up() { 0 } else { most_done });
+        let reason = moved_at.filter(|&then| is_long_ago(cx, then)).map(|_| reason(cx, RESTART));
+        self.standstill = Standstill { reached, moved_at, reason };
     }
 
     /// Looks whether the job has got further, given how many tiles have done its frontier round.
     pub fn note_standstill(&mut self, cx: &Context, nodes: &Nodes, copies: &Copies, tiles_done: u64) {
         let (round, most_done) = self.standstill.reached;
         let tiles_done = if self.is_catching_up() { 0 } else { tiles_done };
-        if self.next_new_round() != round || tiles_done > most_done || matches!(self.state, JobState::Queued(_)) {
-            self.standstill = Standstill { reached: (self.next_new_round(), tiles_done), ..Standstill::default() };
+        let is_queued = matches!(self.state, JobState::Queued(_));
+        if self.next_new_round() != round || tiles_done > most_done || is_queued {
+            let moved_at = (!is_queued).then_some(cx.wall);
+            self.standstill = Standstill { reached: (self.next_new_round(), tiles_done), moved_at, reason: None };
             return;
         }
         // A pause has a reason of its own. But the job may be resumed in vain, over and over, so its time counts.
         let is_paused = self.state != JobState::Running;
-        if cx.since(*self.standstill.since.get_or_insert(cx.now)) + self.standstill.inherited > limit(cx) {
+        if is_long_ago(cx, *self.standstill.moved_at.get_or_insert(cx.wall)) {
             let awaited = if is_paused { RESTART.into() } else { self.awaited(cx, nodes, copies) };
             self.standstill.reason = Some(reason(cx, &awaited));
         }
@@ -158,6 +145,10 @@ impl Job {
 
 fn limit(cx: &Context) -> Duration {
     TIMEOUTS * cx.config.failure_timeout
+}
+
+fn is_long_ago(cx: &Context, time: Duration) -> bool {
+    cx.wall.saturating_sub(time) > limit(cx)
 }
 
 fn reason(cx: &Context, awaited: &str) -> String {

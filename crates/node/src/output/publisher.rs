@@ -1,0 +1,356 @@
+//! Takes an output to its end, or gives its lease back.
+//!
+//! The log beside the output is all that one holder leaves to the next, which goes on with the pieces that are there.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use seamline_job::{Destination, Standing};
+use seamline_protocol::{JobId, JobState, JobStatus, Lease, LeaseReport, Publication, ReleaseCause};
+use tokio::sync::{Semaphore, watch};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+
+use super::witness::Testimony;
+use crate::api::{Error, destination};
+use crate::quarantine::OutputChild;
+use crate::service::Service;
+use crate::storage::{Call, Fault, Note, Order, Reservation, Writing};
+use crate::trust::Token;
+
+/// Each report of progress is a commit, so they are this far apart at least.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+const REPORT_PERCENT: u8 = 5;
+
+/// An output that has got no further for this long says what it waits for.
+const STANDSTILL: Duration = Duration::from_secs(20);
+
+/// A node writes so many outputs at once, not counting those that have [stalled](STALL), which must hold up no others.
+const MOVING_MAX: usize = 4;
+const STALL: Duration = Duration::from_secs(3);
+
+/// With those, it has one process for so much of its memory.
+const MEMORY_BYTES_PER_OUTPUT: u64 = 32 << 20;
+
+/// An output is given up once it has failed on every node, and within these limits.
+const FAILURES_MIN: usize = 3;
+const FAILURES_MAX: usize = 8;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The same while no node sees the storage.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// What all of a node's outputs share.
+struct Publisher {
+    service: Service,
+    token: Token,
+    moving: Semaphore,
+    processes: Semaphore,
+}
+
+/// One lease, in the hands of this node.
+struct Attempt<'a> {
+    service: &'a Service,
+    token: &'a Token,
+    lease: &'a Lease,
+    status: JobStatus,
+    to: Destination,
+    reservation: Reservation,
+    child: OutputChild,
+    progress: watch::Sender<Progress>,
+}
+
+#[derive(Clone, Default)]
+struct Progress {
+    percent: u8,
+    moved_at: Option<Instant>,
+    /// What has gone wrong since.
+    complaint: Option<String>,
+}
+
+/// Keeps a task running for each lease that this node holds. To end one is to kill its child.
+pub(crate) async fn hold_leases(service: Service, token: Token, memory_bytes: u64) {
+    let mut leases = service.driver.leases();
+    let processes = Semaphore::new(((memory_bytes / MEMORY_BYTES_PER_OUTPUT) as usize).clamp(MOVING_MAX, 64));
+    let publisher = Arc::new(Publisher { service, token, moving: Semaphore::new(MOVING_MAX), processes });
+    let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::<(JobId, u32), AbortHandle>::new());
+    loop {
+        let held = leases.borrow_and_update().clone();
+        let is_over = |&(job, attempt): &(JobId, u32)| held.get(&job).is_none_or(|lease| lease.attempt != attempt);
+        running.extract_if(.., |key, _| is_over(key)).for_each(|(_, task)| task.abort());
+        for (job, lease) in held {
+            running.entry((job, lease.attempt)).or_insert_with(|| tasks.spawn(publisher.clone().hold(job, lease)));
+        }
+        while tasks.try_join_next().is_some() {}
+        if leases.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Logs when this node begins and stops to work on a job's output, however it comes to stop.
+struct Logged(JobId);
+
+impl Logged {
+    fn begin(job: JobId) -> Logged {
+        tracing::info!(%job, "this node is publishing");
+        Logged(job)
+    }
+}
+
+impl Drop for Logged {
+    fn drop(&mut self) {
+        tracing::info!(job = %self.0, "this node has stopped publishing");
+    }
+}
+
+impl Publisher {
+    /// It goes on until it is ended, since the leader may have missed its last word.
+    async fn hold(self: Arc<Self>, job: JobId, lease: Lease) {
+        let _logged = Logged::begin(job);
+        loop {
+            if let Err(error) = self.attempt(job, &lease).await {
+                tracing::info!(%job, %error, "publishing is put off");
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// It fails only if the cluster does not answer.
+    async fn attempt(&self, job: JobId, lease: &Lease) -> Result<(), Error> {
+        let Publisher { service, token, .. } = self;
+        let status = service.status_as_saved(job).await?;
+        let (Some(to), Some((_, publication)), true) = (destination(&status), status.output.clone(), status.confirmed)
+        else {
+            return Err(service.unconfirmed().await);
+        };
+        let (reservation, child) = (Reservation::of(&status), OutputChild::after_silences(lease.silences));
+        let attempt = Attempt { service, token, lease, status, to, reservation, child, progress: Default::default() };
+        let outcome = tokio::select! {
+            outcome = self.in_turn(&attempt, &publication) => outcome,
+            never = attempt.keep_reporting() => never,
+        };
+        attempt.conclude(outcome, &publication).await
+    }
+
+    async fn in_turn(&self, attempt: &Attempt<'_>, publication: &Publication) -> Result<Publication, Fault> {
+        attempt.complain(Some("the outputs of other jobs come first".into()));
+        let (_process, moving) = (self.processes.acquire().await, self.moving.acquire().await);
+        attempt.complain(None);
+        let make_way_once_stalled = async {
+            let mut progress = attempt.progress.subscribe();
+            while tokio::time::timeout(STALL, progress.changed()).await.is_ok() {}
+            drop(moving);
+            std::future::pending().await
+        };
+        tokio::select! {
+            outcome = attempt.advance(publication) => outcome,
+            never = make_way_once_stalled => never,
+        }
+    }
+}
+
+impl Attempt<'_> {
+    /// Does what a publication is waiting for, and gives where it stands then.
+    async fn advance(&self, publication: &Publication) -> Result<Publication, Fault> {
+        let (files, reservation) = match publication {
+            Publication::Pending(_) => self.publish().await?,
+            Publication::Abandoning(why) => match self.withdraw().await? {
+                Some(files) => (files, self.reservation.clone()),
+                None => return Ok(Publication::Abandoned(why.clone())),
+            },
+            ended => return Ok(ended.clone()),
+        };
+        self.await_witness(&reservation).await?;
+        tracing::info!(job = %self.status.job, files, "published");
+        Ok(Publication::Published(files))
+    }
+
+    /// Gives the names of the files, and the reservation that they were committed under.
+    async fn publish(&self) -> Result<(String, Reservation), Fault> {
+        let Attempt { service, status, to, .. } = self;
+        let best = service.best(status.job).await.map_err(|error| match error {
+            Error::NothingSaved(why) | Error::Unreadable(why) => Fault::Final(why),
+            error => Fault::Failed(error),
+        })?;
+        let report = best.status.done.filter(|ending| ending["event"] == "done");
+        let report = report.ok_or_else(|| Fault::Final("the job has failed".into()))?;
+        self.check_first_in_line().await?;
+        let applicant = service.applicant(&status.claim.user, Some(status.job.to_string())).await?;
+        let order = Order { to: to.clone(), applicant, task: best.task, model: best.model };
+        let reservation = self.reservation_in_force(&order).await?;
+
+        let members = service.driver.membership().await.members;
+        let writing = Writing {
+            order,
+            claims: reservation.claims.clone().expect("a reservation that is in force has claims"),
+            job: status.job,
+            report,
+            nodes: members.iter().filter(|it| it.up).map(|it| format!("https://{}", it.profile.address)).collect(),
+            token: self.token.reveal(),
+        };
+        let progress = self.progress.clone();
+        let take_note = move |note| {
+            progress.send_modify(|progress| match note {
+                Note::Written(percent) => {
+                    *progress = Progress { percent, moved_at: Some(Instant::now()), complaint: None }
+                }
+                Note::Waits(why) => progress.complaint = Some(why),
+            })
+        };
+        Ok((self.child.call_with_notes(Call::Write(writing.into()), take_note).await?, reservation))
+    }
+
+    /// That of the submission, if this node sees its claims. If no machine does, the folder has been emptied or replaced,
+    /// or the job is of an earlier release. It then gets new claims, unless the storage is missing here.
+    async fn reservation_in_force(&self, order: &Order) -> Result<Reservation, Fault> {
+        let Attempt { service, to, reservation, child, .. } = self;
+        if let Some(claims) = &reservation.claims {
+            if child.call::<Standing>(Call::Standing(to.clone(), claims.clone())).await? != Standing::Unseen {
+                return Ok(reservation.clone());
+            }
+            if self.node_that_sees_the_claims().await?.is_some() {
+                return Err(Fault::Unseen);
+            }
+        }
+        let is_shared = service.check_shared(child, to).await?;
+        let mount_points = if is_shared { Vec::new() } else { reservation.mount_points.clone() };
+        child.call(Call::ClaimAgain { order: order.clone().into(), is_shared, mount_points }).await
+    }
+
+    async fn node_that_sees_the_claims(&self) -> Result<Option<seamline_protocol::Address>, Fault> {
+        let Some(claims) = &self.reservation.claims else { return Ok(None) };
+        Ok(match self.service.testimony_on(&self.to, claims, |standing| *standing != Standing::Unseen).await? {
+            Testimony::Confirmed(node) => Some(node),
+            _ => None,
+        })
+    }
+
+    /// A name that is free goes to the job that has asked for it first, and not to the quicker job of another user.
+    async fn check_first_in_line(&self) -> Result<(), Fault> {
+        let Attempt { status, reservation: Reservation { new_names, .. }, .. } = self;
+        if new_names.is_empty() {
+            return Ok(());
+        }
+        let is_before = |other: &JobStatus| {
+            other.submitted < status.submitted
+                && other.claim.user != status.claim.user
+                && matches!(other.output, Some((_, Publication::Pending(_))))
+                && !matches!(other.state, JobState::Cancelled | JobState::Failed(_))
+                && Reservation::of(other).real_names.iter().any(|name| new_names.contains(name))
+        };
+        let Some(first) = self.service.statuses().await?.into_iter().find(is_before) else { return Ok(()) };
+        Err(Fault::Final(format!("its name is kept for an earlier job of {}; name another output", first.claim.user)))
+    }
+
+    /// Gives the names of the files, if they had been committed already.
+    async fn withdraw(&self) -> Result<Option<String>, Fault> {
+        let Some(claims) = self.reservation.claims.clone() else { return Ok(None) };
+        match self.child.call(Call::Withdraw(self.to.clone(), claims)).await {
+            Err(Fault::Unseen) if self.node_that_sees_the_claims().await?.is_none() => Ok(None),
+            outcome => outcome,
+        }
+    }
+
+    /// Waits until another machine sees the commit. If none can read the log any longer, it has to do that one saw the
+    /// folder when the claim was made there.
+    async fn await_witness(&self, reservation: &Reservation) -> Result<(), Fault> {
+        let claims = reservation.claims.as_ref().expect("only a claim is committed");
+        loop {
+            let testimony = self.service.testimony_on(&self.to, claims, |standing| *standing == Standing::Published);
+            let Testimony::Unconfirmed(answers) = testimony.await? else { return Ok(()) };
+            if reservation.is_shared && answers.iter().all(|standing| *standing == Standing::Unseen) {
+                return Ok(());
+            }
+            self.complain(Some("no other machine sees its commit".into()));
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    /// Records where the publication has got to, or leaves it to another node.
+    async fn conclude(&self, outcome: Result<Publication, Fault>, before: &Publication) -> Result<(), Error> {
+        let job = self.status.job;
+        let (cause, why) = match outcome {
+            Ok(next) => return self.service.record(job, next).await,
+            Err(Fault::Final(why)) => return self.give_up(why, before).await,
+            Err(Fault::Failed(Error::Unavailable(why))) if self.service.other_machines().await.is_err() => {
+                return Err(Error::Unavailable(why));
+            }
+            Err(Fault::Failed(Error::Unavailable(why))) => (ReleaseCause::Unseen, why),
+            Err(fault @ Fault::Failed(_)) => (ReleaseCause::Failure, fault.to_string()),
+            Err(fault @ Fault::Silent) => (ReleaseCause::Silence, fault.to_string()),
+            Err(fault @ Fault::Unseen) => (ReleaseCause::Unseen, fault.to_string()),
+        };
+        let mut successor = None;
+        if cause == ReleaseCause::Failure {
+            let nodes = self.service.driver.membership().await.members.iter().filter(|member| member.up).count();
+            let is_last = self.lease.failures as usize + 1 >= nodes.clamp(FAILURES_MIN, FAILURES_MAX);
+            if is_last && self.report_wait(Some(&why)).await? {
+                return self.give_up(why, before).await;
+            }
+            sleep(RETRY_AFTER).await;
+        } else {
+            if cause == ReleaseCause::Silence {
+                self.report_wait(Some(&why)).await?;
+            }
+            // If all the others' storage hangs too, any of them will do.
+            let search = tokio::time::timeout(LOOK_AGAIN_AFTER, self.node_that_sees_the_claims()).await;
+            successor = search.ok().and_then(Result::ok).flatten();
+            if successor.is_none() && cause == ReleaseCause::Unseen {
+                self.report_wait(Some(&why)).await?;
+                sleep(LOOK_AGAIN_AFTER).await;
+            }
+        }
+        tracing::info!(%job, why, "this node gives its lease back");
+        self.report(LeaseReport::Release { cause, successor }).await.map(drop)
+    }
+
+    /// What a withdrawal leaves costs only room, until the next commit there.
+    async fn give_up(&self, why: String, before: &Publication) -> Result<(), Error> {
+        tracing::info!(job = %self.status.job, why, "publishing has failed");
+        let next = match before {
+            Publication::Abandoning(first_reason) => Publication::Abandoned(first_reason.clone()),
+            _ => Publication::Abandoning(Some(why)),
+        };
+        self.service.record(self.status.job, next).await
+    }
+
+    async fn keep_reporting(&self) -> ! {
+        let (began, mut shown_percent) = (Instant::now(), 0);
+        loop {
+            sleep(REPORT_EVERY).await;
+            let Progress { percent, moved_at, complaint } = self.progress.borrow().clone();
+            let is_still = moved_at.unwrap_or(began).elapsed() > STANDSTILL;
+            let why = is_still
+                .then(|| complaint.unwrap_or("it waits for its storage, or for the nodes that make its pieces".into()));
+            let shown = self.service.driver.leases().borrow().get(&self.status.job).and_then(|it| it.waits_for.clone());
+            // An earlier holder's reason stands until the output moves.
+            if (is_still || moved_at.is_some()) && why.as_deref().map(|why| self.reason(why)) != shown {
+                let _ = self.report_wait(why.as_deref()).await;
+            }
+            if percent >= shown_percent + REPORT_PERCENT {
+                shown_percent = percent;
+                let _ = self.service.record(self.status.job, Publication::Pending(percent)).await;
+            }
+        }
+    }
+
+    fn complain(&self, complaint: Option<String>) {
+        self.progress.send_modify(|progress| progress.complaint = complaint);
+    }
+
+    fn reason(&self, why: &str) -> String {
+        seamline_protocol::shortened(&format!("{} is not published yet: {why}", self.to.path.display()))
+    }
+
+    async fn report_wait(&self, why: Option<&str>) -> Result<bool, Error> {
+        self.report(LeaseReport::Waits(why.map(|why| self.reason(why)))).await
+    }
+
+    /// Says whether this node still held the lease.
+    async fn report(&self, report: LeaseReport) -> Result<bool, Error> {
+        self.service.report_on_lease(self.status.job, self.lease.attempt, report).await
+    }
+}

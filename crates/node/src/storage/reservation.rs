@@ -1,0 +1,135 @@
+//! Claims an output for a job. A node writes with its own rights, so only the log can tell users apart.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use seamline_io::OutputError;
+use seamline_job::{About, Claims, Destination, Positions, Rights, Task, Writer, is_raster, is_url, real_name};
+use seamline_protocol::{JobStatus, Submission};
+use seamline_publish::{Author, Log};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::Fault;
+
+/// A job's wish to write somewhere.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Order {
+    pub to: Destination,
+    pub applicant: Applicant,
+    pub task: Task,
+    pub model: About,
+}
+
+/// Whose job it is.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Applicant {
+    pub user: String,
+    /// It has no id until it is submitted.
+    pub job: Option<String>,
+    pub is_operator: bool,
+    /// The [names](name_of) that this cluster published before there were logs, and whether it did so for this user.
+    pub unlogged: BTreeMap<u64, bool>,
+}
+
+/// What a job has been given at its output. It is kept in the job's description, of which clients are not shown this part.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Reservation {
+    /// A job of an earlier release has none.
+    pub claims: Option<Claims>,
+    /// Whether two machines saw the folders in which they were made.
+    pub is_shared: bool,
+    /// Where those folders' file systems were mounted.
+    pub mount_points: Vec<PathBuf>,
+    /// The [names](name_of) of its paths.
+    pub real_names: Vec<u64>,
+    /// Those to which its user had no right, but that they were free.
+    pub new_names: Vec<u64>,
+}
+
+impl Reservation {
+    pub fn of(job: &JobStatus) -> Reservation {
+        serde_json::from_slice(&job.description).unwrap_or_default()
+    }
+
+    pub fn note_in(&self, submission: &mut Submission) {
+        #[derive(Serialize)]
+        struct Both<'a> {
+            #[serde(flatten)]
+            description: Map<String, Value>,
+            #[serde(flatten)]
+            reservation: &'a Reservation,
+        }
+        let both = Both {
+            description: serde_json::from_slice(&submission.description).unwrap_or_default(),
+            reservation: self,
+        };
+        submission.description = serde_json::to_vec(&both).expect("it is JSON").into();
+    }
+}
+
+impl Order {
+    /// A map of an earlier release has no log to say whose it is. A user may replace it if the cluster remembers it as
+    /// theirs, or if it is a raster that the cluster remembers as nobody's. It is then kept until somebody removes it.
+    pub fn writer(&self) -> Result<Writer, OutputError> {
+        let Applicant { user, job, is_operator, unlogged } = &self.applicant;
+        let mut rights = if *is_operator { Rights::Any } else { Rights::OwnOrUnlogged };
+        for path in self.to.paths().filter(|_| !is_operator) {
+            let is_a_map = self.model.shape().is_some() && is_raster(&path.to_string_lossy());
+            if !unlogged.get(&name_of(path)?).copied().unwrap_or(is_a_map) {
+                rights = Rights::Own;
+            }
+        }
+        Ok(Writer { user: Some(user.clone()), job: job.clone(), rights })
+    }
+
+    pub(super) fn claim(&self, seen: &Positions, is_shared: bool) -> Result<Reservation, OutputError> {
+        let Order { to, applicant, task, model } = self;
+        let claims = to.claim(seen, &self.writer()?, task, model)?;
+        let mut reservation =
+            Reservation { claims: Some(claims), is_shared, mount_points: mount_points(to), ..Reservation::default() };
+        for path in to.paths() {
+            let name = name_of(path)?;
+            reservation.real_names.push(name);
+            if !applicant.is_operator && last_author(path)?.and_then(|it| it.user).as_ref() != Some(&applicant.user) {
+                reservation.new_names.push(name);
+            }
+        }
+        Ok(reservation)
+    }
+
+    /// The job has seen nothing of a log that was begun after its submission, but what it has written there itself.
+    pub(super) fn claim_again(&self, is_shared: bool, earlier_mount_points: &[PathBuf]) -> Result<Reservation, Fault> {
+        if !earlier_mount_points.is_empty() && mount_points(&self.to) != earlier_mount_points {
+            return Err(Fault::Unseen);
+        }
+        let mut seen = self.to.positions()?;
+        for path in self.to.paths() {
+            if last_author(path)?.is_some_and(|author| author.job != self.applicant.job) {
+                seen = Positions::default();
+            }
+        }
+        Ok(self.claim(&seen, is_shared)?)
+    }
+}
+
+fn last_author(path: &Path) -> Result<Option<Author>, OutputError> {
+    Ok(Log::read(path)?.current().map(|version| version.author.clone()))
+}
+
+/// It is the same however a path is spelled.
+fn name_of(path: &Path) -> Result<u64, OutputError> {
+    let real = real_name(path).map_err(|cause| OutputError::Failed { path: path.display().to_string(), cause })?;
+    let hash = blake3::hash(real.as_os_str().as_encoded_bytes());
+    Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+}
+
+/// A machine that has no other to ask can tell only by these that a share is gone. There are none but on Linux.
+fn mount_points(to: &Destination) -> Vec<PathBuf> {
+    let table = String::from_utf8_lossy(&std::fs::read("/proc/self/mounts").unwrap_or_default()).into_owned();
+    let all =
+        || table.lines().filter_map(|line| line.split(' ').nth(1)).map(|it| PathBuf::from(it.replace("\\040", " ")));
+    let paths = to.paths().filter(|path| !is_url(path)).filter_map(|path| real_name(path).ok());
+    paths.filter_map(|path| all().filter(|mount| path.starts_with(mount)).max()).collect()
+}

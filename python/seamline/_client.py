@@ -36,9 +36,13 @@ class Client:
     ) -> Job:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
+        # To stage a lazy array may take hours, and a map that is begun meanwhile must stay.
+        paths = (output, options.get("confidence"))
+        path, confidence = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
+        seen = None if path is None else wait(self._cluster().positions(path, confidence))
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
-            name = wait(_native.run(goal, keywords | {"detach": True}), progress)
+            name = wait(_native.run(goal, keywords | {"detach": True}, seen=seen), progress)
         return Job(self, name)
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
@@ -50,7 +54,7 @@ class Client:
 
     # `mine` is off by default, since it only narrows the list; no journal entry covers it.
     def jobs(self, *, user: str | None = None, mine: bool = False, state: State | Sequence[State] = ()) -> list[Event]:
-        """The status of every job that the cluster remembers, or of some, oldest first."""
+        """The status of every job that you may see, or of some, oldest first."""
         return wait(self._cluster().jobs(user, mine, [state] if isinstance(state, str) else state))
 
     def nodes(self) -> list[Event]:
@@ -58,7 +62,7 @@ class Client:
         return wait(self._cluster().nodes())
 
     def job(self, name: str) -> Job:
-        """A job that was submitted before, by anybody. Give its name, its key, or the start of its id.
+        """A job that was submitted before, and that you may see. Give its name, its key, or the start of its id.
 
         Another user's job can be cancelled or forgotten only if it was found by its id."""
         return Job(self, *wait(self._cluster().find(name)))
@@ -90,6 +94,16 @@ class Job:
     def log(self) -> list[Event]:
         """What the nodes have lately logged about it: each line's `time`, `node` and `text`."""
         return wait(self.client._cluster().log(self.name))
+
+    def share(self, user: str, *others: str) -> Event:
+        """Lets these users see it and fetch its results, or with "*" all users. Gives its status."""
+        self._check_may_end()
+        return wait(self.client._cluster().share(self.name, [user, *others], []))
+
+    def unshare(self, *users: str) -> Event:
+        """Takes that back from these users, or from all. Gives its status."""
+        self._check_may_end()
+        return wait(self.client._cluster().share(self.name, [], users or ["*"]))
 
     def cancel(self) -> Event:
         """Stops it, and gives its status. What it has saved can still be fetched."""

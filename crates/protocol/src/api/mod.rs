@@ -2,19 +2,23 @@
 
 mod config;
 mod identity;
-mod owners;
+mod lease;
 mod publication;
 mod reason;
 mod requests;
 mod share;
+mod sharing;
+mod shortage;
 mod users;
 
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Meeting};
-pub use owners::{Deed, FileVersion, Ownership};
+pub use lease::{Lease, LeaseReport, ReleaseCause};
 pub use publication::Publication;
 pub use reason::shortened;
 pub(crate) use reason::with_short_reason;
 pub use requests::*;
 pub use share::{Claim, Priority, Uploader};
+pub use sharing::Sharing;
+pub use shortage::{Resource, Shortage};
 pub use users::{Users, UsersVersion};

@@ -89,14 +89,15 @@ def endless_job(folder, output):
 
 
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
-def test_an_interrupted_job_leaves_nothing_behind(tmp_path, stop):
+def test_an_interrupted_job_leaves_nothing_but_its_claim(tmp_path, stop):
     output = tmp_path / "x.npy"
     output.write_bytes(b"an earlier result")
     process = endless_job(tmp_path / "model", output)
     process.send_signal(stop)
     process.communicate()
     assert process.returncode != 0
-    assert sorted(os.listdir(tmp_path)) == ["model", "x.npy"] and output.read_bytes() == b"an earlier result"
+    assert sorted(os.listdir(tmp_path)) == [".seamline", "model", "x.npy"] and output.read_bytes() == b"an earlier result"
+    assert os.listdir(tmp_path / ".seamline/x.npy") == ["log"]
 
 
 def test_an_input_that_changes_stops_the_job(tmp_path):
@@ -106,7 +107,7 @@ def test_an_input_that_changes_stops_the_job(tmp_path):
         scores.write(b"\x7f")
     _, message = process.communicate()
     assert process.returncode == 1 and "scores.npy has changed" in message
-    assert os.listdir(tmp_path) == ["model"]
+    assert sorted(os.listdir(tmp_path)) == [".seamline", "model"] and os.listdir(tmp_path / ".seamline/x.npy") == ["log"]
 
 
 def test_a_model_with_fractions_is_reported_in_its_own_units(tmp_path):

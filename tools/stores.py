@@ -72,7 +72,9 @@ class S3:
 
 @contextlib.contextmanager
 def s3(bucket, heeds_conditions=True):
-    """moto's server. It ignores the conditions of a copy, and some of an upload's last request, so they are checked here as S3 checks them."""
+    """moto's server. It ignores the conditions of a copy, and some of an upload's last request, so they are checked here as S3 checks them.
+
+    `heeds_conditions` may also be False, or "of puts" for a server that ignores those of copies, deletions and uploads."""
     moto = create_backend_app("s3")
     generations = collections.Counter()
 
@@ -109,8 +111,9 @@ def s3(bucket, heeds_conditions=True):
         # Google's XML API is that of S3, but for the name of this header.
         if source := request.get("HTTP_X_GOOG_COPY_SOURCE"):
             request["HTTP_X_AMZ_COPY_SOURCE"] = source
-        if not heeds_conditions:
-            request.pop("HTTP_IF_MATCH", None)
+        is_a_put = request["REQUEST_METHOD"] == "PUT" and "HTTP_X_AMZ_COPY_SOURCE" not in request
+        if not heeds_conditions or heeds_conditions == "of puts" and not is_a_put:
+            request.pop("HTTP_IF_MATCH", None), request.pop("HTTP_IF_NONE_MATCH", None)
         elif ("HTTP_X_AMZ_COPY_SOURCE" in request or request["REQUEST_METHOD"] == "POST" and "HTTP_IF_MATCH" in request) and not may_replace(request):
             return refuse(respond, "412 Precondition Failed", "PreconditionFailed")
         elif "HTTP_X_GOOG_IF_GENERATION_MATCH" in request and not has_generation(request):

@@ -76,6 +76,20 @@ def holds(path, expected):
     return all(view is not None and np.array_equal(view, expected) for view in views(path))
 
 
+def versions(out, env=None):
+    return [json.loads(line) for line in succeed("versions", out, "--json", env=env).splitlines()]
+
+
+def leftovers(folder):
+    """What writers have left unpublished beside the outputs in a folder, but for the pieces of a .vrt."""
+    return [*folder.glob(".seamline/*/drafts/*"), *folder.glob(".seamline/*/installs/*"), *folder.rglob(".seamline-*")]
+
+
+def without_logs(keys):
+    """Those of a store's keys that are neither records nor the objects by which it is probed."""
+    return [key for key in keys if not re.search(r"\.seamline/([^/]*/log|\.probes)/", key)]
+
+
 def legend(path, word, classes=180):
     path.write_text(json.dumps({"classes": [{"name": f"{word}{i}"} for i in range(classes)]}))
     return "--legend", path

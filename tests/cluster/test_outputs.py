@@ -19,7 +19,7 @@ import rasters  # noqa: E402
 import rig  # noqa: E402
 import stores  # noqa: E402
 from rasters import LOGITS  # noqa: E402
-from writers import BYTES, EARLIER, FIRST, LATER, OTHER, SCORES, holds, legend, run, started, succeed, views  # noqa: E402
+from writers import BYTES, EARLIER, FIRST, LATER, OTHER, SCORES, holds, leftovers, legend, run, started, succeed, views  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -116,7 +116,7 @@ def test_a_command_that_froze_while_it_solved_leaves_the_later_map_alone(out, la
         assert not out.exists(), "the job was too short"
         succeed("label", LATER, "-o", out)
         assert wake(earlier) == 1
-    assert holds(out, labels[LATER]) and not list(tmp_path.glob(".seamline-*"))
+    assert holds(out, labels[LATER]) and not leftovers(tmp_path)
 
 
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
@@ -124,7 +124,7 @@ def test_commands_that_end_in_the_order_in_which_they_began_both_publish(out, tm
     """F12."""
     out = tmp_path / out
     with frozen_while_solving(slow_command(tmp_path, "-o", out)) as earlier:
-        with frozen_while_solving(slow_command(tmp_path, "--window", "0,0,96x128", "-o", out)) as later:
+        with frozen_while_solving(slow_command(tmp_path, "--window", "0,0,96x128", "--overwrite", "-o", out)) as later:
             assert wake(earlier) == 0 and views(out)[0].shape == (128, 128)
             assert wake(later) == 0 and views(out)[0].shape == (96, 128)
 
@@ -154,7 +154,7 @@ def test_a_command_that_waited_for_its_input_leaves_the_later_map_alone(name, la
         succeed("label", LATER, "-o", out)
         answer()
         assert earlier.wait() == 1
-    assert holds(out, labels[LATER]) and not list(tmp_path.glob(".seamline-*"))
+    assert holds(out, labels[LATER]) and not leftovers(tmp_path)
 
 
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
@@ -166,10 +166,9 @@ def test_so_it_does_in_a_store(name, tmp_path):
             succeed("label", *later, "-o", f"{s3.url}/{name}", env=s3.env())
             answer()
             assert earlier.wait() == 1
-        assert holds(s3.download(tmp_path) / name, jobs.label(*later).labels) and not [key for key in s3.keys() if "unfinished" in key]
+        assert holds(s3.download(tmp_path) / name, jobs.label(*later).labels) and not [key for key in s3.keys() if "/drafts/" in key]
 
 
-@pytest.mark.known_bug("F78")
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr"])
 def test_and_one_whose_marker_was_slow(name, tmp_path):
     """F78."""
@@ -190,8 +189,8 @@ def test_and_one_whose_marker_was_slow(name, tmp_path):
 
 
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
-def test_commands_that_both_wait_for_their_input_keep_their_order(name, tmp_path):
-    """F78. One that is stopped while it waits leaves nothing."""
+def test_of_two_commands_that_both_wait_for_their_input_the_first_to_commit_wins(name, tmp_path):
+    """F78. One that is stopped while it waits leaves nothing. Neither of the others has seen a claim."""
     (folder := tmp_path / "maps").mkdir()
     out, web = folder / name, tmp_path / "web"
     with waiting_for_its_input(web, SCORES, "-o", out) as (stopped, _):
@@ -202,7 +201,7 @@ def test_commands_that_both_wait_for_their_input_keep_their_order(name, tmp_path
             answer_earlier()
             assert earlier.wait() == 0 and len(views(out)[0]) == 9
             answer_later()
-            assert later.wait() == 0 and len(views(out)[0]) == 7
+            assert later.wait() != 0 and len(views(out)[0]) == 9
 
 
 def test_a_certificate_in_a_folder_that_was_made_late_replaces_no_later_one(tmp_path):
@@ -291,13 +290,13 @@ def test_a_command_with_the_latest_answer_lets_no_older_one_back_in(tmp_path):
 
 
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
-def test_a_command_that_is_stopped_while_it_solves_leaves_nothing(out, endless, tmp_path):
+def test_a_command_that_is_stopped_while_it_solves_leaves_nothing_but_its_claim(out, endless, tmp_path):
     """F12. It has announced itself to other writers by then."""
     with started(jobs.command("label", *endless, "--threads", 1, "--json", "-o", tmp_path / out), stdout=subprocess.PIPE) as process:
         assert next(line for line in process.stdout if json.loads(line)["event"] == "round")
         process.terminate()
         assert process.wait() == -signal.SIGTERM
-    assert os.listdir(tmp_path) == ["endless"]
+    assert sorted(os.listdir(tmp_path)) == [".seamline", "endless"] and os.listdir(tmp_path / ".seamline" / out) == ["log"]
 
 
 def test_a_slow_job_does_not_replace_the_map_of_a_later_one(labels, up, tmp_path):

@@ -15,14 +15,12 @@ import xarray
 import jobs
 import rasters
 import stores
+from writers import leftovers
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 # The later map is also the one that the frozen writer replaces, so their files cannot be told apart by their pixels.
 FROZEN, LATER = "mosaic:9x600,seed=1", "mosaic:9x600,seed=2"
-
-# A probe is written and removed, and then the marker is written. A writer that is frozen before that is the later one.
-CHANGES_TO_BEGIN = 3
 
 
 @pytest.fixture(scope="module")
@@ -46,7 +44,7 @@ def started(command, **options):
                 os.killpg(process.pid, signal.SIGKILL)
 
 
-@pytest.mark.parametrize("out, heeds_conditions", [("map.tif", True), ("map.vrt", True), ("map.zarr", True), ("map.zarr", False)])
+@pytest.mark.parametrize("out, heeds_conditions", [("map.tif", True), ("map.vrt", True), ("map.zarr", True), ("map.tif", "of puts"), ("map.zarr", "of puts")])
 def test_no_late_request_to_a_store_harms_a_later_map(labels, tmp_path, out, heeds_conditions):
     with stores.s3(uuid.uuid4().hex, heeds_conditions) as s3:
         url = f"{s3.url}/{out}"
@@ -55,7 +53,7 @@ def test_no_late_request_to_a_store_harms_a_later_map(labels, tmp_path, out, hee
             changes, is_held, late = itertools.count(), threading.Event(), threading.Event()
 
             def hold_from_this_step_on(method, path):
-                if method not in ("GET", "HEAD") and next(changes) >= CHANGES_TO_BEGIN + step:
+                if method not in ("GET", "HEAD") and next(changes) >= step:
                     is_held.set()
                     return late
 
@@ -73,7 +71,7 @@ def test_no_late_request_to_a_store_harms_a_later_map(labels, tmp_path, out, hee
                 writer.send_signal(signal.SIGCONT)
                 assert writer.wait() in (0, 1)
             assert holds(s3.download(tmp_path / f"{step}-awake") / out, labels[LATER])
-            assert not [key for key in s3.keys() if "unfinished" in key]
+            assert not leftovers(tmp_path / f"{step}-awake")
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace, to stop the writer at a system call")
@@ -97,8 +95,8 @@ def test_no_late_step_on_a_disk_harms_a_later_map(labels, tmp_path, out):
                 for _ in stops:
                     os.killpg(writer.pid, signal.SIGCONT)
                 assert writer.wait() in (0, 1)
-            # Its first link shows it to other writers. If it was frozen before that, it is the later one, and must be whole.
+            # If it was frozen before it had read the log, it is the later one, and must be whole.
             is_later = call == "statx" and writer.returncode == 0 and not holds(path, labels[LATER])
             assert holds(path, labels[FROZEN if is_later else LATER])
-            assert not [it for it in tmp_path.rglob("*") if "unfinished" in it.name or "seamline" in it.name]
+            assert not leftovers(tmp_path) and len(list(tmp_path.glob("*.pieces/*"))) <= 2
     assert freezes >= 2

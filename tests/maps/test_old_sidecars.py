@@ -25,7 +25,7 @@ def test_a_new_map_is_not_shown_with_the_overviews_of_the_old(out, ending, tmp_p
         real = rasters.write(tmp_path / "map.tif", TRUTH)
         out.symlink_to(real)
     small = lambda: rasterio.open(real).read(out_shape=(45, 50))
-    succeed("label", rasters.write(tmp_path / "b.tif", OTHER), *LOGITS, "-o", out)
+    succeed("label", rasters.write(tmp_path / "b.tif", OTHER), *LOGITS, "-o", out, "--overwrite")
     expected = small()
     succeed("label", rasters.write(tmp_path / "a.tif", SCORES), *LOGITS, "-o", out)
     rasters.write(tmp_path / f"map{ending}", small())
@@ -45,7 +45,7 @@ def test_a_new_map_is_not_shown_with_the_mask_of_the_old(tmp_path):
 def test_a_new_map_is_not_shown_at_the_place_of_the_old(tmp_path):
     """F7."""
     out = rasters.write(tmp_path / "map.tif", TRUTH, tfw="yes")
-    process = run("label", rasters.write(tmp_path / "a.tif", SCORES, crs=None, transform=None), *LOGITS, "-o", out)
+    process = run("label", rasters.write(tmp_path / "a.tif", SCORES, crs=None, transform=None), *LOGITS, "-o", out, "--overwrite")
     assert process.returncode != 0 or rasterio.open(out).transform.is_identity, "a map that lies nowhere has the old one's place"
 
 

@@ -20,7 +20,7 @@ import jobs
 import rasters
 import stores
 from rasters import LOGITS, TRANSFORM
-from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, first_category, holds, kill_at, legend, needs_strace, overtake, run, send, started, succeed, traced, views, writes_of
+from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, Recorder, first_category, holds, kill_at, leftovers, legend, needs_strace, overtake, run, send, started, succeed, traced, views, without_logs, writes_of
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -71,7 +71,7 @@ def test_a_late_deletion_leaves_the_later_zarr_alone(change, tmp_path):
     """F9. In a store without conditional deletions. It is fair to refuse such a change there."""
     model = rasters.write(tmp_path / "a.tif", SCORES)
     moved = rasters.write(tmp_path / "b.tif", OTHER, transform=TRANSFORM @ Affine.translation(7, 0))
-    with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
+    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts") as s3:
         url = f"{s3.url}/map.zarr"
         succeed("label", model, *LOGITS, "-o", url, env=s3.env())
         late = writes_of(s3, *(("label", moved) if change == "grid" else ("marginals", model)), *LOGITS, "-o", url)
@@ -221,9 +221,9 @@ def assert_no_late_requests_harm(store, out, first, labels, tmp_path):
 
 @pytest.mark.parametrize("first", [FIRST, None], ids=["over another map", "over nothing"])
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
-def test_late_requests_do_no_harm_in_a_store_without_conditions(out, first, labels, tmp_path):
+def test_late_requests_do_no_harm_in_a_store_that_heeds_only_the_conditions_of_puts(out, first, labels, tmp_path):
     """F27. All of a writer's requests arrive again, in their order."""
-    with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
+    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts") as s3:
         assert_no_late_requests_harm(s3, out, first, labels, tmp_path)
         assert not [it for it in s3.client.list_multipart_uploads(Bucket=s3.bucket).get("Uploads", []) if has_parts(s3, it)]
 
@@ -234,8 +234,8 @@ def has_parts(s3, upload):
 
 @pytest.mark.parametrize("out", ["map.vrt", "map.zarr"])
 def test_late_requests_do_no_harm_in_googles_store(out, labels, tmp_path):
-    """F27. Its XML API is S3's, and we send it no conditions."""
-    with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
+    """F27. Its XML API is S3's, but its conditions name generations."""
+    with stores.s3(uuid.uuid4().hex) as s3:
         s3.client.put_bucket_policy(Bucket=s3.bucket, Policy=json.dumps({"Statement": [{"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "*"}]}))
         s3.url, s3.env = f"gs://{s3.bucket}", lambda port=s3.port: {"STORAGE_EMULATOR_HOST": f"http://127.0.0.1:{port}"}
         assert_no_late_requests_harm(s3, out, FIRST, labels, tmp_path)
@@ -251,81 +251,45 @@ def test_late_requests_do_no_harm_in_azure(out, first, labels, tmp_path):
 
 
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
-def test_a_marker_that_arrives_again_revives_no_writer(out, labels, s3, tmp_path):
-    """F35. The earlier writer is held when it has put its marker there and listed the others."""
-    url, markers, is_held, go_on = f"{s3.url}/{out}", [], threading.Event(), threading.Event()
-    has_listed = threading.Event()
+def test_a_claim_that_arrives_again_revives_no_writer(out, labels, s3, tmp_path):
+    """The earlier writer is held at its first request after its claim."""
+    url, is_held, go_on = f"{s3.url}/{out}", threading.Event(), threading.Event()
+    recorder = stores.Proxy(s3.port, None)
+    recorder.RequestHandlerClass, recorder.writes = Recorder, []
 
-    def judge(method, path):
-        if has_listed.is_set() and not go_on.is_set():
+    def judge(*_):
+        if any("/log/" in path for _, path, *_ in recorder.writes):
             is_held.set()
             return go_on
-        if method == "PUT" and path.endswith("/unfinished"):
-            markers.append(path.removeprefix(f"/{s3.bucket}/"))
-        elif markers and "list-type" in path:
-            has_listed.set()
 
-    with stores.serving(stores.Proxy(s3.port, judge)) as port:
+    with stores.serving(recorder) as recorded, stores.serving(stores.Proxy(recorded, judge)) as port:
         with started(jobs.command("label", EARLIER, "-o", url), env=os.environ | s3.env(port), stdout=subprocess.DEVNULL) as writer:
             assert is_held.wait(SECONDS)
-            content = s3.client.get_object(Bucket=s3.bucket, Key=markers[0])["Body"].read()
             succeed("label", LATER, "-o", url, env=s3.env())
-            # A store's clock has whole seconds.
-            time.sleep(1.1)
-            s3.client.put_object(Bucket=s3.bucket, Key=markers[0], Body=content)
+            for request in recorder.writes:
+                send(s3.port, *request)
             go_on.set()
             assert writer.wait() == 1
     assert holds(s3.download(tmp_path) / out, labels[LATER])
 
 
-def test_a_marker_that_arrives_again_in_the_same_second_revives_no_writer(labels, s3, tmp_path):
-    """F45. A store's clock has whole seconds. Both writers put their markers just after one has begun."""
-    url, marker = f"{s3.url}/map.tif", {}
-    is_ready, may_announce = [threading.Event(), threading.Event()], [threading.Event(), threading.Event()]
-    has_listed, is_revived, go_on = threading.Event(), threading.Event(), threading.Event()
-
-    def judge_earlier(method, path):
-        if has_listed.is_set():
-            if "Body" not in marker:
-                marker["Body"] = s3.client.get_object(Bucket=s3.bucket, Key=marker["Key"])["Body"].read()
-                may_announce[1].set()
-            return go_on
-        if method == "PUT" and path.endswith("/unfinished"):
-            marker["Key"] = path.removeprefix(f"/{s3.bucket}/")
-            is_ready[0].set()
-            return may_announce[0]
-        if marker and "list-type" in path:
-            has_listed.set()
-
-    def judge_later(method, path):
-        if method == "PUT" and path.endswith("/unfinished"):
-            is_ready[1].set()
-            return may_announce[1]
-        if method == "POST" and "uploads" in path:
-            s3.client.put_object(Bucket=s3.bucket, **marker)
-            is_revived.set()
-
-    with stores.serving(stores.Proxy(s3.port, judge_earlier)) as first, stores.serving(stores.Proxy(s3.port, judge_later)) as second:
-        writer = lambda model, port: started(jobs.command("label", model, "-o", url), env=os.environ | s3.env(port), stdout=subprocess.DEVNULL)
-        with writer(EARLIER, first) as earlier, writer(LATER, second) as later:
-            assert all(event.wait(SECONDS) for event in is_ready)
-            time.sleep(1 - time.time() % 1)
-            may_announce[0].set()
-            assert later.wait() == 0 and is_revived.is_set()
-            go_on.set()
-            assert earlier.wait() == 1
-    assert holds(s3.download(tmp_path) / "map.tif", labels[LATER])
+@pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
+def test_a_store_that_ignores_conditions_takes_only_new_names(out, labels, tmp_path):
+    with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
+        succeed("label", FIRST, "-o", f"{s3.url}/{out}", env=s3.env())
+        assert "ignores the conditions" in rasters.refusal("label", LATER, "-o", f"{s3.url}/{out}", "--overwrite", env=s3.env())
+        assert holds(s3.download(tmp_path) / out, labels[FIRST])
 
 
 def test_no_mask_is_deleted_in_a_store_where_that_could_come_late(tmp_path):
     """F36."""
-    with stores.s3(uuid.uuid4().hex, heeds_conditions=False) as s3:
+    with stores.s3(uuid.uuid4().hex, heeds_conditions="of puts") as s3:
         for out in ("map.tif", "map.vrt"):
             succeed("label", FIRST, "-o", f"{s3.url}/{out}", env=s3.env())
             s3.client.put_object(Bucket=s3.bucket, Key=f"{out}.msk", Body=b"painted by hand")
             before = s3.keys()
             assert "remove that first" in rasters.refusal("label", LATER, "-o", f"{s3.url}/{out}", env=s3.env())
-            assert s3.keys() == before
+            assert without_logs(s3.keys()) == without_logs(before)
 
 
 @needs_strace
@@ -343,13 +307,13 @@ def test_a_late_writer_of_a_plain_file_leaves_the_later_ones_sidecar_alone(tmp_p
         if not overtake("statx", step, ("label", EARLIER, "-o", out), later, only=sidecar):
             break
         assert out.read_bytes() == expected and sidecar.exists()
-        assert sorted(os.listdir(tmp_path)) == [out.name, sidecar.name]
+        assert sorted(os.listdir(tmp_path)) == [".seamline", out.name, sidecar.name] and not leftovers(tmp_path)
     assert step > 1 and not sidecar.exists()
 
 
 @needs_strace
 def test_a_late_writer_of_a_first_zarr_never_moves_the_later_one_aside(labels, tmp_path):
-    """F44. It is frozen at each of its last looks at its own folder. To rename a folder changes its `ctime`, even if it is put back."""
+    """F44. It is frozen at each of its looks at its own folders. To rename a folder changes its `ctime`, even if it is put back."""
     out, published = tmp_path / "map.zarr", []
 
     def later():
@@ -358,10 +322,10 @@ def test_a_late_writer_of_a_first_zarr_never_moves_the_later_one_aside(labels, t
 
     trace = subprocess.run(["strace", "-qq", "-e", "trace=statx", *jobs.command("label", EARLIER, "-o", out)], capture_output=True, text=True, timeout=SECONDS)
     calls = [line for line in trace.stderr.splitlines() if line.startswith("statx(")]
-    looks = [step for step, call in enumerate(calls, 1) if re.search(r'/\.seamline-\w+-\w{16}(/unfinished)?".*stx_mask', call)]
+    looks = [step for step, call in enumerate(calls, 1) if re.search(r'/(drafts|installs)/.*stx_mask', call)]
     assert looks
-    for step in looks[-3:]:
-        shutil.rmtree(out)
+    for step in looks:
+        shutil.rmtree(out), shutil.rmtree(tmp_path / ".seamline")
         assert overtake("statx", step, ("label", EARLIER, "-o", out), later)
         assert holds(out, labels[LATER]) and out.stat().st_ctime_ns == published[-1]
 
@@ -383,7 +347,8 @@ def calls_round_the_exchange(call, out):
 def test_a_late_writer_moves_no_later_zarr_aside_where_names_cannot_be_exchanged(labels, tmp_path):
     """F47. It is frozen at each of its looks after that has failed."""
     out = tmp_path / "map.zarr"
-    succeed("label", FIRST, "-o", out)
+    for _ in range(6):
+        succeed("label", FIRST, "-o", out)
     before, total = calls_round_the_exchange("statx", out)
     assert total > before
     for step in range(before, total):
@@ -394,23 +359,24 @@ def test_a_late_writer_moves_no_later_zarr_aside_where_names_cannot_be_exchanged
             os.killpg(writer.pid, signal.SIGCONT)
             writer.stderr.read()
             assert writer.wait() in (0, 1)
-        assert holds(out, labels[LATER]) and out.stat().st_ctime_ns == published and os.listdir(tmp_path) == [out.name]
+        assert holds(out, labels[LATER]) and out.stat().st_ctime_ns == published and not leftovers(tmp_path)
 
 
 @needs_strace
 def test_a_killed_writer_loses_no_zarr_where_names_cannot_be_exchanged(labels, tmp_path):
     """F47. It is killed before each of its last renames, and the next writer before its first own step towards OUT."""
     out, rename = tmp_path / "map.zarr", "rename" if platform.machine() == "x86_64" else "renameat"
-    succeed("label", FIRST, "-o", out)
+    for _ in range(6):
+        succeed("label", FIRST, "-o", out)
     before, total = calls_round_the_exchange(rename, out)
     assert total >= before + 2
     for step in range(before, total):
         killed = subprocess.run(without_exchange(rename, f"signal=KILL:when={step + 1}", "label", EARLIER, "-o", out), capture_output=True, text=True, timeout=SECONDS)
         assert "RENAME_EXCHANGE" in killed.stderr and killed.returncode != 0
-        assert subprocess.run(traced("renameat2", "signal=KILL", "label", LATER, "-o", out), capture_output=True, timeout=SECONDS).returncode != 0
+        assert subprocess.run(traced("linkat", "signal=KILL", "label", LATER, "-o", out), capture_output=True, timeout=SECONDS).returncode != 0
         assert holds(out, labels[FIRST]) or holds(out, labels[EARLIER])
         assert calls_round_the_exchange(rename, out)
-        assert holds(out, labels[FIRST]) and not list(tmp_path.rglob(".seamline-*"))
+        assert holds(out, labels[FIRST]) and not leftovers(tmp_path)
 
 
 @needs_strace
@@ -431,13 +397,13 @@ def test_a_late_export_leaves_the_later_model_alone(model, tmp_path):
 @pytest.mark.parametrize("first", [FIRST, None], ids=["over another map", "over nothing"])
 @pytest.mark.parametrize("where", [pytest.param("disk", marks=needs_strace), "store"])
 def test_the_index_of_a_killed_writer_can_be_renamed(where, first, labels, s3, tmp_path):
-    """F39. The writer is killed when it has moved its index, and has not removed its marker."""
+    """F39. The writer is killed when it has moved its index, and has not recorded that."""
     out = tmp_path / "map.vrt" if where == "disk" else f"{s3.url}/map.vrt"
     if first:
         succeed("label", first, "-o", out, env=s3.env())
     folder = lambda name: tmp_path if where == "disk" else s3.download(tmp_path / name)
     if where == "disk":
-        command = traced("fsync", "signal=KILL:when=" + ("1" if first else "2"), "label", EARLIER, "-o", out)
+        command = traced("fsync", "signal=KILL:when=" + ("1" if first else "3"), "label", EARLIER, "-o", out)
         subprocess.run([command[0], "-P", tmp_path, *command[1:]], capture_output=True, timeout=SECONDS)
         out.rename(tmp_path / "yesterday.vrt")
     else:
@@ -446,6 +412,6 @@ def test_the_index_of_a_killed_writer_can_be_renamed(where, first, labels, s3, t
         s3.client.copy_object(Bucket=s3.bucket, Key="yesterday.vrt", CopySource=f"{s3.bucket}/map.vrt")
         s3.client.delete_object(Bucket=s3.bucket, Key="map.vrt")
     before = folder("before")
-    assert holds(before / "yesterday.vrt", labels[EARLIER]) and list(before.glob("map.vrt.pieces/*/unfinished")), "the fault did not strike"
+    assert holds(before / "yesterday.vrt", labels[EARLIER]) and leftovers(before), "the fault did not strike"
     succeed("label", LATER, "-o", out, env=s3.env())
     assert holds(folder("after") / "yesterday.vrt", labels[EARLIER]), "yesterday's map has lost its pieces"

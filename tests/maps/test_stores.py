@@ -18,6 +18,7 @@ import jobs
 import rasters
 import stores
 from rasters import LOGITS
+from writers import without_logs, writes_of
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -82,8 +83,10 @@ def test_every_kind_of_request_passes_a_server_that_checks_signatures(files, tmp
         s3.upload(files)
         for name in MODELS:
             assert jobs.label(f"{s3.url}/{name}", *LOGITS, env=s3.env()).answer == jobs.label(files / name, *LOGITS).answer, name
-        for ending in ("tif", "vrt", "zarr") * 2:
-            rasters.run("label", files / "cog.tif", *LOGITS, "-o", f"{s3.url}/{odd}.{ending}", env=s3.env())
+        for ending in ("tif", "vrt", "zarr"):
+            command = ("label", files / "cog.tif", *LOGITS, "-o", f"{s3.url}/{odd}.{ending}")
+            rasters.run(*command, env=s3.env())
+            assert "ignores the conditions" in rasters.refusal(*command, env=s3.env())
             pinned = jobs.label("mosaic:300x280,seed=1", "--pins", f"{s3.url}/{odd}.{ending}", env=s3.env())
             assert (pinned.labels == jobs.label(files / "cog.tif", *LOGITS).labels).all()
         rasters.run("label", large, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy", "--confidence", f"{s3.url}/b.tif", env=s3.env())
@@ -117,16 +120,16 @@ def test_a_store_that_throttles_hangs_and_cuts_off(files, s3, tmp_path, model, o
     result = s3.download(tmp_path) / "out" / out
     labels = xarray.open_zarr(result, chunks=None).labels if out == "b.zarr" else rasters.read(result)
     assert (labels == jobs.label(files / model, *LOGITS).labels).all()
-    assert not [key for key in s3.keys() if "unfinished" in key]
+    assert not [key for key in s3.keys() if "/drafts/" in key]
 
 
 def test_a_large_file_goes_up_in_parts(s3, tmp_path):
     model = rasters.write(tmp_path / "a.tif", np.random.default_rng(9).standard_normal((2, 2000, 2000), np.float32))
     arguments = ("label", model, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy", "--confidence")
     rasters.run(*arguments, tmp_path / "here.tif")
-    rasters.run(*arguments, f"{s3.url}/there.tif", env=s3.env())
+    writes = writes_of(s3, *arguments, f"{s3.url}/there.tif")
     there = s3.client.get_object(Bucket=s3.bucket, Key="there.tif")
-    assert there["ETag"].endswith('-2"') and there["Body"].read() == (tmp_path / "here.tif").read_bytes()
+    assert sum("partNumber" in path for _, path, *_ in writes) == 2 and there["Body"].read() == (tmp_path / "here.tif").read_bytes()
 
 
 @pytest.mark.parametrize("out, index", [("b.vrt", "b.vrt"), ("b.zarr", "b.zarr/.zgroup")])
@@ -170,14 +173,14 @@ def test_a_zarr_outlives_a_rewrite_that_fails_and_leaves_nothing_after_one_that_
         assert seed == 1 or "another grid" in rasters.refusal("label", wider, *LOGITS, "-o", out, env=s3.env())
         with stores.serving(stores.Proxy(s3.port, last_chunk)) as port:
             rasters.refusal("label", model, *LOGITS, "-o", out, env=s3.env(port), code=1)
-        assert s3.keys() == before and (seed == 1 or (there().labels == labels).all())
+        assert without_logs(s3.keys()) == without_logs(before) and (seed == 1 or (there().labels == labels).all())
         rasters.run("label", model, *LOGITS, "-o", out, env=s3.env())
         labels = jobs.label(model, *LOGITS).labels
         assert (there().labels == labels).all() and there().labels.rio.transform().almost_equals(rasters.TRANSFORM)
         assert (rasters.read(f'ZARR:"{s3.download(next(copies))}/b.zarr":/labels') == labels).all()
-        assert sum("b.zarr/labels/0" in key for key in s3.keys()) == width // 512 + 1
+        assert sum(key.startswith("b.zarr/labels/0") for key in s3.keys()) == width // 512 + 1
     rasters.run("marginals", model, *LOGITS, "--max-rounds", 1, "-o", out, env=s3.env())
-    assert list(there()) == ["marginals"] and not any("b.zarr/labels" in key for key in s3.keys())
+    assert list(there()) == ["marginals"] and not any(key.startswith("b.zarr/labels") for key in s3.keys())
 
 
 def test_keys_from_a_profile(files, s3, tmp_path):
@@ -211,6 +214,6 @@ def test_an_interrupted_writer_clears_up_and_a_killed_one_is_cleared_up_after(s3
         with held_in_the_middle(s3, *arguments) as process:
             process.send_signal(stop)
             assert process.wait() == -stop
-        assert (s3.keys() == inputs) == (stop == signal.SIGTERM)
+        assert (without_logs(s3.keys()) == inputs) == (stop == signal.SIGTERM)
     rasters.run("label", "mosaic:9x9,seed=1", *arguments[2:], env=s3.env())
-    assert len(set(s3.keys()) - set(inputs)) == {"b.zarr": 6, "b.vrt": 2}[out]
+    assert len(set(without_logs(s3.keys())) - set(inputs)) == {"b.zarr": 6, "b.vrt": 2}[out]

@@ -1,6 +1,6 @@
 """No output replaces an input, or anything else that the user could not make again."""
+import itertools
 import os
-import platform
 import shutil
 import subprocess
 import uuid
@@ -15,7 +15,7 @@ import jobs
 import rasters
 import stores
 from rasters import LOGITS
-from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, TRUTH, first_category, holds, legend, needs_strace, overtake, run, succeed, traced
+from writers import EARLIER, FIRST, LATER, OTHER, SCORES, SECONDS, TRUTH, first_category, holds, legend, needs_strace, overtake, run, succeed, traced, versions, without_logs
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -78,12 +78,18 @@ def test_an_input_is_known_in_a_folder_that_is_mounted_twice(tmp_path):
 
 @needs_strace
 def test_an_array_that_is_added_to_a_zarr_at_the_last_moment_is_kept(tmp_path):
-    """F54. The writer is frozen when it has removed its marker, which comes between its last look and the exchange."""
-    out, unlink = tmp_path / "map.zarr", "unlink" if platform.machine() == "x86_64" else "unlinkat"
-    succeed("label", FIRST, "-o", out)
-    add = lambda: zarr.create_array(out / "mine", data=TRUTH, zarr_format=2)
-    assert overtake(unlink, 1, ("label", LATER, "-o", out), add, codes=(1,))
-    assert np.array_equal(zarr.open_array(out / "mine")[:], TRUTH) and list(tmp_path.iterdir()) == [out]
+    """F54. The writer is frozen at each of its renames, of which the last but one is the exchange."""
+    for step in itertools.count(1):
+        (folder := tmp_path / str(step)).mkdir()
+        succeed("label", FIRST, "-o", out := folder / "map.zarr")
+        add = lambda: zarr.create_array(out / "mine", data=TRUTH, zarr_format=2)
+        if not overtake("renameat2", step, ("label", LATER, "-o", out), add, codes=(0,)):
+            break
+        for model in (EARLIER, FIRST):
+            succeed("label", model, "-o", out)
+        [mine] = folder.glob(".seamline/map.zarr/kept/*/map.zarr/mine")
+        assert np.array_equal(zarr.open_array(mine)[:], TRUTH)
+    assert step > 4
 
 
 @pytest.mark.parametrize("name", ["map.tif", "map.zarr"])
@@ -155,7 +161,9 @@ def test_replacing_a_zarr_keeps_the_users_own_arrays(where, how, s3, tmp_path):
         xarray.open_zarr(tmp_path / "ours.zarr", chunks=None).drop_vars("labels").assign(survey).to_zarr(out, zarr_format=2)
     s3.upload(out.parent)
     process = run("label", model, *LOGITS, "-o", out if where == "disk" else f"{s3.url}/map.zarr", env=s3.env())
-    after = out if where == "disk" else s3.download(tmp_path / "after") / "map.zarr"
+    folder = out.parent if where == "disk" else s3.download(tmp_path / "after")
+    assert process.returncode == (0 if how == "added to our map" else 2)
+    [after] = folder.glob(".seamline/map.zarr/kept/*/map.zarr" if process.returncode == 0 else "map.zarr")
     assert (after / "field_survey/0.0").exists(), f"exit {process.returncode}, and the user's array is gone"
     assert (zarr.open_array(after / "field_survey", mode="r")[:] == TRUTH).all()
 
@@ -174,14 +182,17 @@ def test_a_store_that_appears_while_the_job_runs_is_not_replaced(s3, tmp_path):
     assert not uploads and "map.zarr/field_survey/0.0" in s3.keys(), f"exit {process.returncode}, and the user's array is gone"
 
 
-def test_a_zarr_that_the_user_has_corrected_and_saved_is_not_ours(tmp_path):
+def test_a_zarr_that_the_user_has_corrected_and_saved_is_set_aside(tmp_path):
     """F4. It has our attributes and only our names."""
     model, out = rasters.write(tmp_path / "a.tif", SCORES), tmp_path / "corrected.zarr"
     succeed("label", model, *LOGITS, "-o", tmp_path / "map.zarr")
     data = xarray.open_zarr(tmp_path / "map.zarr", chunks=None).load()
     data.labels[:] = TRUTH
     data.to_zarr(out, zarr_format=2)
-    assert "did not write" in rasters.refusal("label", model, *LOGITS, "-o", out)
+    for _ in range(3):
+        succeed("label", model, *LOGITS, "-o", out)
+    assert versions(out)[0]["kept"] == "set_aside"
+    succeed("versions", out, "--restore", 0)
     assert holds(out, TRUTH)
 
 
@@ -207,11 +218,12 @@ def test_the_pieces_of_a_replaced_vrt_go_even_if_its_successor_is_killed(labels,
     out = tmp_path / "map.vrt"
     succeed("label", FIRST, "-o", out)
     [old] = (tmp_path / "map.vrt.pieces").iterdir()
+    succeed("label", LATER, "-o", out)
     command = traced("/^unlink", "signal=KILL", "label", EARLIER, "-o", out)
-    subprocess.run([command[0], "-P", old / "0-0.tif", *command[1:]], capture_output=True, timeout=SECONDS)
+    subprocess.run([command[0], "-P", old, *command[1:]], capture_output=True, timeout=SECONDS)
     assert holds(out, labels[EARLIER]) and (old / "0-0.tif").exists(), "the fault did not strike"
     succeed("label", LATER, "-o", out)
-    assert len(list((tmp_path / "map.vrt.pieces").iterdir())) == 1
+    assert len(list((tmp_path / "map.vrt.pieces").iterdir())) == 2 and not old.exists()
 
 
 def test_no_vrt_takes_the_pieces_of_an_input_with_it(labels, tmp_path):
@@ -263,7 +275,7 @@ def test_a_confidence_inside_out_is_not_lost(tmp_path):
 
 
 def contents(s3):
-    return {key: s3.client.get_object(Bucket=s3.bucket, Key=key)["Body"].read() for key in s3.keys()}
+    return {key: s3.client.get_object(Bucket=s3.bucket, Key=key)["Body"].read() for key in without_logs(s3.keys())}
 
 
 @pytest.mark.parametrize("index", ["removed", "spoilt", "whole"])

@@ -16,6 +16,7 @@ from rio_cogeo.cogeo import cog_validate
 import jobs
 import rasters
 from rasters import LOGITS
+from writers import leftovers
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -99,7 +100,7 @@ def test_zarr_for_xarray_and_gdal(tmp_path, scene):
     rasters.run("label", "mosaic:20x20,seed=1", "-o", out)
     assert xarray.open_zarr(out, chunks=None).labels.dtype == np.uint8
     rasters.run("label", *arguments, "-o", out)
-    assert [path.name for path in tmp_path.iterdir()] == ["b.zarr"]
+    assert sorted(path.name for path in tmp_path.iterdir()) == [".seamline", "b.zarr"] and not leftovers(tmp_path)
     data = xarray.open_zarr(out, chunks=None, consolidated=True)
     assert (data.labels.fillna(255) == job.labels).all() and data.labels.isnull().sum() == (job.labels == 255).sum()
     assert data.labels.rio.crs == rasters.UTM and data.labels.rio.transform() == rasters.TRANSFORM
@@ -236,11 +237,11 @@ def test_no_hidden_folder_outlives_the_next_writer(tmp_path, stop):
     rasters.run("label", "mosaic:20x20,seed=1", "-o", tmp_path / "b.zarr")
     command = jobs.command("label", "mosaic:2048x3072,seed=1", "--threads", 1, "-o", tmp_path / "b.zarr", "--confidence", tmp_path / "sure.zarr")
     process = subprocess.Popen(command, preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
-    while not list(tmp_path.glob(".seamline-*/confidence/[0-9]*")):
+    while not list(tmp_path.glob(".seamline/*/drafts/*/parts/map/confidence/[0-9]*")):
         assert process.poll() is None
         time.sleep(0.002)
     process.send_signal(stop)
     assert process.wait() == -stop and xarray.open_zarr(tmp_path / "b.zarr", chunks=None).labels.shape == (20, 20)
-    assert (len(list(tmp_path.iterdir())) == 1) == (stop == signal.SIGINT)
+    assert not (tmp_path / "sure.zarr").exists() and (not leftovers(tmp_path)) == (stop == signal.SIGINT)
     rasters.run("label", "mosaic:9x9,seed=1", "-o", tmp_path / "b.zarr", "--confidence", tmp_path / "sure.zarr")
-    assert sorted(path.name for path in tmp_path.iterdir()) == ["b.zarr", "sure.zarr"]
+    assert sorted(path.name for path in tmp_path.iterdir()) == [".seamline", "b.zarr", "sure.zarr"] and not leftovers(tmp_path)

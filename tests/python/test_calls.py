@@ -51,7 +51,7 @@ except KeyboardInterrupt:
         assert process.communicate(timeout=rig.HANG_SECONDS)[0].endswith("converged\n")
     finally:
         process.kill()
-    assert not os.listdir(tmp_path)
+    assert os.listdir(tmp_path) == [".seamline"] and os.listdir(tmp_path / ".seamline/out.npy") == ["log"]
 
 
 def test_progress_shows_and_is_cleared(capsys, endless):
@@ -182,7 +182,7 @@ def test_a_call_that_had_to_wait_leaves_a_later_map_alone(call, name, cluster, l
     out, later, once = tmp_path / name, [], threading.Lock()
 
     def files():
-        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file() and "/.seamline-" not in str(path)}
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file() and path.parent.name != "log"}
 
     def overtake(value):
         if once.acquire(blocking=False):
@@ -196,7 +196,7 @@ def test_a_call_that_had_to_wait_leaves_a_later_map_alone(call, name, cluster, l
     lazy = dask.array.from_array(logits).map_blocks(overtake, meta=np.empty((0, 0, 0), "f4"))
     with pytest.raises(seamline.Failed):
         seamline.label(lazy, out, scores="logits") if call == "label" else getattr(job, call)(out)
-    assert later == [files()] and not list(tmp_path.glob(".seamline-*"))
+    assert later == [files()]
 
 
 def test_a_job_does_not_give_way_to_a_call_that_waits_for_it(cluster):

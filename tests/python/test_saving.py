@@ -13,7 +13,7 @@ pytest.importorskip("xarray")
 import rasterio  # noqa: E402
 import rasters  # noqa: E402
 import seamline  # noqa: E402
-from writers import HOLES, SCORES, TRUTH, polygons, succeed  # noqa: E402
+from writers import HOLES, SCORES, TRUTH, leftovers, polygons, succeed  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -72,7 +72,7 @@ def test_a_save_that_fails_leaves_the_earlier_file(name, tmp_path):
     process = subprocess.run([sys.executable, "-c", SAVE_TWICE, name], cwd=tmp_path, capture_output=True, text=True)
     assert "it failed" in process.stdout, process.stderr
     assert (tmp_path / name).read_bytes() == (tmp_path / "before").read_bytes()
-    assert sorted(os.listdir(tmp_path)) == ["before", name]
+    assert sorted(os.listdir(tmp_path)) == [".seamline", "before", name] and not leftovers(tmp_path)
 
 
 def test_a_graph_that_cannot_be_saved_leaves_the_earlier_one(tmp_path, monkeypatch):
@@ -98,3 +98,29 @@ def test_new_annotations_are_not_shown_with_the_mask_of_the_old(tmp_path):
         rasters.write(out, TRUTH, mask=np.zeros_like(HOLES))
     seamline.rasterize(polygons(tmp_path), rasters.write(tmp_path / "a.tif", SCORES), out)
     assert rasterio.open(out).read_masks(1).any(), "the old mask hides every annotation"
+
+
+@pytest.mark.parametrize("call", ["label", "save", "rasterize"])
+def test_a_raster_that_we_did_not_write_is_replaced_only_with_overwrite(call, tmp_path):
+    model, out = rasters.write(tmp_path / "a.tif", SCORES), rasters.write(tmp_path / "photograph.tif", SCORES[:3])
+    before = out.read_bytes()
+    write = {
+        "label": lambda **more: seamline.label(model, out, scores="logits", **more),
+        "save": lambda **more: seamline.label(model, scores="logits").save(out, **more),
+        "rasterize": lambda **more: seamline.rasterize(polygons(tmp_path), model, out, **more),
+    }[call]
+    with pytest.raises(seamline.BadInput, match="overwrite="):
+        write()
+    assert out.read_bytes() == before
+    write(overwrite=True)
+    assert rasterio.open(out).count == 1
+    succeed("versions", out, "--restore", 0)
+    assert out.read_bytes() == before
+
+
+def test_kept_annotations_are_no_scene(tmp_path):
+    (scene := tmp_path / "scenes/one").mkdir(parents=True)
+    features = rasters.write(scene / "features.tif", SCORES)
+    for _ in range(2):
+        seamline.label(features, scene / "annotations.tif", scores="logits")
+    assert seamline.learn(tmp_path / "scenes", labels=5, max_rounds=2).report["round"] == 2

@@ -60,6 +60,7 @@ nav:
       - Python API: docs/python-api.md
       - HTTP API: docs/http-api.md
       - Rasters: docs/rasters.md
+      - Outputs: docs/outputs.md
       - Object stores: docs/stores.md
       - Grid models: docs/grids.md
       - Graph format: docs/graph-format.md

@@ -51,12 +51,13 @@ def test_a_late_request_of_a_tif_leaves_the_later_map_alone(first, labels, s3, t
 
 
 @pytest.mark.parametrize("first", [FIRST, LATER], ids=["over another map", "over the same map"])
-def test_a_tif_is_written_though_the_answer_to_its_last_request_is_lost(first, labels, s3, tmp_path):
+@pytest.mark.parametrize("last", ["POST .*uploadId", "PUT /[^/]*/map.tif$"], ids=["of its upload", "of its install"])
+def test_a_tif_is_written_though_the_answer_to_its_last_request_is_lost(first, last, labels, s3, tmp_path):
     """F104."""
     url, tries = f"{s3.url}/map.tif", []
 
     def mischief(method, path):
-        if method == "POST" and "map.tif?uploadId" in path:
+        if re.match(last, f"{method} {path}"):
             tries.append(path)
             return "cut" if len(tries) == 1 else None
 
@@ -408,7 +409,7 @@ def test_the_index_of_a_killed_writer_can_be_renamed(where, first, labels, s3, t
         out.rename(tmp_path / "yesterday.vrt")
     else:
         moves = []
-        assert kill_at(lambda method, path: moves or (method == "PUT" and path.endswith("/map.vrt") and moves.append(path)), s3, "label", EARLIER, "-o", out)
+        assert kill_at(lambda method, path: moves or (method == "PUT" and path == f"/{s3.bucket}/map.vrt" and moves.append(path)), s3, "label", EARLIER, "-o", out)
         s3.client.copy_object(Bucket=s3.bucket, Key="yesterday.vrt", CopySource=f"{s3.bucket}/map.vrt")
         s3.client.delete_object(Bucket=s3.bucket, Key="map.vrt")
     before = folder("before")

@@ -6,6 +6,7 @@ import re
 import shutil
 import stat
 import subprocess
+import tempfile
 import uuid
 from pathlib import Path
 
@@ -209,15 +210,14 @@ def test_permissions_carry_over_and_close_the_kept_versions_too(name, mode, tmp_
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to act as other users")
 @pytest.mark.parametrize("name", MAPS)
-def test_the_members_of_a_group_share_a_folders_logs(name, labels, tmp_path):
-    program = shutil.copy(jobs.command()[0], tmp_path / "program")
-    os.chown(tmp_path, 0, 54321), tmp_path.chmod(0o2770)
-    for parent in (parent for parent in tmp_path.parents if not parent.stat().st_mode & 0o001):
-        parent.chmod(parent.stat().st_mode | 0o001)
-    for user, model in [(54322, FIRST), (54323, EARLIER), (54322, LATER)]:
-        who = {"user": user, "group": user, "extra_groups": [54321], "umask": 0o002, "env": {"TMPDIR": str(tmp_path)}}
-        jobs.output_of(subprocess.run([program, "label", model, "-o", tmp_path / name], capture_output=True, **who))
-    assert holds(tmp_path / name, labels[LATER]) and kept(tmp_path / name) == {"2": "previous", "3": "current"}
+def test_the_members_of_a_group_share_a_folders_logs(name, labels):
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        program, out = shutil.copy(jobs.command()[0], folder), Path(folder, name)
+        os.chown(folder, 0, 54321), os.chmod(folder, 0o2770)
+        for user, model in [(54322, FIRST), (54323, EARLIER), (54322, LATER)]:
+            who = {"user": user, "group": user, "extra_groups": [54321], "umask": 0o002, "env": {"TMPDIR": folder}}
+            jobs.output_of(subprocess.run([program, "label", model, "-o", str(out)], capture_output=True, **who))
+        assert holds(out, labels[LATER]) and kept(out) == {"2": "previous", "3": "current"}
 
 
 @needs_strace

@@ -139,7 +139,7 @@ impl Draft {
         let Log { storage, layout, tail } = &self.log;
         let probe = || storage.obstacles(&Files::new(), &Metadata::new());
         let found = both(storage.width(), || storage.map(&layout.out, Detail::Sizes), probe);
-        self.check_replaceable(tail, &found.map_err(|why| self.log.unusable(why))?.0, metadata, objection)
+        self.check_replaceable(tail, &found.map_err(|cause| self.log.refused(cause))?.0, metadata, objection)
     }
 
     fn check_replaceable(
@@ -215,11 +215,15 @@ impl Draft {
         let mut outcome = Err(State::clone(&self.log.tail));
         while let Err(tail) = outcome {
             let event = Event::Claim { seen, author: self.author(), key: claim.key() };
-            outcome = self.log.append(event, tail.claimed()).map_err(|why| self.log.unusable(why))?;
+            outcome = self.log.append(event, tail.claimed()).map_err(|cause| self.log.refused(cause))?;
         }
         self.log.tail = outcome.unwrap_or_else(|tail| tail).into();
         claim.draft.claim = self.log.position();
         self.claim = claim;
+        if let Place::Path(_) = self.log.place() {
+            // A killed installer may have left OUT absent. If this fails, the commit tries again.
+            let _ = self.log.finish_install();
+        }
         Ok(())
     }
 

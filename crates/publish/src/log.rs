@@ -168,6 +168,13 @@ impl Log {
         OutputError::Unusable(format!("{} cannot be written: {why}", self.place()))
     }
 
+    /// The error for a first use of the storage, which tells a wrong name or a lack of rights from a fault.
+    pub(crate) fn refused(&self, cause: io::Error) -> OutputError {
+        use ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
+        let is_final = matches!(cause.kind(), NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem);
+        if is_final { self.unusable(cause) } else { self.failed(cause) }
+    }
+
     pub(crate) fn record(&self, number: u64) -> io::Result<Option<Record>> {
         self.storage.read(&self.layout.record(number))?.map(|bytes| self.parse(number, &bytes)).transpose()
     }

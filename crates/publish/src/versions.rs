@@ -49,6 +49,9 @@ impl Log {
     /// Finishes the install that a killed writer has left, if there is one.
     pub fn finish_install(&self) -> Result<Log, OutputError> {
         let tail = self.settle((*self.tail).clone()).map_err(|cause| self.failed(cause))?;
+        if self.tail.is_pending {
+            self.collect(&tail);
+        }
         Ok(Log { tail: tail.into(), ..self.clone() })
     }
 

@@ -116,12 +116,12 @@ impl MapDraft {
         if terms.writer.rights != Rights::Any
             && occupant.version.is_none()
             && !access::inspect_output(|| predates_logs(log.place(), self.output.format))
-                .map_err(|why| log.unusable(why))?
+                .map_err(|why| log.failed(std::io::Error::other(why)))?
         {
             let fix = "name another output, remove the file, or ask an operator to run the job";
             return Err(log.unusable(format_args!("it is there already, and the cluster has not published it; {fix}")));
         }
-        match access::inspect_output(|| self.own_map(occupant)).map_err(|why| log.unusable(why))? {
+        match access::inspect_output(|| self.own_map(occupant)).map_err(|why| log.failed(std::io::Error::other(why)))? {
             None => Err(foreign(log, terms.writer.rights)),
             Some(old) if !terms.overwrite && Extent::of(&self.output.product).is_part_of(&old, is_window) => {
                 let Product { height, width, .. } = self.output.product;
@@ -157,18 +157,18 @@ pub fn check_plain_occupant(Draft { log, terms, .. }: &Draft, occupant: &Occupan
         _ if occupant.is_pending || (terms.overwrite && terms.writer.rights == Rights::Any) => Ok(true),
         Some(_) => Ok(Extent::at(log.place())?.is_some_and(|found| found.bands == 1)),
         // No other picture has our palette.
-        None if name.ends_with(".png") && occupant.version.is_none() => {
+        None if name.ends_with(".png") => {
             has_in_its_head(log.place(), &(0..16).flat_map(seamline_io::colour).collect::<Vec<_>>())
         }
         None => Ok(true),
     };
-    let is_ours = access::inspect_output(is_ours).map_err(|why| log.unusable(why))?;
+    let is_ours = access::inspect_output(is_ours).map_err(|why| log.failed(std::io::Error::other(why)))?;
     if is_ours { Ok(()) } else { Err(foreign(log, terms.writer.rights)) }
 }
 
 fn foreign(log: &Log, rights: Rights) -> OutputError {
     let fix = if rights == Rights::Any { "give --overwrite to have it set aside" } else { "remove the file" };
-    log.unusable(format_args!("it is there already, and we did not write it; name another output, or {fix}"))
+    log.unusable(format_args!("it is there already, and is no result of ours; name another output, or {fix}"))
 }
 
 fn has_provenance(place: &Place, format: Format) -> Result<bool, InputError> {

@@ -26,7 +26,7 @@ MAY_USE = {
     "publish": {"io", "store"},
     "raster": {"model", "io", "store", "publish"},
     "job": {"publish", "learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
-    "node": {"model", "protocol", "io", "job"},
+    "node": {"model", "protocol", "io", "job", "publish"},
     "cli": {"publish", "learn", "model", "grid-labeling", "io", "job", "node"},
     "python": {"model", "io", "raster", "job", "node", "cli"},
     "sim": {"model", "grid-labeling", "protocol", "io", "job"},

@@ -143,6 +143,21 @@ class Cluster:
         leader = self.leader()
         return [name for name in self.pids if name != leader]
 
+    def log_of(self, name):
+        return (self.folder / f"logs/{name}.log").read_text(errors="replace")
+
+    def publishers(self):
+        """The nodes that are at work on an output, or were when they were killed."""
+        logs = {name: self.log_of(name) for name in self.pids}
+        return [name for name, log in logs.items() if log.count("this node is publishing") > log.count("has stopped publishing")]
+
+    def next_publisher(self):
+        """The node that gets the next lease, if none holds one or has given one back."""
+        return min(self.workers())
+
+    def leader_and_publisher(self):
+        return sorted({self.leader(), *until(self.publishers, "a publisher")})
+
     def voters(self):
         """Waits until every machine that is up has a voter, or five of them have."""
 

@@ -358,34 +358,47 @@ def test_keys_stay_out_of_reach_while_the_home_folder_gives_errors(faults, folde
     assert (check("model"), check("keys")) == (200, 422)
 
 
-def publish_through_a_handover(cluster, faults, arguments, output, harm, seconds):
-    """Has a job publish within `seconds` although `harm` is done to its output, given the leader's name and the workers'.
+RELEASE = "this node gives its lease back"
+
+# Only the writing of an output touches this folder, and not its submission.
+DRAFTS = "/drafts"
+
+
+def publish_despite(cluster, faults, arguments, output, harm, seconds):
+    """Has a job publish within `seconds`, under one leader, although `harm` is done to its output, given its first publisher.
 
     On a busy machine the lead may move by itself before the harm is felt. Another job is then put through the same."""
 
-    def has_handed_over():
+    def has_felt_it():
         faults.mend()
-        leader, workers = cluster.leader(), cluster.workers()
+        first = cluster.next_publisher()
         job = cluster.ask("label", *arguments, "--detach", "-o", output)[0]["job"]
-        harm(leader, workers)
+        harm(first)
         rig.until(lambda: users.state(cluster, job) in ("publishing", "done", "failed"), "the job to publish")
+        terms = cluster.count_in_logs("this node leads")
         assert users.within(seconds, lambda: users.state(cluster, job) == "done"), cluster.status(job)["reason"]
-        return cluster.count_in_logs("another node is to publish it")
+        assert cluster.count_in_logs("this node leads") == terms
+        return cluster.count_in_logs(RELEASE)
 
-    rig.until(has_handed_over, "the harm to be felt")
+    rig.until(has_felt_it, "the harm to be felt")
 
 
-def test_another_node_publishes_an_output_whose_disk_hangs_only_for_the_leader(faults, up, tmp_path, work):
-    """H13. When the first leader's disk answers again, it leaves the map as it is."""
+def assert_nothing_is_left_beside(path):
+    assert sorted(os.listdir(path.parent)) == [".seamline", path.name] and not list(path.parent.glob(".seamline/*/drafts/*"))
+
+
+def test_another_node_publishes_an_output_whose_disk_hangs_only_for_its_publisher(faults, up, tmp_path, work):
+    """When the first publisher's disk answers again, it leaves the map as it is."""
     (out := tmp_path / "out").mkdir()
     cluster = up(3, "--allow-write", out)
-    harm = lambda leader, _: faults.add("hang", out, group=cluster.pids[leader])
-    publish_through_a_handover(cluster, faults, work.arguments, out / "map.zarr", harm, PAUSE_SECONDS)
+    harm = lambda first: faults.add("hang", out, group=cluster.pids[first])
+    publish_despite(cluster, faults, work.arguments, out / "map.zarr", harm, PAUSE_SECONDS)
     files = lambda: {path: (path.stat().st_ino, path.read_bytes()) for path in (out / "map.zarr").rglob("*") if path.is_file()}
     published = files()
     faults.mend()
-    rig.until(lambda: cluster.count_in_logs("has stopped publishing") == cluster.count_in_logs("this node is publishing"), "it to wake")
-    assert files() == published and users.within(PAUSE_SECONDS, lambda: os.listdir(out) == ["map.zarr"])
+    rig.until(lambda: not cluster.publishers() and not poison.children(cluster), "it to wake")
+    assert files() == published
+    assert_nothing_is_left_beside(out / "map.zarr")
 
 
 @pytest.mark.parametrize("how", ["hang", "fail"])
@@ -394,44 +407,43 @@ def test_an_output_goes_to_the_only_node_that_can_write_it(faults, up, tmp_path,
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
 
-    def harm(leader, workers):
-        for name in (*workers[1:], leader):
+    def harm(first):
+        names = list(cluster.pids)
+        for name in set(names) - {names[names.index(first) - 1]}:
             faults.add(how, out, group=cluster.pids[name])
 
-    publish_through_a_handover(cluster, faults, work.arguments, out / "labels.npy", harm, 2 * PAUSE_SECONDS)
+    publish_despite(cluster, faults, work.arguments, out / "labels.npy", harm, 2 * PAUSE_SECONDS)
     assert (jobs.load(out / "labels.npy") == work.expected.labels).all()
 
 
-def test_another_node_publishes_an_output_of_which_one_call_hangs_for_the_leader(faults, up, tmp_path, work):
-    """H13. The folder answers, but for the hidden one that the map is made in."""
+def test_another_node_publishes_an_output_of_which_one_call_hangs_for_its_publisher(faults, up, tmp_path, work):
+    """The folder answers, but for the hidden one that the map is made in."""
     (out := tmp_path / "out").mkdir()
     cluster = up(3, "--allow-write", out)
-    harm = lambda leader, _: faults.add("hang", out / ".seamline-", group=cluster.pids[leader])
-    publish_through_a_handover(cluster, faults, work.arguments, out / "map.zarr", harm, 4 * PAUSE_SECONDS)
+    harm = lambda first: faults.add("hang", DRAFTS, group=cluster.pids[first])
+    publish_despite(cluster, faults, work.arguments, out / "map.zarr", harm, PAUSE_SECONDS)
 
 
-def test_the_next_leader_does_not_wait_for_pieces_from_the_node_whose_output_hangs(faults, up, tmp_path):
-    """H40. The first leader finds out for one job that the folder hangs, and is then given pieces of the others."""
+def test_the_next_publisher_does_not_wait_for_pieces_from_the_node_whose_output_hangs(faults, up, tmp_path):
+    """That node finds out for one job that the folder hangs, and is given pieces of the others."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
-    handovers = lambda: cluster.count_in_logs("another node is to publish it")
 
-    def has_handed_over():
+    def has_felt_it():
         faults.mend()
-        before = handovers()
-        leader, node = cluster.leader(), list(cluster.pids).index(cluster.workers()[0])
-        faults.add("hang", out, group=cluster.pids[leader])
+        before, node = cluster.count_in_logs(RELEASE), list(cluster.pids).index(cluster.leader())
+        faults.add("hang", out, group=cluster.pids[cluster.next_publisher()])
         keys = [os.urandom(4).hex() for _ in range(4)]
         request = {"model": "mosaic:2x12000,seed=1", "config": {"max_rounds": 1}}
         submitted = [users.submit(cluster, cluster.token(), {**request, "key": key, "output": {"path": str(out / f"{key}.vrt")}}, node) for key in keys]
         states = lambda: {users.state(cluster, job, node) for job in submitted}
-        rig.until(lambda: handovers() > before or states() <= {"done", "failed"}, "a handover")
+        rig.until(lambda: cluster.count_in_logs(RELEASE) > before or states() <= {"done", "failed"}, "a release")
         # The publisher gives up on a piece after 20 s.
         assert users.within(18, lambda: states() == {"done"})
-        return handovers() > before and cluster.count_in_logs("the storage hangs")
+        return cluster.count_in_logs(RELEASE) > before and cluster.count_in_logs("the storage hangs")
 
     # On a busy machine the lead may move by itself before the harm is felt.
-    rig.until(has_handed_over, "the harm to be felt")
+    rig.until(has_felt_it, "the harm to be felt")
 
 
 @pytest.mark.parametrize("who", ["operator", "another user"])
@@ -450,45 +462,32 @@ def test_an_output_whose_disk_hangs_for_all_keeps_no_later_one_from_another_disk
     faults.mend()
 
 
-def test_the_lead_stays_once_an_output_has_hung_on_every_node(faults, up, tmp_path, work):
-    """H55. One call hangs for all. The folder also fails for whoever leads, which only makes each give way sooner."""
+def test_the_lead_stays_while_an_output_hangs_on_one_node_after_another(faults, up, tmp_path):
+    """Each node kills its child, and the next waits twice as long."""
     (out := tmp_path / "out").mkdir()
     cluster = up(3, "--allow-write", out)
-    cluster.ask("label", *work.arguments, "--detach", "-o", out / "map.zarr")
-    with cluster.held():
-        faults.add("hang", out / ".seamline-")
-
-    def is_stuck(name):
-        log = (cluster.folder / f"logs/{name}.log").read_text()
-        return log.count("this node is publishing") > log.count("has stopped publishing")
-
-    def harm_the_leader():
-        leader = cluster.leader()
-        if is_stuck(leader):
-            # Its publisher must have come to the call that hangs.
-            time.sleep(2)
-            del faults.rules[1:]
-            faults.add("fail", out, group=cluster.pids[leader])
-        return all(map(is_stuck, cluster.pids))
-
-    rig.until(harm_the_leader, "every node to try")
-    handovers = cluster.count_in_logs("another node is to publish it")
-    harm_the_leader()
-    time.sleep(12)
-    assert cluster.count_in_logs("another node is to publish it") == handovers
+    faults.add("hang", DRAFTS)
+    job = cluster.ask("label", "mosaic:64x64", "--detach", "-o", out / "map.zarr")[0]["job"]
+    terms, times = cluster.count_in_logs("this node leads"), []
+    for attempts in (1, 2, 3):
+        rig.until(lambda: cluster.count_in_logs("this node is publishing") >= attempts, "another node to try")
+        times.append(time.monotonic())
+    assert times[1] - times[0] > 14 and times[2] - times[1] > 29
+    assert users.within(10, lambda: len(poison.children(cluster)) == 1)
     faults.mend()
+    rig.until(lambda: users.state(cluster, job) == "done", "the output")
+    assert cluster.count_in_logs("this node leads") == terms
 
 
-def test_a_map_is_published_although_the_leaders_disk_begins_to_hang_under_it(faults, up, tmp_path):
+def test_a_map_is_published_although_the_publishers_disk_begins_to_hang_under_it(faults, up, tmp_path):
     """H13, H40."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
     node = list(cluster.pids).index(cluster.workers()[0])
-    leader = cluster.pids[cluster.leader()]
     request = {"key": "k", "model": "mosaic:12x60000,seed=1", "config": {"max_rounds": 1}, "output": {"path": str(out / "map.vrt")}}
     job = users.submit(cluster, cluster.token(), request, node)
-    rig.until(lambda: os.listdir(out), "the writing to begin")
-    faults.add("hang", out, group=leader)
+    rig.until((out / "map.vrt.pieces").exists, "the writing to begin")
+    faults.add("hang", out, group=cluster.pids[next(name for name in cluster.pids if "is publishing" in cluster.log_of(name))])
     assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job, node) == "done")
 
 
@@ -767,9 +766,7 @@ def test_a_job_replaces_its_old_map_although_its_inputs_names_give_errors_by_the
     (model := tmp_path / "model").mkdir()
     (out / "map.npy").write_text("old")
     cluster = up(1, "--allow-write", out)
-    faults.add("hang", out, group=-cluster.pids["n1"])
-    job = cluster.ask("label", rig.write_frustrated(model, 16, seed=1), "--detach", "-o", out / "map.npy")[0]["job"]
-    rig.until(lambda: users.state(cluster, job) == "publishing", "the job to publish")
+    job = finish_while_the_output_hangs(cluster, faults, rig.write_frustrated(model, 16, seed=1), out / "map.npy")
     faults.rules.clear()
     faults.add("unresolved", model)
     rig.until(lambda: users.state(cluster, job) != "publishing", "the output")
@@ -780,15 +777,13 @@ def test_a_new_leader_goes_on_saying_why_an_output_stands_still(faults, up, tmp_
     """H62. It used to count another 20 s."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
-    for pid in cluster.pids.values():
-        faults.add("hang", out, group=-pid)
+    faults.add("hang", DRAFTS)
     job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.tif")[0]["job"]
     has_reason = lambda: "map.tif" in (cluster.status(job)["reason"] or "")
     rig.until(has_reason, "the first leader's reason")
-    leader, attempts = cluster.leader(), cluster.count_in_logs("this node is publishing")
-    cluster.kill(leader)
-    rig.until(lambda: cluster.count_in_logs("this node is publishing") > attempts, "another leader to try")
-    assert users.within(17, has_reason)
+    cluster.kill(leader := cluster.leader())
+    rig.until(lambda: cluster.leader() != leader and cluster.status(job)["confirmed"], "another leader")
+    assert has_reason()
     faults.mend()
 
 
@@ -810,27 +805,34 @@ def test_a_confidence_is_made_of_input_that_is_always_slower_than_a_node_first_w
 
 
 def test_nothing_is_left_of_a_publisher_that_wakes_while_its_successor_writes(faults, up, tmp_path):
-    """H65. It makes its hidden folder after the successor has cleared up, and stops before that has finished."""
+    """It goes on after the successor has begun, and stops before that has finished."""
     (out := tmp_path / "out").mkdir()
     cluster = up(4, "--allow-write", out)
-    for pid in cluster.pids.values():
-        faults.add("hang", out / ".seamline-", group=-pid)
+    faults.add("hang", DRAFTS)
     job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.zarr")[0]["job"]
-    count = lambda name, words: (cluster.folder / f"logs/{name}.log").read_text().count(words)
-    is_publishing = lambda name: count(name, "this node is publishing") > count(name, "has stopped publishing")
-    # By the time that there is a reason, the publisher has long come to the call that hangs.
-    rig.until(lambda: "map.zarr" in (cluster.status(job)["reason"] or ""), "the publisher to hang")
-    cluster.freeze(first := next(filter(is_publishing, cluster.pids)))
-    faults.rules = [rule for rule in faults.rules if rule.startswith(f"-{cluster.pids[first]} ")]
-    faults.add("hang", "/0.0")
-    rig.until(lambda: list(out.glob(".seamline-*")), "the successor to come to its only chunk")
-    cluster.thaw(first)
+    [first] = rig.until(cluster.publishers, "a publisher")
+    # It must have come to the call that hangs.
+    time.sleep(3)
+    cluster.freeze(first)
     faults.rules.clear()
     faults.add("hang", "/0.0")
-    rig.until(lambda: not is_publishing(first), "the first publisher to stop")
+    rig.until(lambda: list(out.glob(".seamline/*/drafts/*")), "the successor to come to its only chunk")
+    cluster.thaw(first)
+    rig.until(lambda: first not in cluster.publishers(), "the first publisher to stop")
     faults.mend()
-    rig.until(lambda: users.state(cluster, job) == "done" and not any(map(is_publishing, cluster.pids)), "the output")
-    assert os.listdir(out) == ["map.zarr"]
+    rig.until(lambda: users.state(cluster, job) == "done" and not cluster.publishers(), "the output")
+    assert_nothing_is_left_beside(out / "map.zarr")
+
+
+@pytest.mark.parametrize("name", ["map.tif", "map.vrt", "map.zarr", "map.npy"])
+def test_a_nodes_own_process_never_touches_a_jobs_output(faults, up, tmp_path, name):
+    (out := tmp_path / "out").mkdir()
+    cluster = up(3, "--allow-write", out)
+    for pid in cluster.pids.values():
+        faults.add("hang", f"{out}/", group=-pid)
+    job = users.submit(cluster, users.add(cluster, "ada"), {"key": "k", "model": "mosaic:8x3000", "output": {"path": str(out / name)}})
+    assert users.within(PAUSE_SECONDS, lambda: users.state(cluster, job) == "done")
+    assert not cluster.count_in_logs(RELEASE) and not cluster.count_in_logs("the storage hangs")
 
 
 def test_an_output_is_published_although_one_slow_step_blocks_its_folder_for_whoever_takes_it(faults, up, tmp_path):
@@ -845,16 +847,16 @@ def test_an_output_is_published_although_one_slow_step_blocks_its_folder_for_who
         for name, pid in cluster.pids.items():
             attempt = count(name, "this node is publishing")
             if attempt == count(name, "has stopped publishing"):
-                rules.append(f"-{pid} hang {out}/.seamline-\n")
+                rules.append(f"{pid} hang {DRAFTS}\n")
             elif time.monotonic() < began.setdefault((name, attempt), time.monotonic()) + 18:
-                rules.append(f"-{pid} hang {out}\n")
+                rules.append(f"{pid} hang {out}\n")
         faults.rules = rules
         faults.add("hang", tmp_path / "nothing")
 
     slow_down()
     job = cluster.ask("label", "mosaic:64x64,seed=1", "--detach", "-o", out / "map.zarr")[0]["job"]
     rig.until(lambda: slow_down() or time.sleep(0.2) or (out / "map.zarr").exists() or len(began) > 8, "the map")
-    assert (out / "map.zarr").exists(), "the lead goes round for ever"
+    assert (out / "map.zarr").exists(), "the lease goes round for ever"
     assert began, "the fault did not strike"
     faults.mend()
     rig.until(lambda: users.state(cluster, job) == "done", "the output")
@@ -887,10 +889,10 @@ def test_submissions_that_come_back_with_input_that_hangs_keep_nobody_out_and_ar
 
 def finish_while_the_output_hangs(cluster, faults, model, output):
     """A job that has saved its last round, and whose publisher has yet to look at its input."""
-    for pid in cluster.pids.values():
-        faults.add("hang", output.parent, group=-pid)
+    # The claim is the log's first record, and a publisher first of all looks for the next.
+    faults.add("hang", "00000002.json")
     job = cluster.ask("label", model, "--detach", "-o", output)[0]["job"]
-    rig.until(lambda: users.state(cluster, job) == "publishing", "the job to publish")
+    rig.until(cluster.publishers, "the job to publish")
     return job
 
 
@@ -924,17 +926,17 @@ def test_a_result_is_fetched_whatever_has_become_of_its_input(faults, up, tmp_pa
     assert fetch(old).returncode == 0 and (jobs.load(old) == labels).all()
 
 
-def test_another_node_publishes_for_a_leader_whose_output_hangs_although_the_input_gives_errors(faults, up, tmp_path):
+def test_another_node_publishes_for_one_whose_output_hangs_although_the_input_gives_errors(faults, up, tmp_path):
     """H68. The output replaces an old map."""
     (out := tmp_path / "out").mkdir()
     (model := tmp_path / "model").mkdir()
     (out / "map.npy").write_text("old")
     cluster = up(3, "--allow-write", out)
     job = finish_while_the_output_hangs(cluster, faults, rig.write_frustrated(model, 16, seed=1), out / "map.npy")
-    leader = cluster.leader()
+    [first] = cluster.publishers()
     faults.rules.clear()
     faults.rules.append(f"0 unresolved {model}\n")
-    faults.add("hang", out, group=cluster.pids[leader])
+    faults.add("hang", out, group=cluster.pids[first])
     rig.until(lambda: users.state(cluster, job) == "done", "the output")
     assert jobs.load(out / "map.npy").shape == (16, 16)
 

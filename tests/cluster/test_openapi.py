@@ -62,6 +62,7 @@ def test_every_operation_answers_as_described(up, tmp_path):
     request = {"key": "described", "model": scores, "reading": {"scores": "logits", "guide": scores}, "config": {"max_rounds": 1}}
     call("post", "/v1/check", request)
     call("post", "/v1/estimate", request)
+    request["seen"] = call("post", "/v1/outputs/positions", {"path": str(tmp_path / "map.tif")})
     parts["job"] = call("post", "/v1/jobs", request | {"name": "all keys", "output": {"path": str(tmp_path / "map.tif")}})["job"]
     call("get", "/v1/jobs/{job}/events")
     for path in ("", "/best", "/labels", "/log", "/map", "/progress"):

@@ -217,13 +217,17 @@ def test_a_certificate_in_a_folder_that_was_made_late_replaces_no_later_one(tmp_
     assert proof.read_bytes() == later
 
 
-def test_an_earlier_job_that_publishes_keeps_no_waiting_submission_out(up, tmp_path):
+def test_an_earlier_job_that_publishes_keeps_no_waiting_submission_out(faults, up, tmp_path):
     """F96."""
     (folder := tmp_path / "maps").mkdir()
     cluster, out = up(1, f"--allow-write={folder}"), folder / "map.tif"
     options = ("--cluster", cluster.folder, "--upload", "--detach", "--key", "last", "-o", out)
+    faults.add("hang", "/drafts")
+    earlier = cluster.ask("label", FIRST, "--detach", "-o", out)[0]["job"]
     with waiting_for_its_input(tmp_path / "web", SCORES[:, :7], *options) as (last, answer):
-        cluster.ask("watch", cluster.ask("label", FIRST, "--detach", "-o", out)[0]["job"])
+        assert not out.exists()
+        faults.mend()
+        cluster.ask("watch", earlier)
         answer()
         assert last.wait() == 0
     cluster.ask("watch", "last")
@@ -232,7 +236,7 @@ def test_an_earlier_job_that_publishes_keeps_no_waiting_submission_out(up, tmp_p
 
 @pytest.mark.parametrize(
     ("name", "has_had_a_job"),
-    [*((f"map.{ending}", False) for ending in ("tif", "vrt", "zarr", "npy")), pytest.param("map.tif", True, marks=pytest.mark.known_bug("F96"))],
+    [*((f"map.{ending}", False) for ending in ("tif", "vrt", "zarr", "npy")), ("map.tif", True)],
 )
 def test_a_submission_that_waited_for_its_input_leaves_the_later_map_alone(name, has_had_a_job, up, labels, tmp_path):
     """F96."""
@@ -247,6 +251,34 @@ def test_a_submission_that_waited_for_its_input_leaves_the_later_map_alone(name,
         earlier.wait()
     run("watch", "early", "--cluster", cluster.folder)
     assert holds(out, labels[LATER])
+
+
+def test_a_submission_that_waited_for_its_input_leaves_the_later_map_in_a_store_alone(up, labels, monkeypatch, tmp_path):
+    with stores.s3(uuid.uuid4().hex) as s3:
+        for variable, value in s3.env().items():
+            monkeypatch.setenv(variable, value)
+        cluster, url = up(1, f"--allow-write={s3.url}"), f"{s3.url}/map.tif"
+        with waiting_for_its_input(tmp_path / "web", SCORES, "--cluster", cluster.folder, "--upload", "--detach", "-o", url) as (earlier, answer):
+            cluster.ask("watch", cluster.ask("label", LATER, "--detach", "-o", url)[0]["job"])
+            answer()
+            assert earlier.wait() == 1 and len(cluster.jobs()) == 1
+        assert holds(s3.download(tmp_path / "after") / "map.tif", labels[LATER])
+
+
+@pytest.mark.parametrize("is_first_map", [True, False])
+def test_a_submission_that_waited_for_its_cluster_leaves_the_later_map_alone(is_first_map, up, labels, tmp_path):
+    (folder := tmp_path / "maps").mkdir()
+    cluster, out = up(1, f"--allow-write={folder}"), folder / "map.tif"
+    if not is_first_map:
+        succeed("label", FIRST, "-o", out)
+    with contextlib.ExitStack() as stack:
+        with cluster.held():
+            earlier = stack.enter_context(started(jobs.command("label", EARLIER, "--detach", "--cluster", cluster.folder, "-o", out), rig.HANG_SECONDS))
+            rig.until(lambda: has_a_connection(earlier), "its first request")
+            earlier.send_signal(signal.SIGSTOP)
+        succeed("label", LATER, "-o", out)
+        wake(earlier)
+    assert earlier.returncode == 1 and cluster.jobs() == [] and holds(out, labels[LATER])
 
 
 def has_a_connection(process):

@@ -1,4 +1,4 @@
-"""S15. A job replaces a file under a write root only if the cluster has published that very file for the same user."""
+"""A user's job replaces only what was published for that user, and what anybody has edited is kept."""
 import contextlib
 import fnmatch
 import itertools
@@ -15,6 +15,7 @@ import rasterio
 import rasterio.shutil
 import zarr
 
+import corpus
 import jobs
 import rasters
 import rig
@@ -48,13 +49,45 @@ def publish(cluster, token, path, seed=1, node=0, **output):
     send = lambda: ask(cluster.addresses()[node], token, "POST", "jobs", request)
     status, text = rig.until(lambda: (answer := send())[0] not in (None, 503) and answer, "an answer")
     if status != 200:
-        assert status == 422 and b"an operator" in text, text
+        assert status == 422 and b"name another output" in text, text
         return "refused"
     return ending(cluster, json.loads(text)["job"], node)
 
 
 def contents(folder):
     return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+
+def visible(folder):
+    return {file: content for file, content in contents(folder).items() if ".seamline" not in file.parts}
+
+
+def objects(store):
+    return {key: store.client.get_object(Bucket=store.bucket, Key=key)["Body"].read() for key in store.keys()}
+
+
+def assert_edit_is_set_aside(look, edit, publish_again):
+    """A version of our own would be deleted by the second commit after it."""
+    published = look()
+    edit()
+    changes = {content for name, content in look().items() if content != published.get(name)}
+    assert changes
+    for _ in range(2):
+        publish_again()
+    assert changes <= set(look().values())
+
+
+def up_with_all_voters(up, *options):
+    """One that outlasts the loss of its leader together with its publisher."""
+    cluster = up(5, *options)
+    cluster.voters()
+    return cluster
+
+
+def kill_leader_and_publisher(cluster):
+    """Gives the number of a node that is left."""
+    cluster.kill(*(victims := cluster.leader_and_publisher()))
+    return next(at for at, name in enumerate(cluster.pids) if name not in victims)
 
 
 def test_a_user_replaces_their_own_files_and_nobody_elses(up, out):
@@ -102,27 +135,6 @@ def rewrite_piece(path):
     piece = next(path.parent.glob(f"{path.name}.pieces/*/0-0.tif"))
     rasterio.shutil.copy(piece, piece.with_name("new"), driver="COG")
     piece.with_name("new").replace(piece)
-
-
-def wait_for_the_clock_of(folder):
-    """It moves in steps. What is written from now on is younger than all that is in the folder."""
-    latest, probe = max(file.stat().st_mtime_ns for file in folder.rglob("*")), folder.with_name("probe")
-    rig.until(lambda: probe.write_text("now") and probe.stat().st_mtime_ns > latest, "the clock's next step")
-
-
-@pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
-def test_a_map_whose_chunk_or_piece_was_corrected_by_hand_is_not_replaced(up, out):
-    """F65."""
-    cluster = up(1, "--allow-write", out)
-    alice = add(cluster, "alice")
-    for name, correct in [("a.zarr", correct_chunk), ("a.vrt", correct_piece), ("b.vrt", rewrite_piece)]:
-        assert publish(cluster, alice, out / name) == "done"
-        wait_for_the_clock_of(out)
-        correct(out / name)
-        corrected = contents(out)
-        assert publish(cluster, alice, out / name, seed=2) == "refused", name
-        assert contents(out) == corrected
-        assert publish(cluster, cluster.token(), out / name, seed=2) == "done"
 
 
 def copy_chunk_over_another(path):
@@ -197,6 +209,9 @@ def publish_model(cluster, token, path, model):
 @pytest.mark.parametrize(
     "name, edit",
     [
+        ("a.zarr", correct_chunk),
+        ("a.vrt", correct_piece),
+        ("a.vrt", rewrite_piece),
         ("a.zarr", copy_chunk_over_another),
         ("a.zarr", add_attribute),
         ("a.vrt", correct_piece_and_keep_its_time),
@@ -214,18 +229,21 @@ def publish_model(cluster, token, path, model):
         pytest.param("a.npy", lambda path: keeping_its_time(path, flip), id="npy in place"),
     ],
 )
-def test_nor_is_one_whose_edit_looks_like_our_own_work(up, out, name, edit):
-    """F69."""
+def test_an_edited_map_is_set_aside_for_its_user_and_kept_from_others(up, out, name, edit):
     cluster = up(1, "--allow-write", out)
     alice, path = add(cluster, "alice"), out / name
     publish_model(cluster, alice, path.with_stem("older"), placed_model(out, seed=2))
     publish_model(cluster, alice, path, placed_model(out))
-    published = contents(out)
-    edit(path)
-    edited = contents(out)
-    assert edited != published
-    assert publish(cluster, alice, path, seed=2) == "refused" and contents(out) == edited
-    assert publish(cluster, cluster.token(), path, seed=2) == "done"
+    bob = add(cluster, "bob")
+
+    def publish_again():
+        assert publish(cluster, bob, path, overwrite=True) == "refused"
+        publish_model(cluster, alice, path, placed_model(out, seed=3))
+
+    def its_files():
+        return {file: content for file, content in contents(out).items() if f"/{name}" in str(file)}
+
+    assert_edit_is_set_aside(its_files, lambda: edit(path), publish_again)
 
 
 def test_a_map_that_was_restored_from_a_backup_is_still_its_users(up, out):
@@ -260,26 +278,21 @@ def rename_an_axis(content):
         ("a.vrt", "a.vrt.pieces/*/0-0.tif", None, flip),
     ],
 )
-def test_nor_is_it_in_a_store(up, monkeypatch, out, name, key, source, edit):
-    """F69. The edit may come in the very second in which the map was published. To send a part again is no edit."""
+def test_an_edited_map_is_set_aside_in_a_store(up, monkeypatch, out, name, key, source, edit):
     with watched_store(monkeypatch, lambda *_: None) as store:
         cluster = up(1, "--allow-write", store.url, "--allow-read", out)
         alice, url = add(cluster, "alice"), f"{store.url}/{name}"
         named = lambda pattern: pattern and fnmatch.filter(store.keys(), pattern)[0]
         publish_model(cluster, alice, f"{store.url}/older.zarr", placed_model(out, seed=2))
-        for _ in range(2):
-            publish_model(cluster, alice, url, placed_model(out))
-            edit_object(store, fnmatch.filter(store.keys(), f"{name}*/0[-./]*")[0], bytes)
         publish_model(cluster, alice, url, placed_model(out))
-        edit_object(store, named(key), edit, named(source))
-        request = request_for(url) | placed_model(out)
-        send = lambda: ask(cluster.addresses()[0], alice, "POST", "jobs", request)
-        status, text = rig.until(lambda: (answer := send())[0] not in (None, 503) and answer, "an answer")
-        assert status == 422 and b"an operator" in text, text
+        assert_edit_is_set_aside(
+            lambda: {key: content for key, content in objects(store).items() if "older" not in key},
+            lambda: edit_object(store, named(key), edit, named(source)),
+            lambda: publish_model(cluster, alice, url, placed_model(out, seed=3)),
+        )
 
 
-def test_a_job_that_gives_up_undoes_no_edit_of_a_zarr_in_a_store(up, monkeypatch):
-    """F69. It mends the metadata that a broken commit has left, and clears away what is no part of the map."""
+def test_an_edit_of_a_zarr_in_a_store_while_a_job_writes_its_chunks_is_kept(up, monkeypatch):
     is_armed, struck = threading.Event(), threading.Event()
 
     def mischief(store, method, path):
@@ -293,10 +306,9 @@ def test_a_job_that_gives_up_undoes_no_edit_of_a_zarr_in_a_store(up, monkeypatch
         alice, url = add(cluster, "alice"), f"{store.url}/a.zarr"
         assert publish(cluster, alice, url) == "done"
         is_armed.set()
-        assert publish(cluster, alice, url, seed=2) == "failed" and struck.is_set()
-        rig.until(lambda: cluster.count_in_logs("has stopped publishing") == cluster.count_in_logs("this node is publishing"), "its end")
-        assert b'"row"' in store.client.get_object(Bucket=store.bucket, Key="a.zarr/labels/.zattrs")["Body"].read()
-        assert "a.zarr/labels/notes.txt" in store.keys()
+        assert [publish(cluster, alice, url, seed) for seed in (2, 3)] == ["done", "done"] and struck.is_set()
+        kept = objects(store).values()
+        assert b"mine" in kept and any(b'"row"' in content for content in kept)
 
 
 def test_a_piece_that_is_corrected_as_its_index_is_replaced_stays(up, monkeypatch):
@@ -313,34 +325,22 @@ def test_a_piece_that_is_corrected_as_its_index_is_replaced_stays(up, monkeypatc
         alice, url = add(cluster, "alice"), f"{store.url}/a.vrt"
         assert publish(cluster, alice, url) == "done"
         pieces += fnmatch.filter(store.keys(), "*/0-0.tif")
-        assert publish(cluster, alice, url, seed=2) == "done"
+        assert [publish(cluster, alice, url, seed) for seed in (2, 3)] == ["done", "done"]
         assert struck.is_set() and pieces[0] in store.keys()
 
 
-def test_nor_is_such_a_map_in_a_store(up, monkeypatch):
-    """F65."""
-    with watched_store(monkeypatch, lambda *_: None) as store:
-        cluster = up(1, "--allow-write", store.url)
-        alice = add(cluster, "alice")
-        written = lambda key: store.client.head_object(Bucket=store.bucket, Key=key)["LastModified"]
-        for name, main, ending in [("a.zarr", "a.zarr/.zmetadata", "labels/0.0"), ("a.vrt", "a.vrt", "/0-0.tif")]:
-            assert publish(cluster, alice, f"{store.url}/{name}") == "done"
-            (part,) = [key for key in store.keys() if key.startswith(name) and key.endswith(ending)]
-            correct = lambda: store.client.put_object(Bucket=store.bucket, Key=part, Body=b"by hand")
-            rig.until(lambda: correct() and written(part) > written(main), "the store's next second")
-            assert publish(cluster, alice, f"{store.url}/{name}", seed=2) == "refused", name
-
-
 @pytest.mark.parametrize("name, ending", [("a b+é.zarr", "labels/0.0"), ("a b+é.vrt", "/0-0.tif")])
-def test_nor_one_from_which_a_part_was_deleted(up, monkeypatch, name, ending):
+def test_a_map_from_which_a_part_was_deleted_is_set_aside(up, monkeypatch, name, ending):
     """F66. `zarr` deletes a chunk that is set to nodata. A store's listing must not make a whole map look like that."""
     with watched_store(monkeypatch, lambda *_: None) as store:
         cluster = up(1, "--allow-write", store.url)
         alice, url = add(cluster, "alice"), f"{store.url}/{name}"
-        assert [publish(cluster, alice, url, seed) for seed in (1, 2, 3)] == ["done"] * 3
+        assert publish(cluster, alice, url, seed=1) == "done"
         (part,) = [key for key in store.keys() if key.endswith(ending)]
         store.client.delete_object(Bucket=store.bucket, Key=part)
-        assert publish(cluster, alice, url, seed=4) == "refused"
+        assert [publish(cluster, alice, url, seed) for seed in (2, 3, 4)] == ["done"] * 3
+        kept = b"".join(objects(store).values())
+        assert b"seed=1" in kept and b"seed=2" not in kept
 
 
 @pytest.mark.filterwarnings("ignore::rasterio.errors.NotGeoreferencedWarning")
@@ -379,7 +379,6 @@ def test_nor_does_it_in_any_usual_crs(up, out):
     publish_model(cluster, alice, out / "map.vrt", model)
 
 
-@pytest.mark.known_bug("F81")
 def test_nor_in_a_crs_that_the_input_gives_as_a_proj_string(up, out):
     cluster = up(1, "--allow-write", out)
     alice, model = add(cluster, "alice"), placed_model(out)
@@ -394,9 +393,8 @@ def test_a_correction_of_an_index_is_seen_beside_its_statistics(up, out):
     """F68."""
     cluster = up(1, "--allow-write", out)
     alice, path = add(cluster, "alice"), out / "map.vrt"
-    publish_model(cluster, alice, path, placed_model(out, crs="EPSG:32633"))
-    compute_statistics(path)
-    text = path.read_text()
+    publish_again = lambda: publish_model(cluster, alice, path, placed_model(out, crs="EPSG:32633"))
+    publish_again()
     for old, new in [
         ('"central_meridian",15', '"central_meridian",15.001'),
         ('"EPSG","32633"', '"EPSG","25833"'),
@@ -411,11 +409,9 @@ def test_a_correction_of_an_index_is_seen_beside_its_statistics(up, out):
         ('<DstRect xOff="0"', '<DstRect xOff="1"'),
         ("</VRTDataset>", "<!-- checked --></VRTDataset>"),
     ]:
-        assert old in text
-        path.write_text(text.replace(old, new, 1))
-        assert publish(cluster, alice, path) == "refused", new
-    path.write_text(text)
-    assert publish(cluster, alice, path) == "done"
+        compute_statistics(path)
+        assert old in (text := path.read_text())
+        assert_edit_is_set_aside(lambda: contents(out), lambda: path.write_text(text.replace(old, new, 1)), publish_again)
 
 
 def test_a_backup_by_hard_link_stops_no_nightly_job(up, out, tmp_path):
@@ -452,10 +448,10 @@ def test_a_file_that_appears_while_a_job_runs_is_kept(up, out):
     request = request_for(out / "map.tif") | {"model": "mosaic:3000x3000"}
     job = submit(cluster, add(cluster, "bob"), request)
     with cluster.held():
-        assert not list(out.iterdir()), "the job was too quick"
+        assert not visible(out), "the job was too quick"
         (out / "map.tif").write_bytes(b"the only copy")
     assert ending(cluster, job) == "failed"
-    assert contents(out) == {out / "map.tif": b"the only copy"}
+    assert visible(out) == {out / "map.tif": b"the only copy"}
     cluster.ask("fetch", job, "-o", out / "saved.tif")
 
 
@@ -466,6 +462,31 @@ def test_a_free_name_goes_to_the_job_that_asked_first(up, out, endless):
     assert publish(cluster, bob, out / "map.tif") == "failed"
     cluster.ask("cancel", job)
     assert publish(cluster, bob, out / "map.tif") == "done"
+
+
+@pytest.mark.parametrize("release", corpus.RELEASES)
+def test_a_nightly_job_replaces_its_map_of_an_earlier_release_which_is_kept(up, tmp_path, release):
+    corpus.unpack(release, "maps", tmp_path)
+    cluster = up(1, "--allow-write", out := tmp_path / "maps")
+    alice, bob, before = add(cluster, "alice"), add(cluster, "bob"), set(contents(out).values())
+    for ending in ("tif", "vrt", "zarr"):
+        outputs = {"path": out / f"label.{ending}", "confidence": f"{out}/label-confidence.{ending}"}
+        assert [publish(cluster, token, **outputs) for token in (alice, bob, alice, alice)] == ["done", "refused", "done", "done"]
+    assert before <= set(contents(out).values())
+
+
+def test_no_user_replaces_a_copy_of_a_map_or_a_foreign_raster_even_with_overwrite(up, out):
+    cluster = up(1, "--allow-write", out)
+    bob = add(cluster, "bob")
+    for ending, copy in [("tif", shutil.copy), ("vrt", shutil.copy), ("zarr", shutil.copytree)]:
+        jobs.succeed("label", "mosaic:64x64", "-o", out / f"map.{ending}")
+        copy(out / f"map.{ending}", out / f"copy.{ending}")
+    photograph = rasters.write(out / "photograph.tif", np.zeros((3, 64, 64), np.uint8))
+    before = contents(out)
+    assert {publish(cluster, bob, path, overwrite=True) for path in [*out.glob("copy.*"), photograph]} == {"refused"}
+    assert publish(cluster, cluster.token(), photograph) == "refused" and contents(out) == before
+    cluster.ask("watch", cluster.ask("label", "mosaic:64x64", "--detach", "--overwrite", "-o", photograph)[0]["job"])
+    assert photograph.read_bytes() != before[photograph] and before[photograph] in contents(out).values()
 
 
 def test_owners_outlast_a_restart_and_a_recovery(up, out):
@@ -535,7 +556,7 @@ def test_no_name_makes_a_file_look_absent(up, out):
 
 @contextlib.contextmanager
 def leader_dying_at_its_commit(up, monkeypatch):
-    """Alice's map is in place in a store, which holds back all later requests until the leader is killed. So no owner is recorded."""
+    """Alice's map is in place in a store, which holds back all later requests until the leader and the publisher are killed."""
     is_in_place, is_armed = threading.Event(), threading.Event()
     with stores.s3(f"owners-{next(KEYS)}") as store:
 
@@ -547,17 +568,16 @@ def leader_dying_at_its_commit(up, monkeypatch):
         with stores.serving(stores.Proxy(store.port, mischief)) as port:
             for variable, value in store.env(port).items():
                 monkeypatch.setenv(variable, value)
-            cluster = up(4, "--allow-write", store.url)
+            cluster = up_with_all_voters(up, "--allow-write", store.url)
             alice, url = add(cluster, "alice"), f"{store.url}/map.vrt"
             is_armed.set()
             job = submit(cluster, alice, request_for(url))
             assert is_in_place.wait(rig.HANG_SECONDS)
 
             def kill_leader():
-                leader = cluster.leader()
-                cluster.kill(leader)
+                node = kill_leader_and_publisher(cluster)
                 is_armed.clear()
-                return next(at for at, name in enumerate(cluster.pids) if name != leader)
+                return node
 
             yield cluster, store, alice, job, kill_leader
 
@@ -583,7 +603,20 @@ def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_
     (out / "map.vrt").write_bytes(b"the only copy")
     with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, _, job, kill_leader):
         store.upload(out)
-        assert ending(cluster, job, kill_leader()) == "failed"
+        ending(cluster, job, node := kill_leader())
+        assert_only_copy_outlasts_later_maps(cluster, store, "map.vrt", node)
+
+
+def assert_only_copy_outlasts_later_maps(cluster, store, name, node=0):
+    assert b"the only copy" in objects(store).values()
+    for seed in (5, 6):
+        assert publish(cluster, cluster.token(), f"{store.url}/{name}", seed, node, overwrite=True) == "done"
+    assert b"the only copy" in objects(store).values()
+
+
+def assert_ending_is_true(store, name, ended):
+    """A file that comes before the commit stays at OUT, and one that comes after it is set aside."""
+    assert (ended == "done") == (b"seed=2" in objects(store)[name])
 
 
 @contextlib.contextmanager
@@ -606,14 +639,14 @@ def test_the_next_leader_takes_no_plain_file_for_the_jobs_own(up, monkeypatch, o
             return "hang"
 
     with watched_store(monkeypatch, mischief) as store:
-        cluster = up(4, "--allow-write", store.url, "--allow-write", out)
+        cluster = up_with_all_voters(up, "--allow-write", store.url, "--allow-write", out)
         token = add(cluster, "alice", *(("--role", role) if role == "operator" else ()))
         job = submit(cluster, token, request_for(out / "map.npy", confidence=f"{store.url}/sure.vrt"))
         assert struck.wait(rig.HANG_SECONDS) and not (out / "map.npy").exists()
         (out / "map.npy").write_bytes(b"the only copy")
-        cluster.kill(leader := cluster.leader())
+        node = kill_leader_and_publisher(cluster)
         is_over.set()
-        assert ending(cluster, job, next(at for at, name in enumerate(cluster.pids) if name != leader)) == "failed"
+        assert ending(cluster, job, node) == "failed"
         assert (out / "map.npy").read_bytes() == b"the only copy"
 
 
@@ -628,15 +661,14 @@ def test_the_next_leader_knows_the_jobs_own_map(up, monkeypatch, name, last):
             return "hang"
 
     with watched_store(monkeypatch, mischief) as store:
-        cluster = up(4, "--allow-write", store.url)
+        cluster = up_with_all_voters(up, "--allow-write", store.url)
         alice, bob, url = add(cluster, "alice"), add(cluster, "bob"), f"{store.url}/{name}"
         job = submit(cluster, alice, request_for(url))
         assert struck.wait(rig.HANG_SECONDS)
-        cluster.kill(leader := cluster.leader())
+        node = kill_leader_and_publisher(cluster)
         is_over.set()
-        node = next(at for at, name in enumerate(cluster.pids) if name != leader)
         assert ending(cluster, job, node) == "done"
-        assert not [key for key in store.keys() if "unfinished" in key] and last.replace(".zattrs", ".zmetadata") in store.keys()
+        assert not [key for key in store.keys() if "/drafts/" in key] and last.replace(".zattrs", ".zmetadata") in store.keys()
         assert [publish(cluster, token, url, seed=2, node=node) for token in (bob, alice)] == ["refused", "done"]
 
 
@@ -652,25 +684,25 @@ def test_the_next_leader_takes_no_map_without_its_sidecar_for_published(up, monk
     jobs.write_mosaic(out / "model", 16, 16, seed=1)
     (out / "legend.json").write_text(json.dumps({"classes": [{"name": f"class {at}"} for at in range(180)]}))
     with watched_store(monkeypatch, mischief) as store:
-        cluster = up(4, "--allow-write", store.url, "--allow-write", out)
+        cluster = up_with_all_voters(up, "--allow-write", store.url, "--allow-write", out)
         request = request_for(f"{store.url}/map.tif") | {"model": f"{out}/model", "reading": {"legend": f"{out}/legend.json"}}
         job = submit(cluster, add(cluster, "alice"), request)
         assert struck.wait(rig.HANG_SECONDS) and "map.tif.aux.xml" not in store.keys()
-        cluster.kill(leader := cluster.leader())
+        node = kill_leader_and_publisher(cluster)
         is_over.set()
-        assert ending(cluster, job, next(at for at, name in enumerate(cluster.pids) if name != leader)) == "done"
-        assert store.keys() == ["map.tif", "map.tif.aux.xml"]
+        assert ending(cluster, job, node) == "done"
+        assert [key for key in store.keys() if not key.startswith(".seamline/")] == ["map.tif", "map.tif.aux.xml"]
 
 
 @pytest.mark.parametrize("moment", ["after the last check", "after the commit"])
 def test_a_file_that_is_put_there_while_the_leader_waits_is_kept(up, monkeypatch, out, moment):
-    """S29, S30. The last thing that a check of a free name asks for is the sidecar."""
+    """The log's second record is the commit."""
     struck = threading.Event()
     (out / "map.vrt").write_bytes(b"the only copy")
 
     def mischief(store, method, path):
         keys = store.keys()
-        is_checked = path.endswith("map.vrt.aux.xml") and any(key.endswith("unfinished-index") for key in keys)
+        is_checked = method == "PUT" and path.endswith("/log/00000002.json")
         if not struck.is_set() and ("map.vrt" in keys if moment == "after the commit" else is_checked):
             store.upload(out)
             struck.set()
@@ -679,8 +711,8 @@ def test_a_file_that_is_put_there_while_the_leader_waits_is_kept(up, monkeypatch
         cluster = up(1, "--allow-write", store.url)
         alice, url = add(cluster, "alice"), f"{store.url}/map.vrt"
         publish(cluster, alice, url)
-        assert struck.is_set() and publish(cluster, alice, url, seed=2) == "refused"
-        assert store.client.get_object(Bucket=store.bucket, Key="map.vrt")["Body"].read() == b"the only copy"
+        assert struck.is_set()
+        assert_only_copy_outlasts_later_maps(cluster, store, "map.vrt")
 
 
 def test_a_file_that_is_put_there_while_the_confidence_is_published_is_kept(up, monkeypatch, out):
@@ -695,7 +727,7 @@ def test_a_file_that_is_put_there_while_the_confidence_is_published_is_kept(up, 
     with watched_store(monkeypatch, mischief) as store:
         cluster = up(1, "--allow-write", store.url, "--allow-write", out)
         assert publish(cluster, add(cluster, "alice"), out / "map.tif", confidence=f"{store.url}/sure.vrt") == "failed"
-        assert struck.is_set() and contents(out) == {out / "map.tif": b"the only copy"}
+        assert struck.is_set() and visible(out) == {out / "map.tif": b"the only copy"}
 
 
 def assert_kept_at_the_last_request(up, monkeypatch, out, name, is_first_map, heeds_conditions):
@@ -715,8 +747,9 @@ def assert_kept_at_the_last_request(up, monkeypatch, out, name, is_first_map, he
         assert is_first_map or publish(cluster, alice, url) == "done"
         is_armed.set()
         ended = publish(cluster, alice, url, seed=2)
-        assert store.client.get_object(Bucket=store.bucket, Key=name)["Body"].read() == b"the only copy"
-        assert struck.is_set() and ended == "failed"
+        assert struck.is_set()
+        assert_ending_is_true(store, name, ended)
+        assert_only_copy_outlasts_later_maps(cluster, store, name)
 
 
 @pytest.mark.parametrize("name, is_first_map", [("map.tif", True), ("map.tif", False), ("map.vrt", False)])
@@ -752,20 +785,21 @@ def test_such_a_file_is_kept_in_googles_store(up, monkeypatch, out, name, is_fir
         cluster = up(1, "--allow-write", store.url)
         alice, url = add(cluster, "alice"), f"{store.url}/{name}"
         assert is_first_map or [publish(cluster, alice, url, seed) for seed in (3, 4)] == ["done", "done"]
-        assert not [key for key in store.keys() if "unfinished" in key]
+        assert not [key for key in store.keys() if "/drafts/" in key]
         is_armed.set()
         ended = publish(cluster, alice, url, seed=2)
-        assert store.client.get_object(Bucket=store.bucket, Key=name)["Body"].read() == b"the only copy"
-        assert struck.is_set() and ended == "failed"
+        assert struck.is_set()
+        assert_ending_is_true(store, name, ended)
+        assert_only_copy_outlasts_later_maps(cluster, store, name)
 
 
 @pytest.mark.parametrize("name", ["map.tif", "map.vrt"])
 def test_a_late_copy_harms_no_later_map_in_googles_store(up, monkeypatch, name):
-    """S33. A command overtakes the job's last request."""
+    """S33. A command finishes the job's install, and overtakes its last request."""
     is_held, may_go_on = threading.Event(), threading.Event()
 
     def mischief(store, method, path):
-        if method == "PUT" and urllib.parse.unquote(path).endswith(f"/{name}"):
+        if method == "PUT" and urllib.parse.unquote(path).endswith(f"/{name}") and not is_held.is_set():
             is_held.set()
             return may_go_on
 
@@ -775,17 +809,19 @@ def test_a_late_copy_harms_no_later_map_in_googles_store(up, monkeypatch, name):
         assert is_held.wait(rig.HANG_SECONDS)
         jobs.succeed("label", "mosaic:64x64,seed=2", "-o", url)
         may_go_on.set()
-        assert ending(cluster, job) == "failed"
+        assert ending(cluster, job) == "done"
         assert b"seed=2" in store.client.get_object(Bucket=store.bucket, Key=name)["Body"].read()
 
 
-@pytest.mark.known_bug("S33")
-def test_such_a_file_is_kept_in_a_store_that_ignores_conditions(up, monkeypatch, out):
-    assert_kept_at_the_last_request(up, monkeypatch, out, "map.tif", is_first_map=False, heeds_conditions=False)
+def test_no_job_publishes_in_a_store_that_ignores_conditions(up, monkeypatch):
+    with watched_store(monkeypatch, lambda *_: None, heeds_conditions=False) as store:
+        cluster = up(1, "--allow-write", store.url)
+        refused = jobs.run("label", "mosaic:64x64", "--detach", "-o", f"{store.url}/map.tif", "--cluster", cluster.folder)
+        assert refused.returncode == 2 and "ignores the conditions" in refused.stderr and cluster.jobs() == []
 
 
-def test_two_jobs_that_spell_one_output_differently_take_turns(up, monkeypatch):
-    """F51. The earlier is held as it begins to write. If the later gets its map in place meanwhile, it is held just after."""
+def test_two_jobs_that_spell_one_output_differently_keep_their_order(up, monkeypatch):
+    """F51. The earlier is held as it begins to write. The later gets its map in place meanwhile, and is held just after."""
     has_begun, is_overtaken, earlier_may_go_on, later_may_go_on = (threading.Event() for _ in range(4))
 
     def mischief(store, method, path):
@@ -794,7 +830,7 @@ def test_two_jobs_that_spell_one_output_differently_take_turns(up, monkeypatch):
         if method == "PUT" and "sure.vrt.pieces" in path:
             has_begun.set()
             return earlier_may_go_on
-        if path.endswith("map.vrt.aux.xml") and "map.vrt" in store.keys():
+        if method == "PUT" and "/map.vrt/log/" in path and "map.vrt" in store.keys():
             is_overtaken.set()
             return later_may_go_on
 
@@ -805,8 +841,7 @@ def test_two_jobs_that_spell_one_output_differently_take_turns(up, monkeypatch):
         assert has_begun.wait(rig.HANG_SECONDS)
         later = submit(cluster, alice, request_for(f"/vsis3/{store.bucket}/map.vrt", seed=2))
         rig.until(lambda: state(cluster, later) == "publishing", "the later job's answer")
-        # Only a fault could end this wait.
-        is_overtaken.wait(3)
+        assert is_overtaken.wait(rig.HANG_SECONDS)
         earlier_may_go_on.set()
         ending(cluster, earlier)
         later_may_go_on.set()
@@ -814,36 +849,21 @@ def test_two_jobs_that_spell_one_output_differently_take_turns(up, monkeypatch):
         assert b"seed=2" in store.client.get_object(Bucket=store.bucket, Key="map.vrt")["Body"].read()
 
 
-def test_a_publisher_that_wakes_when_its_node_leads_again_takes_no_later_map_from_its_user(faults, up, out):
-    """S31, H13. It hangs after its commit, when it looks for the sidecars whose owner it is to record."""
-    cluster = up(3, "--allow-write", out)
-    alice, path = add(cluster, "alice"), out / "map.zarr"
-    signature = lambda: (path / ".zmetadata").read_bytes()
-    assert publish(cluster, alice, path) == "done"
-    old = signature()
-    for pid in cluster.pids.values():
-        faults.add("hang", f"{path}.ovr", group=pid)
-    job = submit(cluster, alice, request_for(path, seed=2))
-    rig.until(lambda: signature() != old and not list(out.glob(".seamline-*")), "the commit")
-    first = cluster.leader()
-
-    def hang_only(*rules):
-        faults.rules = []
-        for name, text in [(first, f"{path}.ovr"), *rules]:
-            faults.add("hang", text, group=cluster.pids[name])
-
-    # The whole folder hangs for that node, so it hands over.
-    hang_only((first, out))
-    assert ending(cluster, job) == "done"
-    hang_only()
-    assert publish(cluster, alice, path, seed=3) == "done"
-    # It gets the lead back as the only node that can write another output.
-    (other := out / "other").mkdir()
-    hang_only(*((name, other) for name in cluster.pids if name != first))
-    assert publish(cluster, alice, other / "map.tif", node=list(cluster.pids).index(first)) == "done"
+def test_a_publisher_that_wakes_after_later_jobs_takes_no_map_from_its_user(faults, up, out):
+    cluster = up(4, "--allow-write", out)
+    alice, path, first = add(cluster, "alice"), out / "map.zarr", cluster.next_publisher()
+    node = list(cluster.pids).index(cluster.leader())
+    assert publish(cluster, alice, path, node=node) == "done"
+    faults.add("hang", "/drafts", group=cluster.pids[first])
+    job = submit(cluster, alice, request_for(path, seed=2), node)
+    rig.until(lambda: first in cluster.publishers() and state(cluster, job, node) == "publishing", "it to publish")
+    cluster.freeze(first)
     faults.mend()
-    rig.until(lambda: cluster.count_in_logs("has stopped publishing") == cluster.count_in_logs("this node is publishing"), "it to wake")
-    assert publish(cluster, alice, path, seed=4) == "done"
+    assert ending(cluster, job, node) == "done" and publish(cluster, alice, path, seed=3, node=node) == "done"
+    published = contents(out)
+    cluster.thaw(first)
+    rig.until(lambda: not cluster.publishers(), "it to wake")
+    assert contents(out) == published and publish(cluster, alice, path, seed=4, node=node) == "done"
 
 
 def test_the_owners_of_two_sides_of_a_recovery_merge_though_a_node_misses_that(relayed, out):

@@ -48,7 +48,7 @@ def ending(cluster, job):
 def assert_published(folder, expected, ending_of_both):
     for name in ("map", "sure"):
         assert (values_of(folder / f"{name}{ending_of_both}") == values_of(expected / f"{name}.tif")).all()
-    assert not [path for path in folder.rglob("*") if "unfinished" in path.name or "seamline" in path.name]
+    assert not [path for path in folder.rglob("*") if "drafts" in path.parent.parts or path.name.startswith(".seamline-")]
 
 
 class Store:
@@ -62,7 +62,7 @@ class Store:
         # A `.tif` appears when its multipart upload is completed.
         path, _, query = path.partition("?")
         is_completion = method == "POST" and query.startswith("uploadId")
-        if ((method == "PUT" and not query) or is_completion) and self.victims(path):
+        if ((method == "PUT" and not query) or is_completion) and "/kept/" not in path and self.victims(path):
             self.struck_keys.add(path.removeprefix(f"/{self.s3.bucket}/"))
             self.struck.set()
             return self.mischief
@@ -75,7 +75,11 @@ class Store:
         self.victims = lambda path: False
 
     def content(self):
-        return {key: self.s3.client.get_object(Bucket=self.s3.bucket, Key=key)["Body"].read() for key in self.s3.keys()}
+        """All but the records of the logs."""
+        return {key: self.s3.client.get_object(Bucket=self.s3.bucket, Key=key)["Body"].read() for key in self.keys()}
+
+    def keys(self):
+        return [key for key in self.s3.keys() if "/log/" not in key]
 
     def outputs(self, ending):
         return "-o", f"{self.s3.url}/map{ending}", "--confidence", f"{self.s3.url}/sure{ending}"
@@ -94,10 +98,14 @@ def store(monkeypatch):
 
 @pytest.fixture
 def cluster(folders, store):
-    return folders().up("--nodes", 4, "--threads", 1, f"--allow-write={store.s3.url}")
+    """It outlasts the loss of its leader together with its publisher."""
+    cluster = folders().up("--nodes", 5, "--threads", 1, f"--allow-write={store.s3.url}")
+    cluster.voters()
+    return cluster
 
 
 LAST_PIECE = ("map.zarr/labels/0.15", "map.zarr/labels/0/15", "0-7168.tif")
+LAST_DRAFTED = ("/map/labels/0.15", "0-7168.tif")
 
 
 def test_every_format_and_goal_with_no_client(folders, expected, tmp_path):
@@ -154,57 +162,70 @@ def test_an_output_that_the_nodes_may_not_write_is_refused_before_any_work(folde
 @pytest.mark.parametrize("fault", ["kill", "freeze"])
 @pytest.mark.parametrize(
     "out, moment",
-    [(".zarr", LAST_PIECE), (".zarr", ("map.zarr/.zmetadata",)), (".vrt", LAST_PIECE), (".vrt", ("/map.vrt",)), (".tif", ("/map.tif",))],
-    ids=["zarr-pieces", "zarr-commit", "vrt-pieces", "vrt-commit", "tif-commit"],
+    [(".zarr", LAST_DRAFTED), (".zarr", LAST_PIECE), (".zarr", ("map.zarr/.zmetadata",)), (".vrt", LAST_PIECE), (".vrt", ("/map.vrt",)), (".tif", ("/map.tif",))],
+    ids=["zarr-pieces", "zarr-chunks", "zarr-commit", "vrt-pieces", "vrt-commit", "tif-commit"],
 )
-def test_the_next_leader_publishes(cluster, store, expected, tmp_path, fault, out, moment):
-    """An earlier map is in the way. A leader that was only frozen wakes after its successor has finished."""
-    rasters.run("label", EARLIER, *store.outputs(out))
-    earlier, files = values_of(store.s3.download(tmp_path / "earlier") / f"map{out}"), len(store.s3.keys())
+def test_another_node_publishes_when_the_leader_and_the_publisher_are_lost(cluster, store, expected, tmp_path, fault, out, moment):
+    """An earlier map is in the way. A publisher that was only frozen wakes after its successor has finished."""
+    for _ in ("the kept version", "the current one"):
+        rasters.run("label", EARLIER, *store.outputs(out))
+    earlier, files = values_of(store.s3.download(tmp_path / "earlier") / f"map{out}"), len(store.keys())
     store.strike(*moment)
     job = detach(cluster, MODEL, *store.outputs(out))
     assert store.struck.wait(rig.HANG_SECONDS)
     assert cluster.status(job)["state"] == "publishing"
     assert jobs.run("forget", job, "--cluster", cluster.folder).returncode == 2
-    leader = cluster.leader()
-    getattr(cluster, fault)(leader)
+    getattr(cluster, fault)(*(victims := cluster.leader_and_publisher()))
     assert (values_of(store.s3.download(tmp_path / "meanwhile") / f"map{out}") == earlier).all()
     store.heal()
     assert ending(cluster, job)["state"] == "done"
     assert_published(store.s3.download(tmp_path / "then"), expected, out)
     if fault == "freeze":
-        cluster.thaw(leader)
-        rig.until(lambda: "has stopped publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the old leader to stop")
+        cluster.thaw(*victims)
+        rig.until(lambda: not cluster.publishers(), "the old publisher to stop")
         assert_published(store.s3.download(tmp_path / "later"), expected, out)
     # The held piece may land at this very moment, and is then there until its node has removed it (F50). Nothing else may be.
-    keys = set(store.s3.keys())
-    if moment == LAST_PIECE and len(keys) > files:
-        left = rig.until(lambda: now if len(now := set(store.s3.keys())) == files else None, "the held piece to be removed")
+    keys = set(store.keys())
+    if moment in (LAST_PIECE, LAST_DRAFTED) and len(keys) > files:
+        left = rig.until(lambda: now if len(now := set(store.keys())) == files else None, "the held piece to be removed")
         assert left <= keys and keys - left <= store.struck_keys
     else:
         assert len(keys) == files
 
 
 @pytest.mark.parametrize("out", [".vrt", ".zarr"])
-def test_a_piece_that_lands_after_the_next_leader_has_published_is_removed(cluster, store, out):
-    """F50. The nodes go on repeating their uploads for the first leader, unless the second is so slow that they give up."""
-    folders, held, has_landed = [], set(), threading.Event()
-
-    def is_late(path):
-        if path.endswith("/unfinished") and not folders:
-            folders.append(path.removesuffix("unfinished"))
-        return folders and path.startswith(folders[0]) and not path.endswith(("/unfinished", "/0-0.tif"))
-
-    store.victims = lambda path: is_late(path) and not held.add(path)
+def test_a_piece_that_lands_after_the_map_is_published_changes_nothing(cluster, store, out):
+    """Its painter is frozen in the middle of the request, and repeats that when it wakes."""
+    store.victims = lambda path: ".pieces/" in path or "/labels/0." in path
     job = detach(cluster, MODEL, "-o", f"{store.s3.url}/map{out}")
-    rig.until(lambda: len(held) >= 2, "a node other than the leader to store a piece")
-    cluster.kill(cluster.leader())
+    rig.until(lambda: len(store.struck_keys) >= len(cluster.pids), "every node to store a piece")
+    cluster.freeze(*(victims := cluster.leader_and_publisher()))
+    store.heal()
     assert ending(cluster, job)["state"] == "done"
-    store.victims = lambda path: is_late(path) and has_landed.set()
+    published, has_landed = {key: it for key, it in store.content().items() if "/drafts/" not in key}, threading.Event()
+    store.victims = lambda _: has_landed.set()
+    cluster.thaw(*victims)
     has_landed.wait(15)
     # The request is on its way to the store by then.
     time.sleep(1)
-    rig.until(lambda: not [key for key in store.s3.keys() if is_late(f"/{store.s3.bucket}/{key}")], "the pieces to be removed")
+    rig.until(lambda: store.content() == published, "the pieces to be removed")
+
+
+@pytest.mark.parametrize("victim", ["leader", "publisher"])
+@pytest.mark.parametrize("out", [".vrt", ".zarr"])
+def test_no_stored_piece_is_written_again_when_a_node_dies(cluster, store, expected, tmp_path, out, victim):
+    store.strike(*LAST_DRAFTED)
+    job = detach(cluster, MODEL, "-o", f"{store.s3.url}/map{out}")
+    rig.until(lambda: cluster.status(job)["output"]["progress"] > 0.8, "all pieces but the last")
+    [publisher], leader, written = cluster.publishers(), cluster.leader(), []
+    cluster.kill(leader if victim == "leader" else publisher)
+    rig.until(lambda: len([node for node in cluster.ask("nodes") if node["up"]]) == 4, "a leader that knows of the death")
+    store.victims = written.append
+    assert ending(cluster, job)["state"] == "done"
+    assert (values_of(store.s3.download(tmp_path) / f"map{out}") == values_of(expected / "map.tif")).all()
+    assert cluster.count_in_logs("this node is publishing") == (1 if victim == "leader" else 2)
+    pieces = {path.rsplit("/", 1)[1] for path in written if ".pieces/" in path or "/parts/map/labels/0." in path}
+    assert pieces and pieces <= {"0-7168.tif", "0.14", "0.15"}
 
 
 def test_a_job_that_loses_its_quorum_while_publishing_says_why_it_waits(cluster, store, expected, tmp_path):
@@ -239,21 +260,20 @@ def test_a_job_that_loses_its_quorum_while_publishing_says_why_it_waits(cluster,
     [(".zarr", ("/0.15", "/0/15")), (".zarr", LAST_PIECE), (".zarr", ("map.zarr/.zmetadata",)), (".vrt", ("/map.vrt",)), (".tif", ("/map.tif",))],
     ids=["zarr-piece", "zarr-chunk", "zarr-commit", "vrt-commit", "tif-commit"],
 )
-def test_a_leader_that_wakes_after_a_later_job_leaves_its_map_alone(cluster, store, expected, tmp_path, out, moment):
-    """The leader's request reaches the store only when its own job and two later ones have published."""
+def test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone(cluster, store, expected, tmp_path, out, moment):
+    """Its request reaches the store only when its own job and two later ones have published."""
     store.strike(*moment, mischief=(late := threading.Event()))
     job = detach(cluster, EARLIER, *store.outputs(out))
     assert store.struck.wait(rig.HANG_SECONDS)
-    leader = cluster.leader()
-    cluster.freeze(leader)
+    cluster.freeze(*(victims := cluster.leader_and_publisher()))
     store.heal()
     assert ending(cluster, job)["state"] == "done"
     for _ in range(2):
         assert ending(cluster, detach(cluster, MODEL, *store.outputs(out)))["state"] == "done"
     published = store.content()
     store.proxy.release(late)
-    cluster.thaw(leader)
-    rig.until(lambda: "has stopped publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the old leader to stop")
+    cluster.thaw(*victims)
+    rig.until(lambda: not cluster.publishers(), "the old publisher to stop")
     assert_published(store.s3.download(tmp_path / "later"), expected, out)
     assert published.items() >= store.content().items()
 
@@ -264,10 +284,9 @@ def test_every_node_is_killed_while_it_writes_to_a_path(folders, tmp_path, endin
     (alone := tmp_path / "alone").mkdir()
     model = "mosaic:2500x4000,seed=7"
     cluster = folders().up("--nodes", 3, "--threads", 1, f"--allow-write={out}")
-    leader = cluster.leader()
     job = detach(cluster, model, "-o", out / f"map{ending_of_both}", "--confidence", out / f"sure{ending_of_both}")
-    rig.until(lambda: "is publishing" in (cluster.folder / f"logs/{leader}.log").read_text(), "the job to be done")
-    rig.until(lambda: ending_of_both == ".tif" or list(out.glob("*/*/[0-9]*")), "a first piece")
+    rig.until(cluster.publishers, "the job to be done")
+    rig.until(lambda: ending_of_both == ".tif" or [*out.glob("*.pieces/*/[0-9]*"), *out.glob(".seamline/*/drafts/*/parts/map/*/[0-9]*")], "a first piece")
     cluster.kill(*cluster.pids)
     assert not list(out.glob(f"*{ending_of_both}")), "it was over before the fault"
     cluster.up()
@@ -276,7 +295,7 @@ def test_every_node_is_killed_while_it_writes_to_a_path(folders, tmp_path, endin
     assert_published(out, alone, ending_of_both)
 
 
-@pytest.mark.parametrize("out, victims", [(".zarr", LAST_PIECE), (".vrt", LAST_PIECE), (".zarr", ("sure.zarr/.zmetadata",))])
+@pytest.mark.parametrize("out, victims", [(".zarr", LAST_DRAFTED), (".zarr", LAST_PIECE), (".vrt", LAST_DRAFTED), (".zarr", ("sure.zarr/.zmetadata",))])
 def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, store, expected, tmp_path, out, victims):
     rasters.run("label", EARLIER, *store.outputs(out))
     before = store.content()
@@ -286,25 +305,26 @@ def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, sto
     status = cluster.status(job)
     assert watched.returncode == 1 and status["state"] == "failed" and not status["output"]["published"]
     assert all("InvalidAccessKeyId" in text and stores.KEY not in text for text in (watched.stderr, json.dumps(status)))
-    assert store.content() == before
+    # What has been committed waits for the next writer to install it.
+    assert store.content() == before if victims == LAST_DRAFTED else store.content().items() >= before.items()
     assert (cluster.fetch(job) == values_of(expected / "map.tif")).all()
 
 
 def test_a_cancel_removes_the_pieces_even_if_the_leader_dies(cluster, store):
-    store.strike(*LAST_PIECE)
+    store.strike(*LAST_DRAFTED)
     job = detach(cluster, MODEL, *store.outputs(".zarr"))
     rig.until(lambda: cluster.status(job)["output"]["progress"] > 0 and store.struck.is_set(), "some progress")
-    assert store.s3.keys()
-    leader = cluster.leader()
+    assert store.keys()
+    victims = cluster.leader_and_publisher()
     cluster.ask("cancel", job)
-    cluster.kill(leader)
-    assert ending(cluster, job)["state"] == "cancelled" and store.s3.keys() == []
+    cluster.kill(*victims)
+    assert ending(cluster, job)["state"] == "cancelled" and store.keys() == []
     cluster.ask("forget", job)
 
 
 @pytest.mark.parametrize("out, last", [(".tif", "/map.tif"), (".vrt", "/map.vrt"), (".zarr", "map.zarr/.zmetadata")])
 def test_a_job_that_repeats_its_last_step_leaves_a_later_commands_map_alone(cluster, store, expected, tmp_path, out, last):
-    """F26. The leader is frozen at its last request, and the next leader finds a map at OUT that might be the job's own."""
+    """The publisher is frozen at its last request. The command finishes that install, and then replaces the map."""
     store.strike(last)
     job = detach(cluster, EARLIER, *store.outputs(out))
     assert store.struck.wait(rig.HANG_SECONDS)
@@ -314,5 +334,5 @@ def test_a_job_that_repeats_its_last_step_leaves_a_later_commands_map_alone(clus
     jobs.succeed("label", MODEL, *store.outputs(out), env=store.s3.env())
     for name in cluster.pids:
         cluster.thaw(name)
-    assert ending(cluster, job)["state"] == "failed"
+    assert ending(cluster, job)["state"] == "done"
     assert_published(store.s3.download(tmp_path / "later"), expected, out)

@@ -646,8 +646,13 @@ def test_the_next_leader_takes_no_plain_file_for_the_jobs_own(up, monkeypatch, o
         (out / "map.npy").write_bytes(b"the only copy")
         node = kill_leader_and_publisher(cluster)
         is_over.set()
-        assert ending(cluster, job, node) == "failed"
-        assert (out / "map.npy").read_bytes() == b"the only copy"
+        if role == "user":
+            assert ending(cluster, job, node) == "failed" and (out / "map.npy").read_bytes() == b"the only copy"
+            return
+        assert ending(cluster, job, node) == "done"
+        for seed in (2, 3):
+            jobs.succeed("label", f"mosaic:64x64,seed={seed}", "-o", out / "map.npy")
+        assert b"the only copy" in contents(out).values()
 
 
 @pytest.mark.parametrize("name, last", [("map.tif", "map.tif"), ("map.zarr", "map.zarr/.zattrs"), ("map.zarr", "map.zarr/.zmetadata")])

@@ -181,29 +181,35 @@ def test_counting_numbers_give_a_robust_region_the_beliefs_of_its_table(tmp_path
     assert np.abs(robust.labels - dense.labels).max() < 1e-4 and robust.done["log_z_bound"] == pytest.approx(dense.done["log_z_bound"], abs=1e-4)
 
 
-def summed_region(folder):
-    """Sixteen variables that prefer nothing, of sixteen labels, and no cap. Its job, and log Z."""
+def log_z_of_sixteen(cap):
+    """Of one robust region over sixteen variables that prefer none of their sixteen labels."""
     def labelings(most):
         """The number of labelings in which no label is commoner than this."""
         one = np.polynomial.Polynomial([1 / math.factorial(count) for count in range(most + 1)])
         return (one**16).coef[16] * math.factorial(16)
 
     by_commonest = np.diff([0] + [labelings(most) for most in range(1, 17)])
-    model = Graph(np.zeros((16, 16)), [("robust", tuple(range(16)), (0.5, 99))]).write(folder)
-    return jobs.marginals(model).done, np.log((by_commonest * np.exp(-0.5 * np.arange(15, -1, -1))).sum())
+    return np.log((by_commonest * np.exp(-np.minimum(cap, 0.5 * np.arange(15, -1, -1)))).sum())
 
 
-def test_a_robust_region_that_has_no_exact_form_draws_a_warning(tmp_path):
-    """M10."""
-    done, log_z = summed_region(tmp_path)
-    assert "robust" in done["warning"] and 0 < done["log_z_bound"] - log_z <= 16 * done["looseness"]
+def chain_of_regions(folder, count, cap, more=()):
+    """So many of those, each of which shares a variable with the next."""
+    regions = [("robust", tuple(range(15 * at, 15 * at + 16)), (0.5, cap)) for at in range(count)]
+    return Graph(np.zeros((15 * count + 1, 16)), [*regions, *more]).write(folder)
 
 
-@pytest.mark.known_bug("M16")
-def test_the_marginals_of_any_large_robust_region_are_exact(tmp_path):
-    """M16."""
-    done, log_z = summed_region(tmp_path)
-    assert done["log_z_bound"] == pytest.approx(log_z, abs=1e-3)
+def test_a_robust_region_that_has_no_exact_form_draws_a_warning_among_loops(tmp_path):
+    loops = [("dense", (first, second), np.zeros((16, 16))) for second in range(16) for first in range(second)]
+    done = jobs.marginals(chain_of_regions(tmp_path, 1, 99, loops)).done
+    assert "robust" in done["warning"] and 0 < done["log_z_bound"] - log_z_of_sixteen(99) <= 16 * done["looseness"]
+
+
+@pytest.mark.parametrize("count, tile", [(1, 8192), (3, 8192), (3, 16)])
+def test_a_tree_with_such_a_region_is_refused_with_a_cap_that_makes_it_exact(tmp_path, count, tile):
+    process = jobs.run("marginals", chain_of_regions(tmp_path / "high", count, 99), "--tile", tile, "-o", tmp_path / "a.npy")
+    assert process.returncode == 2 and "cap below 4," in process.stderr and not (tmp_path / "a.npy").exists()
+    done = jobs.marginals(chain_of_regions(tmp_path / "low", count, 3.75), "--tile", tile).done
+    assert done["log_z_bound"] == pytest.approx(count * log_z_of_sixteen(3.75) - (count - 1) * np.log(16), abs=1e-3)
 
 
 @pytest.mark.parametrize("tile", [8192, 2], ids=["control", "tiles of 2"])

@@ -464,9 +464,16 @@ def test_a_free_name_goes_to_the_job_that_asked_first(up, out, endless):
     assert publish(cluster, bob, out / "map.tif") == "done"
 
 
-@pytest.mark.parametrize("release", corpus.RELEASES)
-def test_a_nightly_job_replaces_its_map_of_an_earlier_release_which_is_kept(up, tmp_path, release):
-    corpus.unpack(release, "maps", tmp_path)
+def test_no_user_replaces_an_old_map_that_the_cluster_has_not_published_for_them(up, tmp_path):
+    corpus.unpack("0.3.0", "maps", tmp_path)
+    cluster = up(1, "--allow-write", out := tmp_path / "maps")
+    alice = add(cluster, "alice")
+    for path in (out / f"label.{ending}" for ending in ("tif", "vrt", "zarr")):
+        assert [publish(cluster, token, path) for token in (alice, cluster.token())] == ["refused", "done"]
+
+
+def test_a_nightly_job_replaces_its_map_from_before_there_were_owners_which_is_kept(up, tmp_path):
+    corpus.unpack("0.2.0", "maps", tmp_path)
     cluster = up(1, "--allow-write", out := tmp_path / "maps")
     alice, bob, before = add(cluster, "alice"), add(cluster, "bob"), set(contents(out).values())
     for ending in ("tif", "vrt", "zarr"):

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use seamline_io::OutputError;
-use seamline_job::{About, Claims, Destination, Positions, Rights, Task, Writer, is_raster, is_url, real_name};
+use seamline_job::{
+    About, Claims, Destination, Positions, Rights, Task, Writer, is_raster, is_url, may_have_a_recorded_owner,
+    real_name,
+};
 use seamline_protocol::{JobStatus, Submission};
 use seamline_publish::{Author, Log};
 use serde::{Deserialize, Serialize};
@@ -71,13 +74,17 @@ impl Reservation {
 
 impl Order {
     /// A map of an earlier release has no log to say whose it is. A user may replace it if the cluster remembers it as
-    /// theirs, or if it is a raster that the cluster remembers as nobody's. It is then kept until somebody removes it.
+    /// theirs, or if it is a raster from before there were owners. It is then kept until somebody removes it.
     pub fn writer(&self) -> Result<Writer, OutputError> {
         let Applicant { user, job, is_operator, unlogged } = &self.applicant;
         let mut rights = if *is_operator { Rights::Any } else { Rights::OwnOrUnlogged };
         for path in self.to.paths().filter(|_| !is_operator) {
             let is_a_map = self.model.shape().is_some() && is_raster(&path.to_string_lossy());
-            if !unlogged.get(&name_of(path)?).copied().unwrap_or(is_a_map) {
+            let is_allowed = match unlogged.get(&name_of(path)?) {
+                Some(&is_own) => is_own,
+                None => is_a_map && !may_have_a_recorded_owner(Log::read(path)?.place()),
+            };
+            if !is_allowed {
                 rights = Rights::Own;
             }
         }

@@ -17,6 +17,10 @@ use crate::{Format, Georef, Header, Raster};
 /// The item of metadata that every release has given its `.tif` and `.vrt`.
 const MADE_BY: &str = "SEAMLINE_MADE_BY";
 
+/// Any other map that has no log is somebody's copy.
+const RELEASES_WITHOUT_LOGS: [&str; 3] = ["seamline 0.1.", "seamline 0.2.", RELEASE_WITH_OWNERS];
+const RELEASE_WITH_OWNERS: &str = "seamline 0.3.";
+
 /// So much of a file comes with the first request for it.
 const HEAD_BYTES: u64 = 64 << 10;
 
@@ -115,7 +119,7 @@ impl MapDraft {
         }
         if terms.writer.rights != Rights::Any
             && occupant.version.is_none()
-            && !access::inspect_output(|| predates_logs(log.place(), self.output.format))
+            && !access::inspect_output(|| is_made_by(&RELEASES_WITHOUT_LOGS, log.place(), self.output.format))
                 .map_err(|why| log.unusable(why))?
         {
             let fix = "name another output, remove the file, or ask an operator to run the job";
@@ -180,14 +184,20 @@ fn has_provenance(place: &Place, format: Format) -> Result<bool, InputError> {
     }
 }
 
-/// Whether a release without logs has written a map. Any other map that has no log is somebody's copy.
-fn predates_logs(place: &Place, format: Format) -> Result<bool, InputError> {
+/// Whether this is a map of the release whose clusters recorded the owners themselves.
+pub fn may_have_a_recorded_owner(place: &Place) -> bool {
+    let Some(format) = Format::of(&place.file_name().to_ascii_lowercase()) else { return false };
+    let found = access::inspect_output(|| is_made_by(&[RELEASE_WITH_OWNERS], place, format));
+    !matches!(found, Ok(false) | Err(InputError::Changed(_)))
+}
+
+fn is_made_by(releases: &[&str], place: &Place, format: Format) -> Result<bool, InputError> {
     let metadata = match format {
         Format::Tiff => unless_invalid(tiff_metadata(place))?.unwrap_or_default(),
         Format::Vrt => String::from_utf8_lossy(&head(place)?).into(),
         Format::Zarr => String::from_utf8_lossy(&head(&place.join(".zattrs"))?).into(),
     };
-    Ok(["seamline 0.1.", "seamline 0.2.", "seamline 0.3."].iter().any(|release| metadata.contains(release)))
+    Ok(releases.iter().any(|release| metadata.contains(release)))
 }
 
 fn head(place: &Place) -> Result<Vec<u8>, InputError> {

@@ -42,14 +42,14 @@ class Client:
         seen = None if path is None else wait(self._cluster().positions(path, confidence))
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
-            name = wait(_native.run(goal, keywords | {"detach": True}, seen=seen), progress)
+            name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins, seen=seen), progress)
         return Job(self, name)
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access())
-            estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}))
+            estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}, origins=stage.origins))
         return estimate
 
     # `mine` is off by default, since it only narrows the list; no journal entry covers it.

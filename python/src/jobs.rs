@@ -1,5 +1,6 @@
 //! Jobs and clusters.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
@@ -44,15 +45,16 @@ impl Places {
 
 /// Runs a job with these keywords. A dry run fails if the job would be refused.
 #[pyfunction]
-#[pyo3(signature = (goal, keywords, places = None, seen = None))]
+#[pyo3(signature = (goal, keywords, places = None, origins = BTreeMap::new(), seen = None))]
 pub fn run(
     goal: &Bound<'_, PyAny>,
     keywords: &Bound<'_, PyAny>,
     places: Option<&Places>,
+    origins: BTreeMap<String, String>,
     seen: Option<&Bound<'_, PyAny>>,
 ) -> PyResult<Call> {
     let options = JobOptions::from_keywords(read(goal, "goal")?, read(keywords, "a keyword")?).map_err(raise)?;
-    let options = options.having_seen(seen.map(|seen| read(seen, "seen")).transpose()?);
+    let options = options.with_origins(origins).having_seen(seen.map(|seen| read(seen, "seen")).transpose()?);
     let places = places.and_then(Places::hand_over);
     Call::start(move |caller| match options.run_hosted(places, caller)? {
         Outcome::Estimated(estimate) if estimate.refusal.is_some() => {

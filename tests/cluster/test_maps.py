@@ -14,6 +14,7 @@ import rasters  # noqa: E402
 import rig  # noqa: E402
 import stores  # noqa: E402
 from rasters import LOGITS  # noqa: E402
+from writers import leftovers  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -53,7 +54,8 @@ def test_nodes_write_the_pieces_where_they_may_and_the_client_where_not(folders,
     process = fetch(out / "seen.zarr", "--token-file", tmp_path / "viewer")
     assert (labels_of(out / "seen.zarr") == expected.labels).all() and "by the nodes" not in process.stdout
     process = fetch(out / "c.zarr", "--confidence", out / "d.zarr", "--token-file", tmp_path / "viewer")
-    assert process.returncode == 2 and "takes the role" in process.stderr and not list(out.glob("[cd.]*"))
+    assert process.returncode == 2 and "takes the role" in process.stderr and not list(out.glob("[cd]*"))
+    assert not leftovers(out) and [path.name for path in out.glob(".*")] == [".seamline"]
 
 
 @pytest.mark.parametrize("upload", [(), ("--upload",)])

@@ -410,7 +410,7 @@ def test_a_slow_job_does_not_stop_a_later_command(out, up, tmp_path):
         jobs.run("watch", job := submit_again(), "--cluster", cluster.folder)
         assert wake(later) == 0
     assert views(maps / out)[0].shape == (128, 128) and cluster.fetch(job).shape == (256, 256)
-    assert not [path for path in maps.rglob("*") if "unfinished" in path.name or "seamline" in path.name]
+    assert not leftovers(maps)
 
 
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr", "map.npy"])

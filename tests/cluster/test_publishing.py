@@ -16,6 +16,7 @@ import jobs  # noqa: E402
 import rasters  # noqa: E402
 import rig  # noqa: E402
 import stores  # noqa: E402
+from writers import without_logs  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -79,7 +80,7 @@ class Store:
         return {key: self.s3.client.get_object(Bucket=self.s3.bucket, Key=key)["Body"].read() for key in self.keys()}
 
     def keys(self):
-        return [key for key in self.s3.keys() if "/log/" not in key]
+        return without_logs(self.s3.keys())
 
     def outputs(self, ending):
         return "-o", f"{self.s3.url}/map{ending}", "--confidence", f"{self.s3.url}/sure{ending}"
@@ -305,8 +306,17 @@ def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, sto
     status = cluster.status(job)
     assert watched.returncode == 1 and status["state"] == "failed" and not status["output"]["published"]
     assert all("InvalidAccessKeyId" in text and stores.KEY not in text for text in (watched.stderr, json.dumps(status)))
-    # What has been committed waits for the next writer to install it.
-    assert store.content() == before if victims == LAST_DRAFTED else store.content().items() >= before.items()
+    after = store.content()
+    if victims == LAST_DRAFTED:
+        assert after == before
+    else:
+        # The confidence has been committed, and the map too if it is the victim. The next writer installs them.
+        assert all(after[key] == before[key] for key in before if key.startswith("map"))
+        assert set(before.values()) <= set(after.values())
+        store.s3.download(seen := tmp_path / "seen")
+        rasters.run("label", EARLIER, "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif")
+        shown = expected if victims == LAST_PIECE else tmp_path
+        assert (values_of(seen / "sure.zarr") == values_of(shown / "sure.tif")).all()
     assert (cluster.fetch(job) == values_of(expected / "map.tif")).all()
 
 

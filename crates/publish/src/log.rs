@@ -85,6 +85,8 @@ impl Log {
             let fix = "name a file in a folder that exists and that you may write to";
             let folder = access::to_write(path).and_then(|_| path.with_file_name(".").metadata());
             folder.map_err(|why| log.unusable(format_args!("{why}; {fix}")))?;
+        } else {
+            access::url_to_write(&log.place().to_string()).map_err(|why| log.unusable(why))?;
         }
         log.reread().map_err(|why| log.unusable(why))
     }

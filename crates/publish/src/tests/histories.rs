@@ -233,7 +233,7 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
         });
         history.check_out();
         let commits = history.check_order();
-        history.check_aftermath(!has_a_user && !(is_in_a_store && has_late_requests));
+        history.check_aftermath(!(has_a_user || (is_in_a_store && has_late_requests)));
         [roles.len(), killed, commits, history.by_hand.lock().unwrap().len()]
     };
     catch_unwind(AssertUnwindSafe(check)).unwrap_or_else(|_| {

@@ -49,6 +49,51 @@ fn an_edited_version_is_kept_for_good() {
 }
 
 #[test]
+fn a_part_that_is_removed_is_an_edit_and_one_with_another_time_is_not() {
+    for (name, kept) in [("map.vrt", 2), ("map.vrt", 3), ("map.zarr", 2), ("map.zarr", 3)] {
+        let site = Site::on_disk(name, Calls::All);
+        site.publish(1);
+        let part = site.views()[0][0].to_string();
+        std::fs::File::open(&part).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        if kept == 3 {
+            std::fs::remove_file(part).unwrap();
+        }
+        publish_all(&site, 2..=4);
+        assert_eq!(listing(&site).len(), kept);
+    }
+}
+
+/// A listing of the folder shows the rest of a claim to anybody.
+#[test]
+fn a_claim_is_open_only_to_whoever_knows_its_secret() {
+    for site in sites("map.zarr") {
+        let mut draft = site.claim();
+        assert!(draft.is_open().unwrap());
+        draft.resume(crate::Claim { secret: "guessed".into(), ..draft.ticket().clone() });
+        assert!(matches!(draft.is_open(), Err(OutputError::Unseen(_))));
+    }
+}
+
+#[test]
+fn a_draft_that_follows_another_keeps_its_place() {
+    for has_later_ended in [false, true] {
+        for site in NAMES.into_iter().flat_map(sites) {
+            let (first, later) = (site.claim(), site.claim());
+            maps::write(&first, 1).unwrap();
+            if has_later_ended {
+                maps::publish(&later, 3).unwrap();
+            }
+            let mut second = crate::Draft::new(site.log(), first.terms.clone());
+            second.follow(&first);
+            assert_eq!(maps::publish(&second, 2).is_err(), has_later_ended);
+            assert_eq!(site.answers(), [if has_later_ended { 3 } else { 2 }]);
+            maps::publish(&later, 3).unwrap();
+            assert_eq!(site.answers(), [3]);
+        }
+    }
+}
+
+#[test]
 fn what_was_kept_stays_when_the_records_are_removed() {
     for site in NAMES.into_iter().flat_map(sites) {
         publish_all(&site, 1..=2);

@@ -157,6 +157,7 @@ def test_a_large_job_is_watched_in_its_first_round_and_cancelled_by_its_owner(up
 
     small = submit("ben", "corner", "mosaic:300x200")
     rig.succeed("watch", small, "--cluster", cluster.folder)
+    cluster.ask("share", small, "ada")
     large = submit("ada", "county", "mosaic:20000x20000")
     log_in(browser, cluster.addresses()[1], tokens["ada"])
     expect(browser.locator("#title")).to_have_text("county")

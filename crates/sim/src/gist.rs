@@ -18,7 +18,7 @@ impl fmt::Display for Exchange<'_> {
             Request::SetUsers(users) => write!(f, "set users {}", users.version().rows),
             Request::Authorized(rows, change) => write!(f, "{change:?}, by {rows} rows of the users"),
             Request::Lease(job, attempt, report) => write!(f, "lease {attempt} of {job}: {report:?}"),
-            Request::Recovery => write!(f, "recovery"),
+            Request::Find(_) | Request::Import(..) | Request::Recovery => write!(f, "recovery"),
             Request::Usage => write!(f, "usage"),
             Request::Cancel(job) => write!(f, "cancel {job}"),
             Request::Share(job, sharing) => write!(f, "share {job}: {sharing:?}"),

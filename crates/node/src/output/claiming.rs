@@ -15,13 +15,6 @@ pub(super) const QUESTION: &str = "output/call";
 /// So many other machines are tried, if this one cannot do it.
 const STAND_INS_MAX: usize = 3;
 
-/// What a request is for.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Intent {
-    Check,
-    Submit,
-}
-
 impl Service {
     /// The last number of each of an output's logs.
     pub async fn read_positions(&self, to: &Destination) -> Result<Positions, Error> {

@@ -20,7 +20,6 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::post;
 use axum::{Json, Router};
 
-pub(crate) use claiming::Intent;
 pub(crate) use publisher::hold_leases;
 
 use crate::peers::Peers;

@@ -29,7 +29,7 @@ impl Lessor {
     /// Sees to it that a job has a lease, on a node that is up, for just as long as it is publishing.
     pub fn review(&self, cx: &Context, board: &mut Board, jobs: &mut Jobs, id: JobId) {
         let ledger = jobs.get(id).map(|job| &job.committed).filter(|ledger| ledger.is_publishing());
-        let is_withdrawal = ledger.map(|ledger| matches!(ledger.fate.publication, Publication::Abandoning(_)));
+        let is_withdrawal = ledger.map(|ledger| matches!(ledger.state().publication, Publication::Abandoning(_)));
         let lease = is_withdrawal.and_then(|is_withdrawal| self.due(cx.address(), &board.view, id, is_withdrawal));
         post(board, jobs, id, lease);
     }

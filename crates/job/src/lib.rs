@@ -48,8 +48,8 @@ pub use evaluate::evaluate;
 pub use goal::{Goal, Settings};
 pub use likeness::Likeness;
 pub use model::{
-    About, Form, GraphModel, GraphSurvey, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey, Weighted,
-    Window, read_graph_weights, read_weights,
+    About, Form, GraphModel, GraphSurvey, Ground, ImageSource, Map, Model, Opened, Reading, SceneSource, Survey,
+    Weighted, WeightsFile, Window, read_graph_weights,
 };
 pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Painter, Piece,

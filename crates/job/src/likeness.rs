@@ -115,6 +115,10 @@ impl Grid for EmptyGrid {
         self.score_shift
     }
 
+    fn trust(&self, _: Rect) -> Result<Vec<u8>, InputError> {
+        Err(no_data(&self.name))
+    }
+
     fn can_change(&self) -> bool {
         self.can_change
     }
@@ -186,6 +190,10 @@ impl EmptyScene {
 
 #[deny(clippy::missing_trait_methods, reason = "a default would hide what the real model says")]
 impl Image for EmptyScene {
+    fn guide(&self) -> Option<Arc<dyn Image>> {
+        None
+    }
+
     fn name(&self) -> &str {
         &self.name
     }

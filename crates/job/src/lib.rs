@@ -56,7 +56,7 @@ pub use output::{
     PieceWriter, PlainFile, Positions, Prepared, Sink, claim_plain_file, is_url,
 };
 pub use seamline_publish::{Author, Rights, Standing, Writer};
-pub use seamline_raster::{is_raster, may_have_a_recorded_owner, real_name, rects};
+pub use seamline_raster::{FeatureReading, is_raster, may_have_a_recorded_owner, real_name, rects};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::Task;

@@ -52,6 +52,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | Data in and out | |
 |---|---|
 | [A confidence that finds mistakes](a-confidence-that-finds-mistakes.md) | Which number tells a reviewer where a map is wrong |
+| [A log beside the output](a-log-beside-the-output.md) | How to order the writers of one output, and lose nothing that they replace |
 | [Advice that keeps a map](advice-that-keeps-a-map.md) | What to tell somebody whose raster is on another grid |
 | [Decoding each block once](decoding-each-block-once.md) | Why real files cost three to twelve times the mosaic, and what waits where now |
 | [Features that get no pixel](features-that-get-no-pixel.md) | What `rasterize` does with thin and hidden polygons |
@@ -72,9 +73,11 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | The cluster | |
 |---|---|
 | [A crowd of nodes, and links that stay dead](a-crowd-of-nodes.md) | Why an overloaded leader made more work for itself, and how to get round a dead link |
+| [A flood of handshakes](a-flood-of-handshakes.md) | How a node serves its peers and its users while a stranger floods its port |
 | [A tree for weights and gradients](a-tree-for-weights.md) | How large decisions stay out of etcd, and are still durable |
 | [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Gradients and weights: large sums, large verdicts, dense state](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
+| [Leases for outputs](leases-for-outputs.md) | Which node publishes a detached job's output, and how it knows that it has the real storage |
 | [A cluster that is never calm](never-calm.md) | How long to wait for lost copies and silent voters, when machines keep coming and going |
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
 | [Placement](placement.md) | Who runs and who holds each shard |
@@ -94,6 +97,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | For its users | |
 |---|---|
 | [Fair shares](fair-shares.md) | Why small jobs waited behind a huge one |
+| [Private results](private-results.md) | Who sees a job, and how its owner shares it |
 | [Python runs the program's own commands](python-runs-the-commands.md) | How a library gives the same bits as the program |
 | [Storing a network's output, and lazy arrays](storing-a-networks-output.md) | Why a network and a lazy array are computed once, into a store |
 | [The live page](the-live-page.md) | How to pan over 40 gigapixels that lie on other machines |

@@ -14,7 +14,9 @@ from writers import EARLIER, LATER, holds
 
 pytestmark = [
     pytest.mark.filterwarnings("ignore"),
-    pytest.mark.skipif(subprocess.run("unshare --mount true", shell=True).returncode != 0, reason="it needs a mount namespace"),
+    pytest.mark.skipif(
+        subprocess.run("unshare --mount true", shell=True).returncode != 0, reason="it needs a mount namespace"
+    ),
 ]
 
 # With no log before it, a job's claim is the first record, and its publisher first of all looks for this one.

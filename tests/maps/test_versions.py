@@ -23,8 +23,22 @@ import stores
 from bucket import Bucket, error
 from rasters import LOGITS
 from writers import (
-    BYTES, EARLIER, FIRST, LATER, SCORES, SECONDS, first_category, holds, leftovers, legend, needs_strace, overtake,
-    run, succeed, versions, views,
+    BYTES,
+    EARLIER,
+    FIRST,
+    LATER,
+    SCORES,
+    SECONDS,
+    first_category,
+    holds,
+    leftovers,
+    legend,
+    needs_strace,
+    overtake,
+    run,
+    succeed,
+    versions,
+    views,
 )  # fmt: skip
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -302,7 +316,9 @@ def test_an_answer_that_a_store_refuses_is_saved_on_the_local_disk(name, denied,
     bucket.meddle = lambda request: request.command != "GET" and denied in request.key and error(403, "AccessDenied")
     outputs = ["-o", f"s3://bucket/{name}", "--confidence", f"s3://bucket/sure/{name}"]
     certificate = ["--certificate", tmp_path / "proof.npz"] if name == "map.tif" else []
-    saved, confidence = saved_files(run("label", LATER, *outputs, *certificate, env=bucket.env | {"TMPDIR": str(tmp_path)}))
+    saved, confidence = saved_files(
+        run("label", LATER, *outputs, *certificate, env=bucket.env | {"TMPDIR": str(tmp_path)})
+    )
     assert holds(saved, labels[LATER]) and confidence.exists() and saved.parent.parent == tmp_path
 
 

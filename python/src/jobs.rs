@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use pyo3::prelude::*;
 use pythonize::depythonize;
 use seamline_cli::{Failure, Filter, Frontend, JobOptions, Login, Outcome};
-use seamline_job::{Destination, Window};
+use seamline_job::{Beginning, Destination, Window};
 use seamline_node::Client;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -35,37 +35,26 @@ impl Places {
 
     fn take(&self, path: PathBuf, confidence: Option<PathBuf>, certificate: Option<PathBuf>) -> PyResult<Call> {
         let held = self.0.clone();
-        Call::start(move |caller| {
-            let to = Destination { path, confidence, window: None };
-            let places = seamline_cli::Places::take(&to, certificate.as_deref(), caller);
-            *held.lock().unwrap() = Some(places);
+        Call::start(move |_| {
+            let to = Destination { path, confidence, ..Destination::default() };
+            *held.lock().unwrap() = Some(seamline_cli::Places::take(&to, certificate.as_deref()));
             Ok(())
         })
-    }
-
-    /// Takes them back, unless they have been carried on.
-    fn leave(&self) -> PyResult<Option<Call>> {
-        let leave = |places| {
-            Call::start(move |_| {
-                drop(places);
-                Ok(())
-            })
-        };
-        self.hand_over().map(leave).transpose()
     }
 }
 
 /// Runs a job with these keywords. A dry run fails if the job would be refused.
 #[pyfunction]
-#[pyo3(signature = (goal, keywords, places = None, origins = BTreeMap::new()))]
+#[pyo3(signature = (goal, keywords, places = None, origins = BTreeMap::new(), seen = None))]
 pub fn run(
     goal: &Bound<'_, PyAny>,
     keywords: &Bound<'_, PyAny>,
     places: Option<&Places>,
     origins: BTreeMap<String, String>,
+    seen: Option<&Bound<'_, PyAny>>,
 ) -> PyResult<Call> {
     let options = JobOptions::from_keywords(read(goal, "goal")?, read(keywords, "a keyword")?).map_err(raise)?;
-    let options = options.with_origins(origins);
+    let options = options.with_origins(origins).having_seen(seen.map(|seen| read(seen, "seen")).transpose()?);
     let places = places.and_then(Places::hand_over);
     Call::start(move |caller| match options.run_hosted(places, caller)? {
         Outcome::Estimated(estimate) if estimate.refusal.is_some() => {
@@ -134,6 +123,12 @@ impl Cluster {
         })
     }
 
+    fn positions(&self, path: PathBuf, confidence: Option<PathBuf>) -> PyResult<Call> {
+        let to = Destination { path, confidence, ..Destination::default() }.absolute();
+        let (address, login) = (self.address.clone(), self.login.clone());
+        Call::start(move |caller| Ok(login.connect(address.as_deref(), caller)?.patient().read_positions(&to)?))
+    }
+
     fn status(&self, job: String) -> PyResult<Call> {
         self.call(move |client, _| Ok(client.status(client.find(&job)?)?))
     }
@@ -166,12 +161,13 @@ impl Cluster {
         confidence: Option<PathBuf>,
         window: Option<&str>,
         places: &Places,
+        overwrite: bool,
     ) -> PyResult<Call> {
         let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
-        let to = Destination { path, confidence, window: None };
+        let to = Destination { path, confidence, window: None, overwrite };
         let places = places.hand_over();
         self.call(move |client, caller| {
-            let beginning = places.map_or_else(|| seamline_cli::begin(&to, caller), |places| places.beginning);
+            let beginning = places.map_or_else(|| Beginning::now(&to), |places| places.beginning);
             seamline_cli::fetch(&mut Some(beginning), client, client.find(&job)?, to, window, caller)
         })
     }

@@ -3,7 +3,7 @@
 mod config;
 mod identity;
 mod import;
-mod owners;
+mod lease;
 mod publication;
 mod reason;
 mod requests;
@@ -16,7 +16,7 @@ mod version;
 pub use config::{Address, Bug, Config, Mode, Profile};
 pub use identity::{ClusterIdentity, Epoch, Meeting};
 pub use import::{Extent, FormerCopy, ImportReply, ImportRequest, ImportStage, Offer, Receipt, Source};
-pub use owners::{Deed, FileVersion, Ownership};
+pub use lease::{Lease, LeaseReport, ReleaseCause};
 pub use publication::Publication;
 pub use reason::shortened;
 pub(crate) use reason::with_short_reason;

@@ -353,6 +353,8 @@ pub struct News {
     /// Whether the node has reported the submission of every job that the leader has.
     pub knows_every_job: bool,
     pub view: Option<ViewNews>,
+    /// The leader's time of day.
+    pub wall: std::time::Duration,
     /// A node that could use help.
     pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.

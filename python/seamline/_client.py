@@ -36,10 +36,14 @@ class Client:
     ) -> Job:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
+        # To stage a lazy array may take hours, and a map that is begun meanwhile must stay.
+        paths = (output, options.get("confidence"))
+        path, confidence = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
+        seen = None if path is None else wait(self._cluster().positions(path, confidence))
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
-            name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins), progress)
-        return Job(self, name, _output=None if output is None else os.path.realpath(output))
+            name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins, seen=seen), progress)
+        return Job(self, name)
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
@@ -61,9 +65,7 @@ class Client:
         """A job that was submitted before, and that you may see. Give its name, its key, or the start of its id.
 
         Another user's job can be cancelled or forgotten only if it was found by its id."""
-        job = Job(self, *wait(self._cluster().find(name)))
-        output = job.status().get("output")
-        return replace(job, _output=os.path.realpath(output["path"])) if output else job
+        return Job(self, *wait(self._cluster().find(name)))
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}
@@ -80,8 +82,6 @@ class Job:
     name: str
     """Its id."""
     _objection_to_ending: str | None = field(default=None, repr=False, compare=False)
-    _output: str | None = field(default=None, repr=False, compare=False)
-    """The file that the cluster writes for it."""
 
     def status(self) -> Event:
         """Its `state`, with the `reason` if it waits, its `saved_round`, and that round's `report`."""
@@ -125,34 +125,39 @@ class Job:
         *,
         window: tuple[int, int, int, int] | None = None,
         confidence: Place | None = None,
+        overwrite: bool = False,
         progress: Progress = None,
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
-        with places_of(output, confidence) as places:
-            return self._fetch(places, output, window, confidence, progress)
+        return self._fetch(places_of(output, confidence), output, window, confidence, overwrite, progress)
 
     def _fetch(
-        self, places: _native.Places, output: Place | None, window: tuple[int, int, int, int] | None, confidence: Place | None, progress: Progress
+        self,
+        places: _native.Places,
+        output: Place | None,
+        window: tuple[int, int, int, int] | None,
+        confidence: Place | None,
+        overwrite: bool,
+        progress: Progress,
     ) -> Any:
         kind = RESULT_OF_GOAL[self.status()["goal"]]
         part = None if window is None else window_text(window)
         with Stage() as stage:
             file = stage.result_path(kind.ENDING) if output is None else output
-            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part, places), progress)
+            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part, places, overwrite), progress)
             report, status = answer["best"]["report"], answer["best"]["status"]
             ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
             return kind._of(answer, report | ending, file, is_kept=output is not None)
 
-    def result(self, output: Place | None = None, *, progress: Progress = None) -> Any:
+    def result(self, output: Place | None = None, *, overwrite: bool = False, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""
         seen: list[Event] = []
-        # The job would give way to a writer that waits at its own output.
-        is_its_own = output is not None and os.path.realpath(output) == self._output
-        with places_of(None if is_its_own else output) as places:
-            try:
-                wait(self.client._cluster().watch(self.name, 1), progress, seen)
-            except KeyboardInterrupt as interrupt:
-                say_what_goes_on(interrupt, self.name)
-                raise
-            result = replace(self._fetch(places, output, None, None, progress), report=seen[-1], rounds=rounds_among(seen))
+        places = places_of(output)
+        try:
+            wait(self.client._cluster().watch(self.name, 1), progress, seen)
+        except KeyboardInterrupt as interrupt:
+            say_what_goes_on(interrupt, self.name)
+            raise
+        fetched = self._fetch(places, output, None, None, overwrite, progress)
+        result = replace(fetched, report=seen[-1], rounds=rounds_among(seen))
         return checked(result, stacklevel=3)

@@ -71,6 +71,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(jobs::put_blob))
         .routes(routes!(jobs::renew_blobs))
         .routes(routes!(jobs::check))
+        .routes(routes!(jobs::positions))
         .routes(routes!(jobs::estimate))
         .routes(routes!(jobs::list_jobs, jobs::submit))
         .routes(routes!(jobs::status, jobs::forget))
@@ -93,6 +94,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
         .layer(DefaultBodyLimit::disable()) // The gate has limits of its own.
         .layer(middleware::from_fn_with_state(host.clone(), gate::pass))
+        .layer(middleware::map_response(crate::release::name_in))
         .with_state(host)
         .merge(page::files())
 }
@@ -104,6 +106,7 @@ impl Host {
             quotas: self.quotas.clone(),
             painters: self.painters.clone(),
             peers: Some(self.peers.clone()),
+            registry: Some(self.registry.clone()),
             sees_all_jobs: user.role.sees_all_jobs(),
             remedies: Arc::default(),
             user,

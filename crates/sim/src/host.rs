@@ -7,8 +7,8 @@ use std::time::Duration;
 use seamline_protocol::{Config, DiskOp, Epoch, Input, JobId, Node, audit};
 
 use crate::agenda::{Micros, SECOND};
-use crate::cluster::Importer;
 use crate::disk::Disk;
+use crate::importer::Importer;
 use crate::input::Mount;
 use crate::member::Running;
 
@@ -105,7 +105,6 @@ pub struct Process {
     pub tasks: u32,
     /// Its member of etcd, if that runs.
     pub member: Option<Running>,
-    /// Its importer, and the epoch for which one is to start once the node has taken in its identity.
     pub importer: Option<Importer>,
     pub import_due: Option<Epoch>,
     /// Clients' requests that it has not answered.

@@ -1,91 +1,18 @@
-//! Runs each node's real [importer](seamline_import), and holds it to deleting nothing that has not been imported.
+//! Runs each node's importer, and holds it to deleting nothing that has not been imported.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::pin::Pin;
-use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use seamline_model::Round;
-use seamline_protocol::{
-    DiskOp, DiskReply, Epoch, FormerCopy, Holding, Input, JobId, JobState, Records, Reply, Request, audit, audit_mirror,
-};
+use seamline_protocol::{DiskOp, DiskReply, Epoch, Holding, Input, JobId, JobState, Records, audit, audit_mirror};
 
 use super::{Cluster, Local, Notice};
 use crate::agenda::Micros;
 use crate::disk::Ailment;
+use crate::importer::{Answer, Call, Importer};
 use crate::store::pairs;
 
 /// The importers' requests have tickets from this one on.
 pub const FIRST_TICKET: u64 = 1 << 63;
-
-/// An importer that waits for one thing.
-pub struct Importer {
-    task: Pin<Box<dyn Future<Output = ()>>>,
-    mailbox: Rc<RefCell<Mailbox>>,
-    /// That of the thing.
-    ticket: u64,
-    /// Whether the records have been checked since it last listed the disk.
-    are_records_checked: bool,
-}
-
-#[derive(Default)]
-struct Mailbox {
-    call: Option<Call>,
-    answer: Option<Answer>,
-}
-
-enum Call {
-    Ask(Box<Request>),
-    Disk(DiskOp),
-    Sleep(Duration),
-    RemoveLogs,
-}
-
-pub enum Answer {
-    Reply(Box<Reply>),
-    Disk(Result<DiskReply, String>),
-    Done,
-}
-
-struct SimulatedHost {
-    mailbox: Rc<RefCell<Mailbox>>,
-    reports: Vec<Vec<FormerCopy>>,
-}
-
-impl SimulatedHost {
-    async fn call(&self, call: Call) -> Answer {
-        self.mailbox.borrow_mut().call = Some(call);
-        std::future::poll_fn(|_| self.mailbox.borrow_mut().answer.take().map_or(Poll::Pending, Poll::Ready)).await
-    }
-}
-
-impl seamline_import::Host for SimulatedHost {
-    async fn ask(&mut self, request: Request) -> Reply {
-        let Answer::Reply(reply) = self.call(Call::Ask(Box::new(request))).await else { unreachable!("a request") };
-        *reply
-    }
-
-    async fn disk(&mut self, op: DiskOp) -> Result<DiskReply, String> {
-        let Answer::Disk(outcome) = self.call(Call::Disk(op)).await else { unreachable!("an operation") };
-        outcome
-    }
-
-    async fn sleep(&mut self, time: Duration) {
-        self.call(Call::Sleep(time)).await;
-    }
-
-    fn warn(&mut self, _: String) {}
-
-    async fn next_reports(&mut self) -> Option<Vec<FormerCopy>> {
-        self.reports.pop()
-    }
-
-    async fn remove_logs(&mut self) {
-        self.call(Call::RemoveLogs).await;
-    }
-}
 
 impl<A> Cluster<A> {
     /// Starts the importer of a node that has just taken in its identity.
@@ -99,24 +26,18 @@ impl<A> Cluster<A> {
             reports.push(logged.reports_among(values));
             records.push(logged);
         }
-        let mailbox = Rc::<RefCell<Mailbox>>::default();
-        let task =
-            Box::pin(seamline_import::import(SimulatedHost { mailbox: mailbox.clone(), reports }, epoch, records));
-        self.process(host).importer = Some(Importer { task, mailbox, ticket: 0, are_records_checked: false });
+        self.process(host).importer = Some(Importer::new(epoch, records, reports));
         self.resume_importer(host, 0, None);
     }
 
     /// Runs a node's importer until it waits again, if it was waiting for this ticket.
     pub(super) fn resume_importer(&mut self, host: usize, ticket: u64, answer: Option<Answer>) {
         let Some(mut importer) = self.process(host).importer.take_if(|it| it.ticket == ticket) else { return };
-        importer.mailbox.borrow_mut().answer = answer;
-        if importer.task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
-            return;
-        }
-        let call = importer.mailbox.borrow_mut().call.take().expect("an importer waits only for its host");
+        let Some(call) = importer.resume(answer) else { return };
         self.import_tickets += 1;
         let (now, ticket) = (self.now(), FIRST_TICKET + self.import_tickets);
-        self.process(host).importer = Some(Importer { ticket, ..importer });
+        importer.ticket = ticket;
+        self.process(host).importer = Some(importer);
         let (delay, answer) = match call {
             Call::Ask(request) => return self.give(host, Input::Request(ticket, *request)),
             Call::Disk(op) => (self.disk_time(host, &op), Answer::Disk(self.use_disk_to_import(host, op))),

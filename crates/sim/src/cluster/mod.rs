@@ -17,11 +17,11 @@ use seamline_protocol::{
     Address, ClusterIdentity, DiskOp, EtcdOp, Finished, Holding, Input, JobId, Lane, Node, Output, Reply, Request,
 };
 
-pub use self::importer::Importer;
 use crate::agenda::{Agenda, Micros};
 use crate::chronicle::{Chronicle, Detail};
 use crate::dice::Dice;
 use crate::host::{Host, Process};
+use crate::importer::Answer;
 use crate::input::Source;
 use crate::network::Network;
 use crate::store::Store;
@@ -138,7 +138,7 @@ enum Local {
     Disk(u64, DiskOp),
     /// The disk has done all that was asked of it under an earlier identity.
     StartImporter(seamline_protocol::Epoch),
-    Import(u64, importer::Answer),
+    Import(u64, Answer),
     /// A task would be finished, had no time been stolen since it began.
     Finish {
         finished: Finished,

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use seamline_protocol::{Address, DiskOp, Input, Lane, Output, Packet, audit};
 
-use super::importer::{Answer, FIRST_TICKET};
+use super::importer::FIRST_TICKET;
 use super::{Cluster, Deed, Event, Local, Notice};
 use crate::agenda::{MILLI, Micros};
 use crate::disk::Ailment;
 use crate::host::Host;
+use crate::importer::Answer;
 
 impl<A> Cluster<A> {
     pub(super) fn perform(&mut self, host: usize, output: Output) {

@@ -89,7 +89,7 @@ impl World {
             }
             Side::Cancelled(_) => self.cancel_the_job()?,
             Side::Forgotten => self.order(Request::Forget(self.scenario.jobs[0].id())),
-            Side::Unknown | Side::Done => {}
+            Side::Unknown | Side::Resubmitted { .. } | Side::Done => {}
         }
         self.run_for(if has_time { 60 } else { 2 }).map(|()| side)
     }

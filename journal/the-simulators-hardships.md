@@ -29,7 +29,7 @@ Two hardships were left out as unfair. A link that stays cut blames a node that 
 
 | Commit | Seeds | Failed |
 |---|---|---|
-| 726e734 | 16,000 from 20270105000 | 14. Five were [rivals and merges](README.md#etcd-voters-and-recovery) (A22, A23), one R37, one R39, and seven came from two unfair checks |
+| 726e734 | 16,000 from 20270105000 | 14. Five were [rivals and merges](bugs/README.md) (A22, A23), one R37, one R39, and seven came from two unfair checks |
 | 4a9c8fc | 8,000 from 20270200000 | 2, each after a recovery. Both pass since A23's fix |
 | 44634863, 60782439 | 17,000 from 20270208000 | 4, each after a recovery: A30, A31, A32, and one in which the referee was wrong |
 | fed71dbf | 9,000 from 20270300000 | None |

@@ -23,7 +23,7 @@ use crate::peers::Peers;
 use crate::quarantine::Subject;
 use crate::quota::Quotas;
 use crate::trust::{Credentials, Registry, User};
-use crate::{NodeConfig, expiry, handover, http, machine, publisher};
+use crate::{NodeConfig, expiry, http, machine, output};
 
 /// What the process needs besides its jobs: code, stacks, connections and the network's queues at their usual length.
 const OWN_MEMORY_BYTES: u64 = 32 << 20;
@@ -57,7 +57,8 @@ impl Node {
     pub fn start(config: NodeConfig, etcd: EtcdConfig, credentials: Credentials) -> Result<Node, String> {
         seamline_io::allow_many_files();
         let unusable = |error| format!("{} cannot hold a node's data: {error}", config.data.display());
-        let disk = Disk::durable(&config.data).map_err(unusable)?;
+        let seal = |purpose: &str, text: &[u8]| credentials.sealer().seal(purpose, text);
+        let disk = Disk::durable(&config.data, Some(&seal)).map_err(unusable)?;
         forget_handing_over(&config.data).map_err(unusable)?;
         let data = config.data.clone();
         let anchor = Anchor::new(&data).map_err(unusable)?;
@@ -71,7 +72,10 @@ impl Node {
         let identity = credentials.identity(&[host, &config.listen.ip().to_string()])?;
         let no_thread = |error| format!("cannot start a thread: {error}");
         let etcd_thread = EtcdThread::start().map_err(no_thread)?;
-        let etcd = Arc::new(Etcd::open(&config, etcd, &identity, etcd_thread.runtime.clone()).map_err(unusable)?);
+        let etcd = Arc::new(
+            Etcd::open(&config, etcd, &identity, credentials.sealer(), etcd_thread.runtime.clone())
+                .map_err(unusable)?,
+        );
         let operator_token = credentials.operator_token();
 
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;
@@ -115,15 +119,10 @@ impl Node {
             observer,
             drain: drain.clone(),
         };
-        tasks.spawn(publisher::supervise(
-            host.acting_for(User::first_operator()),
-            host.registry.clone(),
-            operator_token,
-        ));
+        tasks.spawn(output::hold_leases(host.acting_for(User::first_operator()), operator_token, memory_bytes));
         tasks.spawn(expiry::forget_expired_jobs(host.acting_for(User::first_operator())));
         let service = host.acting_for(User::first_operator());
-        let for_peers =
-            for_peers.merge(handover::routes(&peers, service.clone())).merge(service.second_opinions(&peers));
+        let for_peers = for_peers.merge(output::routes(&peers, service.clone())).merge(service.second_opinions(&peers));
         let routes = http::routes(host).merge(net::for_peers(for_peers));
         tasks.spawn(net::serve(listener, identity, routes, traffic, memory_bytes));
         Ok(Node { data, driver, etcd, drain, anchor, displaced, _tasks: tasks, _etcd_thread: etcd_thread })

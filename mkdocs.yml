@@ -62,6 +62,7 @@ nav:
       - Rasters: docs/rasters.md
       - Outputs: docs/outputs.md
       - Object stores: docs/stores.md
+      - Limits: docs/limits.md
       - Grid models: docs/grids.md
       - Graph format: docs/graph-format.md
       - Promises and their tests: docs/guarantees.md

@@ -109,6 +109,6 @@ def test_a_job_is_pinned_to_what_its_sidecars_mean(tmp_path, change):
 def test_a_result_takes_no_mask_or_overviews_from_an_earlier_file(tmp_path):
     all_beside(out := tmp_path / "out.tif")
     rasters.write(tmp_path / "out.tif.ovr", TRUTH[::2, ::2])
-    rasters.run("label", rasters.write(tmp_path / "a.tif", SCORES), *LOGITS, "-o", out)
+    rasters.run("label", rasters.write(tmp_path / "a.tif", SCORES), *LOGITS, "-o", out, "--overwrite")
     with rasterio.open(out) as result:
         assert result.read_masks(1).all() and not result.overviews(1) and result.transform == rasters.TRANSFORM

@@ -96,12 +96,15 @@ def test_an_array_that_is_added_to_a_zarr_at_the_last_moment_is_kept(tmp_path):
 def test_a_map_that_is_protected_against_writing_stays(name, labels, tmp_path):
     """F59. Root has to give up its right to write anything."""
     humbled = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"] if os.geteuid() == 0 else []
-    succeed("label", FIRST, "-o", out := tmp_path / name)
+    for model in (EARLIER, FIRST):
+        succeed("label", model, "-o", out := tmp_path / name)
     out.chmod(0o555)
     if not shutil.which("setpriv") or subprocess.run([*humbled, "test", "!", "-w", out], capture_output=True).returncode:
         pytest.skip("needs a process that may not write everything")
     process = subprocess.run([*humbled, *jobs.command("label", LATER, "-o", out)], capture_output=True)
     assert process.returncode == 2 and holds(out, labels[FIRST])
+    process = subprocess.run([*humbled, *jobs.command("versions", out, "--restore", 1)], capture_output=True)
+    assert b"protected" in process.stderr and holds(out, labels[FIRST])
 
 
 @pytest.mark.parametrize("name", [" map.vrt", "a\\b.vrt", "a b&<c>%20#?.vrt"])

@@ -264,6 +264,43 @@ def test_a_map_of_an_earlier_release_becomes_version_0(release, name, site, buck
     assert corpus.digest_of_file(now() / "maps" / name) == old["digest"]
 
 
+@pytest.mark.parametrize("name", MAPS)
+def test_a_copy_of_a_folder_can_go_its_own_way_and_be_copied_back(name, labels, tmp_path):
+    (here := tmp_path / "here").mkdir()
+    succeed("label", FIRST, "-o", here / name)
+    there = shutil.copytree(here, tmp_path / "there")
+    succeed("label", EARLIER, "-o", there / name)
+    shutil.copytree(there, here, ignore=shutil.ignore_patterns(".seamline"), dirs_exist_ok=True)
+    for _ in range(3):
+        succeed("label", LATER, "-o", here / name)
+        assert holds(here / name, labels[LATER])
+    succeed("versions", here / name, "--restore", 1)
+    assert holds(here / name, labels[EARLIER])
+
+
+def test_a_log_that_is_copied_over_another_deletes_nothing_that_the_other_kept(tmp_path):
+    (here := tmp_path / "here").mkdir(), (there := tmp_path / "there").mkdir()
+    succeed("label", FIRST, "-o", here / "map.npy")
+    np.load(here / "map.npy", "r+")[0, 0] ^= 1
+    edited = (here / "map.npy").read_bytes()
+    succeed("label", FIRST, "-o", here / "map.npy")
+    for model in (FIRST, EARLIER, LATER):
+        succeed("label", model, "-o", there / "map.npy")
+    shutil.copytree(there, here, dirs_exist_ok=True)
+    succeed("label", FIRST, "-o", here / "map.npy")
+    assert Path(versions(here / "map.npy")[0]["path"]).read_bytes() == edited
+
+
+def test_pieces_without_an_index_are_listed_and_an_index_without_pieces_is_not_brought_back(labels, tmp_path):
+    succeed("label", FIRST, "-o", out := tmp_path / "map.vrt")
+    out.unlink()
+    succeed("label", EARLIER, "-o", out)
+    assert kept(out) == {"-": "only_pieces", "2": "current"}
+    shutil.rmtree(tmp_path / "map.vrt.pieces")
+    succeed("label", LATER, "-o", out)
+    assert "have been removed" in rasters.refusal("versions", out, "--restore", 2) and holds(out, labels[LATER])
+
+
 def test_nothing_is_written_among_the_kept_versions(tmp_path):
     for model in (FIRST, EARLIER):
         succeed("label", model, "-o", tmp_path / "map.tif")

@@ -174,6 +174,7 @@ impl Draft {
                     "its store ignores the conditions of a write, so nothing can be replaced there safely; \
                      remove the map first, or name another output"
                 }
+                Obstacle::Protected => "it is protected against writing; name another output",
                 Obstacle::CannotDelete => {
                     "the old map has overviews, a mask or arrays that this store cannot delete safely; \
                      remove that first, or name another output"
@@ -218,7 +219,8 @@ impl Draft {
             outcome = self.log.append(event, tail.claimed()).map_err(|cause| self.log.refused(cause))?;
         }
         self.log.tail = outcome.unwrap_or_else(|tail| tail).into();
-        claim.draft.claim = self.log.position();
+        let key = u32::from_str_radix(&claim.key()[..8], 16).expect("a hash is hexadecimal");
+        claim.draft = DraftId { claim: self.log.position(), key, start: 0 };
         self.claim = claim;
         if let Place::Path(_) = self.log.place() {
             // A killed installer may have left OUT absent. If this fails, the commit tries again.
@@ -436,6 +438,9 @@ impl Draft {
         if has_lost_its_base {
             return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
         }
+        if let Some(folder) = self.log.incomplete(&contents.shared).map_err(failed)? {
+            return Err(self.log.unusable(format_args!("that version's pieces have been removed from {folder}")));
+        }
         // A late installer of the last version must have nothing left to move.
         let fence = || match state.current.as_ref().map(|last| storage.discard(&layout.draft(last.draft))) {
             Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
@@ -471,6 +476,7 @@ impl Draft {
                 area,
                 draft: self.id(),
                 stamp: files::stamps(&parts).map,
+                parts: files::essential(&parts).count(),
                 bytes: files::bytes(&parts),
             });
             plan.in_place.extend(parts);

@@ -174,6 +174,13 @@ impl Log {
     pub(crate) fn refused(&self, cause: io::Error) -> OutputError {
         use ErrorKind::{NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem};
         let is_final = matches!(cause.kind(), NotADirectory | NotFound | PermissionDenied | ReadOnlyFilesystem);
+        if let (Place::Path(hidden), PermissionDenied) = (self.layout.hidden(), cause.kind())
+            && cause.raw_os_error().is_some()
+            && hidden.exists()
+        {
+            let fix = format!("have {} and all in it given the owner and the rights of its folder", hidden.display());
+            return self.unusable(format_args!("{cause}; {fix}"));
+        }
         if is_final { self.unusable(cause) } else { self.failed(cause) }
     }
 

@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+const EXPIRED_MAX: usize = 4;
+
 /// A number in a log. A log that is removed and begun again has another id, in which the old numbers mean nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
@@ -33,6 +35,8 @@ pub struct Author {
 #[serde(try_from = "String", into = "String")]
 pub(crate) struct DraftId {
     pub claim: Position,
+    /// Some bits of the claim's key. A copy of a log goes on with the same numbers, and may be copied back.
+    pub key: u32,
     /// A writer may start again with other content, under the same claim.
     pub start: u32,
 }
@@ -54,6 +58,7 @@ pub struct Folder {
     pub area: Area,
     pub(crate) draft: DraftId,
     pub(crate) stamp: String,
+    pub(crate) parts: usize,
     pub(crate) bytes: u64,
 }
 
@@ -85,6 +90,15 @@ pub struct Version {
     pub(crate) stamps: Option<Stamps>,
 }
 
+/// What is needed of a [`Version`] in order to delete its kept files.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Expired {
+    pub number: u64,
+    pub commit: u64,
+    pub draft: DraftId,
+    pub stamps: Stamps,
+}
+
 /// What an install has found at OUT.
 pub(crate) enum Displaced {
     Nothing,
@@ -107,8 +121,8 @@ pub(crate) struct State {
     pub replaced: Option<Version>,
     /// The version that is kept until the next install.
     pub previous: Option<Version>,
-    /// The one that was kept until the last.
-    pub expired: Option<Version>,
+    /// The last few before that, in case those who were to delete them were killed.
+    pub expired: Vec<Expired>,
     /// The versions that are kept until somebody removes them, with the numbers of their commits.
     pub retained: BTreeMap<u64, Option<u64>>,
     /// The drafts whose folders something outside the log may name.
@@ -159,9 +173,13 @@ impl State {
     /// `unused`: as it was written, and named by no other file.
     pub fn installed(&self, stamps: Option<Stamps>, displaced: Displaced, is_previous_unused: bool) -> State {
         assert!(self.is_pending, "only a commit is installed");
-        let mut next = State { is_pending: false, replaced: None, previous: None, expired: None, ..self.claimed() };
+        let mut next = State { is_pending: false, replaced: None, previous: None, ..self.claimed() };
         match &self.previous {
-            Some(previous) if is_previous_unused && stamps.is_some() => next.expired = Some(previous.clone()),
+            Some(previous) if is_previous_unused && stamps.is_some() => {
+                let &Version { number, commit, draft, .. } = previous;
+                next.expired.insert(0, Expired { number, commit, draft, stamps: previous.stamps.clone().unwrap_or_default() });
+                next.expired.truncate(EXPIRED_MAX);
+            }
             Some(previous) => next.retain(previous.number, Some(previous)),
             None => {}
         }
@@ -205,27 +223,24 @@ impl State {
         self.pinned.contains(&draft) || folders.any(|folder| folder.draft == draft)
     }
 
-    /// Whether a version is no longer kept.
-    pub fn has_expired(&self, number: u64) -> bool {
-        let is_previous = self.previous.as_ref().is_some_and(|it| it.number == number);
-        (self.base..self.version().saturating_sub(1)).contains(&number)
-            && !is_previous
-            && !self.retained.contains_key(&number)
+    /// The version of this number, if it has lately expired.
+    pub fn expired(&self, number: u64) -> Option<&Expired> {
+        self.expired.iter().find(|it| it.number == number)
     }
 }
 
 impl fmt::Display for DraftId {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{:08x}-{}-{}", self.claim.log, self.claim.number, self.start)
+        write!(out, "{:08x}-{}-{:08x}-{}", self.claim.log, self.claim.number, self.key, self.start)
     }
 }
 
 impl DraftId {
     /// The one that is displayed like this.
     pub fn parse(name: &str) -> Option<DraftId> {
-        let [log, number, start] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        let [log, number, key, start] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         let claim = Position { log: u32::from_str_radix(log, 16).ok()?, number: number.parse().ok()? };
-        Some(DraftId { claim, start: start.parse().ok()? }).filter(|id| id.to_string() == name)
+        Some(DraftId { claim, key: u32::from_str_radix(key, 16).ok()?, start: start.parse().ok()? }).filter(|id| id.to_string() == name)
     }
 }
 

@@ -51,9 +51,11 @@ pub(crate) struct Staging<'a> {
     pub like: &'a Place,
 }
 
-/// Why a store cannot take a version safely.
+/// Why a storage cannot take a version safely.
 #[derive(Clone, Copy)]
 pub(crate) enum Obstacle {
+    /// The writer could only rename the map, or in a sticky folder not even that.
+    Protected,
     IgnoresConditions,
     /// A sidecar or an array would have to go, and a deletion that came late could hit that of a later map.
     CannotDelete,
@@ -119,7 +121,7 @@ pub(crate) trait Storage: Send + Sync {
     fn discard(&self, folder: &Place) -> io::Result<()>;
 
     /// Removes some files of a kept map.
-    fn remove(&self, map: &Place, suffixes: &[&String]) -> io::Result<()>;
+    fn remove(&self, map: &Place, suffixes: &[String]) -> io::Result<()>;
 
     /// What speaks against putting a version with this metadata in the place of these files.
     fn obstacles(&self, found: &Files, metadata: &Metadata) -> io::Result<Vec<Obstacle>>;

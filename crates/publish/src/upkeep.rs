@@ -1,16 +1,15 @@
 //! What anybody may do for a log: finish its install, and delete what it no longer needs.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use seamline_store::Place;
 
-use crate::files::{self, AUXILIARY};
+use crate::files::{self, AUXILIARY, Files};
+use crate::layout::Layout;
 use crate::log::{Event, Log};
-use crate::state::{Area, Displaced, DraftId, State, Version};
+use crate::state::{Area, Displaced, DraftId, Expired, Folder, State, Version};
 use crate::storage::{Detail, Installed, Plan, both, each};
-
-/// So many expired versions are looked for, in case those who were to delete them were killed.
-const EXPIRED_MAX: u64 = 4;
 
 /// A file with one of these in its name may be a copy of an index.
 const IN_NAMES_OF_COPIES: [&str; 6] = [".vrt", ".bak", ".backup", ".old", ".orig", ".copy"];
@@ -23,12 +22,17 @@ impl Log {
             return Err(io::Error::new(ErrorKind::InvalidData, "a record of its log is missing"));
         };
         // A commit counts only if all its parts are there, and its writer may have been dead for long.
-        let mut is_whole = self.storage.has_parts(version, &plan)?;
-        for folder in &version.folders {
-            let found = self.storage.files(&self.place_of(folder), Detail::Sizes)?;
-            is_whole &= files::bytes(&found) >= folder.bytes;
-        }
+        let is_whole = self.storage.has_parts(version, &plan)? && self.incomplete(&version.folders)?.is_none();
         self.install(state, is_whole.then_some(&plan))
+    }
+
+    /// One of these folders that has lost parts, if any has.
+    pub(crate) fn incomplete(&self, folders: &[Folder]) -> io::Result<Option<Place>> {
+        let check = |folder: &&Folder| {
+            let place = self.place_of(folder);
+            Ok((files::essential(&self.storage.files(&place, Detail::Sizes)?).count() < folder.parts).then_some(place))
+        };
+        Ok(each(self.storage.width(), folders, check)?.into_iter().flatten().next())
     }
 
     /// The same for one who has the commit's plan. Without one, it only records that the version is lost.
@@ -105,7 +109,13 @@ impl Log {
             let text = storage.read(index)?.unwrap_or_default();
             Ok(paths.iter().any(|path| String::from_utf8_lossy(&text).contains(path)))
         };
-        let indexes = names.iter().map(|name| parent.join(name)).chain(set_aside);
+        // A copy may itself have been replaced, and be kept.
+        let with_its_versions = |name: &&String| {
+            let other = Layout { out: parent.join(name), link: None };
+            let versions = storage.entries(&other.all_kept())?.into_iter().map(|version| other.kept(version));
+            Ok(versions.chain([other.out.clone()]).collect::<Vec<_>>())
+        };
+        let indexes = each(storage.width(), &names, with_its_versions)?.concat().into_iter().chain(set_aside);
         Ok(each(storage.width(), indexes, shows_them)?.contains(&true))
     }
 
@@ -124,7 +134,9 @@ impl Log {
             let is_needed = |draft| Some(draft) == pending || (area.is_some() && state.needs(draft));
             let mut outcome = Ok(());
             for name in storage.entries(&top)? {
-                if DraftId::parse(&name).is_some_and(|draft| is_meant(draft) && !is_needed(draft)) {
+                if let Some(draft) = DraftId::parse(&name).filter(|&draft| is_meant(draft) && !is_needed(draft))
+                    && (area.is_none() || state.expired.iter().any(|it| it.draft == draft) || self.has_claimed(draft)?)
+                {
                     outcome = outcome.and(storage.discard(&top.join(&name)));
                 }
             }
@@ -133,23 +145,35 @@ impl Log {
         each(storage.width(), layout.areas().iter().copied().map(Some).chain([None]), clear)?.into_iter().collect()
     }
 
-    /// Sidecars that are not ours stay behind, since a mask may have been painted by hand.
+    /// Whether a draft is one of this log's, and not of a copy's.
+    fn has_claimed(&self, draft: DraftId) -> io::Result<bool> {
+        let event = self.record(draft.claim.number)?.map(|record| record.event);
+        Ok(matches!(event, Some(Event::Claim { key, .. }) if key.starts_with(&format!("{:08x}", draft.key))))
+    }
+
     fn remove_expired(&self, state: &State) -> io::Result<()> {
-        let remove = |&number: &u64| {
-            let map = self.layout.kept(number);
-            let found = self.storage.map(&map, Detail::Sizes)?;
-            let expired = state.expired.as_ref().filter(|it| it.number == number);
-            let own_sidecar = expired.and_then(|it| it.stamps.as_ref()?.sidecar.as_ref());
-            let mut doomed: Vec<_> = found.keys().filter(|suffix| !files::is_incidental(suffix)).collect();
-            if let Some((own, (suffix, listed))) = own_sidecar.zip(found.get_key_value(AUXILIARY)) {
-                let closer = || self.storage.files(&crate::layout::suffixed(&map, AUXILIARY), Detail::Tags);
-                if listed.tag == *own || closer()?.values().any(|file| file.tag == *own) {
-                    doomed.push(suffix);
-                }
-            }
-            self.storage.remove(&map, &doomed)
-        };
-        let recent = state.version().saturating_sub(EXPIRED_MAX + 1)..state.version();
-        each(self.storage.width(), recent.filter(|&number| state.has_expired(number)), remove).map(drop)
+        let remove = |expired: &&Expired| self.storage.remove(&self.layout.kept(expired.number), &self.doomed(expired)?);
+        each(self.storage.width(), &state.expired, remove).map(drop)
+    }
+
+    /// The files of an expired version, unless something else lies in their place. Sidecars that are not ours stay
+    /// behind, since a mask may have been painted by hand.
+    pub(crate) fn doomed(&self, expired: &Expired) -> io::Result<Vec<String>> {
+        let found = self.storage.map(&self.layout.kept(expired.number), Detail::Tags)?;
+        let stamps = files::stamps(&found);
+        if files::has_map(&found) && stamps.map != expired.stamps.map && !self.is_half_deleted(expired, &found)? {
+            return Ok(Vec::new());
+        }
+        let has_own_sidecar = stamps.sidecar == expired.stamps.sidecar;
+        Ok(found.into_keys().filter(|it| !files::is_incidental(it) || (it == AUXILIARY && has_own_sidecar)).collect())
+    }
+
+    /// Whether these are some of the parts that a version's commit lists, and not all. Chunks may have another separator.
+    fn is_half_deleted(&self, expired: &Expired, found: &Files) -> io::Result<bool> {
+        let Some(Event::Commit(plan)) = self.record(expired.commit)?.map(|it| it.event) else { return Ok(false) };
+        let parts = plan.steps.iter().flat_map(|step| &step.parts).filter(|(suffix, _)| !files::is_incidental(suffix));
+        let mut parts: BTreeSet<_> = parts.map(|(suffix, &size)| (suffix.replace('/', "."), size)).collect();
+        let are_all_listed = files::essential(found).all(|(suffix, file)| parts.remove(&(suffix.replace('/', "."), file.size)));
+        Ok(are_all_listed && !parts.is_empty())
     }
 }

@@ -10,7 +10,7 @@ use crate::draft::{Contents, Draft, Part, Published, Terms, Writer};
 use crate::files;
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
-use crate::state::Version;
+use crate::state::{Area, DraftId, Version};
 use crate::storage::{Detail, each};
 
 /// So many files are brought back at once. A chunk is held whole meanwhile.
@@ -28,6 +28,8 @@ pub enum Kept {
     SetAside,
     /// The map is gone, but sidecars that we did not write are left.
     OnlySidecars,
+    /// The index of a `.vrt` is gone. Its pieces are left, since it may only have been moved.
+    OnlyPieces,
 }
 
 /// One of an output's versions.
@@ -48,7 +50,10 @@ pub struct Listed {
 impl Log {
     /// Finishes the install that a killed writer has left, if there is one.
     pub fn finish_install(&self) -> Result<Log, OutputError> {
-        let tail = self.settle((*self.tail).clone()).map_err(|cause| self.failed(cause))?;
+        let mut tail = (*self.tail).clone();
+        while tail.is_pending {
+            tail = self.settle(tail).map_err(|cause| self.failed(cause))?;
+        }
         if self.tail.is_pending {
             self.collect(&tail);
         }
@@ -67,12 +72,15 @@ impl Log {
                 _ if found.is_empty() => return Ok(None),
                 _ if !files::has_map(&found) => (Kept::OnlySidecars, None),
                 None => (Kept::Current, tail.current.clone()),
-                Some(Ok(number)) if tail.has_expired(number) => return Ok(None),
-                Some(Ok(number)) if number < tail.base => (Kept::SetAside, None),
-                Some(Ok(number)) => match tail.retained.get(&number) {
-                    Some(&Some(commit)) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
-                    Some(None) => (Kept::SetAside, None),
-                    None => (Kept::Previous, tail.previous.clone().filter(|it| it.number == number)),
+                Some(Ok(number)) if tail.previous.as_ref().is_some_and(|it| it.number == number) => {
+                    (Kept::Previous, tail.previous.clone())
+                }
+                // A later install may be in the middle of keeping it.
+                Some(Ok(number)) if number + u64::from(tail.is_pending) >= tail.version() && self.has_moved_on()? => return Ok(None),
+                Some(Ok(number)) => match (tail.retained.get(&number), tail.expired(number)) {
+                    (Some(&Some(commit)), _) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
+                    (_, Some(expired)) if !self.doomed(expired)?.is_empty() => return Ok(None),
+                    _ => (Kept::SetAside, None),
                 },
                 Some(Err(_)) => (Kept::SetAside, None),
             };
@@ -80,7 +88,21 @@ impl Log {
             let name = name.clone().unwrap_or_else(|| tail.version().to_string());
             Ok(Some(Listed { name, kept, place, bytes: files::bytes(&found) + pieces, version }))
         };
-        Ok(each(storage.width(), names.into_iter().map(Some).chain([None]), list)?.into_iter().flatten().collect())
+        let listed = each(storage.width(), names.into_iter().map(Some).chain([None]), list)?;
+        let listed: Vec<_> = listed.into_iter().flatten().collect();
+        let shown: Vec<_> = listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).map(|it| it.draft).collect();
+        let list_pieces = |&&draft: &&DraftId| {
+            let place = layout.folder(Area::Pieces, draft);
+            let bytes = files::bytes(&storage.files(&place, Detail::Sizes)?);
+            Ok((bytes > 0).then(|| Listed { name: "-".into(), kept: Kept::OnlyPieces, place, bytes, version: None }))
+        };
+        let pieces = each(storage.width(), tail.pinned.iter().filter(|it| !shown.contains(it)), list_pieces)?;
+        Ok(pieces.into_iter().flatten().chain(listed).collect())
+    }
+
+    /// Whether an install is under way, or may have begun since the log was read.
+    fn has_moved_on(&self) -> io::Result<bool> {
+        Ok(self.tail.is_pending || self.record(self.tail.at.number + 1)?.is_some())
     }
 
     /// Publishes a copy of a kept version as the next one. The output stays its user's.
@@ -88,6 +110,9 @@ impl Log {
         let version = kept.version.clone().unwrap_or_default();
         let writer = Writer { user: version.author.user, job: version.author.job, ..Writer::default() };
         let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
+        if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
+            return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
+        }
         draft.claim(self.position())?;
         let contents = Contents {
             shared: version.folders,
@@ -112,8 +137,11 @@ impl Log {
                 large.push((part, suffixed(map, &suffix), file.size));
             }
         }
-        if large.is_empty() {
-            return Err(self.unusable(format_args!("{map} holds no map")));
+        // Of a Zarr in a store, a single chunk may have been set aside.
+        let is_top = |suffix: &String| suffix.rfind('/') == Some(0);
+        let is_a_fragment = matches!(map, Place::Url(_)) && self.layout.is_zarr() && !contents.metadata.keys().any(is_top);
+        if large.is_empty() || is_a_fragment {
+            return Err(self.unusable(format_args!("{map} holds no whole map")));
         }
         let is_gzip = |path: &str| {
             let array = contents.metadata.get(&format!("/{}/.zarray", path.split('/').next()?))?;

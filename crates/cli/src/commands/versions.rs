@@ -70,6 +70,7 @@ fn in_words(Listed { name, kept, place, bytes, version }: &Listed) -> String {
         Kept::Previous => "until the next",
         Kept::SetAside => "until removed",
         Kept::OnlySidecars => "only sidecars",
+        Kept::OnlyPieces => "only pieces",
     };
     let job = version.iter().find(|it| it.author.user.is_some()).map(|it| format!(", by {}", it.author));
     printable(&row([name, &time, &Size(*bytes).to_string(), kept, &format!("{place}{}", job.unwrap_or_default())]))

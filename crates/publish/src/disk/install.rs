@@ -80,6 +80,8 @@ impl Installer<'_> {
         }
         let new = match self.sort_inheritance()? {
             Some(new) => Some(new),
+            // Another process of the same job may have staged it again.
+            None if self.may_be_in_place(plan)? && self.is_the_version(self.out)? => None,
             None => self.take_staged(plan)?,
         };
         if let Some(new) = &new {
@@ -149,6 +151,11 @@ impl Installer<'_> {
             }
         }
         Ok(new)
+    }
+
+    /// Whether the map that was at OUT has left, so that the same bytes there would be the new one.
+    fn may_be_in_place(&self, plan: &Plan) -> io::Result<bool> {
+        Ok(plan.replaced.is_empty() || self.disk.look(&self.disk.layout.kept(self.version.number - 1))?.is_some())
     }
 
     fn is_the_version(&self, map: &Place) -> io::Result<bool> {

@@ -326,7 +326,7 @@ impl Storage for Disk {
         Ok(())
     }
 
-    fn remove(&self, map: &Place, suffixes: &[&String]) -> io::Result<()> {
+    fn remove(&self, map: &Place, suffixes: &[String]) -> io::Result<()> {
         for suffix in suffixes {
             let file = suffixed(map, suffix);
             if self.look(&file)?.is_some_and(|found| found.is_file()) {
@@ -344,10 +344,10 @@ impl Storage for Disk {
     }
 
     fn obstacles(&self, _: &Files, _: &Metadata) -> io::Result<Vec<Obstacle>> {
-        Ok(Vec::new())
+        Ok(Vec::from_iter(permissions::is_protected(path_of(&self.layout.out))?.then_some(Obstacle::Protected)))
     }
 
-    fn plan(&self, Staging { draft, mut parts, metadata, like, .. }: Staging) -> io::Result<(Plan, Option<Stamps>)> {
+    fn plan(&self, Staging { draft, mut parts, metadata, found, like }: Staging) -> io::Result<(Plan, Option<Stamps>)> {
         let staged = self.layout.staged(draft, SHARED);
         for (suffix, content) in metadata {
             let folders = suffix.match_indices('/').skip(1).map(|(end, _)| suffixed(&staged, &suffix[..end]));
@@ -363,7 +363,9 @@ impl Storage for Disk {
         }
         self.carry_permissions(draft, like)?;
         let stamps = files::stamps(&self.map(&staged, Detail::Tags)?);
-        Ok((Plan { steps: vec![parts], ..Plan::default() }, Some(stamps)))
+        // A rename takes whatever is there, so it matters only whether anything was.
+        let replaced = files::essential(found).take(1).map(|(suffix, file)| (suffix.clone(), file.clone())).collect();
+        Ok((Plan { replaced, steps: vec![parts], ..Plan::default() }, Some(stamps)))
     }
 
     /// They may be anywhere on their way, which only an installer can find out.

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags, XattrFlags};
+use rustix::fs::{Access, Mode, OFlags, XattrFlags};
 use seamline_io::access;
 
 use crate::storage::unless_absent;
@@ -73,6 +73,15 @@ impl Permissions {
             fchown(&folder, Some(self.owner), Some(self.group)).or_else(|_| fchown(&folder, None, Some(self.group)));
         set_mode(&folder, folder.metadata()?.mode() & !closed)
     }
+}
+
+/// Whether this process must leave a map alone.
+pub(super) fn is_protected(map: &Path) -> io::Result<bool> {
+    const STICKY: u32 = 0o1000;
+    let Some(own) = Permissions::of(map)? else { return Ok(false) };
+    let (folder, user) = (Permissions::of_folder(&map.with_file_name("."))?, rustix::process::geteuid().as_raw());
+    let is_anothers = folder.mode & STICKY != 0 && ![0, own.owner, folder.owner].contains(&user);
+    Ok(is_anothers || rustix::fs::access(map, Access::WRITE_OK) == Err(rustix::io::Errno::ACCESS))
 }
 
 /// A link that has been put in its place is not followed.

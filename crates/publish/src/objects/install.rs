@@ -19,7 +19,7 @@ use crate::state::Version;
 use crate::storage::{Installed, IsPending, Plan, Storage, each};
 
 /// How often one object is tried, if something else is written there each time or the store confirms no copy.
-const TRIES: usize = 8;
+const TRIES: usize = 64;
 
 /// So many objects pass through this process at once. Each is held whole.
 const RELAYED_AT_ONCE: usize = 8;
@@ -80,6 +80,16 @@ impl Installer<'_> {
             }
             match (bucket.head(&object)?, bucket.head(&kept)?) {
                 (Some(now), None) => size = now.size,
+                // A copy of another log may have brought something else under that name.
+                (Some(now), Some(other))
+                    if self.plan.replaced.get(suffix) == Some(&now)
+                        && now != other
+                        && !self.is_same(Some((&kept, other.size)), &object, &now)?
+                        && bucket.head(&object)?.as_ref() == Some(&now) =>
+                {
+                    let name = format!("{}-{:.8}", self.version.number - 1, crate::nonce());
+                    return self.keep(suffix, size, &self.objects.layout.kept(name)).map(|_| None);
+                }
                 (_, kept) => return Ok(kept),
             }
         }

@@ -243,7 +243,7 @@ impl Storage for Objects {
         self.bucket.delete_all(folder, &notes)
     }
 
-    fn remove(&self, map: &Place, suffixes: &[&String]) -> io::Result<()> {
+    fn remove(&self, map: &Place, suffixes: &[String]) -> io::Result<()> {
         let paths: Vec<_> = suffixes.iter().map(|suffix| map.file_name() + suffix).collect();
         self.bucket.delete_all(&map.parent(), &paths)
     }

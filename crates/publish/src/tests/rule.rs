@@ -38,7 +38,7 @@ impl Model {
             Phase::Idle => Phase::HasRead(self.log.at, self.claimed),
             Phase::HasRead(read, known) => {
                 (next.log, next.claimed) = (self.log.claimed(), self.claimed | bit);
-                Phase::HasClaimed(seen(read, next.log.at), known, DraftId { claim: next.log.at, start: 0 })
+                Phase::HasClaimed(seen(read, next.log.at), known, DraftId { claim: next.log.at, key: 0, start: 0 })
             }
             Phase::HasClaimed(seen, known, draft) => {
                 if self.cancelled & bit == 0 && self.log.overtaker(seen).is_none() {
@@ -48,7 +48,7 @@ impl Model {
                         ..self.clone()
                     });
                 }
-                let folders = vec![Folder { area: Area::Pieces, draft, stamp: String::new(), bytes: 0 }];
+                let folders = vec![Folder { area: Area::Pieces, draft, stamp: String::new(), parts: 0, bytes: 0 }];
                 let committed = self.log.committed(seen, Version { draft, folders, ..Version::default() });
                 let has_seen_all = self.commits.iter().all(|(earlier, _)| known >> earlier & 1 == 1);
                 let is_entitled = has_seen_all && self.cancelled & bit == 0 && !self.log.is_pending;
@@ -78,7 +78,7 @@ impl Model {
     fn check_what_is_kept(&self) {
         let last = self.commits.len() as u64;
         for &number in self.edited.iter().chain(&[last.saturating_sub(1), last]) {
-            assert!(!self.log.has_expired(number), "a version has expired too soon");
+            assert!(self.log.expired(number).is_none(), "a version has expired too soon");
             assert!(
                 number == 0 || self.log.needs(self.commits[number as usize - 1].1),
                 "a kept version loses its pieces"
@@ -86,7 +86,7 @@ impl Model {
         }
         for number in (1..last.saturating_sub(1)).filter(|it| !self.edited.contains(it) && !self.log.is_pending) {
             assert!(
-                self.log.has_expired(number) && !self.log.needs(self.commits[number as usize - 1].1),
+                self.log.expired(number).is_some() && !self.log.needs(self.commits[number as usize - 1].1),
                 "a version stays"
             );
         }

@@ -2,8 +2,6 @@
 
 use std::path::Path;
 
-use rustix::fs::Access;
-use rustix::io::Errno;
 use seamline_io::{OutputError, Staged, access};
 use seamline_model::InputError;
 use seamline_publish::{Draft, Log, Occupant, Rights};
@@ -91,9 +89,6 @@ impl MapDraft {
             // A Zarr store is a folder, so it is enough that a file can be made beside it.
             Place::Path(path) if format == Format::Zarr => {
                 drop(Staged::create(&path.with_extension("zarr-new"), 0)?);
-                if rustix::fs::access(path, Access::WRITE_OK) == Err(Errno::ACCESS) {
-                    return Err(log.unusable("it is protected against writing; name another output"));
-                }
             }
             Place::Path(path) => drop(Staged::create(path, 0)?),
             Place::Url(_) => {}

@@ -315,7 +315,7 @@ def test_a_damaged_log_is_refused_before_any_work(labels, tmp_path):
     succeed("label", LATER, "-o", out)
 
 
-@pytest.mark.parametrize("target", ["map.zarr/labels/0", ".seamline/map.zarr/kept/1/map.zarr/labels/0"])
+@pytest.mark.parametrize("target", ["map.zarr/labels/0", ".seamline/map.zarr/kept/1-.*/map.zarr/labels/0"])
 @pytest.mark.parametrize("answer", ["an error within a 200", "a 200 without a result", "lost"])
 def test_no_chunk_is_left_out_for_a_copy_that_was_not_confirmed(target, answer, bucket, labels, tmp_path):
     """With SSE-KMS, and in directory buckets, a copy has another ETag than its source."""
@@ -326,7 +326,7 @@ def test_no_chunk_is_left_out_for_a_copy_that_was_not_confirmed(target, answer, 
         "a 200 without a result": lambda _: (200, {}, b" "),
         "lost": lambda request: bucket.answer(request) and error(500, "InternalError"),
     }
-    met = bucket.once(lambda request: request.source and request.key.startswith(target), answers[answer])
+    met = bucket.once(lambda request: request.source and re.match(target, request.key), answers[answer])
     succeed("label", LATER, "-o", out, env=bucket.env)
     assert met and holds(bucket.download(tmp_path / "later") / "map.zarr", labels[LATER])
     assert kept(out, env=bucket.env) == {"1": "previous", "2": "current"}

@@ -408,7 +408,7 @@ impl Draft {
             let next = state.committed(self.claim.seen, version).expect("the claim is open, and nothing is pending");
             self.may_be_committed.store(true, SeqCst);
             let Ok(committed) = self.log.append(Event::Commit(plan.clone()), next).map_err(failed)? else { continue };
-            let number = committed.version();
+            let (number, kept) = committed.current.as_ref().map(|it| (it.number, it.displaces())).expect("it is ours");
             let state = self.log.install(committed, Some(&plan)).map_err(|cause| {
                 let fix = format!(
                     "the new version is committed, and `seamline versions {}` puts it in place",
@@ -418,8 +418,8 @@ impl Draft {
             })?;
             if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
                 self.log.collect(&state);
-                let is_set_aside = state.retained.contains_key(&(number - 1));
-                return Ok(Published { set_aside: is_set_aside.then(|| self.log.layout.kept(number - 1)) });
+                let is_set_aside = state.retained.iter().any(|(id, _)| *id == kept);
+                return Ok(Published { set_aside: is_set_aside.then(|| self.log.layout.kept(kept)) });
             }
         }
     }

@@ -6,7 +6,7 @@
 //! .seamline/NAME/log/NUMBER.json    the records
 //!               /drafts/DRAFT/      the parts that an install moves to OUT
 //!               /extras/DRAFT/      the parts that only we read
-//!               /kept/VERSION/NAME  what an install has found at OUT
+//!               /kept/N-KEY/NAME    what an install has found at OUT
 //!               /installs/          on a disk, the folders through which installers move files
 //! ```
 
@@ -91,7 +91,7 @@ impl Layout {
         self.own("kept")
     }
 
-    /// What was OUT. Whatever else turns up there during the same install has a name of the form `VERSION-NONCE`.
+    /// What was OUT. The name is a [`KeptId`](crate::state::KeptId).
     pub fn kept(&self, name: impl ToString) -> Place {
         self.namesake(&self.all_kept().join(&name.to_string()))
     }

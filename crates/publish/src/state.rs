@@ -1,6 +1,6 @@
 //! The rule of the log. Each record holds the whole state after it, so the last record is all that a writer needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -90,13 +90,12 @@ pub struct Version {
     pub(crate) stamps: Option<Stamps>,
 }
 
-/// What is needed of a [`Version`] in order to delete its kept files.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Expired {
-    pub number: u64,
-    pub commit: u64,
-    pub draft: DraftId,
-    pub stamps: Stamps,
+/// Names the folder in which an install keeps what it has found at OUT. No other log or copy of this one has that name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct KeptId {
+    pub version: u64,
+    /// That of the draft which has replaced it. Whatever else turns up at OUT during that install gets a random one.
+    pub key: u32,
 }
 
 /// What an install has found at OUT.
@@ -121,10 +120,10 @@ pub(crate) struct State {
     pub replaced: Option<Version>,
     /// The version that is kept until the next install.
     pub previous: Option<Version>,
-    /// The last few before that, in case those who were to delete them were killed.
-    pub expired: Vec<Expired>,
+    /// The last few before that, in case those who were to delete them were killed, with the tags of their own sidecars.
+    pub expired: Vec<(KeptId, Option<String>)>,
     /// The versions that are kept until somebody removes them, with the numbers of their commits.
-    pub retained: BTreeMap<u64, Option<u64>>,
+    pub retained: Vec<(KeptId, Option<u64>)>,
     /// The drafts whose folders something outside the log may name.
     pub pinned: BTreeSet<DraftId>,
     /// Claims later than that of the current version, which must never commit.
@@ -174,27 +173,26 @@ impl State {
     pub fn installed(&self, stamps: Option<Stamps>, displaced: Displaced, is_previous_unused: bool) -> State {
         assert!(self.is_pending, "only a commit is installed");
         let mut next = State { is_pending: false, replaced: None, previous: None, ..self.claimed() };
-        match &self.previous {
-            Some(previous) if is_previous_unused && stamps.is_some() => {
-                let &Version { number, commit, draft, .. } = previous;
-                next.expired.insert(0, Expired { number, commit, draft, stamps: previous.stamps.clone().unwrap_or_default() });
+        match self.previous.as_ref().zip(self.previous_id()) {
+            Some((previous, id)) if is_previous_unused && stamps.is_some() => {
+                next.expired.insert(0, (id, previous.stamps.clone().and_then(|it| it.sidecar)));
                 next.expired.truncate(EXPIRED_MAX);
             }
-            Some(previous) => next.retain(previous.number, Some(previous)),
+            Some((previous, id)) => next.retain(id, Some(previous)),
             None => {}
         }
         match (displaced, &self.replaced) {
             (Displaced::Intact(kept), Some(old)) => next.previous = Some(Version { stamps: Some(kept), ..old.clone() }),
             // Its index may have been given another name.
             (Displaced::Nothing, old) => next.pin(old.as_ref()),
-            (_, old) => next.retain(self.version() - 1, old.as_ref()),
+            (_, old) => next.retain(self.current.as_ref().expect("there is a commit").displaces(), old.as_ref()),
         }
         next.current.as_mut().expect("there is a commit").stamps = stamps;
         next
     }
 
-    fn retain(&mut self, number: u64, version: Option<&Version>) {
-        self.retained.insert(number, version.map(|it| it.commit));
+    fn retain(&mut self, id: KeptId, version: Option<&Version>) {
+        self.retained.push((id, version.map(|it| it.commit)));
         self.pin(version);
     }
 
@@ -223,9 +221,23 @@ impl State {
         self.pinned.contains(&draft) || folders.any(|folder| folder.draft == draft)
     }
 
-    /// The version of this number, if it has lately expired.
-    pub fn expired(&self, number: u64) -> Option<&Expired> {
-        self.expired.iter().find(|it| it.number == number)
+    /// Where the previous version is kept.
+    pub fn previous_id(&self) -> Option<KeptId> {
+        let successor = if self.is_pending { &self.replaced } else { &self.current };
+        self.previous.as_ref().and(successor.as_ref()).map(Version::displaces)
+    }
+}
+
+impl Version {
+    /// Where its install keeps the map that it finds.
+    pub(crate) fn displaces(&self) -> KeptId {
+        KeptId { version: self.number - 1, key: self.draft.key }
+    }
+}
+
+impl fmt::Display for KeptId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}-{:08x}", self.version, self.key)
     }
 }
 
@@ -240,7 +252,8 @@ impl DraftId {
     pub fn parse(name: &str) -> Option<DraftId> {
         let [log, number, key, start] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         let claim = Position { log: u32::from_str_radix(log, 16).ok()?, number: number.parse().ok()? };
-        Some(DraftId { claim, key: u32::from_str_radix(key, 16).ok()?, start: start.parse().ok()? }).filter(|id| id.to_string() == name)
+        Some(DraftId { claim, key: u32::from_str_radix(key, 16).ok()?, start: start.parse().ok()? })
+            .filter(|id| id.to_string() == name)
     }
 }
 

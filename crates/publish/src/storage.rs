@@ -104,7 +104,7 @@ pub(crate) trait Storage: Send + Sync {
     /// All files under a folder.
     fn files(&self, folder: &Place, detail: Detail) -> io::Result<Files>;
 
-    /// The files of the map at OUT or of a kept one, with its sidecars.
+    /// The files of the map at OUT or of a kept one, with its sidecars. The `.aux.xml` always has its tag.
     fn map(&self, map: &Place, detail: Detail) -> io::Result<Files>;
 
     /// Makes a folder of a draft, and any folder `within` that. Only those who may read OUT can enter it.

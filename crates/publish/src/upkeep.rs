@@ -1,14 +1,13 @@
 //! What anybody may do for a log: finish its install, and delete what it no longer needs.
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 
 use seamline_store::Place;
 
-use crate::files::{self, AUXILIARY, Files};
+use crate::files::{self, AUXILIARY};
 use crate::layout::Layout;
 use crate::log::{Event, Log};
-use crate::state::{Area, Displaced, DraftId, Expired, Folder, State, Version};
+use crate::state::{Area, Displaced, DraftId, Folder, KeptId, State, Version};
 use crate::storage::{Detail, Installed, Plan, both, each};
 
 /// A file with one of these in its name may be a copy of an index.
@@ -44,12 +43,18 @@ impl Log {
         let install = || match plan {
             Some(plan) => self.storage.install(&version, plan, &is_pending),
             None => {
-                let kept = self.storage.map(&self.layout.kept(version.number - 1), Detail::Tags)?;
+                let kept = self.storage.map(&self.layout.kept(version.displaces()), Detail::Tags)?;
                 Ok(Some(Installed { stamps: None, displaced: kept.clone(), kept }))
             }
         };
         // What cannot be read, such as another user's, is kept.
-        let is_intact = || Ok(state.previous.as_ref().is_some_and(|it| self.is_intact(it).unwrap_or(false)));
+        let is_intact = || {
+            Ok(state
+                .previous
+                .as_ref()
+                .zip(state.previous_id())
+                .is_some_and(|(it, id)| self.is_intact(it, id).unwrap_or(false)))
+        };
         let (Installed { stamps, displaced, kept }, is_intact) = match both(self.storage.width(), install, is_intact) {
             Ok((Some(installed), is_intact)) => (installed, is_intact),
             Err(error) if is_pending()? => return Err(error),
@@ -76,8 +81,8 @@ impl Log {
     }
 
     /// Whether the previous version is as it was written, or has been removed.
-    fn is_intact(&self, version: &Version) -> io::Result<bool> {
-        let kept = self.storage.map(&self.layout.kept(version.number), Detail::Tags)?;
+    fn is_intact(&self, version: &Version, id: KeptId) -> io::Result<bool> {
+        let kept = self.storage.map(&self.layout.kept(id), Detail::Tags)?;
         let mut is_intact =
             !files::has_map(&kept) || version.stamps.as_ref().is_some_and(|it| it.map == files::stamps(&kept).map);
         for folder in &version.folders {
@@ -101,7 +106,7 @@ impl Log {
         names.retain(|name| {
             *name != layout.out.file_name() && !name.ends_with(".pieces") && !files::is_incidental(name)
         });
-        let set_aside = is_any_set_aside.then(|| layout.kept(state.version() - 1));
+        let set_aside = state.current.as_ref().filter(|_| is_any_set_aside).map(|it| layout.kept(it.displaces()));
         let shows_them = |index: &Place| {
             if !index.file_name().ends_with(".vrt") && !storage.begins_with(index, b'<')? {
                 return Ok(false);
@@ -135,7 +140,7 @@ impl Log {
             let mut outcome = Ok(());
             for name in storage.entries(&top)? {
                 if let Some(draft) = DraftId::parse(&name).filter(|&draft| is_meant(draft) && !is_needed(draft))
-                    && (area.is_none() || state.expired.iter().any(|it| it.draft == draft) || self.has_claimed(draft)?)
+                    && (area.is_none() || self.has_claimed(draft)?)
                 {
                     outcome = outcome.and(storage.discard(&top.join(&name)));
                 }
@@ -151,29 +156,17 @@ impl Log {
         Ok(matches!(event, Some(Event::Claim { key, .. }) if key.starts_with(&format!("{:08x}", draft.key))))
     }
 
-    fn remove_expired(&self, state: &State) -> io::Result<()> {
-        let remove = |expired: &&Expired| self.storage.remove(&self.layout.kept(expired.number), &self.doomed(expired)?);
-        each(self.storage.width(), &state.expired, remove).map(drop)
-    }
-
-    /// The files of an expired version, unless something else lies in their place. Sidecars that are not ours stay
+    /// A late installer may have made its copy again, of a later map. That goes too. Sidecars that are not ours stay
     /// behind, since a mask may have been painted by hand.
-    pub(crate) fn doomed(&self, expired: &Expired) -> io::Result<Vec<String>> {
-        let found = self.storage.map(&self.layout.kept(expired.number), Detail::Tags)?;
-        let stamps = files::stamps(&found);
-        if files::has_map(&found) && stamps.map != expired.stamps.map && !self.is_half_deleted(expired, &found)? {
-            return Ok(Vec::new());
-        }
-        let has_own_sidecar = stamps.sidecar == expired.stamps.sidecar;
-        Ok(found.into_keys().filter(|it| !files::is_incidental(it) || (it == AUXILIARY && has_own_sidecar)).collect())
-    }
-
-    /// Whether these are some of the parts that a version's commit lists, and not all. Chunks may have another separator.
-    fn is_half_deleted(&self, expired: &Expired, found: &Files) -> io::Result<bool> {
-        let Some(Event::Commit(plan)) = self.record(expired.commit)?.map(|it| it.event) else { return Ok(false) };
-        let parts = plan.steps.iter().flat_map(|step| &step.parts).filter(|(suffix, _)| !files::is_incidental(suffix));
-        let mut parts: BTreeSet<_> = parts.map(|(suffix, &size)| (suffix.replace('/', "."), size)).collect();
-        let are_all_listed = files::essential(found).all(|(suffix, file)| parts.remove(&(suffix.replace('/', "."), file.size)));
-        Ok(are_all_listed && !parts.is_empty())
+    fn remove_expired(&self, state: &State) -> io::Result<()> {
+        let remove = |(id, own_sidecar): &&(KeptId, Option<String>)| {
+            let map = self.layout.kept(id);
+            let mut found = self.storage.map(&map, Detail::Sizes)?;
+            found.retain(|suffix, file| {
+                !files::is_incidental(suffix) || (suffix == AUXILIARY && Some(&file.tag) == own_sidecar.as_ref())
+            });
+            self.storage.remove(&map, &Vec::from_iter(found.into_keys()))
+        };
+        each(self.storage.width(), &state.expired, remove).map(drop)
     }
 }

@@ -10,7 +10,7 @@ use crate::draft::{Contents, Draft, Part, Published, Terms, Writer};
 use crate::files;
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
-use crate::state::{Area, DraftId, Version};
+use crate::state::{Area, DraftId, KeptId, Version};
 use crate::storage::{Detail, each};
 
 /// So many files are brought back at once. A chunk is held whole meanwhile.
@@ -68,29 +68,32 @@ impl Log {
         let list = |name: &Option<String>| {
             let place = name.as_ref().map_or_else(|| layout.out.clone(), |name| layout.kept(name));
             let found = storage.map(&place, Detail::Sizes)?;
-            let (kept, version) = match name.as_ref().map(|name| name.parse::<u64>()) {
+            let is = |id: KeptId| name.as_ref() == Some(&id.to_string());
+            let retained = tail.retained.iter().find(|(id, _)| is(*id));
+            let number = name.as_deref().map_or(Some(tail.version()), number_in);
+            let (kept, version) = match retained {
                 _ if found.is_empty() => return Ok(None),
                 _ if !files::has_map(&found) => (Kept::OnlySidecars, None),
-                None => (Kept::Current, tail.current.clone()),
-                Some(Ok(number)) if tail.previous.as_ref().is_some_and(|it| it.number == number) => {
-                    (Kept::Previous, tail.previous.clone())
-                }
+                _ if name.is_none() => (Kept::Current, tail.current.clone()),
+                _ if tail.previous_id().is_some_and(is) => (Kept::Previous, tail.previous.clone()),
+                _ if tail.expired.iter().any(|(id, _)| is(*id)) => return Ok(None),
                 // A later install may be in the middle of keeping it.
-                Some(Ok(number)) if number + u64::from(tail.is_pending) >= tail.version() && self.has_moved_on()? => return Ok(None),
-                Some(Ok(number)) => match (tail.retained.get(&number), tail.expired(number)) {
-                    (Some(&Some(commit)), _) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
-                    (_, Some(expired)) if !self.doomed(expired)?.is_empty() => return Ok(None),
-                    _ => (Kept::SetAside, None),
-                },
-                Some(Err(_)) => (Kept::SetAside, None),
+                None if number >= Some(tail.version() - u64::from(tail.is_pending)) && self.has_moved_on()? => {
+                    return Ok(None);
+                }
+                Some(&(_, Some(commit))) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
+                _ => (Kept::SetAside, None),
             };
             let pieces: u64 = version.iter().flat_map(|it| &it.folders).map(|folder| folder.bytes).sum();
-            let name = name.clone().unwrap_or_else(|| tail.version().to_string());
+            let has_number = retained.is_some() || kept != Kept::SetAside;
+            let name =
+                number.filter(|_| has_number).map_or_else(|| name.clone().unwrap_or_default(), |it| it.to_string());
             Ok(Some(Listed { name, kept, place, bytes: files::bytes(&found) + pieces, version }))
         };
         let listed = each(storage.width(), names.into_iter().map(Some).chain([None]), list)?;
         let listed: Vec<_> = listed.into_iter().flatten().collect();
-        let shown: Vec<_> = listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).map(|it| it.draft).collect();
+        let shown: Vec<_> =
+            listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).map(|it| it.draft).collect();
         let list_pieces = |&&draft: &&DraftId| {
             let place = layout.folder(Area::Pieces, draft);
             let bytes = files::bytes(&storage.files(&place, Detail::Sizes)?);
@@ -139,7 +142,8 @@ impl Log {
         }
         // Of a Zarr in a store, a single chunk may have been set aside.
         let is_top = |suffix: &String| suffix.rfind('/') == Some(0);
-        let is_a_fragment = matches!(map, Place::Url(_)) && self.layout.is_zarr() && !contents.metadata.keys().any(is_top);
+        let is_a_fragment =
+            matches!(map, Place::Url(_)) && self.layout.is_zarr() && !contents.metadata.keys().any(is_top);
         if large.is_empty() || is_a_fragment {
             return Err(self.unusable(format_args!("{map} holds no whole map")));
         }

@@ -39,7 +39,9 @@ pub fn run(Arguments { output, restore, json }: Arguments) -> Result<(), Failure
         return Err(Failure::BadInput(format!("there is no {}, and no version of it is kept", log.place())));
     }
     if let Some(name) = restore {
-        let Some(wanted) = versions.iter().find(|version| version.name == name) else {
+        let Some(wanted) =
+            versions.iter().filter(|version| version.name == name).min_by_key(|it| it.kept == Kept::OnlySidecars)
+        else {
             let names: Vec<_> = versions.iter().map(|version| &*version.name).collect();
             return Err(Failure::BadInput(format!("{} has no version {name}, only {}", log.place(), names.join(", "))));
         };

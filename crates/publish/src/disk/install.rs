@@ -20,7 +20,7 @@ use super::permissions::Permissions;
 use super::{Disk, path_of};
 use crate::files::{self, AUXILIARY, SIDECARS};
 use crate::layout::{SHARED, number_in, suffixed};
-use crate::state::Version;
+use crate::state::{KeptId, Version};
 use crate::storage::{Detail, Installed, IsPending, Plan, Storage, unless_absent};
 use crate::{nonce, random};
 
@@ -64,7 +64,7 @@ pub(super) fn install(
         }
         std::thread::sleep(Duration::from_micros(random() % (100 << tries)));
     };
-    let kept = disk.map(&layout.kept(version.number - 1), Detail::Tags)?;
+    let kept = disk.map(&layout.kept(version.displaces()), Detail::Tags)?;
     Ok(Some(Installed { stamps: version.stamps.clone().filter(|_| is_whole), displaced: kept.clone(), kept }))
 }
 
@@ -155,7 +155,7 @@ impl Installer<'_> {
 
     /// Whether the map that was at OUT has left, so that the same bytes there would be the new one.
     fn may_be_in_place(&self, plan: &Plan) -> io::Result<bool> {
-        Ok(plan.replaced.is_empty() || self.disk.look(&self.disk.layout.kept(self.version.number - 1))?.is_some())
+        Ok(plan.replaced.is_empty() || self.disk.look(&self.disk.layout.kept(self.version.displaces()))?.is_some())
     }
 
     fn is_the_version(&self, map: &Place) -> io::Result<bool> {
@@ -213,10 +213,10 @@ impl Installer<'_> {
 
     /// Moves a file out of its own folder to the kept versions. No other installer can take the name meanwhile.
     fn keep(&self, entry: &Place, suffix: &str) -> io::Result<()> {
-        let (disk, number) = (self.disk, self.version.number - 1);
-        let mut kept = suffixed(&disk.layout.kept(number), suffix);
+        let (disk, id) = (self.disk, self.version.displaces());
+        let mut kept = suffixed(&disk.layout.kept(id), suffix);
         if disk.look(&kept)?.is_some() {
-            kept = suffixed(&disk.layout.kept(format!("{number}-{:.8}", nonce())), suffix);
+            kept = suffixed(&disk.layout.kept(KeptId { key: random() as u32, ..id }), suffix);
         }
         disk.make_shared(&kept.parent())?;
         if let Some(permissions) = Permissions::of(path_of(self.out))? {
@@ -233,7 +233,7 @@ impl Installer<'_> {
             if self.disk.look(&sidecar)?.is_none_or(|found| found.is_dir()) {
                 continue;
             }
-            let kept = suffixed(&self.disk.layout.kept(self.version.number - 1), suffix);
+            let kept = suffixed(&self.disk.layout.kept(self.version.displaces()), suffix);
             if !self.has_sidecar(suffix)? {
                 self.displace(suffix)?;
             } else if self.disk.look(self.out)?.is_some() && self.disk.look(&kept)?.is_none() {

@@ -14,7 +14,7 @@ use seamline_io::access::{self, Pinned};
 use seamline_io::{Staged, TEMPORARY_PREFIX, names, pulse};
 use seamline_store::{Place, Tagged};
 
-use crate::files::{self, Files, Metadata, SIDECARS};
+use crate::files::{self, AUXILIARY, Files, Metadata, SIDECARS};
 use crate::layout::{Layout, SHARED, suffixed};
 use crate::nonce;
 use crate::state::{Area, DraftId, Stamps, Version};
@@ -278,7 +278,11 @@ impl Storage for Disk {
     fn map(&self, map: &Place, detail: Detail) -> io::Result<Files> {
         let mut found = self.files(map, detail)?;
         for suffix in SIDECARS {
-            found.extend(self.files(&suffixed(map, suffix), detail)?.remove("").map(|file| (suffix.into(), file)));
+            found.extend(
+                self.files(&suffixed(map, suffix), if suffix == AUXILIARY { Detail::Tags } else { detail })?
+                    .remove("")
+                    .map(|file| (suffix.into(), file)),
+            );
         }
         Ok(found)
     }

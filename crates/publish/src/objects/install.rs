@@ -8,15 +8,16 @@
 //! are moved out of a draft that is discarded before the next commit.
 
 use std::collections::BTreeSet;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 
+use bytes::Bytes;
 use seamline_store::{Place, Tagged, Upload};
 
-use super::{Objects, WHOLE_BYTES_MAX, tombstone, zarr};
-use crate::files::{self, Files};
+use super::{BLANK, Objects, WHOLE_BYTES_MAX, tombstone, zarr};
+use crate::files::{self, AUXILIARY, Files};
 use crate::layout::suffixed;
-use crate::state::Version;
-use crate::storage::{Installed, IsPending, Plan, Storage, each};
+use crate::state::{KeptId, Version};
+use crate::storage::{Installed, IsPending, Plan, Step, Storage, each};
 
 /// How often one object is tried, if something else is written there each time or the store confirms no copy.
 const TRIES: usize = 64;
@@ -30,7 +31,18 @@ pub(super) struct Installer<'a> {
     pub plan: &'a Plan,
     pub is_pending: IsPending<'a>,
     /// Names what it sets aside.
-    pub nonce: String,
+    pub key: u32,
+}
+
+/// What stops a write that comes late.
+#[derive(Clone, Copy, PartialEq)]
+enum Fence {
+    /// The tag that it replaces never returns. A chunk that replaces nothing can land only where no reader looks.
+    Condition,
+    /// Its source was staged so that nothing brings it back.
+    Source,
+    /// Neither holds, so the store is not left to copy it.
+    Upload,
 }
 
 /// An object that is to be copied, and its size.
@@ -45,7 +57,7 @@ impl Installer<'_> {
 
         let displaced: Files = plan.replaced.clone().into_iter().filter(|(_, file)| file.size > 0).collect();
         let keep = |&(suffix, file): &(&String, &Tagged)| {
-            Ok(self.keep(suffix, file.size, &layout.kept(version.number - 1))?.map(|kept| (suffix.clone(), kept)))
+            Ok(self.keep(suffix, file.size, &layout.kept(version.displaces()))?.map(|kept| (suffix.clone(), kept)))
         };
         let kept = each(width, &displaced, keep)?.into_iter().flatten().collect();
         let (indexes, others) = plan.remove_first.iter().partition(|suffix| zarr::is_index(suffix));
@@ -75,21 +87,11 @@ impl Installer<'_> {
         let bucket = &self.objects.bucket;
         let (object, kept) = (suffixed(&self.objects.layout.out, suffix), suffixed(map, suffix));
         for _ in 0..TRIES {
-            if let Some(tag) = self.transfer((&object, size), &kept, None, false)? {
+            if let Some(tag) = self.transfer((&object, size), &kept, None, Fence::Condition)? {
                 return Ok(Some(Tagged { size, tag }));
             }
             match (bucket.head(&object)?, bucket.head(&kept)?) {
                 (Some(now), None) => size = now.size,
-                // A copy of another log may have brought something else under that name.
-                (Some(now), Some(other))
-                    if self.plan.replaced.get(suffix) == Some(&now)
-                        && now != other
-                        && !self.is_same(Some((&kept, other.size)), &object, &now)?
-                        && bucket.head(&object)?.as_ref() == Some(&now) =>
-                {
-                    let name = format!("{}-{:.8}", self.version.number - 1, crate::nonce());
-                    return self.keep(suffix, size, &self.objects.layout.kept(name)).map(|_| None);
-                }
                 (_, kept) => return Ok(kept),
             }
         }
@@ -103,17 +105,26 @@ impl Installer<'_> {
         let is_removed = part.is_some() && self.plan.remove_first.iter().any(|it| it == suffix);
         let recorded = self.plan.replaced.get(suffix);
         let mut expected = recorded.filter(|_| !is_removed).cloned();
-        // A late chunk can land only under a name that no reader asks for.
-        let is_fenced = !suffix.starts_with('/') || files::is_json(suffix);
+        // The old chunks in the version's own arrays are signed, also when they are brought back, and so is all metadata.
+        let array =
+            suffix.get(..suffix.match_indices('/').nth(1).map_or(0, |(end, _)| end + 1)).filter(|it| !it.is_empty());
+        let has_array = |step: &Step| array.is_some_and(|array| step.parts.contains_key(&format!("{array}.zarray")));
+        let is_signed = suffix == AUXILIARY || files::is_json(suffix) || self.plan.steps.iter().any(has_array);
         for attempt in 0..TRIES {
             let tag = expected.as_ref().map(|it| it.tag.as_str());
+            let may_return = expected.as_ref().is_some_and(|it| it.size > 0 && (!is_signed || Some(it) != recorded));
+            let fence = match suffix.starts_with('/') && !files::is_json(suffix) {
+                false => Fence::Source,
+                true if may_return => Fence::Upload,
+                true => Fence::Condition,
+            };
             match (part, tag) {
                 (Some(part), _) => {
-                    if let Some(tag) = self.transfer(part, &object, tag, is_fenced)? {
+                    if let Some(tag) = self.transfer(part, &object, tag, fence)? {
                         return Ok(Some(tag));
                     }
                 }
-                (None, Some(tag)) if !self.delete(suffix, tag)? => {}
+                (None, Some(tag)) if !self.delete(suffix, tag, may_return)? => {}
                 (None, _) => return Ok(None),
             }
             expected = bucket.head(&object)?;
@@ -127,8 +138,8 @@ impl Installer<'_> {
                 return Ok(Some(found.tag.clone()));
             }
             if !self.is_tombstone(suffix, found)? {
-                let name = format!("{}-{:.7}{attempt}", self.version.number - 1, self.nonce);
-                self.keep(suffix, found.size, &layout.kept(name))?;
+                let id = KeptId { key: self.key.wrapping_add(attempt as u32), ..self.version.displaces() };
+                self.keep(suffix, found.size, &layout.kept(id))?;
             }
         }
         Err(io::Error::other(format!("the store does not confirm the write of {object}")))
@@ -154,16 +165,25 @@ impl Installer<'_> {
         Ok(true)
     }
 
-    fn is_tombstone(&self, suffix: &str, found: &Tagged) -> io::Result<bool> {
-        let own = tombstone(suffix).map(|it| self.objects.sign(self.version.draft, it));
-        let Some(own) = own.filter(|own| own.len() as u64 == found.size) else { return Ok(false) };
-        Ok(own.is_empty() || self.objects.read(&suffixed(&self.objects.layout.out, suffix))? == Some(own))
+    fn blank(&self) -> Bytes {
+        self.objects.sign(self.version.draft, BLANK.into())
     }
 
-    /// Says whether the object with this tag is gone.
-    fn delete(&self, suffix: &str, tag: &str) -> io::Result<bool> {
+    fn is_tombstone(&self, suffix: &str, found: &Tagged) -> io::Result<bool> {
+        let read = || self.objects.read(&suffixed(&self.objects.layout.out, suffix));
+        Ok(found.size == 0 || (found.size == self.blank().len() as u64 && read()? == Some(self.blank())))
+    }
+
+    /// Says whether the object with this tag is gone. If that tag `may_return`, the object first gets one that will not.
+    fn delete(&self, suffix: &str, tag: &str, may_return: bool) -> io::Result<bool> {
         let Objects { bucket, layout, .. } = self.objects;
         let object = suffixed(&layout.out, suffix);
+        let blank = self.blank();
+        let mut tag = Some(tag.to_owned());
+        if may_return {
+            tag = self.upload(&object, (&mut &*blank, blank.len() as u64), tag.as_deref(), &|| Ok(true))?;
+        }
+        let Some(tag) = &tag else { return Ok(false) };
         match tombstone(suffix) {
             Some(blank) if !self.objects.conditions()?.on_deletions => {
                 let blank = self.objects.sign(self.version.draft, blank);
@@ -173,37 +193,45 @@ impl Installer<'_> {
         }
     }
 
-    /// Copies an object, and gives the new tag if the store has confirmed that. One that `is_fenced` never lands once
-    /// the draft has been discarded.
+    /// Copies an object, and gives the new tag if the store has confirmed that.
     fn transfer(
         &self,
         (source, size): Source,
         target: &Place,
         expected: Option<&str>,
-        is_fenced: bool,
+        fence: Fence,
     ) -> io::Result<Option<String>> {
-        let Installer { objects, version, .. } = self;
-        let bucket = &objects.bucket;
-        if objects.copies(size)? {
+        let objects @ Objects { bucket, .. } = self.objects;
+        if objects.copies(size)? && fence != Fence::Upload {
             return unless_unconfirmed(bucket.copy(source, target, expected));
         }
-        if size <= WHOLE_BYTES_MAX && !is_fenced {
+        if size <= WHOLE_BYTES_MAX && fence == Fence::Condition {
             return unless_unconfirmed(
                 bucket.get(source, None).and_then(|content| bucket.put(target, content, expected)),
             );
         }
+        let Some(before) = bucket.head(source)?.filter(|found| found.size == size) else { return Ok(None) };
+        let is_unchanged = || Ok(bucket.head(source)?.as_ref() == Some(&before));
+        self.upload(target, (&mut objects.open(source, size)?, size), expected, &is_unchanged)
+    }
+
+    /// Writes an object by an upload that is noted in the draft, and so is aborted before the next commit.
+    fn upload(
+        &self,
+        target: &Place,
+        content: (&mut dyn Read, u64),
+        expected: Option<&str>,
+        is_wanted: &dyn Fn() -> io::Result<bool>,
+    ) -> io::Result<Option<String>> {
+        let bucket = &self.objects.bucket;
         // Not every store that heeds the condition of a put heeds that of an upload.
         let is_as_expected = || Ok::<_, io::Error>(bucket.head(target)?.map(|it| it.tag).as_deref() == expected);
-        let before = bucket.head(source)?.filter(|found| found.size == size);
-        if before.is_none() || !is_as_expected()? {
-            return Ok(None);
-        }
         let watch = |upload: Upload| match upload {
-            Upload::Begun(id) => objects.note(version.draft, target, id),
-            Upload::Sent if bucket.head(source)? == before && is_as_expected()? => Ok(()),
+            Upload::Begun(id) => self.objects.note(self.version.draft, target, id),
+            Upload::Sent if is_wanted()? && (self.is_pending)()? && is_as_expected()? => Ok(()),
             Upload::Sent => Err(ErrorKind::Interrupted.into()),
         };
-        unless_unconfirmed(bucket.upload(target, (&mut objects.open(source, size)?, size), expected, &watch))
+        if is_as_expected()? { unless_unconfirmed(bucket.upload(target, content, expected, &watch)) } else { Ok(None) }
     }
 }
 

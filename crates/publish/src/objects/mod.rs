@@ -24,6 +24,9 @@ const UNNOTED_BYTES_MAX: u64 = 1 << 20;
 /// The folder of those notes in a draft.
 const UPLOADS: &str = "uploads/";
 
+/// A sidecar that says nothing.
+const BLANK: &str = "<PAMDataset/>\n";
+
 /// A tag that no store has given out.
 const NO_TAG: &str = "00000000000000000000000000000000";
 
@@ -152,7 +155,7 @@ impl Objects {
 /// What can take the place of a file that cannot be deleted safely, if anything can.
 fn tombstone(suffix: &str) -> Option<Bytes> {
     if suffix.ends_with(AUXILIARY) {
-        return Some("<PAMDataset/>\n".into());
+        return Some(BLANK.into());
     }
     (!files::is_json(suffix) && !SIDECARS.contains(&suffix)).then(Bytes::new)
 }
@@ -301,6 +304,6 @@ impl Storage for Objects {
     }
 
     fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>> {
-        install::Installer { objects: self, version, plan, is_pending, nonce: nonce() }.run().map(Some)
+        install::Installer { objects: self, version, plan, is_pending, key: crate::random() as u32 }.run().map(Some)
     }
 }

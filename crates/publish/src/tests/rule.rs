@@ -77,18 +77,16 @@ impl Model {
 
     fn check_what_is_kept(&self) {
         let last = self.commits.len() as u64;
+        let has_expired = |number| self.log.expired.iter().any(|(id, _)| id.version == number);
         for &number in self.edited.iter().chain(&[last.saturating_sub(1), last]) {
-            assert!(self.log.expired(number).is_none(), "a version has expired too soon");
+            assert!(!has_expired(number), "a version has expired too soon");
             assert!(
                 number == 0 || self.log.needs(self.commits[number as usize - 1].1),
                 "a kept version loses its pieces"
             );
         }
         for number in (1..last.saturating_sub(1)).filter(|it| !self.edited.contains(it) && !self.log.is_pending) {
-            assert!(
-                self.log.expired(number).is_some() && !self.log.needs(self.commits[number as usize - 1].1),
-                "a version stays"
-            );
+            assert!(has_expired(number) && !self.log.needs(self.commits[number as usize - 1].1), "a version stays");
         }
     }
 }

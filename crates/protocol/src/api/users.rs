@@ -21,7 +21,7 @@ pub struct UsersVersion {
     /// How many rows there are.
     pub rows: u64,
     /// The sum of their hashes.
-    pub(crate) digest: u64,
+    pub digest: u64,
 }
 
 impl UsersVersion {

@@ -610,7 +610,7 @@ def test_a_file_that_is_put_there_between_a_leaders_commit_and_its_successor_is_
     (out / "map.vrt").write_bytes(b"the only copy")
     with leader_dying_at_its_commit(up, monkeypatch) as (cluster, store, _, job, kill_leader):
         store.upload(out)
-        ending(cluster, job, node := kill_leader())
+        assert ending(cluster, job, node := kill_leader()) == "done"
         assert_only_copy_outlasts_later_maps(cluster, store, "map.vrt", node)
 
 
@@ -724,6 +724,8 @@ def test_a_file_that_is_put_there_while_the_leader_waits_is_kept(up, monkeypatch
         alice, url = add(cluster, "alice"), f"{store.url}/map.vrt"
         publish(cluster, alice, url)
         assert struck.is_set()
+        if moment == "after the commit":
+            assert publish(cluster, alice, url, seed=2) == "refused"
         assert_only_copy_outlasts_later_maps(cluster, store, "map.vrt")
 
 

@@ -312,12 +312,28 @@ def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, sto
     else:
         # The confidence has been committed, and the map too if it is the victim. The next writer installs them.
         assert all(after[key] == before[key] for key in before if key.startswith("map"))
-        assert set(before.values()) <= set(after.values())
+        assert set(before.values()) <= set(after.values()) and "is committed" in status["reason"]
         store.s3.download(seen := tmp_path / "seen")
         rasters.run("label", EARLIER, "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif")
         shown = expected if victims == LAST_PIECE else tmp_path
         assert (values_of(seen / "sure.zarr") == values_of(shown / "sure.tif")).all()
     assert (cluster.fetch(job) == values_of(expected / "map.tif")).all()
+
+
+def test_a_cancel_removes_the_pieces_of_a_job_whose_log_was_deleted(cluster, store):
+    store.strike(*LAST_DRAFTED)
+    job = detach(cluster, MODEL, "-o", f"{store.s3.url}/map.zarr")
+    assert store.struck.wait(rig.HANG_SECONDS)
+    [earlier] = store.struck_keys
+    for key in store.s3.keys():
+        store.s3.client.delete_object(Bucket=store.s3.bucket, Key=key)
+    cluster.kill(*cluster.leader_and_publisher())
+    [later] = rig.until(lambda: store.struck_keys - {earlier}, "a piece under a new claim")
+    draft = "/".join(later.split("/")[:4])
+    rig.until(lambda: any(key.startswith(draft) for key in store.keys()), "its other pieces")
+    cluster.ask("cancel", job)
+    assert ending(cluster, job)["state"] == "cancelled"
+    assert not [key for key in store.keys() if key.startswith((draft, "map.zarr"))]
 
 
 def test_a_cancel_removes_the_pieces_even_if_the_leader_dies(cluster, store):

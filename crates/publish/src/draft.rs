@@ -409,13 +409,7 @@ impl Draft {
             self.may_be_committed.store(true, SeqCst);
             let Ok(committed) = self.log.append(Event::Commit(plan.clone()), next).map_err(failed)? else { continue };
             let (number, kept) = committed.current.as_ref().map(|it| (it.number, it.displaces())).expect("it is ours");
-            let state = self.log.install(committed, Some(&plan)).map_err(|cause| {
-                let fix = format!(
-                    "the new version is committed, and `seamline versions {}` puts it in place",
-                    self.log.place()
-                );
-                failed(io::Error::new(cause.kind(), format!("{cause}; {fix}")))
-            })?;
+            let state = self.log.install(committed, Some(&plan)).map_err(|cause| self.log.uninstalled(cause))?;
             if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
                 self.log.collect(&state);
                 let is_set_aside = state.retained.iter().any(|(id, _)| *id == kept);
@@ -497,7 +491,9 @@ impl Draft {
     pub fn finish(&self) -> Result<Standing, OutputError> {
         loop {
             match self.trace()? {
-                (Standing::Committed, state) => drop(self.log.settle(state).map_err(|cause| self.log.failed(cause))?),
+                (Standing::Committed, state) => {
+                    drop(self.log.settle(state).map_err(|cause| self.log.uninstalled(cause))?)
+                }
                 (Standing::Published, state) => {
                     self.log.collect(&state);
                     return Ok(Standing::Published);
@@ -555,5 +551,44 @@ impl Draft {
         let mut compare =
             || own.rewind().and(Ok(hash(&mut own)? == hash(&mut self.log.storage.open(self.log.place(), 0)?)?));
         compare().unwrap_or(false)
+    }
+}
+
+impl Log {
+    fn uninstalled(&self, cause: io::Error) -> OutputError {
+        let fix = format!("the new version is committed, and `seamline versions {}` puts it in place", self.place());
+        self.failed(io::Error::new(cause.kind(), format!("{cause}; {fix}")))
+    }
+
+    /// [Withdraws](Draft::withdraw) all claims that name this job, for one who does not have them. Says whether the job
+    /// has published the current version.
+    pub fn withdraw_claims_of(&self, job: &str) -> Result<bool, OutputError> {
+        let failed = |cause| self.failed(cause);
+        let is_the_jobs = |author: &Author| author.job.as_deref() == Some(job);
+        let last_committed = |state: &State| state.current.as_ref().map_or(0, |it| it.draft.claim.number);
+        loop {
+            let mut claims = Vec::new();
+            let tail = self.follow(last_committed(&self.tail).max(1), |record| {
+                if matches!(&record.event, Event::Claim { author, .. } if is_the_jobs(author)) {
+                    claims.push(record.state.at);
+                }
+            });
+            let state = tail.map_err(failed)?.unwrap_or_default();
+            claims.retain(|claim| claim.number > last_committed(&state));
+            if let Some(&open) = claims.iter().find(|claim| !state.withdrawn.contains(&claim.number)) {
+                drop(self.append(Event::Withdrawal, state.without(open)).map_err(failed)?);
+                continue;
+            }
+            if !claims.is_empty() && matches!(self.place(), Place::Url(_)) {
+                std::thread::sleep(LATE_WRITES);
+            }
+            // What is left costs only room, until the next commit.
+            let _ = self.discard_drafts(&state, |draft| claims.contains(&draft.claim));
+            let is_committed = state.current.as_ref().is_some_and(|it| is_the_jobs(&it.author));
+            if is_committed && state.is_pending {
+                self.settle(state).map_err(|cause| self.uninstalled(cause))?;
+            }
+            return Ok(is_committed);
+        }
     }
 }

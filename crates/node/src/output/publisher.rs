@@ -247,17 +247,19 @@ impl Attempt<'_> {
 
     /// Gives the names of the files, if they had been committed already.
     async fn withdraw(&self) -> Result<Option<String>, Fault> {
-        let Some(claims) = self.reservation.claims.clone() else { return Ok(None) };
-        match self.child.call(Call::Withdraw(self.to.clone(), claims)).await {
-            Err(Fault::Unseen) if self.node_that_sees_the_claims().await?.is_none() => Ok(None),
-            outcome => outcome,
+        if let Some(claims) = self.reservation.claims.clone() {
+            match self.child.call(Call::Withdraw(self.to.clone(), claims)).await {
+                Err(Fault::Unseen) if self.node_that_sees_the_claims().await?.is_none() => {}
+                outcome => return outcome,
+            }
         }
+        self.child.call(Call::WithdrawRenewed(self.to.clone(), self.status.job)).await
     }
 
     /// Waits until another machine sees the commit. If none can read the log any longer, it has to do that one saw the
     /// folder when the claim was made there.
     async fn await_witness(&self, reservation: &Reservation) -> Result<(), Fault> {
-        let claims = reservation.claims.as_ref().expect("only a claim is committed");
+        let Some(claims) = &reservation.claims else { return Ok(()) };
         loop {
             let testimony = self.service.testimony_on(&self.to, claims, |standing| *standing == Standing::Published);
             let Testimony::Unconfirmed(answers) = testimony.await? else { return Ok(()) };

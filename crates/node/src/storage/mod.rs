@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use seamline_io::OutputError;
 use seamline_job::{Claims, Destination, Positions, Standing};
 use seamline_protocol::JobId;
+use seamline_publish::Log;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -32,6 +33,8 @@ pub(crate) enum Call {
     Write(Box<Writing>),
     /// The same if they had been committed, and otherwise nothing.
     Withdraw(Destination, Claims),
+    /// The same for those that were [made again](Call::ClaimAgain), which only the logs know.
+    WithdrawRenewed(Destination, JobId),
     /// Nothing.
     MakeProbe(Destination, u64),
     /// Whether it is there.
@@ -124,6 +127,13 @@ impl Call {
                 Standing::Unseen => return Err(Fault::Unseen),
                 _ => json!(to.finish(&claims)?),
             },
+            Call::WithdrawRenewed(to, job) => {
+                let mut is_published = true;
+                for path in to.paths() {
+                    is_published &= Log::read(path)?.withdraw_claims_of(&job.to_string())?;
+                }
+                json!(is_published.then(|| to.path.display().to_string()))
+            }
             Call::MakeProbe(to, nonce) => json!(probe::make(&to, nonce)?),
             Call::SeeProbe(to, nonce) => json!(probe::is_there(&to, nonce)?),
             Call::RemoveProbe(to, nonce) => json!(probe::remove(&to, nonce)?),

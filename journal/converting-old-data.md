@@ -37,3 +37,7 @@ To write a result, a node decoded the job's whole spec, with every type of every
 Within one format, a job without its engine pauses, because old nodes may return. After a conversion they cannot, so the job fails and says what to do. Its saved round is archived like any other.
 
 For `--state` there was no way to fetch at all, so `fetch --state` is new. The job's own command serves a finished result only if today's description of the model confirms all of the old one, the tasks are equal, and no option was added. That fails for rasters of 0.2.0, which stamped files differently. Silently running the job again would always be right, but could take hours where the user expects seconds.
+
+## Under load
+
+I killed a five-node cluster of each old release while three clients submitted detached jobs, and started it with the new one. All 170 confirmed jobs were there: 141 done and published, and 29 failed as unfinished. In each format the owner of an old map could replace it, and another user could not.

@@ -34,7 +34,7 @@ We cut the Dubai network's 16 scenes into 64 cases (two chips of 64 pixels, one 
 | Sigmoids as logits | All lie from 0 to 1, on both sides of a half, and the first or last twentieth holds twice what the fourth from that end does | 64 of 64 | 0 of 64 |
 | One sigmoid as a logit | It varies, is never negative, and ends at 1, or spans 100 or 255 | 64 of 64 | 0 of 64 |
 | Shifted logits as probabilities | In 95% of the pixels no class has less than a quarter of the best, and the sums vary | 58 of 64 | 0 of 128 |
-| One band of percent | See below | 113 of 216 | 0 of 320 |
+| One band of percent | See below. These figures are from before its last clause | 113 of 216 | 0 of 320 |
 | One band of 0 and 1 | It holds a 1, and nothing from 2 to 254 | By definition | **10 of 320** |
 | Classes last, with unnamed axes | Neighbours would agree on the best class three times as often that way, and at least 15% of the time | 44 of 48 | 0 of 48 |
 | An alpha as a class | The other bands add up by themselves in 90% of its lit pixels; or 99% of it is clear or opaque, with a rival of 64 or more in a tenth | Made-up files only | 0 of 192 |
@@ -57,10 +57,39 @@ Percent and a rare class overlap, so every rule misses some or refuses some. Thi
 
 The last two are close. We took the one that lets a band pass which ends at 90. The percent that it misses belongs to a class of which the network is nowhere sure, and that still gives a map without the class.
 
+A second search used 23 cuts of each scene, and so 1,840 sound bands, of which 192 end between 51 and 100. Each row adds to the rule above. The last column weighs each band of percent by its pixels above 50, which are those that the map gets wrong.
+
+| Also refused if | Sound, of 1,840 | Percent, of 1,061 | Its wrong pixels |
+|---|---|---|---|
+| Nothing more | 0 | 473 | 92% |
+| Anything is above 50 | 192 | 1,061 | 100% |
+| Anything is above 90 | 38 | 585 | 96% |
+| 1,024 pixels are above 50 | 2 | 699 | 99% |
+| 512 are above 75 | 0 | 602 | 98% |
+| 128 are above 70, and neighbours differ less there than around 50, as a sigmoid's do near its end | 2 | 754 | 99% |
+| **One is above 90, and 256 are above 80** | 0 | 556 | 96% |
+
+On fresh cuts of the same scenes, the last row raised the refusals from 471 to 543 of 1,092, and refused no sound band. The three rules before the last catch more, but refuse a band that levels off at 0.3, as that of a network which is never sure does, or the mean of three of which one sees the class.
+
+No rule can catch all. A probability *p* in percent and the probability 0.39 *p* out of 255 are the same bytes, so only a belief about networks separates them. To refuse all that ends between 51 and 100 would stop one sound band in ten.
+
+### A map of classes as one probability
+
+Its codes are low, so it gave a map of one class. A probability with so few values passes through each on its way to the next, while any class may border on any other. So we count the places in a row where three equal pixels meet three others, and refuse if 64 of them, and a tenth of all, skip a value that occurs elsewhere. This is from NumPy, on the fresh cuts:
+
+| Input | Whole scenes | Chips of 256 | Chips of 64 |
+|---|---|---|---|
+| The network's best class, where there are two or more | 16 of 16 | 76 of 94 | 21 of 208 |
+| Sound bands | 0 of 80 | 0 of 480 | 0 of 1,280 |
+| Sound bands, enlarged 3, 8 or 16 times by repeating pixels | 0 of 240 | 9 of 1,440 | 181 of 3,840 |
+
+We had expected flat patches to be proof enough, but an enlarged probability has them too. With up to 32 values, a quarter of those that were enlarged 8 or 16 times were refused. So a raster without single pixels may have only 8 values, and any other 24. Two classes have no value to skip, and pass unless they are 0 and 1. Codes above 100 end the sample, and pass too.
+
 ## What is read, and not refused
 
 - **An alpha after three probabilities** has one meaning. The verdict is stored in the job's description, so nodes do not sample. If the sample meets no data, the band stays a class, and the first pixel that contradicts this ends the job.
 - **A pixel whose probabilities are all 0** is a hole. This needs no sample, but any raster of probabilities may now have holes. Labeling took 3.56 s before and 3.58 s after with 180 classes, and 16.4 s and 14.1 s with five, which is within that machine's noise.
+  The nodata value meets no class: a map of 256 declares none, and a legend with the code 255 has 16 bits, as before. But xarray now shows a Zarr's labels as floats. To declare the value only where a hole turns up, the publisher would have to know of the holes in pieces that an earlier publisher has stored, and nothing records those.
 - **Logits that are all 0** stay data, although a plain `gdalwarp` leaves such a collar. It is also how one says that a cloud hides the ground.
 
 ## Wrong guesses

@@ -7,6 +7,7 @@ import rasterio.shutil
 import chips
 import jobs
 import rasters
+import writers
 from chips import HOLES, LOGITS, NAMES, PROBABILITIES, TRUTH, WITH_HOLES, follow, in_format, label, refusal, write
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -17,6 +18,8 @@ NOISE = np.random.default_rng(2).random(LOGITS.shape, np.float32)
 HARD = np.arange(5)[:, None, None] == TRUTH
 THREE = rasters.softmax(np.float32(4 * (np.arange(3)[:, None, None] == TRUTH % 3)) + NOISE[:3])
 ALPHA = np.uint8(255 * ~HOLES)[None]
+PARCELS = NOISE[:1, ::4, ::4].repeat(4, 1).repeat(4, 2)
+RAMP = np.linspace(0, 1, TRUTH.shape[1]) * np.ones_like(NOISE[:1])
 
 MISTAKES = {
     "a softmax": (PROBABILITIES, "logits", "look like probabilities"),
@@ -32,6 +35,9 @@ MISTAKES = {
     "logits in bytes": (np.uint8(128 + 16 * LOGITS), "probabilities", "look like logits"),
     "one band of percent": (np.uint8(100 * PROBABILITIES[1:2]), "probabilities", "percent"),
     "percent with a flag": (np.uint8(np.where(HOLES, 254, 100 * PROBABILITIES[1:2])), "probabilities", "percent"),
+    "percent that is seldom sure": (np.uint8((TRUTH > 1) * (81 + 10.1 * NOISE[:1])), "probabilities", "percent"),
+    "a map of classes": (np.uint8(5 * PARCELS), "probabilities", "map of classes"),
+    "a speckled map of codes": (10 * np.uint8(1 + 10 * np.where(NOISE[1] < 0.03, NOISE[2], PARCELS)), "probabilities", "map of classes"),
     "one band of 0 and 1": (np.uint8(HARD[1:2]), "probabilities", "0 and 1"),
     "five classes and an alpha": (np.concatenate([np.uint8(255 * PROBABILITIES), ALPHA]), "probabilities", "alpha"),
     "logits and an alpha": (np.concatenate([LOGITS, ALPHA]), "logits", "alpha"),
@@ -53,6 +59,9 @@ SOUND = {
     "an undecided network": (np.uint8(49 + 9 * HARD), "probabilities"),
     "a rare class": (np.uint8(100 * NOISE[:1] * NOISE[1:2] * NOISE[2:3]), "probabilities"),
     "a class that is never sure": (np.uint8(3 + 57 * HARD[1:2]), "probabilities"),
+    "a faint class in terraces": (np.uint8(5.9 * RAMP), "probabilities"),
+    "a faint class in noise": (np.uint8(5 * NOISE[:1]), "probabilities"),
+    "a rare class that was enlarged": (np.uint8(80 * PARCELS**4), "probabilities"),
     "a class that is nowhere": (np.uint8([DESERT]), "probabilities"),
     "a mask of 0 and 255": (np.uint8(255 * HARD[1:2]), "probabilities"),
     "a hard map as logits": (np.float32(HARD), "logits"),
@@ -103,6 +112,22 @@ def test_the_way_round_gives_the_right_map(tmp_path, name, wanted):
     values, scores, _ = MISTAKES[name]
     mended = follow(refusal(tmp_path, write(tmp_path / "my scores.tif", values), scores=scores), tmp_path / "b.tif")
     assert label(tmp_path, mended, scores=scores).shows(wanted)
+
+
+@pytest.mark.parametrize("classes, nodata", [(255, 255), (256, None)])
+def test_the_last_class_is_never_the_nodata_value(tmp_path, classes, nodata):
+    truth = np.arange(32 * 32).reshape(32, 32) // 4 % classes
+    scores = write(tmp_path / "a.tif", np.uint8(250 * (np.arange(classes)[:, None, None] == truth)))
+    writers.succeed("label", scores, "--scores", "probabilities", "--smoothing", 0.01, "-o", tmp_path / "map.tif")
+    with rasterio.open(tmp_path / "map.tif") as found:
+        assert (found.dtypes, found.nodata) == (("uint8",), nodata) and np.array_equal(found.read(1), truth)
+
+
+def test_256_probabilities_of_0_are_data_only_if_trusted(tmp_path):
+    scores = write(tmp_path / "a.tif", np.uint8(250 * (np.arange(256)[:, None, None] == TRUTH) * ~HOLES))
+    assert "--trust-input" in refusal(tmp_path, scores, scores="probabilities")
+    found = label(tmp_path, scores, "--trust-input", scores="probabilities")
+    assert np.array_equal(found.labels[~HOLES], TRUTH[~HOLES])
 
 
 def in_a_corner(values, side, fill=0):

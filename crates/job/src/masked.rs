@@ -67,7 +67,8 @@ impl Masked {
         }
         let holes = Holes::find(&*self.grid, self.tiling.rect(turn.tile))?;
         if !holes.is_empty() && self.grid.shape().labels == LABELS_MAX {
-            let why = "has 256 classes, which leaves no label for its pixels without data; fill them, or drop a class";
+            let why = "has 256 classes, which leaves no label for its pixels without data; fill them, drop a class, \
+                       or if they are only probabilities of 0, give --trust-input";
             return Err(InputError::Invalid(format!("{} {why}", self.grid.name())));
         }
         Ok(holes)

@@ -17,6 +17,8 @@ pub(in crate::read) enum Mistake {
     ZerosAndOnes,
     /// One band that has a palette or few bits, and never reaches a half.
     CodesAsProbability,
+    /// One band of flat patches that never reaches a half.
+    LabelsAsProbability,
     AlphaAsClass,
     ClassAsAlpha,
     /// Some pixels have this value in every band.
@@ -62,6 +64,10 @@ impl Mistake {
             Mistake::CodesAsProbability => (
                 "it has a palette or fewer than 8 bits, and as a probability out of 255 it never reaches a half".into(),
                 "give a network's scores, and not a map of classes".into(),
+            ),
+            Mistake::LabelsAsProbability => (
+                "it looks like a map of classes, and as a probability out of 255 it never reaches a half".into(),
+                "give a network's scores, or a band of 0 and 1 for each class with --scores logits".into(),
             ),
             Mistake::ClassAsAlpha => (
                 "its fourth band is called alpha and would be a mask, but looks like the probability of a class".into(),

@@ -6,10 +6,11 @@
 mod alpha;
 mod layout;
 mod mistake;
+mod patches;
 mod sample;
 mod scores;
 
-use seamline_model::{InputError, Rect};
+use seamline_model::{InputError, LABELS_MAX, Rect};
 
 use super::Raster;
 use super::view::{AlphaBand, Blank, View};
@@ -62,6 +63,8 @@ impl Raster {
         let blank = match are_logits {
             _ if self.header.bands == 1 => None,
             true => (self.header.has_holes && !self.header.is_whole).then_some(Blank::MinusInfinity),
+            // No label would be left for such a hole, so the job would be refused.
+            false if is_trusted && self.header.bands == LABELS_MAX => None,
             false => Some(Blank::Zero),
         };
         self.viewed(View { blank, ..View::default() }).look_at_scores(are_logits, window, is_trusted)

@@ -35,6 +35,9 @@ pub(super) trait Tally {
     /// Takes what a pixel without data holds.
     fn add_hole(&mut self, _pixel: &[f32]) {}
 
+    /// The next pixel is no neighbour of the last.
+    fn end_row(&mut self) {}
+
     /// Takes the scale and the offset of the last band.
     fn note_scale(&mut self, _scale: [f32; 2]) {}
 
@@ -73,8 +76,11 @@ impl Raster {
             for stripe in rects::parts(square, rows, extent.width) {
                 image.read(stripe, &mut pixels)?;
                 for tally in &mut *tallies {
-                    for (pixel, &is_valid) in pixels.values.chunks_exact(bands).zip(&pixels.valid) {
-                        if is_valid { tally.add(pixel) } else { tally.add_hole(pixel) }
+                    for (row, valid) in pixels.values.chunks(stripe.width * bands).zip(pixels.valid.chunks(stripe.width)) {
+                        for (pixel, &is_valid) in row.chunks_exact(bands).zip(valid) {
+                            if is_valid { tally.add(pixel) } else { tally.add_hole(pixel) }
+                        }
+                        tally.end_row();
                     }
                 }
             }

@@ -1,5 +1,6 @@
 //! Whether values are the kind of score that they are said to be.
 
+use super::patches::Patches;
 use super::{Mistake, Tally, Verdict};
 use crate::Header;
 
@@ -157,26 +158,41 @@ pub(super) struct OneByte {
     may_hold_codes: bool,
     /// The pixels with each value.
     counts: [u64; 256],
+    patches: Patches,
 }
 
 impl OneByte {
     pub fn new(header: &Header) -> OneByte {
-        OneByte { is_whole: header.is_whole, may_hold_codes: header.doubts.may_hold_codes, counts: [0; 256] }
+        OneByte { is_whole: header.is_whole, may_hold_codes: header.doubts.may_hold_codes, counts: [0; 256], patches: Patches::default() }
     }
 }
 
 impl Tally for OneByte {
     fn add(&mut self, pixel: &[f32]) {
         self.counts[usize::from(pixel[0] as u8)] += 1;
+        self.patches.add(pixel[0] as u8);
+    }
+
+    fn add_hole(&mut self, _: &[f32]) {
+        self.patches.interrupt();
+    }
+
+    fn end_row(&mut self) {
+        self.patches.interrupt();
     }
 
     /// The bytes of a rare class thin out towards their greatest. Percent pile up below 100, and end there, but for flags.
     fn verdict(&self) -> Verdict {
         let count = |least: usize, most: usize| self.counts[least..=most].iter().sum::<u64>();
         let (likely, sure) = (count(51, 100), count(91, 100));
+        let piles_up = sure >= 4 * PIXELS_MIN
+            || (sure >= PIXELS_MIN && 8 * sure >= likely)
+            || (sure > 0 && count(81, 100) >= 16 * PIXELS_MIN);
         if !self.is_whole || count(if self.may_hold_codes { 128 } else { 101 }, 250) > 0 {
             Verdict::Sound
-        } else if sure >= 4 * PIXELS_MIN || (sure >= PIXELS_MIN && 8 * sure >= likely) {
+        } else if self.patches.are_classes(&self.counts) {
+            Verdict::Mistaken(Mistake::LabelsAsProbability)
+        } else if piles_up {
             Verdict::Mistaken(Mistake::Percent)
         } else if count(1, 1) > 0 && count(2, 254) == 0 && count(255, 255) < count(1, 1) {
             Verdict::Mistaken(Mistake::ZerosAndOnes)

@@ -27,7 +27,8 @@ MAY_USE = {
     "publish": {"io", "store"},
     "raster": {"model", "io", "store", "publish"},
     "job": {"publish", "learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
-    "node": {"model", "protocol", "import", "io", "job", "publish"},
+    "upgrade": {"learn", "protocol"},
+    "node": {"model", "protocol", "import", "io", "job", "publish", "upgrade"},
     "cli": {"publish", "learn", "model", "grid-labeling", "io", "job", "node"},
     "python": {"model", "io", "raster", "job", "node", "cli"},
     "sim": {"model", "grid-labeling", "protocol", "import", "io", "job"},
@@ -160,8 +161,7 @@ def test_every_entry_reaches_the_changelog():
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     ids = r"\b[A-Z]\d+\b"
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    listed = re.findall(ids, " ".join(re.findall(r"^- \*\*(.*?)\*\*", section, re.MULTILINE)))
+    listed = re.findall(ids, " ".join(re.findall(r"<!--(.*?)-->", (ROOT / "docs/limits.md").read_text())))
     tests = "".join(path.read_text() for path in (ROOT / "tests").rglob("*.py"))
     rust = "".join(path.read_text() for path in (ROOT / "crates").rglob("*.rs"))
     marks = re.findall(r"mark\.known_bug\((.*?)\)", tests)

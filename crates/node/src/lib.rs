@@ -39,6 +39,7 @@ mod privacy;
 mod quarantine;
 mod quota;
 mod recent_log;
+mod release;
 mod sample;
 mod service;
 mod storage;

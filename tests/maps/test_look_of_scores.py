@@ -37,7 +37,11 @@ MISTAKES = {
     "percent with a flag": (np.uint8(np.where(HOLES, 254, 100 * PROBABILITIES[1:2])), "probabilities", "percent"),
     "percent that is seldom sure": (np.uint8((TRUTH > 1) * (81 + 10.1 * NOISE[:1])), "probabilities", "percent"),
     "a map of classes": (np.uint8(5 * PARCELS), "probabilities", "map of classes"),
-    "a speckled map of codes": (10 * np.uint8(1 + 10 * np.where(NOISE[1] < 0.03, NOISE[2], PARCELS)), "probabilities", "map of classes"),
+    "a speckled map of codes": (
+        10 * np.uint8(1 + 10 * np.where(NOISE[1] < 0.03, NOISE[2], PARCELS)),
+        "probabilities",
+        "map of classes",
+    ),
     "one band of 0 and 1": (np.uint8(HARD[1:2]), "probabilities", "0 and 1"),
     "five classes and an alpha": (np.concatenate([np.uint8(255 * PROBABILITIES), ALPHA]), "probabilities", "alpha"),
     "logits and an alpha": (np.concatenate([LOGITS, ALPHA]), "logits", "alpha"),

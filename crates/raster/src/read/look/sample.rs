@@ -76,7 +76,9 @@ impl Raster {
             for stripe in rects::parts(square, rows, extent.width) {
                 image.read(stripe, &mut pixels)?;
                 for tally in &mut *tallies {
-                    for (row, valid) in pixels.values.chunks(stripe.width * bands).zip(pixels.valid.chunks(stripe.width)) {
+                    for (row, valid) in
+                        pixels.values.chunks(stripe.width * bands).zip(pixels.valid.chunks(stripe.width))
+                    {
                         for (pixel, &is_valid) in row.chunks_exact(bands).zip(valid) {
                             if is_valid { tally.add(pixel) } else { tally.add_hole(pixel) }
                         }

@@ -163,7 +163,12 @@ pub(super) struct OneByte {
 
 impl OneByte {
     pub fn new(header: &Header) -> OneByte {
-        OneByte { is_whole: header.is_whole, may_hold_codes: header.doubts.may_hold_codes, counts: [0; 256], patches: Patches::default() }
+        OneByte {
+            is_whole: header.is_whole,
+            may_hold_codes: header.doubts.may_hold_codes,
+            counts: [0; 256],
+            patches: Patches::default(),
+        }
     }
 }
 

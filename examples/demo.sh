@@ -3,6 +3,6 @@
 set -euo pipefail
 
 python examples/landsat.py out/raleigh
-seamline learn out/raleigh/train --legend out/raleigh/legend.json -o out/weights.json
-seamline label out/raleigh/mosaic.vrt --weights out/weights.json -o out/map.tif
+seamline learn out/raleigh/scored/train --scores probabilities --legend out/raleigh/legend.json -o out/weights.json
+seamline label out/raleigh/probabilities.tif --guide out/raleigh/mosaic.vrt --weights out/weights.json -o out/map.tif
 python examples/compare.py out/raleigh out/map.tif out/demo.png

@@ -7,6 +7,7 @@ carries a copy, so pip fetches that (2.5 MB). Nothing of the package is installe
     train/*/, held-out/*/   12 scenes and 4 more, each with features.tif and annotations.tif
     mosaic.vrt              all 16 as one image
     probabilities.tif       what a simple classifier makes of each pixel alone. It stands in for your network
+    scored/                 the same scenes for `learn --scores`: those probabilities, with the image as their guide
     legend.json             the classes' names and colours
 """
 import hashlib
@@ -109,7 +110,12 @@ def main(folder):
         write(folder / name / "annotations.tif", classes[None][part], UNLABELED, place["crs"], corner)
         if name.startswith("held-out"):
             training[part] = UNLABELED
-    write(folder / "probabilities.tif", classify(bands, training), np.nan, **place)
+    probabilities = classify(bands, training)
+    write(folder / "probabilities.tif", probabilities, np.nan, **place)
+    layers = {"features": (probabilities, np.nan), "guide": (bands, NO_DATA), "annotations": (classes[None], UNLABELED)}
+    for (name, window), (role, (values, nodata)) in product(scenes().items(), layers.items()):
+        corner = rasterio.windows.transform(window, place["transform"])
+        write(folder / "scored" / name / f"{role}.tif", values[(..., *window.toslices())], nodata, place["crs"], corner)
     (folder / "mosaic.vrt").write_text(mosaic(bands.shape, **place))
     legend = [{"name": name, "color": colour} for name, colour in CLASSES.items()]
     (folder / "legend.json").write_text(json.dumps({"classes": legend}, indent=1))

@@ -68,11 +68,14 @@
 mod api;
 mod codec;
 mod compute;
+#[allow(missing_docs, reason = "what `stored` exports is no interface")]
 mod control;
 mod gateway;
+#[allow(missing_docs, reason = "what `stored` exports is no interface")]
 mod job;
 mod log;
 mod node;
+#[allow(missing_docs, reason = "what `stored` exports is no interface")]
 mod runtime;
 #[cfg(test)]
 mod tests;
@@ -96,3 +99,16 @@ pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtc
 pub use runtime::storage::epoch_of;
 pub use transport::link::Packet;
 pub use transport::message::Lane;
+
+/// What nodes and etcd keep, for the crate that converts earlier formats into it.
+#[doc(hidden)]
+pub mod stored {
+    pub use crate::codec::tagged;
+    pub use crate::control::leader::{USERS_KEY, etcd_key};
+    pub use crate::control::leadership::Leadership;
+    pub use crate::job::ledger::{Delta, Header, Ledger, Part};
+    pub use crate::job::result::{ShardResult, report_key};
+    pub use crate::job::state::{KeyHash, Outcome, State, Tombstone};
+    pub use crate::runtime::storage::frame::prefix as frame_prefix;
+    pub use crate::runtime::storage::{Key, SegmentId, file_name};
+}

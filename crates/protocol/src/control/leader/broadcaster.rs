@@ -160,6 +160,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
         ledgers,
         knows_every_job,
         view,
+        wall: cx.wall,
         lender,
         discard: std::mem::take(&mut peer.discard),
         rejected: peer.rejected.clone(),

@@ -234,3 +234,52 @@ def test_a_graphs_weights_refuse_other_units_too(tmp_path):
     jobs.succeed("label", tmp_path / "same", *flags)
     assert "other units" in refusal("label", tmp_path / "other", *flags)
     jobs.succeed("label", tmp_path / "other", *flags, "--trust-input")
+
+
+def test_the_trust_shows_which_ground_is_familiar_alone_and_on_a_cluster(folder, learned, mosaic, weights, tmp_path):
+    def maps(name, *flags):
+        paths = tmp_path / f"{name}.tif", tmp_path / f"{name}-trust.tif"
+        jobs.succeed("label", *mosaic, *weights, "-o", paths[0], "--trust-map", paths[1], *flags)
+        return np.array([band(path) for path in paths])
+
+    wanted = maps("alone")
+    trust = wanted[1]
+    assert trust[:240, :150].mean() > 0.8 and trust[:, 320:].max() == 0 and np.isnan(trust[250:262, 100:140]).all()
+    assert np.mean(wanted[0] == np.load(folder / "truth.npy")) > 0.93
+    assert np.array_equal(maps("part", "--window", "7,133,90x170")[1], trust[7:97, 133:303])
+    cluster = "--cluster", tmp_path / "cluster"
+    try:
+        jobs.succeed("cluster", "up", cluster[1], "--nodes", 3, "--threads", 1, "--allow-read", folder)
+        for name, flags in (("shared", cluster), ("uploaded", (*cluster, "--upload"))):
+            assert np.array_equal(maps(name, *flags), wanted, equal_nan=True)
+            job = jobs.learn(folder / "train", "--scores", "logits", "--windows", 1, *flags)
+            assert job.labels.tobytes() == learned.labels.tobytes()
+    finally:
+        jobs.run("cluster", "down", cluster[1])
+
+
+def test_only_weights_have_a_trust(mosaic, tmp_path):
+    flags = "-o", tmp_path / "map.tif", "--trust-map", tmp_path / "trust.tif"
+    assert "--trust-map" in refusal("label", *mosaic, "--scores", "logits", *flags)
+
+
+def test_python_learns_from_arrays_and_from_the_stores_of_predict(tmp_path):
+    seamline = pytest.importorskip("seamline")
+
+    def network(window):
+        distances = np.linalg.norm(window - COLOURS[:, :, None, None], axis=1)
+        return np.float32(-distances[[0, 2, 1, 3]] / 20)
+
+    for seed in range(3):
+        _, truth, image = scene(seed)
+        guide = tif(tmp_path / f"scenes/{seed}/guide.tif", image)
+        tif(guide.with_name("annotations.tif"), truth)
+        store = seamline.predict(network, guide, guide.with_name("features.zarr"))
+    image = np.moveaxis(image, 2, 0)
+    for scenes, model, kind in (
+        (tmp_path / "scenes", store, "probabilities"),
+        ([seamline.Scene(network(image), truth, image)], network(image), "logits"),
+    ):
+        learned = seamline.learn(scenes, scores=kind, windows=0, threads=2)
+        result = seamline.label(model, weights=learned, guide=image, trust_map=tmp_path / f"{kind}.tif")
+        assert np.mean(result.labels == truth) > 0.95 and band(tmp_path / f"{kind}.tif").mean() > 0.8

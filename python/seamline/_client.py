@@ -37,9 +37,9 @@ class Client:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
         # To stage a lazy array may take hours, and a map that is begun meanwhile must stay.
-        paths = (output, options.get("confidence"))
-        path, confidence = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
-        seen = None if path is None else wait(self._cluster().positions(path, confidence))
+        paths = (output, options.get("confidence"), options.get("trust_map"))
+        path, confidence, trust_map = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
+        seen = None if path is None else wait(self._cluster().positions(path, confidence, trust_map))
         with Stage() as stage:
             keywords = stage.keywords(model, options | self._access() | {"output": output})
             name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins, seen=seen), progress)
@@ -125,18 +125,20 @@ class Job:
         *,
         window: tuple[int, int, int, int] | None = None,
         confidence: Place | None = None,
+        trust_map: Place | None = None,
         overwrite: bool = False,
         progress: Progress = None,
     ) -> Any:
         """The best `Labeling`, `Marginals` or `Weights` saved so far. `window` is (top, left, height, width)."""
-        return self._fetch(places_of(output, confidence), output, window, confidence, overwrite, progress)
+        places = places_of(output, confidence, trust_map)
+        return self._fetch(places, output, window, (confidence, trust_map), overwrite, progress)
 
     def _fetch(
         self,
         places: _native.Places,
         output: Place | None,
         window: tuple[int, int, int, int] | None,
-        confidence: Place | None,
+        measures: tuple[Place | None, Place | None],
         overwrite: bool,
         progress: Progress,
     ) -> Any:
@@ -144,7 +146,7 @@ class Job:
         part = None if window is None else window_text(window)
         with Stage() as stage:
             file = stage.result_path(kind.ENDING) if output is None else output
-            answer = wait(self.client._cluster().fetch(self.name, file, confidence, part, places, overwrite), progress)
+            answer = wait(self.client._cluster().fetch(self.name, file, *measures, part, places, overwrite), progress)
             report, status = answer["best"]["report"], answer["best"]["status"]
             ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
             return kind._of(answer, report | ending, file, is_kept=output is not None)
@@ -158,6 +160,6 @@ class Job:
         except KeyboardInterrupt as interrupt:
             say_what_goes_on(interrupt, self.name)
             raise
-        fetched = self._fetch(places, output, None, None, overwrite, progress)
+        fetched = self._fetch(places, output, None, (None, None), overwrite, progress)
         result = replace(fetched, report=seen[-1], rounds=rounds_among(seen))
         return checked(result, stacklevel=3)

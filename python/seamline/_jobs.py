@@ -45,12 +45,13 @@ def learn(
     return run(Weights, "learn", scenes, output, progress, dict(options))
 
 
-def places_of(output: Any, confidence: Any = None, certificate: Any = None) -> _native.Places:
+def places_of(output: Any, confidence: Any = None, trust_map: Any = None, certificate: Any = None) -> _native.Places:
     """Takes a call's place among the writers of its outputs. It must come before anything that may take long."""
     places = _native.Places()
-    path, confidence, certificate = (it if isinstance(it, (str, os.PathLike)) else None for it in (output, confidence, certificate))
+    given = (output, confidence, trust_map, certificate)
+    path, confidence, trust_map, certificate = (it if isinstance(it, (str, os.PathLike)) else None for it in given)
     if path is not None:
-        wait(places.take(path, confidence, certificate))
+        wait(places.take(path, confidence, trust_map, certificate))
     return places
 
 
@@ -59,7 +60,7 @@ def run(kind: type[Kind], goal: str, model: Any, output: Any, progress: Progress
         file = stage.result_path(kind.ENDING) if output is None else output
         seen: list[Event] = []
         try:
-            places = places_of(file, options.get("confidence"), options.get("certificate"))
+            places = places_of(file, options.get("confidence"), options.get("trust_map"), options.get("certificate"))
             answer = wait(_native.run(goal, stage.keywords(model, options | {"output": file}), places, stage.origins), progress, seen)
         except KeyboardInterrupt as interrupt:
             if seen and seen[0]["event"] == "submitted":

@@ -61,6 +61,7 @@ class InferenceOptions(Options, total=False):
 
 class LabelOptions(InferenceOptions, total=False):
     certificate: Place
+    trust_map: Place
     patience: int
     tighten: bool
 

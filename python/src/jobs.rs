@@ -33,10 +33,16 @@ impl Places {
         Places::default()
     }
 
-    fn take(&self, path: PathBuf, confidence: Option<PathBuf>, certificate: Option<PathBuf>) -> PyResult<Call> {
+    fn take(
+        &self,
+        path: PathBuf,
+        confidence: Option<PathBuf>,
+        trust_map: Option<PathBuf>,
+        certificate: Option<PathBuf>,
+    ) -> PyResult<Call> {
         let held = self.0.clone();
         Call::start(move |_| {
-            let to = Destination { path, confidence, ..Destination::default() };
+            let to = Destination { path, confidence, trust_map, ..Destination::default() };
             *held.lock().unwrap() = Some(seamline_cli::Places::take(&to, certificate.as_deref()));
             Ok(())
         })
@@ -123,8 +129,8 @@ impl Cluster {
         })
     }
 
-    fn positions(&self, path: PathBuf, confidence: Option<PathBuf>) -> PyResult<Call> {
-        let to = Destination { path, confidence, ..Destination::default() }.absolute();
+    fn positions(&self, path: PathBuf, confidence: Option<PathBuf>, trust_map: Option<PathBuf>) -> PyResult<Call> {
+        let to = Destination { path, confidence, trust_map, ..Destination::default() }.absolute();
         let (address, login) = (self.address.clone(), self.login.clone());
         Call::start(move |caller| Ok(login.connect(address.as_deref(), caller)?.patient().read_positions(&to)?))
     }
@@ -154,17 +160,19 @@ impl Cluster {
         self.call(move |client, caller| client.follow(client.find(&job)?, first_round, |event| caller.event(event)))
     }
 
+    #[expect(clippy::too_many_arguments, reason = "they are the keywords of one call in Python")]
     fn fetch(
         &self,
         job: String,
         path: PathBuf,
         confidence: Option<PathBuf>,
+        trust_map: Option<PathBuf>,
         window: Option<&str>,
         places: &Places,
         overwrite: bool,
     ) -> PyResult<Call> {
         let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
-        let to = Destination { path, confidence, window: None, overwrite };
+        let to = Destination { path, confidence, trust_map, window: None, overwrite };
         let places = places.hand_over();
         self.call(move |client, caller| {
             let beginning = places.map_or_else(|| Beginning::now(&to), |places| places.beginning);

@@ -32,7 +32,7 @@ pub fn say_if_interrupted(words: impl Into<String>) {
 /// Does the work of writing to a destination. If that has rasters, a first signal raises the [`interrupt`], and takes
 /// effect when the work has cleared up. A second does not wait.
 pub fn while_writing<T>(to: &Destination, work: impl FnOnce() -> T) -> T {
-    if !to.is_raster() && to.confidence.is_none() {
+    if !to.is_raster() && to.paths().count() == 1 {
         return work();
     }
     listen();

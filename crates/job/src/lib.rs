@@ -52,7 +52,7 @@ pub use model::{
     Weighted, WeightsFile, Window, read_graph_weights,
 };
 pub use output::{
-    Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Painter, Piece,
+    Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Measure, Painter, Piece,
     PieceWriter, PlainFile, Positions, Prepared, Sink, claim_plain_file, is_url,
 };
 pub use seamline_publish::{Author, Rights, Standing, Writer};

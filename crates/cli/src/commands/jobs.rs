@@ -57,6 +57,10 @@ pub enum Command {
         /// For a grid, also write a map of how sure the answer is of each pixel. For labels, the model must be unchanged
         #[arg(long, value_name = "MAP.tif")]
         confidence: Option<PathBuf>,
+        // Off by default, as for `label`. See journal/a-gate-on-familiar-ground.md.
+        /// For labels by learned weights, also write a map of how well those know the ground. The model must be unchanged
+        #[arg(long, value_name = "MAP.tif")]
+        trust_map: Option<PathBuf>,
         /// Only these pixels
         #[arg(long, value_name = "TOP,LEFT,HxW")]
         window: Option<Window>,
@@ -183,8 +187,8 @@ impl Command {
             Command::Cancel(job) => job.cancel(),
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
-            Command::Fetch { job, output, confidence, window, replacing: Replacing { overwrite } } => {
-                job.fetch(Destination { path: output, confidence, window: None, overwrite }, window)
+            Command::Fetch { job, output, confidence, trust_map, window, replacing: Replacing { overwrite } } => {
+                job.fetch(Destination { path: output, confidence, trust_map, window: None, overwrite }, window)
             }
         }
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use seamline_model::math::Floats;
 use seamline_model::{Grid, InputError, Isa, KNEE, Label, Patch, Rect, curve};
 use seamline_raster::{NO_CLASS, cache, rects, z_order};
+use serde::{Deserialize, Serialize};
 
 use crate::{About, Blobs, Spec};
 
@@ -29,13 +30,24 @@ const RUN: usize = 16;
 /// 0.0002 of the exact value, and its file is much smaller.
 const DROPPED_BITS: u32 = 12;
 
+/// What a raster beside a labeling says of each pixel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Measure {
+    /// The probability of its label.
+    #[default]
+    Confidence,
+    /// How well the weights know its ground.
+    Trust,
+}
+
 /// Tells how sure a labeling is. [`Conditionals`] does, in this process or in another.
 pub trait Confidence: Send + Sync {
     /// The memory that reading the model takes on each thread.
     fn reading_bytes(&self) -> u64;
 
-    /// The confidence in each pixel of `rect`, which has these labels.
-    fn of_labels(&self, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError>;
+    /// A measure of each pixel of `rect`, which has these labels.
+    fn of_labels(&self, measure: Measure, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError>;
 }
 
 /// The distribution of each pixel of a grid, given only its own scores.
@@ -59,7 +71,10 @@ impl Confidence for Conditionals {
         self.reading_bytes
     }
 
-    fn of_labels(&self, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
+    fn of_labels(&self, measure: Measure, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
+        if measure == Measure::Trust {
+            return self.trust(rect, labels);
+        }
         let mut squares: Vec<_> = rects::parts(rect, SQUARE, SQUARE).collect();
         squares.sort_by_key(|square| z_order(square.top, square.left));
         let mut confidence = vec![0.0; rect.area()];
@@ -273,7 +288,7 @@ mod tests {
             let about = About { fraction_bits: Some(8), ..About::new("noise".into(), Form::Grid(shape)) };
             let on = |isa| {
                 let conditionals = Conditionals { isa, ..Conditionals::new(grid.clone(), &about).unwrap() };
-                conditionals.of_labels(shape.rect(), &labels).unwrap()
+                conditionals.of_labels(Measure::Confidence, shape.rect(), &labels).unwrap()
             };
             let found = on(Isa::best());
             assert!(Isa::available().into_iter().all(|isa| on(isa) == found));

@@ -67,9 +67,9 @@ impl Piece {
         }
     }
 
-    /// Whether it shows confidence, rather than labels or marginals.
+    /// Whether it shows confidence or trust, rather than labels or marginals.
     pub fn is_confidence(&self) -> bool {
-        self.layer.is_confidence
+        self.layer.measure.is_some()
     }
 }
 
@@ -216,7 +216,7 @@ impl Canvas<'_> {
         }
         self.squares.pop();
         self.tiles_come = 0;
-        let confidence = conditionals.of_labels(square, &self.labels)?;
+        let confidence = conditionals.of_labels(self.layer.measure.unwrap_or_default(), square, &self.labels)?;
         self.encode(square, &confidence, emit)
     }
 

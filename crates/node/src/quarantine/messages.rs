@@ -64,6 +64,7 @@ pub(super) enum Request {
     },
     OpenConfidence,
     Confidence {
+        measure: seamline_job::Measure,
         rect: Rect,
         labels: Bytes,
     },

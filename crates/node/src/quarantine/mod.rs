@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use seamline_job::{Conditionals, Confidence, Spec};
+use seamline_job::{Conditionals, Confidence, Measure, Spec};
 use seamline_model::{InputError, Label, Needs, Program, Rect, Round, Step, TileId, Turn, Wrapped};
 use seamline_protocol::{Claim, Submission};
 
@@ -203,8 +203,8 @@ impl Confidence for IsolatedConfidence {
         self.reading_bytes
     }
 
-    fn of_labels(&self, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
-        match self.subject.call(|| Request::Confidence { rect, labels: Bytes::copy_from_slice(labels) }) {
+    fn of_labels(&self, measure: Measure, rect: Rect, labels: &[Label]) -> Result<Vec<f32>, InputError> {
+        match self.subject.call(|| Request::Confidence { measure, rect, labels: Bytes::copy_from_slice(labels) }) {
             Ok(Answer::Confidence(values)) => Ok(values),
             Ok(_) => unreachable!("each request has one kind of answer"),
             Err(setback) => Err(setback.of(&format!("the confidence from row {}, column {}", rect.top, rect.left))),

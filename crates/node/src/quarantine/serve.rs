@@ -133,10 +133,10 @@ impl Input {
             Request::Piece(step) => Answer::Output(Json(self.store(step).map(|()| serde_json::Value::Null))),
             Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
-            Request::Confidence { rect, labels } => {
+            Request::Confidence { measure, rect, labels } => {
                 let conditionals = self.conditionals()?;
                 let _reader = conditionals.reader();
-                Answer::Confidence(conditionals.of_labels(rect, &labels)?)
+                Answer::Confidence(conditionals.of_labels(measure, rect, &labels)?)
             }
             Request::Backdrop(corner, step) => {
                 let backdrop = Spec::decode(&self.spec)?.source.backdrop();

@@ -13,6 +13,7 @@ pub struct Files {
     pub output: Option<PathBuf>,
     pub certificate: Option<PathBuf>,
     pub confidence: Option<PathBuf>,
+    pub trust_map: Option<PathBuf>,
     pub validate: Option<String>,
     pub overwrite: bool,
 }
@@ -23,6 +24,7 @@ impl Files {
         Some(Destination {
             path: self.output.clone()?,
             confidence: self.confidence.clone(),
+            trust_map: self.trust_map.clone(),
             window: None,
             overwrite: self.overwrite,
         })
@@ -83,6 +85,13 @@ pub struct Label {
     #[arg(long, value_name = "MAP.tif")]
     confidence: Option<PathBuf>,
 
+    // Off by default, since it is one more file and reads the image again. Turn it on to see where to annotate next: on
+    // Dubai the trust is 0 on about a fifth of an annotated place, and on nine tenths of another. See
+    // journal/a-gate-on-familiar-ground.md.
+    /// With --weights, also write a map of how well they know the ground, from 0 to 1
+    #[arg(long, value_name = "MAP.tif")]
+    trust_map: Option<PathBuf>,
+
     // Off by default, for its size: that of the 40-gigapixel mosaic would take 115 TB. It changes no bit of the answer,
     // and lets a program that trusts nothing else check the bound. Turn it on for a small grid; for a large one there
     // is `seamline audit`. See journal/auditing-a-huge-answer.md.
@@ -141,8 +150,8 @@ pub fn for_scenes(flag: Arg) -> Arg {
 }
 
 impl From<Label> for Files {
-    fn from(Label { model, output, confidence, certificate }: Label) -> Files {
-        Files { model, output, confidence, certificate, ..Files::default() }
+    fn from(Label { model, output, confidence, trust_map, certificate }: Label) -> Files {
+        Files { model, output, confidence, trust_map, certificate, ..Files::default() }
     }
 }
 

@@ -270,7 +270,10 @@ impl JobOptions {
             refuse_any(&needs_the_client, "cannot be used with --detach; leave it out")?;
         }
         if files.output.is_none() {
-            refuse_any(&[("confidence", files.confidence.is_some())], "is written with the result; give --output too")?;
+            refuse_any(
+                &[("confidence", files.confidence.is_some()), ("trust-map", files.trust_map.is_some())],
+                "is written with the result; give --output too",
+            )?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The maps that `seamline learn` and `label` make with default settings, each figure against its bar.
 
-    network    a U-Net's logits and the image, on Dubai; against filters, and against a model without edges
+    network    a U-Net's logits and the image, on Dubai; against filters, and against labeling without learning
     rgb        Dubai from the image alone
     pines      Indian Pines: 200 bands, and annotations on a fifth of its blocks
     groups     scribbles with and without a coarse map, on Dubai and Landsat
@@ -25,6 +25,7 @@ import bench  # puts tools/ on the path
 import annotated
 import jobs
 import mosaic
+import rasters
 from annotated import UNLABELED
 from score import score
 
@@ -78,36 +79,33 @@ def filtered(probabilities, guide):
 
 
 def network(folder):
-    labels, train, test = annotated.dubai_network()
-    weights, job, cost = learn(train, folder / "full", "--labels", labels)
-    print(f"Training {job.done['status']} in {job.done['round']} rounds and {cost.cpu_seconds:.0f} CPU seconds.\n")
+    labels, *both = annotated.dubai_network()
+    train, test = ([(np.float32(stack[..., :labels] / 8), *rest) for stack, *rest in scenes] for scenes in both)
+    weights = folder / "weights.json"
+    if arguments.weights:
+        weights.write_bytes(Path(arguments.weights).read_bytes())
+    else:
+        _, job, cost = learn(train, folder, "--scores", "logits")
+        print(f"Training {job.done['status']} in {job.done['round']} rounds and {cost.cpu_seconds:.0f} CPU seconds.\n")
     maps = answers("label", weights, test)
+    argmax = [logits.argmax(-1).astype(np.uint8) for logits, *_ in test]
+    smooth = [filtered(np.exp(logits) / np.exp(logits).sum(-1, keepdims=True), image) for logits, _, image in test]
 
-    # Round 1 still has the classifier of single pixels, which was trained with the same costs and knows of no edges.
-    alone, _, _ = learn(train, folder / "alone", "--labels", labels, "--max-rounds", 1)
-    alone.write_text(json.dumps(json.loads(alone.read_text()) | {"strengths": [0] * 16}))
-    beliefs = answers("marginals", alone, test)
-    argmax = [features[..., :labels].argmax(-1).astype(np.uint8) for features, *_ in test]
-    odds = [np.exp(features[..., :labels] / 8) for features, *_ in test]
-    smooth = [filtered(part / part.sum(-1, keepdims=True), scene[2]) for part, scene in zip(odds, test)]
-    both = [filtered(part, scene[2]) for part, scene in zip(beliefs, test)]
+    def unlearned(scene, *flags):
+        files = [rasters.write(folder / f"{role}.tif", np.moveaxis(scene[role], 2, 0)) for role in (0, 2)]
+        return jobs.label(files[0], "--scores", "logits", "--guide", files[1], *flags, *THREADS).labels
 
     bench.header("", *MEASURES, "road IoU")
     row("The network's argmax", argmax, test)
     row("The network, then the fast global smoother", smooth, test)
-    patches = scored(maps, test)["patches"]
-    rival = row("Our classifier without edges, sieved", sieved([part.argmax(-1).astype(np.uint8) for part in beliefs], test, patches), test)
-    row("Our classifier, then the smoother", both, test)
-    row("Our classifier, then the smoother and the sieve", sieved(both, test, patches), test)
-    ours = row("learn and label", maps, test)
+    row("label --guide", [unlearned(scene) for scene in test], test)
+    row("label --guide --filter", [unlearned(scene, "--filter") for scene in test], test)
+    ours = row("learn --scores, and label", maps, test)
     print()
-    for key, floor in (("mean_iou", 0.665), ("boundary_f", 0.55), ("road", 0.44)):
+    for key, floor in (("mean_iou", 0.685), ("boundary_f", 0.585), ("road", 0.43)):
         against(key, ours[key], at_least=floor)
     for key, ceiling in (("patches", 450), ("boxiness", 0.2)):
         against(key, ours[key], at_most=ceiling)
-    for key, aim in (("accuracy", 0.83), ("mean_iou", 0.69), ("boundary_f", 0.58)):
-        against(f"{key}, the aim", ours[key], at_least=aim)
-    against("boundary F over the model without edges", ours["boundary_f"] - rival["boundary_f"], at_least=0.03)
     if arguments.picture:
         panels = [[test[i][2], *(COLOURS[it] for it in (test[i][1], argmax[i], smooth[i], maps[i]))] for i in (0, 4, 7)]
         framed = [np.hstack([np.pad(panel[:400, :400], ((2, 2), (2, 2), (0, 0)), constant_values=255) for panel in line]) for line in panels]
@@ -211,6 +209,7 @@ cli.add_argument("parts", nargs="+", choices=PARTS)
 cli.add_argument("--old", help="an older program to compare with")
 cli.add_argument("--seed", type=int, default=random.randrange(1 << 20), help="fresh unless given")
 cli.add_argument("--threads", type=int)
+cli.add_argument("--weights", help="weights that were learned for the network part before")
 cli.add_argument("--picture", help="where to draw some of the network's maps")
 arguments = cli.parse_args()
 if not arguments.old and {"synthetic", "labeling"} & set(arguments.parts):

@@ -54,7 +54,7 @@ a lower objective. We feared the same of large scenes, which would have bought t
 
 ## On 96 machines
 We fixed two sizes beforehand, and ran three pairs of each: **1.09, 1.14 and 1.16** at about 0.9 s a round, and **1.18, 1.19 and 1.18** at about 0.55 s. With time left over we ran one pair at
-0.46 s, which gave **1.36, a miss**. [The table](../docs/learning.md#on-a-cluster) has them all. The freezer keeps time by the clock, so a slowed job is frozen more than once in 200 rounds: the miss had about 60 freezes where
+0.46 s, which gave **1.36, a miss**. [The table](learning-on-a-stack-of-bands.md#on-a-cluster) has them all. The freezer keeps time by the clock, so a slowed job is frozen more than once in 200 rounds: the miss had about 60 freezes where
 its 80 rounds call for 38, and the others 44 to 65.
 
 The same day 96 machines were only 4.4 times as fast as 12, where the day before they had been 5.3 times. The 12 were 8% faster and the 96 were 13% slower, and they were other machines. The lag is

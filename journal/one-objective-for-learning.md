@@ -3,7 +3,7 @@
 
 **The problem.** On a U-Net's logits over Dubai, the likelihood drove all 36 edge strengths to their cap. The maps were boxes, and their borders were worse than with no edges
 (a boundary F of 0.39 against 0.51). On Indian Pines the learner knew its annotations by heart. A prototype had shown that the difference of two inferences, with soft evidence,
-does better. It used Adam on minibatches in double precision, and let the scale drift. This entry is about making that a tiled job. [docs/learning.md](../docs/learning.md#measured) has the final figures.
+does better. It used Adam on minibatches in double precision, and let the scale drift. This entry is about making that a tiled job. [docs/learning.md](learning-on-a-stack-of-bands.md#measured) has the final figures.
 
 ## What each setting was chosen on
 | Settings | Chosen on |

@@ -4,7 +4,7 @@
 This was the page on performance before the solver, admission and the control plane were rebuilt. [The present figures](../docs/performance.md) are elsewhere.
 
 Every figure has its command, its commit and its worse runs. **The full job has not been run on 400 machines**: a cluster of that
-size could not be had. It was run at full size on 96. [Learning](../docs/learning.md#measured), [region graphs](../docs/region-graphs.md),
+size could not be had. It was run at full size on 96. [Learning](learning-on-a-stack-of-bands.md#measured), [region graphs](../docs/region-graphs.md),
 [rasters](../docs/rasters.md#speed) and [fair shares](../docs/sharing.md#measured) have their figures on their own pages.
 
 The *machines* are virtual, with one core (AMD EPYC, Zen 5) and 4 GiB, on shared hosts. The same work took from 0.3 to 2.2 µs a pixel

@@ -39,4 +39,4 @@ They were scored a third time after the last change to the rounding, with nothin
 
 `benches/learning_maps.py network` now misses its bars for roads and for the gain over a model without edges, and its aims for the mean IoU and the boundary F. On the tutorial's Landsat scenes the accuracy rose from 0.733 to 0.746.
 
-**What it does not cure.** In a mosaic that has no annotations, learning still makes the map worse in [three cases of four](../../docs/learning.md#in-a-place-without-annotations).
+**What it does not cure.** In a mosaic that has no annotations, learning still makes the map worse in [three cases of four](../learning-on-a-stack-of-bands.md#in-a-place-without-annotations).

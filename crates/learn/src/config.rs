@@ -58,8 +58,8 @@ pub struct LearnConfig {
     pub windows: Option<usize>,
     /// Multiplies the pull of every class's weights towards where they start from.
     pub regularisation: f64,
-    // Off by default, since only the user knows which mistakes cost more. Turn it on when a rare class matters, as
-    // docs/tutorial.md does to find 34% of its shrubs. No journal entry measures it.
+    // Off by default, since only the user knows which mistakes cost more. Turn it on when a rare class matters: on the
+    // tutorial's Landsat bands it finds 34% of the shrubs. No journal entry measures it.
     /// What a mistake on each class costs, compared with the others. Empty means the same for all.
     pub class_weights: Vec<f64>,
     // Off by default, since inference takes up to L times as long. Its gain in accuracy was not measured, so turn it on

@@ -91,8 +91,8 @@ pub struct Learn {
     #[arg(long, value_name = "T", value_parser = tolerance)]
     tolerance: Option<f64>,
 
-    // Off by default, since only the user knows which mistakes cost more. Turn it on when a rare class matters. In
-    // docs/tutorial.md it finds 34% of the shrubs, but still none of the farmland. No journal entry measures it.
+    // Off by default, since only the user knows which mistakes cost more. Turn it on when a rare class matters. On the
+    // tutorial's Landsat bands it finds 34% of the shrubs, but no farmland. No journal entry measures it.
     /// What a mistake on each class costs, compared with the others [default: all the same]
     #[arg(long, value_name = "W0,W1,...", value_delimiter = ',')]
     class_weights: Option<Vec<f64>>,

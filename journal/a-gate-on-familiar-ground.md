@@ -1,0 +1,72 @@
+# A gate on familiar ground
+<!-- Marginals and learning on grids: How learning can correct a network and never make its map worse -->
+
+Weights that were learned on three of Dubai's four places took the accuracy in the fourth from 0.76 to 0.54. With 2% of the pixels annotated they lost even in the annotated places, and nothing said so.
+`learn --scores` therefore blends what it has learned with the network's own scores, by a *trust* that follows from how much the ground resembles annotated ground.
+
+An earlier study had found that cross-validation cannot choose such a blend, since no fold foresees a place unlike all folds: it still lost 25 to 42 points. It proposed the distance from k-means prototypes, in units of the median for held-out blocks. This page starts there.
+
+## Method
+All choices were made on parts 3, 4, 6 and 7 of each place: learning on two of them and scoring the other two, in most runs both ways round. The prototypes are `benches/gates` at 30e3c4d2. They use a perceptron on single pixels, without edges.
+Figures are points against the network's argmax, as accuracy / mean IoU. "Worst" is the worst place. Parts 2 and 8 were scored once, at the end; [the guide](../docs/learning.md#measured) has that. The earlier study had scored them, and I had read its results.
+
+## What the gate looks at
+Full annotations. The trust falls from 1 to 0 between the two novelties named.
+
+| Descriptor | Ramp | Seen, pooled | Seen and 20% darker, worst | Unseen, worst |
+|---|---|---|---|---|
+| No gate | | +3.1 / +5.0 | -6.8 / -3.3 | -14.6 / -8.0 |
+| Mean and spread of scores and image, 80 pixels | 1 to 1.6 | +2.3 / +3.3 | -0.1 / +0.1 | -0.7 / -0.8 |
+| The same | 1 to 2 | +2.9 / +4.4 | -0.6 / +0.2 | -1.7 / -2.8 |
+| Of the image alone | 1 to 2 | +3.2 / +4.8 | -2.3 / +0.3 | -1.3 / -2.3 |
+| The lesser of those two trusts | 1 to 2 | +2.7 / +4.0 | -0.3 / +0.2 | -1.0 / -1.6 |
+| Image, with roughness | 1 to 2 | +3.2 / +4.7 | -2.6 / -0.2 | -1.5 / -2.6 |
+| Image, 80 and 240 pixels | 1 to 2 | +3.2 / +4.7 | -1.3 / +0.1 | -0.3 / -0.2 |
+| **Image, both windows, with roughness** | **1 to 2** | **+3.2 / +4.7** | **-1.0 / 0.0** | **-0.2 / -0.2** |
+| The same, times a vote over 530 pixels | 1 to 3 | +3.5 / +5.0 | -0.7 / -0.2 | -0.1 / -0.1 |
+
+The wide window is what tells places apart: a patch of sand looks the same everywhere, but is annotated differently in a town. It makes the scores unnecessary, so the gate reads three bands and not 180, adds each pixel to one cell of 16 x 16, and does all else on cells.
+The vote is slightly better, but needs three times the margin and two more constants.
+
+**Quantiles instead of constants failed.** Ending the ramp at the 95th percentile of the held-out novelties looked like the rule without tuning. With one annotated square in each scene that tail is long, and an unseen place lost 15 points.
+
+## Few annotations
+With pure polygons the gate alone still lost 2.0 points in a seen place.
+
+| Tried | Result |
+|---|---|
+| Learning what to add to the network's scores, and not scores | That worst loss was 2.7 before. Kept |
+| Ten times the weight decay | -3.0, and with full annotations a third of the gain |
+| Correcting the classes' shares for how polygons are picked, from the network's probabilities on all pixels | -2.3 to -2.9. I had been sure that this was the cause |
+| Half a nat more for the network's own label, on top of that | -0.7, but it halves most gains with full annotations |
+| A trust of at most 0.6, on top of that | +0.6 in the worst seen place, and a higher IoU in three places of four |
+
+So the trust is at most (1 + coverage) / 2, where the coverage is the annotated share of the 80 pixels around an annotation: about 0.55 for polygons, 0.64 for squares of 42 pixels, and 1 for whole scenes. The ramp keeps its slope, and so ends sooner.
+At a half, a network that is sure and wrong cannot be overruled. So the limit is also at least 1 - 2r, where r is the share of the network's errors that is left on held-out annotations. That second rule is reasoned, not measured.
+
+**Training on darker and brighter copies did nothing** for darker images: -6.8 without a gate, against -7.5. Only the image was changed in those copies, and the network's answers to a darker one move too.
+
+## Edges
+In the engine, on parts 4 and 6, with the learned edges multiplied by a factor:
+
+| Factor | Accuracy | Mean IoU | Boundary F | Road IoU | Patches |
+|---|---|---|---|---|---|
+| 1 | 0.802 | 0.618 | 0.474 | 0.338 | 245 |
+| 1/2 | 0.800 | 0.616 | 0.476 | 0.341 | 319 |
+| 1/4 | 0.800 | 0.616 | 0.476 | 0.341 | 418 |
+| 0.3.0's weights on the stack, by the prototype's decoder | 0.795 | 0.612 | 0.455 | 0.330 | 194 |
+
+They stay as they were learned. The trust was 0 on 12 to 31% of a seen place, and on 73 to 97% of an unseen one.
+
+## Weights without a network
+They have nothing to fall back on, so the question is when to refuse. **Novelty says little about whether their map is wrong.** With plain RGB, the median novelty of a scene was 0.8 to 2.1 in seen places and 2.3 to 3.1 in unseen ones.
+A washed-out scene had 4.3 and kept its accuracy of 0.86; an inverted one had 2.6 and an accuracy of 0.01. No threshold separates those.
+
+So a refusal needs both: a novelty above 4, and pixels whose own values are twice as far from the annotated ones as one in a hundred of those are, and at least 1.5 deviations. No variant of Dubai's RGB is refused, **not even the inverted one**. A first version without the factor and the floor refused a made-up image that was only 20% darker.
+Other units are caught apart from this, by each band's size alone, which old weights and those of graphs have too.
+
+Letting the confidence fall with the trust raised its area under the ROC curve over all four places from 0.735 to 0.770, and from 0.774 to 0.790, for two classifiers on RGB. Within one place it can go either way (0.72 to 0.58, and 0.55 to 0.82), and on washed-out images it fell from 0.89 to about 0.5.
+
+## Cost, and what is left
+Labeling a scene of 0.45 megapixels took 6 s of a busy core with such weights, about as long as with 0.3.0's. Half of that is one vectorised kernel, presumably the product with 192 hidden units. Half of those units have weights under 0.012, and could probably be dropped.
+Nothing here tests 180 real classes, or a network that was not trained on the places that it labels.

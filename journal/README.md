@@ -28,9 +28,12 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 
 | Marginals and learning on grids | |
 |---|---|
+| [A filter in front of the CRF](a-filter-in-front-of-the-crf.md) | How to get a filter's accuracy without annotations, and without its risks |
+| [A gate on familiar ground](a-gate-on-familiar-ground.md) | How learning can correct a network and never make its map worse |
 | [A lag that follows the scenes](a-lag-that-follows-the-scenes.md) | How long a lag hides a freeze, and who can afford one |
 | [A second pass at learning](a-second-pass-at-learning.md) | What was tried for plain RGB, groups, sparse annotations, blending and the guide's defaults |
 | [Counting numbers on grids](counting-numbers-on-grids.md) | Which entropy is exact on chains, bounds log Z, and ignores the tiles |
+| [Learning on a stack of bands](learning-on-a-stack-of-bands.md) | What 0.3.0 measured, with a network's logits and the image as plain features |
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
 | [Numbers at a temperature](numbers-at-a-temperature.md) | How floats can be fast, true, and the same on every processor |
 | [One objective for learning](one-objective-for-learning.md) | Why two inferences replaced the likelihood and its cap, how the scale is fixed, and what each setting was chosen on |

@@ -10,7 +10,7 @@ use crate::draft::{Contents, Draft, Part, Published, Terms, Writer};
 use crate::files;
 use crate::layout::{number_in, suffixed};
 use crate::log::Log;
-use crate::state::Version;
+use crate::state::{Area, DraftId, KeptId, Version};
 use crate::storage::{Detail, each};
 
 /// So many files are brought back at once. A chunk is held whole meanwhile.
@@ -28,6 +28,8 @@ pub enum Kept {
     SetAside,
     /// The map is gone, but sidecars that we did not write are left.
     OnlySidecars,
+    /// The index of a `.vrt` is gone. Its pieces are left, since it may only have been moved.
+    OnlyPieces,
 }
 
 /// One of an output's versions.
@@ -48,7 +50,10 @@ pub struct Listed {
 impl Log {
     /// Finishes the install that a killed writer has left, if there is one.
     pub fn finish_install(&self) -> Result<Log, OutputError> {
-        let tail = self.settle((*self.tail).clone()).map_err(|cause| self.failed(cause))?;
+        let mut tail = (*self.tail).clone();
+        while tail.is_pending {
+            tail = self.settle(tail).map_err(|cause| self.failed(cause))?;
+        }
         if self.tail.is_pending {
             self.collect(&tail);
         }
@@ -63,24 +68,44 @@ impl Log {
         let list = |name: &Option<String>| {
             let place = name.as_ref().map_or_else(|| layout.out.clone(), |name| layout.kept(name));
             let found = storage.map(&place, Detail::Sizes)?;
-            let (kept, version) = match name.as_ref().map(|name| name.parse::<u64>()) {
+            let is = |id: KeptId| name.as_ref() == Some(&id.to_string());
+            let retained = tail.retained.iter().find(|(id, _)| is(*id));
+            let number = name.as_deref().map_or(Some(tail.version()), number_in);
+            let (kept, version) = match retained {
                 _ if found.is_empty() => return Ok(None),
                 _ if !files::has_map(&found) => (Kept::OnlySidecars, None),
-                None => (Kept::Current, tail.current.clone()),
-                Some(Ok(number)) if tail.has_expired(number) => return Ok(None),
-                Some(Ok(number)) if number < tail.base => (Kept::SetAside, None),
-                Some(Ok(number)) => match tail.retained.get(&number) {
-                    Some(&Some(commit)) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
-                    Some(None) => (Kept::SetAside, None),
-                    None => (Kept::Previous, tail.previous.clone().filter(|it| it.number == number)),
-                },
-                Some(Err(_)) => (Kept::SetAside, None),
+                _ if name.is_none() => (Kept::Current, tail.current.clone()),
+                _ if tail.previous_id().is_some_and(is) => (Kept::Previous, tail.previous.clone()),
+                _ if tail.expired.iter().any(|(id, _)| is(*id)) => return Ok(None),
+                // A later install may be in the middle of keeping it.
+                None if number >= Some(tail.version() - u64::from(tail.is_pending)) && self.has_moved_on()? => {
+                    return Ok(None);
+                }
+                Some(&(_, Some(commit))) => (Kept::SetAside, self.record(commit)?.and_then(|it| it.state.current)),
+                _ => (Kept::SetAside, None),
             };
             let pieces: u64 = version.iter().flat_map(|it| &it.folders).map(|folder| folder.bytes).sum();
-            let name = name.clone().unwrap_or_else(|| tail.version().to_string());
+            let has_number = retained.is_some() || kept != Kept::SetAside;
+            let name =
+                number.filter(|_| has_number).map_or_else(|| name.clone().unwrap_or_default(), |it| it.to_string());
             Ok(Some(Listed { name, kept, place, bytes: files::bytes(&found) + pieces, version }))
         };
-        Ok(each(storage.width(), names.into_iter().map(Some).chain([None]), list)?.into_iter().flatten().collect())
+        let listed = each(storage.width(), names.into_iter().map(Some).chain([None]), list)?;
+        let listed: Vec<_> = listed.into_iter().flatten().collect();
+        let shown: Vec<_> =
+            listed.iter().flat_map(|it| &it.version).flat_map(|it| &it.folders).map(|it| it.draft).collect();
+        let list_pieces = |&&draft: &&DraftId| {
+            let place = layout.folder(Area::Pieces, draft);
+            let bytes = files::bytes(&storage.files(&place, Detail::Sizes)?);
+            Ok((bytes > 0).then(|| Listed { name: "-".into(), kept: Kept::OnlyPieces, place, bytes, version: None }))
+        };
+        let pieces = each(storage.width(), tail.pinned.iter().filter(|it| !shown.contains(it)), list_pieces)?;
+        Ok(pieces.into_iter().flatten().chain(listed).collect())
+    }
+
+    /// Whether an install is under way, or may have begun since the log was read.
+    fn has_moved_on(&self) -> io::Result<bool> {
+        Ok(self.tail.is_pending || self.record(self.tail.at.number + 1)?.is_some())
     }
 
     /// Publishes a copy of a kept version as the next one. The output stays its user's.
@@ -88,6 +113,9 @@ impl Log {
         let version = kept.version.clone().unwrap_or_default();
         let writer = Writer { user: version.author.user, job: version.author.job, ..Writer::default() };
         let mut draft = Draft::new(self.clone(), Terms { writer, overwrite: true });
+        if matches!(kept.kept, Kept::OnlySidecars | Kept::OnlyPieces) {
+            return Err(self.unusable(format_args!("{} holds no whole map", kept.place)));
+        }
         draft.claim(self.position())?;
         let contents = Contents {
             shared: version.folders,
@@ -112,8 +140,12 @@ impl Log {
                 large.push((part, suffixed(map, &suffix), file.size));
             }
         }
-        if large.is_empty() {
-            return Err(self.unusable(format_args!("{map} holds no map")));
+        // Of a Zarr in a store, a single chunk may have been set aside.
+        let is_top = |suffix: &String| suffix.rfind('/') == Some(0);
+        let is_a_fragment =
+            matches!(map, Place::Url(_)) && self.layout.is_zarr() && !contents.metadata.keys().any(is_top);
+        if large.is_empty() || is_a_fragment {
+            return Err(self.unusable(format_args!("{map} holds no whole map")));
         }
         let is_gzip = |path: &str| {
             let array = contents.metadata.get(&format!("/{}/.zarray", path.split('/').next()?))?;

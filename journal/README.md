@@ -81,6 +81,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Converting old data](converting-old-data.md) | How a new release takes over the folders and the etcd of an old one |
 | [Gradients and weights: large sums, large verdicts, dense state](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
+| [Importing after a recovery](importing-after-a-recovery.md) | How the two sides of a recovery come together |
 | [Leases for outputs](leases-for-outputs.md) | Which node publishes a detached job's output, and how it knows that it has the real storage |
 | [A cluster that is never calm](never-calm.md) | How long to wait for lost copies and silent voters, when machines keep coming and going |
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |

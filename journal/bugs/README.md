@@ -59,7 +59,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A87. A voter said that it had handed everything over, and left with its vote](A87-a-voter-that-left-with-its-vote.md)
 - [A88, A89. `cluster recover` did nothing about a damaged value in your own etcd](A88-A89-damage-in-your-own-etcd.md)
 - [A95. A cluster with other credentials took over another's keys in your own etcd](A95-two-clusters-in-your-own-etcd.md)
-- [A100. A round that a recovery has lost can return after its copies were deleted (open)](A100-a-round-that-returns-without-its-copies.md)
+- [A100. A round that a recovery has lost can return after its copies were deleted](A100-a-round-that-returns-without-its-copies.md)
 - [A101. The simulator's check took the bytes of a discarded result for a copy](A101-the-bytes-of-a-discarded-result.md)
 - [A104, A105. What turned up on a disk after a recovery halted a sound etcd](A104-A105-what-turns-up-after-a-check.md)
 - [A106. The simulator put back a majority of the voters](A106-a-fault-beyond-the-limit.md)

@@ -9,7 +9,7 @@ from history.record import Breaches, Entry, Record
 from . import errands
 
 OWNER, FRIEND = errands.USERS[:2]
-VIEWS = ("", "/best", "/labels", "/events", "/progress", "/log")
+VIEWS = ("", "/best", "/labels", "/events", "/progress", "/log", "/map")
 # As with a revoked token, a node that has a leader goes by a withdrawal within 2 s. The rest is the recorder's.
 WITHDRAWAL_SECONDS = 2.5
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import jobs
-from history import faults, promises
+from history import faults, maps, promises
 from history.record import Record
 from history.work import Reference, Work, strips
 from promise_check import errands, greed, more_faults, privacy, stopped, strict, tap, turnover, upgrade
@@ -342,6 +342,13 @@ def test_a_leader_that_a_hung_output_has_moved_is_a_breach():
     for node in ("first", "second"):
         record = record_of(fault, moment("probe", 30, node=node, reply={"leader": True}))
         assert bool(list(strict.a_hung_output_moves_no_leader(record, None))) == (node == "second")
+
+
+def test_all_is_left_over_but_a_map_its_log_and_one_earlier_version():
+    needed = ["map.vrt", "map.vrt.pieces/a/0.tif", "map.vrt.pieces/b/0.tif", ".seamline/map.vrt/log/01.json", ".seamline/map.vrt/kept/1/map.vrt"]
+    assert not maps.needless([*needed, "sure.tif.aux.xml", "map.zarr/.zattrs", "map.zarr/labels/0/1"])
+    for more in ("map.vrt.pieces/c/0.tif", ".seamline/map.vrt/kept/0/map.vrt", ".seamline/map.vrt/drafts/c/parts/map", "map.zarr/unfinished/labels/0.0"):
+        assert maps.needless([*needed, more])
 
 
 def test_the_check_says_why_it_cannot_run_and_does_not_pass(tmp_path):

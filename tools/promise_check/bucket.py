@@ -41,7 +41,7 @@ class Bucket:
         return f"{URL}/models/{folder.name}"
 
     def keys(self, prefix):
-        return re.findall("<Key>(.*?)</Key>", self.request("GET", f"?list-type=2&prefix={prefix}").decode())
+        return re.findall("<Key>(.*?)</Key>", self.request("GET", f"?list-type=2&max-keys=1000000&prefix={prefix}").decode())
 
     def __truediv__(self, name):
         return Object(self, PurePosixPath(name))

@@ -104,7 +104,7 @@ class Clients(Recorder):
 
     def leftovers(self, out):
         if out.startswith("store-"):
-            return [key for key in self.shared.store.keys(f"maps/{out}/") if "unfinished" in key]
+            return maps.needless([key.removeprefix(f"maps/{out}/") for key in self.shared.store.keys(f"maps/{out}/")])
         return super().leftovers(out)
 
     def read_maps(self):

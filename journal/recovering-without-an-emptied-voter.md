@@ -17,7 +17,7 @@ Nor can a node know that *every* node has answered, because its list of nodes is
 | Every voter has answered, and most have logs | One old, and any number empty | **Loses a commit:** one old and two empty of five. Promise 51 allows just that |
 | Most voters have logs, and the others may be silent | Two of five voters | **Loses a commit** that the silent voter still has |
 | Every voter has answered, however many are empty | Two empty of three | **Loses a commit,** with no old disk at all |
-| **Every voter has answered, and at most one of four or more is empty** | A minority of every membership; or one old, and any number empty | **Holds,** in 26 million states, with up to four voters and a change |
+| **Every voter has answered, and at most one of four or more is empty** | A minority of every membership; or one old, and any number empty | **Holds,** in 33 million states, with five voters, or up to four and a change. Five with a change did not finish |
 
 **We chose the last.** It applies to each membership that the newest log knows, former and pending ones too. It leaves two logs of every majority in sight,
 so one old disk is never enough. It is also exactly what 0.2.0 promised: 3 of 3, 3 of 4, or 4 of 5.

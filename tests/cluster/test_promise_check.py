@@ -280,6 +280,16 @@ def test_a_cancel_a_forget_or_a_result_that_a_merge_loses_is_a_breach():
     assert len(list(stopped.every_stop_was_tried(record_of({"op": "recovery apart"}), None))) == 5
 
 
+def test_a_cancelled_job_may_stay_behind_the_other_side_only_if_a_twin_does_not():
+    status = lambda saved_round: {"state": "cancelled", "saved_round": saved_round, "confirmed": True}
+    cancels = [{"op": "stopping", "job": "j", "deed": "cancel", "status": 200, "reply": status(at), "is_hidden": at == 10} for at in (10, 20)]
+    for own, twins, is_breach in ((10, [20], False), (10, [], True), (10, [19], True), (9, [20], True)):
+        after = {"op": "stopped", "began": 1, "job": "j", "deed": "status", "outcome": 200, "reply": status(own)}
+        after["twins"] = [{"outcome": 200, "reply": status(at)} for at in twins]
+        record = record_of({"op": "to be stopped", "job": "j", "work": strips(1)[0]}, *cancels, after)
+        assert bool(list(stopped.a_stop_outlasts_a_merge(record, None))) == is_breach
+
+
 def test_a_hoarder_who_is_not_refused_or_loses_a_job_is_a_breach():
     promise, hoard = greed.a_hoarder_is_refused_and_loses_nothing, {"op": "hoard", "jobs": 9, "last_status": 507, "last_reply": "1 MB are available"}
     catches(promise, hoard, {"last_status": 200}, {"last_reply": "no"}, {"jobs": 0})

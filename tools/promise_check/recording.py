@@ -351,7 +351,7 @@ class Saboteur:
             self.wire.write("recovery apart", began, code=done.returncode, stdout=done.stdout[:300], stderr=done.stderr[-1000:])
 
         def hidden(op, user, *request, **fields):
-            return machine.inside(lambda: self.wire.call(op, user, node, *request, **fields))
+            return machine.inside(lambda: self.wire.call(op, user, node, *request, **fields, is_hidden=True))
 
         with ThreadPoolExecutor(2) as pool:
             recovery = pool.submit(recover)

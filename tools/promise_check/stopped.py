@@ -135,9 +135,13 @@ class Stopped:
             if job in self.forgotten:
                 haunt(self.clients, job, USER, self.jobs[job], node)
             for deed in ("status", "fetch"):
-                entry = self.until_final(lambda: self.wire.call("aside", USER, node, *request(deed, job)), WHOLE_SECONDS)
-                self.wire.write("stopped", entry["began"], job=job, node=node, deed=deed, outcome=entry["status"], reply=entry["reply"])
+                ask = lambda job: self.until_final(lambda: self.wire.call("aside", USER, node, *request(deed, job)), WHOLE_SECONDS)
+                entry, others = ask(job), [ask(status["job"]) for status in listed if status.get("twin_of") == job]
+                twins = [{"outcome": other["status"], "reply": other["reply"]} for other in others]
+                self.wire.write("stopped", entry["began"], job=job, node=node, deed=deed, outcome=entry["status"], reply=entry["reply"], twins=twins)
 
+        list_jobs = lambda: (entry := self.anywhere("list", USER, "GET", "jobs"))["status"] == 200 and entry
+        listed = entry["reply"] if nodes and (entry := self.cluster.wait(list_jobs, WHOLE_SECONDS)) else []
         with ThreadPoolExecutor(2 * len(PLANS)) as pool:
             list(pool.map(lambda job: [at(node, job) for node in nodes], list(self.jobs)))
 
@@ -150,12 +154,19 @@ def a_forgotten_job_stays_forgotten(record, _):
 
 
 def a_stop_outlasts_a_merge(record, reference):
-    """Promises 12, 22, 24 and 26. Every cancel, forget, round and result that either side of a recovery confirmed holds once they have met."""
+    """Promises 12, 22, 24 and 26. Every cancel, forget, round and result that either side of a recovery confirmed holds once they have met.
+
+    A job that was cancelled does not grow. If the other side had got further, a twin must give all that it had confirmed."""
     for planned in record.of("to be stopped"):
         job, work = planned["job"], Work(*planned["work"])
         for entry in (entry for entry in record.of("stopped") if entry["job"] == job):
             asked = [each for each in record.of("stopping") if each["job"] == job and each["began"] < entry["began"]]
-            if complaint := broken_stop(entry, asked, work, reference):
+            complaint = broken_stop(entry, asked, work, reference)
+            if any(twin["outcome"] == 200 and not broken_stop(entry | twin, asked, work, reference) for twin in entry.get("twins", [])):
+                # The recovered side's history goes on, with the other side's cancels.
+                cancels = [each | {"reply": {"state": None, "saved_round": 0}} for each in asked if each["deed"] == "cancel"]
+                complaint = broken_stop(entry, [each for each in asked if each.get("is_hidden")] + cancels, work, reference) if cancels else complaint
+            if complaint:
                 yield f"job {job} {complaint}", planned, entry
 
 

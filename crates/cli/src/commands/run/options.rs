@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use seamline_io::Size;
-use seamline_job::{Goal, Model, Reading, Settings};
+use seamline_job::{Goal, Model, Positions, Reading, Settings};
 use seamline_node::Alone;
 use seamline_node::api::{Input, JobRequest, Priority};
 use serde::de::DeserializeOwned;
@@ -34,6 +34,9 @@ pub struct JobOptions {
 pub struct Arguments<GoalFiles: clap::Args, GoalSettings: clap::Args> {
     #[command(flatten)]
     files: GoalFiles,
+
+    #[command(flatten)]
+    replacing: files::Replacing,
 
     #[command(flatten, next_help_heading = "What decides the answer")]
     settings: GoalSettings,
@@ -161,6 +164,11 @@ pub struct OnCluster {
     /// Your commands with the same key are one job, so that a script can safely be run again [default: a new one]
     #[arg(long)]
     key: Option<String>,
+
+    /// What the caller has read of the output's logs, before some slow work of its own.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub seen: Option<Positions>,
 }
 
 fn one_or_several<'de, D: Deserializer<'de>>(given: D) -> Result<Vec<String>, D::Error> {
@@ -183,7 +191,7 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
     pub fn into_options(self, goal: Goal) -> JobOptions {
         JobOptions {
             goal,
-            files: self.files.into(),
+            files: Files { overwrite: self.replacing.overwrite, ..self.files.into() },
             settings: settings::given(&self.settings),
             dry_run: self.trial.dry_run,
             reading: self.reading,
@@ -199,6 +207,7 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
     {
         let arguments = Self {
             files: keywords.take()?,
+            replacing: keywords.take()?,
             settings: keywords.take()?,
             json: false,
             trial: keywords.take()?,
@@ -220,6 +229,12 @@ impl JobOptions {
             Goal::Marginals => Arguments::<files::Marginals, settings::Marginals>::read(goal, keywords),
             Goal::Learn => Arguments::<files::Learn, settings::Learn>::read(goal, keywords),
         }
+    }
+
+    /// For a detached job whose caller has [read](seamline_node::Client::read_positions) its output's logs already.
+    pub fn having_seen(mut self, seen: Option<Positions>) -> JobOptions {
+        self.on.seen = seen;
+        self
     }
 
     /// Says what a map is to record of its temporary inputs, by the keys of its provenance.

@@ -14,7 +14,7 @@ use seamline_io::access::{self, Pinned};
 use seamline_io::{Staged, TEMPORARY_PREFIX, names, pulse};
 use seamline_store::{Place, Tagged};
 
-use crate::files::{self, Files, Metadata, SIDECARS};
+use crate::files::{self, AUXILIARY, Files, Metadata, SIDECARS};
 use crate::layout::{Layout, SHARED, suffixed};
 use crate::nonce;
 use crate::state::{Area, DraftId, Stamps, Version};
@@ -278,7 +278,11 @@ impl Storage for Disk {
     fn map(&self, map: &Place, detail: Detail) -> io::Result<Files> {
         let mut found = self.files(map, detail)?;
         for suffix in SIDECARS {
-            found.extend(self.files(&suffixed(map, suffix), detail)?.remove("").map(|file| (suffix.into(), file)));
+            found.extend(
+                self.files(&suffixed(map, suffix), if suffix == AUXILIARY { Detail::Tags } else { detail })?
+                    .remove("")
+                    .map(|file| (suffix.into(), file)),
+            );
         }
         Ok(found)
     }
@@ -326,7 +330,7 @@ impl Storage for Disk {
         Ok(())
     }
 
-    fn remove(&self, map: &Place, suffixes: &[&String]) -> io::Result<()> {
+    fn remove(&self, map: &Place, suffixes: &[String]) -> io::Result<()> {
         for suffix in suffixes {
             let file = suffixed(map, suffix);
             if self.look(&file)?.is_some_and(|found| found.is_file()) {
@@ -344,10 +348,10 @@ impl Storage for Disk {
     }
 
     fn obstacles(&self, _: &Files, _: &Metadata) -> io::Result<Vec<Obstacle>> {
-        Ok(Vec::new())
+        Ok(Vec::from_iter(permissions::is_protected(path_of(&self.layout.out))?.then_some(Obstacle::Protected)))
     }
 
-    fn plan(&self, Staging { draft, mut parts, metadata, like, .. }: Staging) -> io::Result<(Plan, Option<Stamps>)> {
+    fn plan(&self, Staging { draft, mut parts, metadata, found, like }: Staging) -> io::Result<(Plan, Option<Stamps>)> {
         let staged = self.layout.staged(draft, SHARED);
         for (suffix, content) in metadata {
             let folders = suffix.match_indices('/').skip(1).map(|(end, _)| suffixed(&staged, &suffix[..end]));
@@ -363,7 +367,9 @@ impl Storage for Disk {
         }
         self.carry_permissions(draft, like)?;
         let stamps = files::stamps(&self.map(&staged, Detail::Tags)?);
-        Ok((Plan { steps: vec![parts], ..Plan::default() }, Some(stamps)))
+        // A rename takes whatever is there, so it matters only whether anything was.
+        let replaced = files::essential(found).take(1).map(|(suffix, file)| (suffix.clone(), file.clone())).collect();
+        Ok((Plan { replaced, steps: vec![parts], ..Plan::default() }, Some(stamps)))
     }
 
     /// They may be anywhere on their way, which only an installer can find out.

@@ -41,7 +41,9 @@ class Bucket:
         return f"{URL}/models/{folder.name}"
 
     def keys(self, prefix):
-        return re.findall("<Key>(.*?)</Key>", self.request("GET", f"?list-type=2&max-keys=1000000&prefix={prefix}").decode())
+        """The server fails a listing during which an object is deleted."""
+        listings = (self.request("GET", f"?list-type=2&max-keys=1000000&prefix={prefix}") for _ in range(10))
+        return re.findall("<Key>(.*?)</Key>", next(filter(None, listings)).decode())
 
     def __truediv__(self, name):
         return Object(self, PurePosixPath(name))

@@ -23,7 +23,9 @@ SPELLS |= {"fail_input": ("failing input", "mend_input"), "unmount_outputs": ("f
 def without_rightful_failures(record):
     """Takes out the jobs that have checks of their own since they may fail, and the 422 of a node whose input gives errors or that lacks OUT's folder."""
     jobs, failing, entries = {entry["job"] for entry in record.of("poison")}, spells(record, "failing input"), []
-    is_ordinary = lambda status: status["job"] not in jobs and status["user"] not in (*errands.USERS, errands.VETERAN_USER)
+    # The other side's end of a job is listed by itself. Whether the job's own end has changed is still checked.
+    is_twin = lambda status: record.of("recovery apart") and record.owners.get(status.get("twin_of")) == status["user"]
+    is_ordinary = lambda status: status["job"] not in jobs and not is_twin(status) and status["user"] not in (*errands.USERS, errands.VETERAN_USER)
     for entry in record.entries:
         if entry["op"] == "list" and entry["status"] == 200:
             entries.append(entry | {"reply": list(filter(is_ordinary, entry["reply"]))})
@@ -249,10 +251,10 @@ def poison_takes_two_nodes_at_most(record, _):
 
 
 def a_hung_output_moves_no_leader(record, _):
-    """Promise 120."""
+    """Promise 120. A store that is out of reach does not count, since a leader must be able to read the inputs there."""
     nodes = record.entries[0]["nodes"]
     for fault in record.of("fault"):
-        if fault["fault"] in ("hung_output", "hung_output_of_one", "store_out_of_reach") and fault["leader"] is not None:
+        if fault["fault"] in ("hung_output", "hung_output_of_one") and fault["leader"] is not None:
             leaders = [probe for probe in record.answered("probe") if fault["began"] < probe["began"] < fault["ended"] and probe["reply"].get("leader")]
             yield from [("another node took the lead", probe) for probe in leaders if probe["node"] != nodes[fault["leader"]]][:1]
 

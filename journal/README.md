@@ -119,6 +119,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Auditing an answer that is too large for a certificate](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md) | What real machines showed |
 | [Crashes and stutters](crashes-and-stutters.md) | How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent |
+| [Deceptive and unusual inputs](deceptive-and-unusual-inputs.md) | Whether the readers were mended for each kind of fault, or only for the reported files |
 | [Fencing a late writer](fencing-a-late-writer.md) | Why a result is moved into place from a folder that its successor can empty |
 | [Finishing the team's tools](finishing-the-teams-tools.md) | The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |

@@ -71,9 +71,17 @@ Staged races gave way to generated histories: nine things that our side did with
 | A cancel was dropped if its disk lacked the job's header | The test of A105, unchanged |
 | A copy was dropped while its job was still being imported | Reading |
 | A copy was given back before its twin existed | Reading |
+| A twin could be seen by a user who may no longer see its job | A review |
+| A crash could leave half of a former voter's log | A review |
 
-One more seed, 8000000478, was the check's own fault: it blamed the importer for a live file that the simulator had corrupted.
+Three more seeds were the simulator's own fault:
+
+- 8000000478 blamed the importer for a live file that the simulator had corrupted.
+- 510001259 overlooked a result that had outlived a power cut, and was synced at the next start.
+- 16510001949 started an importer one turn before its node had the new identity, so it got none of the records in the node's memory. That showed only because every disk that had the job was failing.
 
 ## What is left
 
-Two sides that are cut off both confirm until they meet, and no design without an outside arbiter changes that. If both ended one job differently, a client of the side that is imported finds the other end under its id, and its own under the twin. Entries of a log that no known job can use are dropped, so a twin that a later machine brings may have to be computed again.
+Two sides that are cut off both confirm until they meet, and no design without an outside arbiter changes that. If both ended one job differently, a client of the side that is imported finds the other end under its id, and its own under the twin. Entries of a log that no known job can use are dropped, so a twin that a later machine brings may have to be computed again. A recovery waits five seconds for a file that cannot be read. What only that file has is unknown to the cluster until it can be, as if its machine were missing.
+
+Sharing is one list with a revision, so a stale list looks like a withdrawal, and an import drops whoever was added since. That errs on the safe side. A row for each change, as the users have, would mend it.

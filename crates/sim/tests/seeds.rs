@@ -182,7 +182,16 @@ fn seeds_that_once_failed_pass() {
 /// R29, R37, and two for each check that was unfair: of inputs that are removed, and of uploads on a scrapped host.
 #[test]
 fn seeds_that_once_found_a_wrong_check_or_a_node_that_never_left_pass() {
-    for seed in [7_310_000_077, 20_270_105_146, 20_270_105_424, 20_270_112_239, 20_270_107_063, 20_270_116_204] {
+    for seed in [
+        7_310_000_077,
+        20_270_105_146,
+        20_270_105_424,
+        20_270_112_239,
+        20_270_107_063,
+        20_270_116_204,
+        510_001_259,
+        16_510_001_949,
+    ] {
         run(seed, Detail::Silent, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }

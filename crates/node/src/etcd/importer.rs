@@ -87,7 +87,13 @@ impl Host for ThisNode<'_> {
 
     async fn remove_logs(&mut self) {
         for home in std::mem::take(&mut self.imported_homes) {
-            let _ = tokio::task::spawn_blocking(move || std::fs::remove_dir_all(home)).await;
+            let remove = move || {
+                // A crash must not leave a part of a log that passes for the whole.
+                let _ = std::fs::remove_dir_all(home.join("waste"));
+                let _ = std::fs::rename(home.join("data"), home.join("waste"));
+                std::fs::remove_dir_all(home)
+            };
+            let _ = tokio::task::spawn_blocking(remove).await;
         }
     }
 }

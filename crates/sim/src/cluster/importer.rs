@@ -26,6 +26,7 @@ impl<A> Cluster<A> {
             reports.push(logged.reports_among(values));
             records.push(logged);
         }
+        self.trace(format_args!("n{host} starts its importer, with {} sources beside its files", records.len()));
         self.process(host).importer = Some(Importer::new(epoch, records, reports));
         self.resume_importer(host, 0, None);
     }
@@ -39,7 +40,10 @@ impl<A> Cluster<A> {
         importer.ticket = ticket;
         self.process(host).importer = Some(importer);
         let (delay, answer) = match call {
-            Call::Ask(request) => return self.give(host, Input::Request(ticket, *request)),
+            Call::Ask(request) => {
+                self.trace(format_args!("n{host}'s importer asks {request:?}"));
+                return self.give(host, Input::Request(ticket, *request));
+            }
             Call::Disk(op) => (self.disk_time(host, &op), Answer::Disk(self.use_disk_to_import(host, op))),
             Call::Sleep(time) => (time.as_micros() as Micros, Answer::Done),
             Call::RemoveLogs => {

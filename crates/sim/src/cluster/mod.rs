@@ -341,6 +341,8 @@ impl<A> Cluster<A> {
             process.node.handle(clock, Input::Overslept(Duration::from_micros(now - process.tick_at)));
         }
         process.inbox.drain(..).for_each(|input| process.node.handle(clock, input));
+        // An output may lead to another identity, which the node takes in only at its next turn.
+        let import_due = process.import_due.take();
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         self.hosts[host].load.thinking += began.elapsed();
         let control_bytes = self.hosts[host].load.control_bytes;
@@ -354,7 +356,7 @@ impl<A> Cluster<A> {
         process.busy_until = now + spent;
         process.stolen += spent;
         process.tick_at = now + (process.node.wake_after().as_micros() as Micros).max(1);
-        if let Some(epoch) = process.import_due.take() {
+        if let Some(epoch) = import_due {
             let time = process.disk_free_at.max(now) + 1;
             self.schedule(host, time, Local::StartImporter(epoch));
         }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use seamline_model::Round;
-use seamline_protocol::{JobState, Request, audit_etcd};
+use seamline_protocol::{JobState, Request, Sharing, audit_etcd};
 
 use super::sources::under_way;
 use super::{config, job};
@@ -264,5 +264,26 @@ fn a_long_ledger_is_imported_whole_and_gets_every_copy() -> Result<(), Violation
         assert!(jobs.iter().any(|status| (status.job, status.saved_round) == (id, theirs)), "case {case}");
         assert!(world.fewest_copies(id, theirs) >= 3, "case {case}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_user_who_may_no_longer_see_a_job_may_not_see_its_twin() -> Result<(), Violation> {
+    let mut world = under_way(EtcdKind::Reliable, 3)?;
+    let (id, early) = (world.scenario.jobs[0].id(), world.disks());
+    world.order(Request::Share(id, Sharing { revision: 1, users: ["ada".into()].into() }));
+    world.play(Side::Done, false)?;
+    let readers = |world: &World| {
+        Vec::from_iter(audit_etcd(&pairs(&world.cluster.store.content)).iter().map(|job| job.sharing.users.len()))
+    };
+    assert_eq!(readers(&world), [1]);
+    let their_disks = world.disks();
+    world.dismiss_clients();
+    world.recover_with(early)?;
+    world.order(Request::Share(id, Sharing { revision: 2, users: BTreeSet::new() }));
+    world.play(Side::Cancelled(3), false)?;
+    world.dismiss_clients();
+    world.bring_back(&their_disks, Return::Together)?;
+    assert_eq!(readers(&world), [0, 0]);
     Ok(())
 }

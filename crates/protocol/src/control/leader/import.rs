@@ -203,6 +203,8 @@ impl Import {
             let header = Part::Header(Arc::new(self.header_for(id, header)));
             jobs.add(cx, id).draft.apply(&Delta { job: id, parts: vec![header] });
         }
+        // Whoever may no longer see a job may not see its twin either.
+        let sharing = self.sharing_beside(cx, &jobs[delta.job].draft.state().sharing);
         let Some(job) = jobs.edit(id).filter(|job| self.continues(&job.draft)) else { return false };
         if !job.draft.is_importing() {
             job.begin_import();
@@ -216,7 +218,7 @@ impl Import {
         job.draft.update(|state| {
             let known = std::mem::replace(state, last);
             state.publication.merge(&known.publication);
-            state.sharing = self.sharing_beside(cx, &known.sharing);
+            state.sharing = sharing;
             // Nodes drop a run that has been replaced, so no number of a run may go back.
             state.rewinds = state.rewinds.max(known.rewinds);
             state.caught_up = state.caught_up.max(known.caught_up);

@@ -29,6 +29,9 @@ so that storage which is merely slow still gets its map. Nor is a child killed b
 We began with 6 s, so that a lease could go round several hung nodes within the 30 s that a user may be left without a reason. But one lost request to a store takes longer than that to be repeated.
 With 15 s, the holder instead asks the other machines who can see the log, and names that node as its successor.
 
+To kill a child is simpler than to ask it to stop, but it then cannot clear up. A publisher that woke from a freeze sent a few more parts before its node learnt that the lease was gone, and they stayed.
+So a node that loses a lease in the middle of a write sweeps that draft a moment later.
+
 ## How a node knows that it has the storage
 
 It cannot, by itself: a bare mount point is an ordinary empty folder.

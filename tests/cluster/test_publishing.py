@@ -275,6 +275,7 @@ def test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone(cluster, 
     store.proxy.release(late)
     cluster.thaw(*victims)
     rig.until(lambda: not cluster.publishers(), "the old publisher to stop")
+    rig.until(lambda: not any("/drafts/" in key for key in store.keys()), "its late parts to be removed")
     assert_published(store.s3.download(tmp_path / "later"), expected, out)
     assert published.items() >= store.content().items()
 

@@ -42,6 +42,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The same while no node sees the storage.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
+/// By then a killed child's last requests have landed.
+const SWEEP_AFTER: Duration = Duration::from_secs(2);
+
 /// What all of a node's outputs share.
 struct Publisher {
     service: Service,
@@ -103,6 +106,21 @@ impl Logged {
 impl Drop for Logged {
     fn drop(&mut self) {
         tracing::info!(job = %self.0, "this node has stopped publishing");
+    }
+}
+
+/// A child that is killed for the loss of its lease cannot remove the parts that it has just sent to a store.
+struct SweepIfInterrupted(Option<Call>);
+
+impl Drop for SweepIfInterrupted {
+    fn drop(&mut self) {
+        if let (Some(sweep), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
+            runtime.spawn(async {
+                sleep(SWEEP_AFTER).await;
+                // What is left costs only room, until the next commit.
+                let _ = OutputChild::default().call::<()>(sweep).await;
+            });
+        }
     }
 }
 
@@ -200,7 +218,10 @@ impl Attempt<'_> {
                 Note::Waits(why) => progress.complaint = Some(why),
             })
         };
-        Ok((self.child.call_with_notes(Call::Write(writing.into()), take_note).await?, reservation))
+        let mut sweep = SweepIfInterrupted(Some(Call::Sweep(to.clone(), writing.claims.clone())));
+        let files = self.child.call_with_notes(Call::Write(writing.into()), take_note).await;
+        sweep.0.take();
+        Ok((files?, reservation))
     }
 
     /// That of the submission, if this node sees its claims. If no machine does, the folder has been emptied or replaced,

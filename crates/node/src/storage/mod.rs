@@ -35,6 +35,8 @@ pub(crate) enum Call {
     Withdraw(Destination, Claims),
     /// The same for those that were [made again](Call::ClaimAgain), which only the logs know.
     WithdrawRenewed(Destination, JobId),
+    /// Nothing. It removes the parts of claims that have ended.
+    Sweep(Destination, Claims),
     /// Nothing.
     MakeProbe(Destination, u64),
     /// Whether it is there.
@@ -134,6 +136,11 @@ impl Call {
                 }
                 json!(is_published.then(|| to.path.display().to_string()))
             }
+            Call::Sweep(to, claims) => json!(match to.standing(&claims)? {
+                Standing::Published => drop(to.finish(&claims)?),
+                Standing::Withdrawn | Standing::Overtaken(_) => drop(to.withdraw(&claims)?),
+                _ => {}
+            }),
             Call::MakeProbe(to, nonce) => json!(probe::make(&to, nonce)?),
             Call::SeeProbe(to, nonce) => json!(probe::is_there(&to, nonce)?),
             Call::RemoveProbe(to, nonce) => json!(probe::remove(&to, nonce)?),

@@ -1,4 +1,5 @@
 """Arrays give the bits that the program gives for the same values in a file."""
+import contextlib
 import itertools
 
 import numpy as np
@@ -116,6 +117,10 @@ def test_a_dataset_of_numbered_bands_gives_the_answer_of_its_file(logits, tmp_pa
         # Its order is arbitrary, and so cannot be told from a chosen one.
         with pytest.raises(seamline.BadInput, match="give their store's path"):
             seamline.label(opened[sorted(opened, reverse=True)], **READ)
+        assert seamline.label(opened[sorted(opened)], **READ).digest == expected
+        for given in (opened, opened * 1):
+            with contextlib.suppress(seamline.BadInput):
+                assert seamline.label(given, **READ).digest == expected
         opened = opened[list(dataset)]
     assert seamline.label(opened, **READ).digest == seamline.label(opened * 1, **READ).digest == expected
 
@@ -162,6 +167,8 @@ def test_a_legend_never_gives_a_class_the_name_of_another(logits, names):
     for given in (array, array.chunk(), array.transpose("y", "x", "class"), array.to_dataset(name="scores")):
         with pytest.raises(seamline.BadInput, match="but the legend has"):
             seamline.label(given, legend=legend_of("abcdef"), **READ)
+    with pytest.raises(seamline.BadInput, match="but the legend has"):
+        seamline.label(array, legend=legend_of("ABCDEF"), **READ)
     for fitting in (names, "UVWXYQ"):
         assert seamline.label(array, legend=legend_of(fitting), **READ).digest == seamline.label(logits, **READ).digest
 

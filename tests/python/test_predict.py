@@ -22,7 +22,6 @@ from scipy import ndimage
 import rasters
 import seamline
 import stores
-from seamline._networks import onnx_digest
 
 GRID = dict(window=48, halo=4)
 WINDOWS = 3 * 4
@@ -360,8 +359,19 @@ def test_however_it_names_that_file(image, tmp_path, monkeypatch, source):
         seamline.predict(network(9), image, "out.zarr", **GRID)
 
 
-def test_an_onnx_file_with_weights_beside_it_is_not_known_by_its_bytes():
-    assert onnx_digest(b"j\x19\n\x08location\x12\x0dnet.onnx.data") is None and onnx_digest(b"weights")
+def test_an_onnx_file_with_weights_beside_it_is_not_known_by_its_bytes(image, tmp_path, monkeypatch):
+    """The model's own bytes stay the same when it is trained again. A stand-in for ONNX Runtime reads its weights."""
+    image, model, weights = image.copy(), tmp_path / "net.onnx", tmp_path / "net.onnx.data"
+    image[:, 105:, 150:] = 0
+    model.write_bytes(b"j\x19\n\x08location\x12\x0dnet.onnx.data")
+    monkeypatch.setattr("seamline._networks.onnx_session", lambda *_: int(weights.read_text()))
+    monkeypatch.setattr("seamline._networks.of_onnx", lambda bias: favouring_blanks(bias, "closure"))
+    for _ in range(2):
+        weights.write_text("0")
+        seamline.predict(model, image, tmp_path / "out.zarr", **GRID)
+    weights.write_text("9")
+    with pytest.raises(seamline.BadInput, match="another network"):
+        seamline.predict(model, image, tmp_path / "out.zarr", **GRID)
 
 
 def test_another_version_is_refused_and_no_version_checks_every_window(image, tmp_path):
@@ -401,6 +411,9 @@ def test_an_onnx_file_is_checked_on_one_window_and_a_session_on_all(test_data, i
     for network, windows in [(model, 1), (onnxruntime.InferenceSession(model), 4)]:
         seamline.predict(network, image, tmp_path / "out.zarr", 96, 16)
         assert f"checked on {windows} of" in caplog.messages[-1]
+    other = onnxruntime.InferenceSession(model.with_name("unet180.onnx"))
+    with pytest.raises(seamline.Error, match="was begun with"):
+        seamline.predict(other, image, tmp_path / "out.zarr", 96, 16)
 
 
 def test_a_real_network_in_windows_agrees_with_one_pass(test_data, tmp_path):

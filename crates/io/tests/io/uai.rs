@@ -17,9 +17,11 @@ const MODEL: &str = "MARKOV\n3\n2 3 2\n5\n1 0\n2 1 0\n3 0 1 2\n0\n1 0\n\n2 0.5 2
 fn read(model: impl AsRef<[u8]>, evidence: Option<&str>) -> Result<Whole, InputError> {
     let folder = tempfile::tempdir().unwrap();
     let (path, evidence_path) = (folder.path().join("m.uai"), folder.path().join("m.evid"));
+    // Tables that are no probabilities under that heading, and empty evidence, are refused by default.
+    let is_trusted = model.as_ref().starts_with(b"BAYES #") || evidence.is_some_and(|it| it.trim().is_empty());
     std::fs::write(&path, model).unwrap();
     std::fs::write(&evidence_path, evidence.unwrap_or_default()).unwrap();
-    read_uai(&path, evidence.map(|_| &*evidence_path), MEMORY, true)
+    read_uai(&path, evidence.map(|_| &*evidence_path), MEMORY, is_trusted)
 }
 
 fn nats(whole: &Whole, units: i128) -> f64 {

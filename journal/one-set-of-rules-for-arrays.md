@@ -17,3 +17,5 @@ The rules were the smaller part. Most of the code deals with what only Python ca
 | A slice without coordinates keeps the whole's transform | Ignoring such transforms, which unplaces sound arrays | Refusing a view of a larger array. A copy or a lazy slice cannot be told |
 
 The engine takes dimensions with unknown names by position, which is safe in a file but not after arithmetic. Python needs no list of names to refuse those: it asks again with the dimensions reversed, and the answer must be the same.
+
+The rules for a store's order and for slices [were replaced later](what-an-xarray-forgets.md).

@@ -27,7 +27,15 @@ Stores of earlier releases are always compared in full, which also covers the im
 ## A network that ends in a softmax
 A second softmax put probabilities off by up to 0.59. Logits are now refused if a window's all lie from 0 to 1 and, with several bands, add up to 1. `scores="probabilities"` takes them rightly.
 The first window alone will not do, since it is often blank. Nor will every window: among millions, some lake's single logit lies from 0 to 1.
-So the check ends with the first window that proves them logits. Several sigmoids are not recognised.
+So the check ends with the first window that proves them logits. Several sigmoids [came later](what-an-xarray-forgets.md#several-sigmoids).
 
 A blind test found the first rule wrong both ways. It passed percent, bytes and an argmax's labels, which are now refused. And it refused one logit that was 0.1 to 0.4 on a black first window.
 So one band is refused at once only if it spans 0.9, and otherwise at the end, if no window has cleared it. A suspect window is stored only after that, or it would spoil the store for the corrected call.
+
+## What a second reader found
+- A blank first window, which proves nothing, was stored under a second softmax. The corrected call was then refused as another network. Such a window now waits too.
+- A finished store of an earlier release kept its CRS when the image's had been corrected, since the windows and the transform were the same. The CRS is now compared.
+- The array whose name `predict` returns may be moved, as into a scene. It then had no plan beside it, and a lost chunk changed 16% of a small map in silence. It now has a copy.
+- A network's masked output was read through its mask, and probabilities that were all 0 became class 0. The first now fails as NaN does, and the second is a hole, as in a file.
+
+`zarr.open(OUTPUT)[:]` no longer works, since one folder cannot be both an array and a group: their chunks have different paths.

@@ -2,12 +2,12 @@
 
 from __future__ import annotations
 
-import os
 import re
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
+from ._ancestry import has_a_stores_order, is_from_zarr
 from ._errors import BadInput
 from ._metadata import OF_THE_DATASET, RANGE_NAMES, by_their_numbers, grid_mapping, own_metadata
 
@@ -93,21 +93,22 @@ def in_order(bands: list[Any], name: str, classes: Sequence[str]) -> list[Any]:
             fix = f"give their store's path, or {HOW_TO_STACK}"
             raise BadInput(f"{name} lists the variables {list(by_name)} out of the order of their numbers; {fix}")
         return [by_name[it] for it in order]
-    if len(bands) > 1 and all(band.encoding.keys() & {"compressor", "compressors"} for band in bands):
+    if len(bands) > 1 and all(map(is_from_zarr, bands)):
         raise BadInput(
             f"{name} has the variables {list(by_name)} from a Zarr store, which keeps no order; {HOW_TO_STACK}"
         )
     return bands
 
 
-def check_order_is_chosen(scores: Any, classes: Sequence[str]) -> None:
-    """A store sorts its variables. After any arithmetic, that order is the only trace of where they came from."""
-    names = [str(band.name) for band in rasters_in(scores)]
-    if len(names) < 3 or names != sorted(names) or names == sorted(classes) or by_their_numbers(names):
+def check_order_is_chosen(value: Any, name: str, known: Sequence[Sequence[str]] = ()) -> None:
+    """Refuses a Dataset that was computed from a store, and has its order, unless a `known` list has the same names."""
+    bands = rasters_in(value) if hasattr(value, "data_vars") else []
+    names = [str(band.name) for band in bands]
+    if len(names) < 2 or sorted(names) in map(sorted, known) or by_their_numbers(names):
         return
-    # Such as class_1, class_2 and class_3, or a, b and c.
-    counts = [[int(digits) for digits in re.findall(r"\d+", name)] for name in names]
+    # Such as class_11, class_21 and class_22.
+    counts = [[int(digits) for digits in re.findall(r"\d+", it)] for it in names]
     are_counted = all(counts) and counts == sorted(counts) and counts[0] != counts[-1]
-    if not are_counted and max(map(len, names)) > len(os.path.commonprefix(names)) + 1:
-        fix = "name them in legend=, in the order that you mean, or say trust_input=True"
-        raise BadInput(f"model has the classes {names} in alphabetical order, as a Zarr store leaves them; {fix}")
+    if not are_counted and has_a_stores_order(value, bands):
+        fix = f"{HOW_TO_STACK}, or if it is right, say trust_input=True"
+        raise BadInput(f"{name} has the variables {names} in an order that a Zarr store may have given them; {fix}")

@@ -8,9 +8,10 @@ from typing import Any
 
 import numpy as np
 
+from ._ancestry import is_cut
 from ._chunks import Array
 from ._errors import BadInput
-from ._metadata import Coding, own_metadata
+from ._metadata import Coding, Metadata, own_metadata
 from ._sources import may_be_scaled
 
 # The rows and the columns that are looked at.
@@ -22,6 +23,8 @@ USUAL_NODATA = (-999, -9999, -99999, -32767, -32768)
 HUGE = 1e20
 # Probabilities that were rounded to bytes still add up to this part of the whole.
 ROUNDED_SUM = 0.95
+# In no network's logits does the best class lead by so many nats in most pixels.
+LEAD_MAX = 32
 
 
 @dataclass(frozen=True)
@@ -30,7 +33,12 @@ class Look:
 
     name: str
     is_trusted: bool = False
-    are_probabilities: bool = False
+    scores: str | None = None
+    """What its values are said to be, if they are a network's output."""
+
+    @property
+    def are_probabilities(self) -> bool:
+        return self.scores == "probabilities"
 
     def refusal(self, fault: str, fix: str) -> BadInput:
         return BadInput(f"{self.name} {fault}; {fix}, or if it is right as it is, say trust_input=True")
@@ -45,6 +53,8 @@ class Look:
         self.check_is_not_overmasked(sample.reshape(len(sample), -1))
         if coding.nodata is None and coding.valid_range is None and may_be_stacked(value):
             self.check_has_its_nodata(sample)
+        if self.scores == "logits" and not coding.is_scaled and may_be_stacked(value):
+            self.check_has_its_scale(sample.reshape(len(sample), -1).astype(float))
 
     def check_is_unscaled(self, value: Any, values: Array, coding: Coding) -> None:
         """Decoding moves an xarray's scale from its `attrs` to its `encoding`. Arithmetic leaves it where it is."""
@@ -93,19 +103,22 @@ class Look:
             fault = f"has an area of {found} in every band, but no nodata value, which to_dataarray drops"
             raise self.refusal(fault, f"give the Dataset itself, or state it with .assign_attrs(nodata={found})")
 
-    def check_is_no_slice(self, value: Any) -> None:
-        """Slicing keeps an xarray's transform. Without coordinates, only its memory shows that it is part of another."""
-        has_shape = any(str(key).endswith(":shape") for key in value.attrs)
-        if self.is_trusted or has_shape or not value._in_memory:
-            return
-        whole = getattr(value.data, "base", None)
-        if not isinstance(whole, np.ndarray) or whole.ndim < 2 or whole.size <= value.size:
-            return
-        for axis in (-2, -1):
-            is_whole = (value.shape[axis], value.data.strides[axis]) in zip(whole.shape, whole.strides, strict=True)
-            if value.dims[axis] not in value.coords and "xc" not in value.coords and not is_whole:
-                fault = "is a slice without coordinates, so its transform may be that of the whole array"
-                raise self.refusal(fault, "give it coordinates, or give the whole array and window=")
+    def check_has_its_scale(self, pixels: Array) -> None:
+        """`to_dataarray` drops a scale too. A hard map, whose lead is the same everywhere, is as good at any scale."""
+        pixels = np.sort(pixels[:, np.isfinite(pixels).all(axis=0)], axis=0)
+        leads = (pixels[-1] - pixels[-2])[pixels[-1] > pixels[0]]
+        if (np.trunc(pixels) == pixels).all() and len(np.unique(leads)) > 2 and np.median(leads) > LEAD_MAX:
+            fault = f"has whole logits that lie {np.median(leads):.0f} apart, but no scale, which to_dataarray drops"
+            raise self.refusal(fault, "give the Dataset itself, or state it with .assign_attrs(scale_factor=...)")
+
+    def check_is_no_slice(self, value: Any, about: Metadata) -> None:
+        """Slicing keeps an xarray's transform. The engine checks that against its coordinates, or against a stated shape."""
+        axes = [axis for axis in (-2, -1) if value.dims[axis] not in value.coords and "xc" not in value.coords]
+        has_shape = any(key.endswith(":shape") for key in about.attributes | about.group_attributes)
+        transform = axes and value.size and not (self.is_trusted or has_shape) and about.georeference()[1]
+        if transform and is_cut(value, axes, transform):
+            fault = "is a slice without coordinates, so its transform may be that of the whole array"
+            raise self.refusal(fault, "give it coordinates, or give the whole array and window=")
 
 
 def may_be_stacked(value: Any) -> bool:

@@ -160,18 +160,24 @@ class Predictions:
     def finish(self, georeference: Georeference, has_holes: bool) -> None:
         """A hole is 0 in every class. That is no fill value, or xarray would mask each class that is merely unlikely."""
         self._check_is_unmixed()
-        shape = (self._read_plan()["classes"], *self.plan.image_shape[1:])
+        saved = self._read_plan()
+        shape = (saved["classes"], *self.plan.image_shape[1:])
         attributes = (
             {"_ARRAY_DIMENSIONS": ["band", "y", "x"], "proj:shape": shape[1:]}
             | placing(georeference)
             | ({"nodata": 0} if has_holes else {})
         )
         if self.is_group:
+            # With a plan of its own, the array is still a store if it is moved out of the group.
+            put_json(self.array.folder, PLAN_FILE, {key: it for key, it in saved.items() if key != "variable"})
             files = self.array.metadata(shape, np.uint8, attributes)
             finish_group(self.folder, VARIABLE, files, centres(georeference, *shape[1:]), {})
             return
         self.array.finish(shape, np.uint8, attributes)
-        if _native.Reader(self.name).georeference[1] != georeference[1]:
+        crs, transform = _native.Reader(self.name).georeference
+        # An earlier release may have spelt the same image's CRS otherwise.
+        has_other_crs = crs != georeference[0] and saved["image_version"] != self.plan.image_version
+        if has_other_crs or transform != georeference[1]:
             raise BadInput(f"{self.name} was made of an image that lies elsewhere; {START_AFRESH}")
 
 

@@ -84,12 +84,21 @@ def test_a_slice_without_coordinates_is_not_placed_by_its_stale_transform(tmp_pa
     assert "cut from" in refusal(tmp_path, store(tmp_path / "b.zarr", whole[:, 16:, 24:], zarr_format=version))
 
 
-@pytest.mark.parametrize("how", ["a gap", "out of order", "a swath"])
+@pytest.mark.parametrize("cut", [np.s_[:, 16:, 24:], np.s_[:, 16:], np.s_[:, ::2, ::2]])
+def test_a_slice_of_coordinates_that_only_count_is_not_placed_by_them(tmp_path, version, cut):
+    whole = array(crs=UTM, transform=AFFINE).assign_coords(y=range(40), x=range(56))
+    assert label(tmp_path, store(tmp_path / "a.zarr", whole, zarr_format=version)).transform == TRANSFORM
+    assert "cut from" in refusal(tmp_path, store(tmp_path / "b.zarr", whole[cut], zarr_format=version))
+
+
+@pytest.mark.parametrize("how", ["a gap", "out of order", "a swath", "rows"])
 def test_uneven_coordinates_give_no_map_at_the_origin_of_their_crs(tmp_path, version, how):
     data = array().rio.write_crs(UTM)
     if how == "a swath":
         x, y = np.meshgrid(X, Y)
         data = data.drop_vars(["x", "y"]).assign_coords(lon=(("y", "x"), x + y**0.5), lat=(("y", "x"), y))
+    elif how == "rows":
+        data = data.isel(y=[0, 1, 2, 3, 39])
     else:
         data = data.isel(x=np.r_[:20, 30:56] if how == "a gap" else np.r_[30:56, :30])
     model = store(tmp_path / "a.zarr", data, zarr_format=version)

@@ -48,29 +48,132 @@ def test_a_time_axis_of_one_date_is_left_out(held):
         assert is_right(result) and result.labels.dims == ("y", "x") and result.labels.time == DATES[0]
 
 
-def test_a_slice_without_coordinates_is_not_placed_at_the_corner_of_the_whole():
-    stated = {"proj:code": "EPSG:32633", "proj:transform": rasters.TRANSFORM}
-    whole = xarray.DataArray(LOGITS, dims=("band", "y", "x"), attrs=stated)
-    for part in (whole[:, 16:, 24:], whole[:, ::2], whole[:, 16:].to_dataset(name="scores")):
+def placed(values, transform=rasters.TRANSFORM):
+    stated = {"proj:code": "EPSG:32633", "proj:transform": list(transform)[:6]}
+    return xarray.DataArray(values, dims=("band", "y", "x"), name="scores", attrs=stated)
+
+
+def are_indistinguishable(one, other):
+    """In values, order, attributes and encodings."""
+    views = [it.to_dict(data="list", encoding=True) for it in (one, other)]
+    return one.identical(other) and repr(views[0]) == repr(views[1])
+
+
+@pytest.mark.parametrize("source", ["memory", "dask", "zarr", "zarr over dask", "tiff", "loaded tiff", "computed tiff"])
+def test_a_slice_without_coordinates_is_not_placed_at_the_corner_of_the_whole(source, tmp_path):
+    whole = placed(LOGITS).chunk(20) if source == "dask" else placed(LOGITS)
+    if "zarr" in source:
+        whole.to_zarr(tmp_path / "a.zarr")
+        whole = xarray.open_zarr(tmp_path / "a.zarr", chunks={} if "dask" in source else None).scores
+    elif "tiff" in source:
+        whole = rioxarray.open_rasterio(rasters.write(tmp_path / "a.tif", LOGITS), parse_coordinates=False)
+        whole = whole.chunk(20) * 2 if "computed" in source else whole
+    for part in (whole[:, 16:, 24:], whole[:, ::2], whole[:, :, 16:], whole[:, 16:].to_dataset(name="scores")):
+        part = part.compute().copy() if "loaded" in source else part
         with pytest.raises(seamline.BadInput, match="a slice without coordinates"):
             seamline.label(part, **READ)
         assert seamline.label(part, trust_input=True, **READ).geotransform == rasters.TRANSFORM.to_gdal()
-    for uncut in (whole, whole[1:], whole.transpose("x", "band", "y")):
+    for uncut in (whole, whole[1:], whole.transpose("x", "band", "y"), whole.chunk().pad(x=2)[..., 2:-2]):
         assert seamline.label(uncut, **READ).geotransform == rasters.TRANSFORM.to_gdal()
 
 
-def test_a_dataset_computed_from_a_store_is_not_read_in_the_stores_order(held, tmp_path):
+def test_a_slice_whose_transform_is_right_needs_no_coordinates(held, tmp_path):
+    whole = rioxarray.open_rasterio(rasters.write(tmp_path / "a.tif", LOGITS), parse_coordinates=False)
+    moved = rasters.TRANSFORM @ rasterio.Affine.translation(24, 16)
+    assert seamline.label(held(whole)[:, 16:, 24:].rio.write_transform(moved), **READ).geotransform == moved.to_gdal()
+    for corner in (held(whole)[:, :16, :24], placed(LOGITS)[1:, :16, :24]):
+        assert seamline.label(corner, **READ).geotransform == rasters.TRANSFORM.to_gdal()
+
+
+COMPUTED = {
+    "lazy": np.tanh,
+    "renamed": lambda it: np.tanh(it.rename({name: name[::-1] for name in it})),
+    "loaded": lambda it: it.compute() * 2,
+}
+
+
+@pytest.mark.parametrize("how", COMPUTED)
+@pytest.mark.parametrize("count", [2, 5])
+@pytest.mark.parametrize("is_consolidated", [False, True])
+def test_a_dataset_computed_from_a_store_is_not_read_in_the_stores_order(how, count, is_consolidated, tmp_path):
+    dataset_of(LOGITS[:count] / 4).to_zarr(tmp_path / "a", consolidated=is_consolidated)
+    computed = COMPUTED[how](xarray.open_zarr(tmp_path / "a"))
+    for call in [
+        lambda **trust: seamline.label(computed, **READ, **trust),
+        lambda **trust: seamline.label(seamline.Grid(computed, 0, 0), **trust),
+        lambda **trust: seamline.predict(np.copy, computed, tmp_path / "p.zarr", **trust),
+    ]:
+        with pytest.raises(seamline.BadInput, match="order that a Zarr store"):
+            call()
+        call(trust_input=True)
+    names = [name[::-1] if how == "renamed" else name for name in NAMES[:count]]
+    by_legend = seamline.label(computed, legend={"classes": [{"name": name} for name in names]}, **READ)
+    stacked = seamline.label(xarray.concat([computed[name] for name in names], "band"), **READ)
+    assert by_legend.digest == stacked.digest and (stacked.labels == LOGITS[:count].argmax(0)).mean() > 0.99
+
+
+def test_coordinates_betray_a_store_when_nothing_else_does(tmp_path):
+    dataset_of(LOGITS[:2]).assign_coords(x=np.arange(56.0)).to_zarr(tmp_path / "a")
+    with pytest.raises(seamline.BadInput, match="order that a Zarr store"):
+        seamline.label(np.tanh(xarray.open_zarr(tmp_path / "a").compute()), **READ)
+
+
+def test_weights_take_a_stores_order_only_if_they_know_the_names(tmp_path):
     dataset_of(LOGITS).to_zarr(tmp_path / "a.zarr")
-    computed = held(xarray.open_zarr(tmp_path / "a.zarr") * 2)
-    with pytest.raises(seamline.BadInput, match="alphabetical order"):
-        seamline.label(computed, **READ)
-    assert is_right(seamline.label(computed, legend=LEGEND, **READ))
-    assert is_right(seamline.label(dataset_of(LOGITS, sorted(NAMES)), trust_input=True, **READ))
+    computed = xarray.open_zarr(tmp_path / "a.zarr") * 1
+    named, nameless = (
+        seamline.learn([seamline.Scene(it, LOGITS.argmax(0))], labels=5, max_rounds=2) for it in (computed, LOGITS)
+    )
+    assert (seamline.label(computed, weights=named).labels == LOGITS.argmax(0)).mean() > 0.8
+    with pytest.raises(seamline.BadInput, match="order that a Zarr store"):
+        seamline.label(computed, weights=nameless)
 
 
-@pytest.mark.parametrize("names", ["abcde", ["class_11", "class_21", "class_22", "class_41", "class_90"], NAMES])
-def test_variables_in_an_order_that_was_chosen_keep_it(names):
-    assert is_right(seamline.label(dataset_of(LOGITS, names), **READ))
+@pytest.mark.parametrize(
+    "names", ["abcde", ["class_11", "class_21", "class_22", "class_41", "class_90"], NAMES, sorted(NAMES)]
+)
+def test_variables_in_an_order_that_was_chosen_keep_it(held, names):
+    assert is_right(seamline.label(held(dataset_of(LOGITS, names)), **READ))
+
+
+def test_an_order_may_be_chosen_from_a_store(held, tmp_path):
+    dataset_of(LOGITS).to_zarr(tmp_path / "a.zarr")
+    assert is_right(seamline.label(held(xarray.open_zarr(tmp_path / "a.zarr")[NAMES] * 2), **READ))
+    rasters.as_xarray(LOGITS).to_zarr(tmp_path / "b.zarr")
+    image = xarray.open_zarr(tmp_path / "b.zarr").logits
+    classes = {name: 2 * image.isel({image.dims[0]: band}, drop=True) for band, name in enumerate(sorted(NAMES))}
+    assert is_right(seamline.label(xarray.Dataset(classes), **READ))
+
+
+@pytest.mark.parametrize("kind", [np.int16, np.float32])
+def test_the_scale_of_logits_that_to_dataarray_drops_is_missed(held, kind):
+    dataset = dataset_of(kind(np.rint(100 * LOGITS)), scale_factor=0.01)
+    stack, options = held(dataset.to_dataarray("band")), dict(scores="logits", smoothing=1)
+    with pytest.raises(seamline.BadInput, match="no scale"):
+        seamline.label(stack, **options)
+    assert len({seamline.label(it, **options).digest for it in (dataset, stack.assign_attrs(scale_factor=0.01))}) == 1
+    for sound in (np.rint(8 * LOGITS), 100 * (LOGITS == LOGITS.max(0))):
+        found = seamline.label(held(dataset_of(kind(sound)).to_dataarray("band")), **options)
+        assert found.digest == seamline.label(kind(sound), **options).digest
+
+
+def test_some_mistakes_are_the_very_same_as_a_sound_input_and_are_read_as_that(tmp_path):
+    """No rule can tell these pairs apart."""
+    copied, chip = placed(LOGITS)[:, 16:].copy(), placed(LOGITS[:, 16:].copy())
+    assert are_indistinguishable(copied, chip) and copied.data.base is None
+    assert seamline.label(chip, **READ).geotransform == rasters.TRANSFORM.to_gdal()
+
+    whole = np.int16(4 * LOGITS)
+    unscaled, meant = (dataset_of(whole, **stated).to_dataarray("band") for stated in ({"scale_factor": 0.25}, {}))
+    assert are_indistinguishable(unscaled, meant)
+    assert seamline.label(meant, scores="logits").digest == seamline.label(whole, scores="logits").digest
+
+    dataset_of(LOGITS).to_zarr(tmp_path / "a.zarr", consolidated=False)
+    computed = np.positive(xarray.open_zarr(tmp_path / "a.zarr").compute())
+    bands = LOGITS[[NAMES.index(name) for name in computed]]
+    chosen = dataset_of(bands, list(computed))
+    assert are_indistinguishable(computed, chosen)
+    assert seamline.label(chosen, **READ).digest == seamline.label(bands, **READ).digest
 
 
 @pytest.mark.parametrize(
@@ -156,6 +259,12 @@ def test_equal_calls_with_arrays_write_the_same_bytes(held, tmp_path):
     scores = held(rasters.as_xarray(LOGITS))
     for name in ("a.tif", "b.tif"):
         seamline.label(scores, tmp_path / name, guide=scores, pins=LOGITS.argmax(0), **READ)
+    assert (tmp_path / "a.tif").read_bytes() == (tmp_path / "b.tif").read_bytes()
+
+
+def test_equal_calls_with_a_grid_write_the_same_bytes(tmp_path):
+    for name in ("a.tif", "b.tif"):
+        seamline.label(seamline.Grid(LOGITS, 1, 1), tmp_path / name)
     assert (tmp_path / "a.tif").read_bytes() == (tmp_path / "b.tif").read_bytes()
 
 

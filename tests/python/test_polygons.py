@@ -101,7 +101,8 @@ def test_a_polygon_that_covers_no_centre_gets_the_pixels_that_it_touches(image, 
 
 @pytest.mark.parametrize("hidden", [
     box(20, 20, 30, 30), box(20, 20, 21, 21).centroid, box(20.6, 20, 21.4, 30), box(20, 20, 30, 30) | box(20, 200, 30, 210),
-], ids=["polygon", "point", "sliver", "a part of one"])
+    shapely.GeometryCollection([box(20, 20, 30, 30) | box(20, 200, 30, 210)]),
+], ids=["polygon", "point", "sliver", "a part of one", "a part of a part"])
 def test_a_feature_is_not_hidden_by_a_later_one_unasked(image, tmp_path, hidden):
     drawn, out = write(tmp_path / "drawn.geojson", [hidden, box(0, 0, 80, 80)], [0, 1]), tmp_path / "out.tif"
     with pytest.raises(seamline.BadInput, match="feature 0 .* hide"):

@@ -1,6 +1,7 @@
 """What `predict` stores: its place on Earth, its checksums, and the meaning of the network's output."""
 
 import random
+import shutil
 import subprocess
 import sys
 import types
@@ -43,7 +44,7 @@ def test_gdal_and_xarray_find_the_place_of_the_store(crs, has_holes, tmp_path):
     for name in (store, array):
         with rasterio.open(name) as file:
             assert file.crs == crs and file.transform.almost_equals(transform, 1e-9)
-    for given in [array, zarr.open(array), *xarrays]:
+    for given in [array, zarr.open(array), zarr.open(store), *xarrays]:
         found = seamline.label(given, **READ)
         assert found.digest == expected.digest and found.geotransform == pytest.approx(transform.to_gdal())
 
@@ -78,7 +79,7 @@ def test_a_flipped_bit_changes_no_label(writer, tmp_path):
 
 @pytest.mark.parametrize("kind", [np.float32, np.float16])
 @pytest.mark.parametrize("bands", [1, 5])
-@pytest.mark.parametrize("corner", [1, np.nan], ids=["data", "a hole first"])
+@pytest.mark.parametrize("corner", [1, np.nan, 0], ids=["data", "a hole first", "a blank first"])
 def test_probabilities_are_never_taken_for_logits(bands, kind, corner, tmp_path):
     image = LOGITS[:bands].copy()
     image[:, :32, :64] *= corner
@@ -157,10 +158,43 @@ def test_a_lost_chunk_is_no_hole_and_is_made_again(tmp_path):
         lambda it: 100 * rasters.softmax(it),
         lambda it: it.argmax(0)[None],
         lambda it: 0.1 * rasters.softmax(it)[:1],
+        lambda it: 1 / (1 + np.exp(-2 * it)),
+        lambda it: 1 / (1 + np.exp(-it / 4)),
     ],
-    ids=["percent", "labels", "a sigmoid that finds nothing"],
+    ids=["percent", "labels", "a sigmoid that finds nothing", "a sigmoid for each class", "unsure ones"],
 )
 def test_other_output_that_is_no_logits_is_refused_and_not_stored(network, tmp_path):
     with pytest.raises(seamline.BadInput, match="trust_input=True"):
         seamline.predict(network, LOGITS, tmp_path / "p.zarr", 32, 0)
     assert not (tmp_path / "p.zarr").exists()
+
+
+def test_several_logits_may_lie_between_0_and_1_in_the_first_window(tmp_path):
+    image = LOGITS.copy()
+    image[:, :32] = np.random.default_rng(0).uniform(0.1, 0.6, (5, 32, 90))
+    stored = zarr.open(seamline.predict(np.copy, image, tmp_path / "p.zarr", 32, 0))[:]
+    assert abs(stored - 255 * rasters.softmax(image)).max() < 0.51
+
+
+def test_what_a_network_leaves_out_gets_no_class(tmp_path):
+    def network(window):
+        return rasters.softmax(window) * (window[0] < 1)
+
+    store = seamline.predict(network, LOGITS, tmp_path / "p.zarr", 32, 0, scores="probabilities")
+    assert ((seamline.label(store, **READ).labels == 255) == (LOGITS[0] >= 1)).all()
+    with pytest.raises(seamline.Failed, match="NaN"):
+        seamline.predict(lambda it: np.ma.masked_greater(it, 1), LOGITS, tmp_path / "masked.zarr", 32, 0)
+
+
+def test_the_array_is_a_store_by_itself_and_keeps_no_other_images_crs(tmp_path):
+    """It then has the layout of earlier releases."""
+    image, moved = rasters.write(tmp_path / "a.tif", LOGITS), tmp_path / "features.zarr"
+    shutil.move(seamline.predict(np.copy, image, tmp_path / "p.zarr", 32, 0), moved)
+    right = seamline.label(moved, **READ).digest
+    (moved / "0/1/1").unlink()
+    with pytest.raises(seamline.BadInput, match="lacks 1 of its chunks"):
+        seamline.label(moved, **READ)
+    copy = rasters.write(tmp_path / "copy.tif", LOGITS)
+    assert seamline.label(seamline.predict(np.copy, copy, moved, 32, 0), **READ).digest == right
+    with pytest.raises(seamline.BadInput, match="lies elsewhere"):
+        seamline.predict(np.copy, rasters.write(tmp_path / "b.tif", LOGITS, crs="EPSG:32634"), moved, 32, 0)

@@ -62,6 +62,7 @@ pub(super) fn of(array: &ArrayMetadata, axes: Axes) -> Result<Placing, String> {
         Some(stated) if holders().find_map(|it| stated_sides(it, stated)).is_some_and(is_cut) => {
             Err(Unplaced::StaleTransform)
         }
+        Some(stated) if are_cut_from_counts(&lines, stated) => Err(Unplaced::StaleTransform),
         _ if holders().any(|it| it.get("gcps").is_some()) && stated.is_none_or(is_identity) => {
             Err(Unplaced::ControlPoints)
         }
@@ -73,6 +74,18 @@ pub(super) fn of(array: &ArrayMetadata, axes: Axes) -> Result<Placing, String> {
         _ if has_no_lines => Ok(stated),
         _ => fitted(stated, &lines),
     })
+}
+
+/// Whether coordinates that only numbered the pixels were sliced. They rise in whole numbers, and either by 1 where pixels
+/// have another size, or they end before the stated array begins.
+fn are_cut_from_counts(lines: &[Option<Line>; 2], [x, across, _, y, _, down]: [f64; 6]) -> bool {
+    let known = || lines.iter().zip([(x, across), (y, down)]).filter_map(|(line, stated)| Some((line.as_ref()?, stated)));
+    let may_count = |line: &Line| line.values.is_sorted() && line.values.iter().all(|it| *it >= 0.0 && it.fract() == 0.0);
+    known().all(|(line, _)| may_count(line))
+        && known().any(|(line, (edge, step))| {
+            (line.step() == Some(1.0) && step.abs() != 1.0 && (line.values[0] - edge).abs() > 1.0)
+                || line.values.iter().all(|value| (value - edge) / step < -1.0)
+        })
 }
 
 fn is_identity(transform: [f64; 6]) -> bool {

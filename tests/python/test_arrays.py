@@ -167,9 +167,7 @@ def test_a_legend_never_gives_a_class_the_name_of_another(logits, names):
     for given in (array, array.chunk(), array.transpose("y", "x", "class"), array.to_dataset(name="scores")):
         with pytest.raises(seamline.BadInput, match="but the legend has"):
             seamline.label(given, legend=legend_of("abcdef"), **READ)
-    with pytest.raises(seamline.BadInput, match="but the legend has"):
-        seamline.label(array, legend=legend_of("ABCDEF"), **READ)
-    for fitting in (names, "UVWXYQ"):
+    for fitting in (names, "ABCDEF"):
         assert seamline.label(array, legend=legend_of(fitting), **READ).digest == seamline.label(logits, **READ).digest
 
 

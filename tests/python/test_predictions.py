@@ -198,3 +198,8 @@ def test_the_array_is_a_store_by_itself_and_keeps_no_other_images_crs(tmp_path):
     assert seamline.label(seamline.predict(np.copy, copy, moved, 32, 0), **READ).digest == right
     with pytest.raises(seamline.BadInput, match="lies elsewhere"):
         seamline.predict(np.copy, rasters.write(tmp_path / "b.tif", LOGITS, crs="EPSG:32634"), moved, 32, 0)
+
+
+def test_logits_that_no_window_can_judge_are_stored_in_the_end(tmp_path):
+    stored = zarr.open(seamline.predict(np.copy, np.full((3, 40, 40), 0.5), tmp_path / "p.zarr", 16, 0))
+    assert (stored[:] == 85).all()

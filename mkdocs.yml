@@ -60,7 +60,9 @@ nav:
       - Python API: docs/python-api.md
       - HTTP API: docs/http-api.md
       - Rasters: docs/rasters.md
+      - Outputs: docs/outputs.md
       - Object stores: docs/stores.md
+      - Limits: docs/limits.md
       - Grid models: docs/grids.md
       - Graph format: docs/graph-format.md
       - Promises and their tests: docs/guarantees.md

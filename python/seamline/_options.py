@@ -18,8 +18,11 @@ Size = Union[int, str]
 # Each keyword is off unless it is given. The comment beside its flag, in crates/cli/src/commands/run/ or
 # crates/job/src/model/, says what it gains, why it is off and when to turn it on, and names the journal entry.
 class Options(TypedDict, total=False):
+    # What the output may replace
+    overwrite: bool
     # How to read the model
     weights: Union[Place, Weights, dict[str, Any]]
+    scores: Literal["logits", "probabilities"]
     trust_input: bool
     # What decides the answer
     tolerance: float
@@ -44,7 +47,7 @@ class Options(TypedDict, total=False):
 
 
 class InferenceOptions(Options, total=False):
-    scores: Literal["logits", "probabilities"]
+    filter: bool
     smoothing: float
     sharpness: float
     guide: Union[Place, ArrayLike]

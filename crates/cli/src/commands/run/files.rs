@@ -14,13 +14,29 @@ pub struct Files {
     pub certificate: Option<PathBuf>,
     pub confidence: Option<PathBuf>,
     pub validate: Option<String>,
+    pub overwrite: bool,
 }
 
 impl Files {
     /// Where the result goes, if anywhere.
     pub fn destination(&self) -> Option<Destination> {
-        Some(Destination { path: self.output.clone()?, confidence: self.confidence.clone(), window: None })
+        Some(Destination {
+            path: self.output.clone()?,
+            confidence: self.confidence.clone(),
+            window: None,
+            overwrite: self.overwrite,
+        })
     }
+}
+
+#[derive(clap::Args, Default, Deserialize)]
+#[serde(default)]
+pub struct Replacing {
+    // Off by default, since either is most often a slip of the hand. Turn it on when you mean it: what it replaces is
+    // kept all the same. There is no gain to measure. See journal/a-log-beside-the-output.md.
+    /// Replace a raster that Seamline did not write, or a map by a part of itself. `seamline versions` brings it back
+    #[arg(long)]
+    pub overwrite: bool,
 }
 
 /// The flags with which a job writes nothing.
@@ -113,19 +129,20 @@ pub struct Learn {
     validate: Option<String>,
 }
 
-/// Fits the help on how to read a model to `learn`, which has a use for only one of those flags.
+/// Fits the help on how to read a model to `learn`, which has a use for only some of those flags.
 pub fn for_scenes(flag: Arg) -> Arg {
     match flag.get_id().as_str() {
         "weights" => flag.help("Start from these weights, if they were learned from the same data and settings"),
         "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
-        "scores" | "smoothing" | "guide" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
+        "scores" => flag.help("The features are a network's logits or probabilities, one band for each class, and the guide is its image. The weights then correct the network, but only on ground like the annotated"),
+        "filter" | "smoothing" | "guide" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
         _ => flag,
     }
 }
 
 impl From<Label> for Files {
     fn from(Label { model, output, confidence, certificate }: Label) -> Files {
-        Files { model, output, confidence, certificate, validate: None }
+        Files { model, output, confidence, certificate, ..Files::default() }
     }
 }
 

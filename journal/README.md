@@ -28,9 +28,12 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 
 | Marginals and learning on grids | |
 |---|---|
+| [A filter in front of the CRF](a-filter-in-front-of-the-crf.md) | How to get a filter's accuracy without annotations, and without its risks |
+| [A gate on familiar ground](a-gate-on-familiar-ground.md) | How learning can correct a network and never make its map worse |
 | [A lag that follows the scenes](a-lag-that-follows-the-scenes.md) | How long a lag hides a freeze, and who can afford one |
 | [A second pass at learning](a-second-pass-at-learning.md) | What was tried for plain RGB, groups, sparse annotations, blending and the guide's defaults |
 | [Counting numbers on grids](counting-numbers-on-grids.md) | Which entropy is exact on chains, bounds log Z, and ignores the tiles |
+| [Learning on a stack of bands](learning-on-a-stack-of-bands.md) | What 0.3.0 measured, with a network's logits and the image as plain features |
 | [Making marginals converge](making-marginals-converge.md) | What goes wrong when all tiles step at once |
 | [Numbers at a temperature](numbers-at-a-temperature.md) | How floats can be fast, true, and the same on every processor |
 | [One objective for learning](one-objective-for-learning.md) | Why two inferences replaced the likelihood and its cap, how the scale is fixed, and what each setting was chosen on |
@@ -78,6 +81,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Converting old data](converting-old-data.md) | How a new release takes over the folders and the etcd of an old one |
 | [Gradients and weights: large sums, large verdicts, dense state](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
+| [Importing after a recovery](importing-after-a-recovery.md) | How the two sides of a recovery come together |
 | [Leases for outputs](leases-for-outputs.md) | Which node publishes a detached job's output, and how it knows that it has the real storage |
 | [A cluster that is never calm](never-calm.md) | How long to wait for lost copies and silent voters, when machines keep coming and going |
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
@@ -116,6 +120,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Auditing an answer that is too large for a certificate](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md) | What real machines showed |
 | [Crashes and stutters](crashes-and-stutters.md) | How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent |
+| [Deceptive and unusual inputs](deceptive-and-unusual-inputs.md) | Whether the readers were mended for each kind of fault, or only for the reported files |
 | [Fencing a late writer](fencing-a-late-writer.md) | Why a result is moved into place from a folder that its successor can empty |
 | [Finishing the team's tools](finishing-the-teams-tools.md) | The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |

@@ -70,6 +70,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Refusing input by the look of its values](refusing-by-look.md) | When do a raster's values show that it is not what it is given as |
 | [Resuming a network, and the store that it leaves](resuming-a-network.md) | When `predict` may rely on windows that are stored already |
 | [Scores without a survey, and pixels without data](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
+| [What an xarray forgets](what-an-xarray-forgets.md) | Which mistakes in an xarray can be told from a sound input, and which cannot |
 | [What outside services do](what-outside-services-do.md) | How a long job outlasts throttling, expired keys and thin links, and what it takes to reach somebody else's etcd |
 | [Writing a map that is larger than memory](writing-rasters.md) | How to write a COG that is larger than memory |
 

@@ -18,7 +18,8 @@ fn read(model: impl AsRef<[u8]>, evidence: Option<&str>) -> Result<Whole, InputE
     let folder = tempfile::tempdir().unwrap();
     let (path, evidence_path) = (folder.path().join("m.uai"), folder.path().join("m.evid"));
     // Tables that are no probabilities under that heading, and empty evidence, are refused by default.
-    let is_trusted = model.as_ref().starts_with(b"BAYES #") || evidence.is_some_and(|it| matches!(it.trim().chars().next(), None | Some('#')));
+    let is_trusted = model.as_ref().starts_with(b"BAYES #")
+        || evidence.is_some_and(|it| matches!(it.trim().chars().next(), None | Some('#')));
     std::fs::write(&path, model).unwrap();
     std::fs::write(&evidence_path, evidence.unwrap_or_default()).unwrap();
     read_uai(&path, evidence.map(|_| &*evidence_path), MEMORY, is_trusted)

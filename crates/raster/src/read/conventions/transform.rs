@@ -79,8 +79,10 @@ pub(super) fn of(array: &ArrayMetadata, axes: Axes) -> Result<Placing, String> {
 /// Whether coordinates that only numbered the pixels were sliced. They rise in whole numbers, and either by 1 where pixels
 /// have another size, or they end before the stated array begins.
 fn are_cut_from_counts(lines: &[Option<Line>; 2], [x, across, _, y, _, down]: [f64; 6]) -> bool {
-    let known = || lines.iter().zip([(x, across), (y, down)]).filter_map(|(line, stated)| Some((line.as_ref()?, stated)));
-    let may_count = |line: &Line| line.values.is_sorted() && line.values.iter().all(|it| *it >= 0.0 && it.fract() == 0.0);
+    let known =
+        || lines.iter().zip([(x, across), (y, down)]).filter_map(|(line, stated)| Some((line.as_ref()?, stated)));
+    let may_count =
+        |line: &Line| line.values.is_sorted() && line.values.iter().all(|it| *it >= 0.0 && it.fract() == 0.0);
     known().all(|(line, _)| may_count(line))
         && known().any(|(line, (edge, step))| {
             (line.step() == Some(1.0) && step.abs() != 1.0 && (line.values[0] - edge).abs() > 1.0)

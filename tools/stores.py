@@ -1,4 +1,5 @@
 """Stores on loopback: two S3 servers, Azure's emulator, a web server with TLS, and a proxy that misbehaves in front of either."""
+import asyncio
 import collections
 import contextlib
 import datetime
@@ -128,18 +129,33 @@ def s3(bucket, heeds_conditions=True):
 
 @contextlib.contextmanager
 def strict_s3(bucket, folder):
-    """Unlike moto's, nanio's server checks the signature and the digest of each request. It needs Python 3.11."""
+    """Unlike moto's, nanio's server checks the signature and the digest of each request. It needs Python 3.11.
+
+    It ignores the conditions of a write, so they are checked here."""
     import uvicorn
     from nanio.app import build_app
     from nanio.auth.credentials import StaticCredentialResolver
     from nanio.config import Settings
 
-    app = build_app(Settings(data_dir=folder, credentials=StaticCredentialResolver({KEY: SECRET})))
+    nanio = build_app(Settings(data_dir=folder, credentials=StaticCredentialResolver({KEY: SECRET})))
+
+    def tag_of(path):
+        with contextlib.suppress(store.client.exceptions.ClientError):
+            return store.client.head_object(Bucket=bucket, Key=path.removeprefix(f"/{bucket}/"))["ETag"].encode()
+
+    async def app(scope, receive, send):
+        headers = dict(scope.get("headers", []))
+        is_conditional = scope.get("method") in ("PUT", "POST", "DELETE") and {b"if-match", b"if-none-match"} & headers.keys()
+        if not is_conditional or await asyncio.to_thread(tag_of, scope["path"]) == headers.get(b"if-match"):
+            return await nanio(scope, receive, send)
+        await send({"type": "http.response.start", "status": 412, "headers": [(b"content-length", b"0")]})
+        await send({"type": "http.response.body"})
+
     server, listener = uvicorn.Server(uvicorn.Config(app, log_level="error")), socket.create_server(("127.0.0.1", 0))
     thread = threading.Thread(target=server.run, args=([listener],), daemon=True)
     thread.start()
     try:
-        yield S3(listener.getsockname()[1], bucket)
+        yield (store := S3(listener.getsockname()[1], bucket))
     finally:
         server.should_exit = True
         thread.join()

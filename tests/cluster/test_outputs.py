@@ -197,11 +197,11 @@ def test_of_two_commands_that_both_wait_for_their_input_the_first_to_commit_wins
         stopped.terminate()
         assert stopped.wait() == -signal.SIGTERM and not list(folder.iterdir())
     with waiting_for_its_input(web, SCORES[:, :9], "-o", out) as (earlier, answer_earlier):
-        with waiting_for_its_input(web, SCORES[:, :7], "-o", out) as (later, answer_later):
+        with waiting_for_its_input(web, SCORES[:, :11], "-o", out) as (later, answer_later):
             answer_earlier()
             assert earlier.wait() == 0 and len(views(out)[0]) == 9
             answer_later()
-            assert later.wait() != 0 and len(views(out)[0]) == 9
+            assert later.wait() == 1 and len(views(out)[0]) == 9
 
 
 def test_a_certificate_in_a_folder_that_was_made_late_replaces_no_later_one(tmp_path):

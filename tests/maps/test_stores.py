@@ -83,14 +83,12 @@ def test_every_kind_of_request_passes_a_server_that_checks_signatures(files, tmp
         s3.upload(files)
         for name in MODELS:
             assert jobs.label(f"{s3.url}/{name}", *LOGITS, env=s3.env()).answer == jobs.label(files / name, *LOGITS).answer, name
-        for ending in ("tif", "vrt", "zarr"):
-            command = ("label", files / "cog.tif", *LOGITS, "-o", f"{s3.url}/{odd}.{ending}")
-            rasters.run(*command, env=s3.env())
-            assert "ignores the conditions" in rasters.refusal(*command, env=s3.env())
+        for ending in ("tif", "vrt", "zarr") * 2:
+            rasters.run("label", files / "cog.tif", *LOGITS, "-o", f"{s3.url}/{odd}.{ending}", env=s3.env())
             pinned = jobs.label("mosaic:300x280,seed=1", "--pins", f"{s3.url}/{odd}.{ending}", env=s3.env())
             assert (pinned.labels == jobs.label(files / "cog.tif", *LOGITS).labels).all()
-        rasters.run("label", large, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy", "--confidence", f"{s3.url}/b.tif", env=s3.env())
-        assert s3.client.head_object(Bucket=s3.bucket, Key="b.tif")["ETag"].endswith('-2"')
+        writes = writes_of(s3, "label", large, "--scores", "logits", "--smoothing", 0, "-o", tmp_path / "b.npy", "--confidence", f"{s3.url}/b.tif")
+        assert sum("partNumber" in path for _, path, *_ in writes) == 2 and "b.tif" in s3.keys()
         why = rasters.refusal("label", f"{s3.url}/cog.tif", *LOGITS, "--dry-run", env=s3.env() | {"AWS_SECRET_ACCESS_KEY": "wrong"})
         assert "SignatureDoesNotMatch" in why
 

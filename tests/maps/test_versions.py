@@ -172,6 +172,15 @@ def test_an_edited_map_is_set_aside_though_its_times_were_put_back(name, labels,
     assert holds(out, edited)
 
 
+@pytest.mark.parametrize("name", ["map.npy", "map.png"])
+def test_a_window_replaces_another_in_a_plain_file_but_the_whole_map_only_with_overwrite(name, tmp_path):
+    command = ["label", "mosaic:90x100", "-o", tmp_path / name]
+    succeed(*command)
+    assert "--overwrite" in rasters.refusal(*command, "--window", "8,8,16x16")
+    succeed(*command, "--window", "8,8,16x16", "--overwrite")
+    succeed(*command, "--window", "50,50,8x8")
+
+
 def test_a_correction_that_was_saved_without_our_metadata_needs_no_flag(tmp_path):
     model, out = rasters.write(tmp_path / "a.tif", SCORES), tmp_path / "map.tif"
     succeed("label", model, *LOGITS, "-o", out)

@@ -258,7 +258,11 @@ impl Record {
         let is_suffix = |it: &String| it.is_empty() || files::SIDECARS.contains(&&**it) || it.starts_with('/');
         let is_plan_sound = |plan: &Plan| {
             let parts = plan.steps.iter().flat_map(|step| step.parts.keys());
-            parts.chain(plan.replaced.keys()).chain(&plan.remove_first).all(|it| is_suffix(it) && is_inside(it))
+            parts
+                .chain(plan.replaced.keys())
+                .chain(&plan.remove_first)
+                .chain(&plan.strays)
+                .all(|it| is_suffix(it) && is_inside(it))
                 && plan.steps.iter().all(|step| is_inside(&step.source))
         };
         let is_version_sound = |it: &Version| it.number > 0 && it.draft.claim.number < it.commit && it.commit <= number;

@@ -1,6 +1,6 @@
 //! What a disk and an object store do in their own ways. Each value serves one output.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read};
 
 use bytes::Bytes;
@@ -22,6 +22,8 @@ pub(crate) enum Detail {
 pub(crate) struct Plan {
     /// The objects that were at OUT.
     pub replaced: Files,
+    /// Those of them that late installers have left where no reader looks. They are no edits, and are not kept.
+    pub strays: BTreeSet<String>,
     /// Those of them that must be gone before anything new is there. The others go last.
     pub remove_first: Vec<String>,
     pub steps: Vec<Step>,

@@ -19,7 +19,7 @@ impl PlainFile {
     pub fn claim(&mut self, overwrite: bool) -> Result<(), OutputError> {
         self.0.terms.overwrite = overwrite;
         check_name(&self.0)?;
-        check(&self.0)?;
+        self.0.check(&Metadata::new(), &|occupant| check_plain_occupant(&self.0, occupant))?;
         self.0.claim(self.0.log.position())
     }
 
@@ -36,8 +36,4 @@ impl PlainFile {
 pub(super) fn check_name(Draft { log, terms, .. }: &Draft) -> Result<(), OutputError> {
     let real = real_name(log.place().to_string().as_ref()).map_err(|cause| log.failed(cause))?;
     check_outside_other_maps(&real, terms.writer.rights)
-}
-
-pub(super) fn check(draft: &Draft) -> Result<(), OutputError> {
-    draft.check(&Metadata::new(), &|occupant| check_plain_occupant(draft, occupant))
 }

@@ -55,7 +55,8 @@ impl Installer<'_> {
         let width = objects.width().min(if objects.copies(0)? { usize::MAX } else { RELAYED_AT_ONCE });
         let remove = |suffixes: Vec<&String>| each(objects.width(), suffixes, |suffix| self.replace(suffix, None));
 
-        let displaced: Files = plan.replaced.clone().into_iter().filter(|(_, file)| file.size > 0).collect();
+        let mut displaced = plan.replaced.clone();
+        displaced.retain(|suffix, file| file.size > 0 && !plan.strays.contains(suffix));
         let keep = |&(suffix, file): &(&String, &Tagged)| {
             Ok(self.keep(suffix, file.size, &layout.kept(version.displaces()))?.map(|kept| (suffix.clone(), kept)))
         };
@@ -76,7 +77,8 @@ impl Installer<'_> {
             installed.extend(each(width, &step.parts, put)?.into_iter().flatten());
         }
         let gone: BTreeSet<_> = installed.keys().chain(&plan.remove_first).collect();
-        let (metadata, chunks) = displaced.keys().filter(|it| !gone.contains(it)).partition(|it| files::is_json(it));
+        let (metadata, chunks) =
+            displaced.keys().chain(&plan.strays).filter(|it| !gone.contains(it)).partition(|it| files::is_json(it));
         remove(metadata)?;
         remove(chunks)?;
         Ok(Installed { stamps: Some(files::stamps(&installed)), displaced, kept })

@@ -27,6 +27,10 @@ const UPLOADS: &str = "uploads/";
 /// A sidecar that says nothing.
 const BLANK: &str = "<PAMDataset/>\n";
 
+/// How gzip's header begins, and where it has a time that no reader heeds: RFC 1952, section 2.3.
+const GZIP: [u8; 3] = [0x1f, 0x8b, 8];
+const TIME: std::ops::Range<usize> = 4..8;
+
 /// A tag that no store has given out.
 const NO_TAG: &str = "00000000000000000000000000000000";
 
@@ -142,6 +146,13 @@ impl Objects {
         noted.map_or(Ok(()), |(path, upload)| self.bucket.abort(&self.layout.out.parent().join(&path), &upload))
     }
 
+    /// Whether a chunk at OUT has been [signed](Storage::sign) under an earlier claim.
+    fn is_signed_before(&self, DraftId { claim, .. }: DraftId, suffix: &str) -> io::Result<bool> {
+        let head = unless_absent(self.bucket.get(&suffixed(&self.layout.out, suffix), Some(0..TIME.end as u64)))?;
+        let signature = head.filter(|it| it.starts_with(&GZIP)).and_then(|it| it.get(TIME)?.try_into().ok());
+        Ok(signature.is_some_and(|it| u64::from(u32::from_le_bytes(it).wrapping_sub(claim.log)) < claim.number))
+    }
+
     /// The files at OUT by which a new version's metadata is compared with the old.
     fn old_metadata(&self, found: &Files, new: &Metadata) -> io::Result<Metadata> {
         let is_telling =
@@ -211,9 +222,6 @@ impl Storage for Objects {
     }
 
     fn sign(&self, DraftId { claim, .. }: DraftId, content: Bytes) -> Bytes {
-        /// How gzip's header begins, and where it has a time that no reader heeds: RFC 1952, section 2.3.
-        const GZIP: [u8; 3] = [0x1f, 0x8b, 8];
-        const TIME: std::ops::Range<usize> = 4..8;
         let signature = claim.log.wrapping_add(claim.number as u32);
         let mut signed = Vec::from(content);
         match signed.first() {
@@ -293,7 +301,10 @@ impl Storage for Objects {
         let mut steps = vec![parts];
         steps.extend([others, last].map(|parts| Step { source: source.clone(), parts, renamed: Vec::new() }));
         steps.retain(|step| !step.parts.is_empty());
-        Ok((Plan { replaced: found.clone(), remove_first, steps, ..Plan::default() }, None))
+        let unread = files::essential(found).map(|(suffix, _)| suffix).filter(|suffix| zarr::is_unread(suffix, &old));
+        let strays = each(self.width(), unread, |&it| Ok(self.is_signed_before(draft, it)?.then(|| it.clone())))?;
+        let strays = strays.into_iter().flatten().collect();
+        Ok((Plan { replaced: found.clone(), strays, remove_first, steps, ..Plan::default() }, None))
     }
 
     fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool> {

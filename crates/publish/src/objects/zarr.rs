@@ -52,6 +52,13 @@ pub(super) fn take_free_names(old: &Metadata, new: &mut Metadata) -> Vec<String>
     renamed
 }
 
+/// Whether a file of the old map is named with the separator that its array does not use.
+pub(super) fn is_unread(suffix: &str, old: &Metadata) -> bool {
+    let Some((array, key)) = suffix.strip_prefix('/').and_then(|path| path.split_once('/')) else { return false };
+    let is_chunk = key.starts_with(|it: char| it.is_ascii_digit()) && key.contains(['.', '/']);
+    is_chunk && json(old, &format!("/{array}/.zarray")).is_some_and(|it| (it[SEPARATOR] == "/") != key.contains('/'))
+}
+
 /// The suffix that a part has at OUT, if the chunks of these arrays get the other separator.
 pub(super) fn name_at_out(suffix: &str, renamed: &[String]) -> String {
     let is_key = |key: &&str| key.bytes().all(|it| it.is_ascii_digit() || b"./".contains(&it));

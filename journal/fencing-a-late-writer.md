@@ -1,6 +1,8 @@
 # Fencing a late writer
 <!-- Checking and measuring: Why a result is moved into place from a folder that its successor can empty -->
 
+This mechanism has been replaced by [a log beside the output](a-log-beside-the-output.md).
+
 **The problem.** [Publishing without a client](publishing-without-a-client.md) left a hole. A publisher checked its marker and then sent a request, and it could freeze in between.
 If it woke after a later job had published to the same OUT, its index named pieces that were gone, or its chunk landed in the later map, which then held wrong labels and gave no error.
 `tests/maps/test_late_writers.py` holds back each of a writer's requests in turn, or stops it at each system call, and lets a later writer finish meanwhile. It broke a `.vrt` on a disk and in a store, and a `.zarr` in a store.

@@ -61,3 +61,4 @@ that are only ever read, and only rasters from before there were owners go to wh
 
 We had expected most of `standstill.rs` to go too. It is about rounds and not about outputs, and only the part by which a new leader guessed how long a job had stood still could be deleted: that time is now recorded.
 Inputs are still read in the child that runs the tiles, under their own rule.
+Nor did the cluster's side get smaller: about 1,630 lines went and 1,820 came, since the witnesses and the children are new.

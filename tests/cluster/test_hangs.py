@@ -288,8 +288,7 @@ def test_every_command_says_what_it_waits_for_while_its_files_hang(faults, tmp_p
     assert {words: line for words, line in first_words(commands).items() if "still " not in line} == {}
 
 
-def test_a_command_says_why_while_it_clears_up_after_a_job_that_was_cancelled(faults, up, tmp_path, work):
-    """H31."""
+def test_a_command_ends_with_its_cancelled_job_although_its_output_hangs(faults, up, tmp_path, work):
     (out := tmp_path / "out").mkdir()
     cluster = up(1)
     client = rig.Client(out / "map.zarr", work.arguments[0], "--tile", 16, *ENDLESS, "--cluster", cluster.folder)
@@ -297,8 +296,8 @@ def test_a_command_says_why_while_it_clears_up_after_a_job_that_was_cancelled(fa
     job = client.id()
     faults.add("hang", out)
     cluster.ask("cancel", job)
-    assert select.select([client.process.stderr], [], [], PAUSE_SECONDS)[0]
-    assert "still clearing up" in client.process.stderr.readline()
+    assert client.process.wait(PAUSE_SECONDS) == 1
+    assert "the job was cancelled" in client.process.stderr.readline()
 
 
 def test_a_job_says_why_while_the_disk_of_its_output_hangs(faults, up, tmp_path, work):

@@ -375,3 +375,11 @@ def test_listing_the_versions_finishes_an_install_that_broke_off(bucket, labels,
     assert json.loads(succeed("versions", out, "--json", env=bucket.env).splitlines()[-1])["version"] == "2"
     after = bucket.download(tmp_path / "after")
     assert holds(after / "map.zarr", labels[LATER]) and not leftovers(after)
+
+
+@pytest.mark.parametrize("umask, mode", [(0o022, 0o755), (0o027, 0o750), (0o077, 0o700)])
+def test_pieces_that_are_made_in_a_private_folder_are_as_readable_as_their_index(umask, mode, tmp_path):
+    tmp_path.chmod(0o700)
+    subprocess.run(jobs.command("label", FIRST, "-o", tmp_path / "map.vrt"), umask=umask, check=True, timeout=SECONDS)
+    [folder] = (tmp_path / "map.vrt.pieces").iterdir()
+    assert [stat.S_IMODE(path.stat().st_mode) for path in (folder.parent, folder)] == [mode, mode]

@@ -177,6 +177,7 @@ impl Log {
         if let (Place::Path(hidden), PermissionDenied) = (self.layout.hidden(), cause.kind())
             && cause.raw_os_error().is_some()
             && hidden.exists()
+            && self.storage.obstacles(&Default::default(), &Default::default()).is_ok_and(|it| it.is_empty())
         {
             let fix = format!("have {} and all in it given the owner and the rights of its folder", hidden.display());
             return self.unusable(format_args!("{cause}; {fix}"));

@@ -103,7 +103,12 @@ impl Disk {
         }
         self.make_shared(&folder.parent())?;
         if self.make_plain(folder)? {
-            Permissions::of_folder(path_of(&top))?.give_to(&self.pin(folder)?)?;
+            let mut permissions = Permissions::of_folder(path_of(&top))?;
+            // Pieces go wherever their index goes, and that may be out of a private folder.
+            if !path_of(folder).starts_with(path_of(&self.layout.hidden())) {
+                permissions.add_readers_of(path_of(folder))?;
+            }
+            permissions.give_to(&self.pin(folder)?)?;
         }
         Ok(())
     }

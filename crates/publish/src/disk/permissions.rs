@@ -17,6 +17,7 @@ const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
 const READ: u32 = 0o444;
+const ENTER: u32 = 0o111;
 
 pub(super) struct Permissions {
     pub is_folder: bool,
@@ -41,6 +42,12 @@ impl Permissions {
     pub fn of_folder(path: &Path) -> io::Result<Permissions> {
         let found = Permissions::of(path)?.ok_or(io::ErrorKind::NotFound)?;
         Ok(Permissions { mode: found.mode | OWNER, ..found })
+    }
+
+    /// Lets those read and enter whom the umask has let into this new folder.
+    pub fn add_readers_of(&mut self, folder: &Path) -> io::Result<()> {
+        self.mode |= Permissions::of(folder)?.map_or(0, |made| made.mode & (READ | ENTER));
+        Ok(())
     }
 
     /// Whoever may read a folder may read a record in it, and only its owner may write that.

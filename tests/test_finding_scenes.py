@@ -30,7 +30,9 @@ def learn(folder, names, *flags, annotations=TRUTH):
         ("a/features.tif a/annotations.tif north/images/b.tif north/masks/b.tif", "north"),
         ("images/a.tif masks/a.tif images/north/b.tif masks/north/b.tif", "images/north"),
         ("images/a.tif masks/a.tif more/images/b.tif more/masks/b.tif", "more"),
-        ("images/a.tif masks/a.tif images/b.jp2 masks/b.tif", "masks/b.tif"),
+        ("images/a.tif masks/a.tif masks/b.tif", "masks/b.tif"),
+        ("images/a.tif masks/a.tif images/b.jp2 masks/b.jp2", "images/b.jp2"),
+        ("a/features.tif a/annotations.tif b/image.tif b/mask.tif", "b"),
     ],
 )
 def test_a_scene_that_would_be_left_out_is_refused(tmp_path, names, culprit):

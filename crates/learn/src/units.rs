@@ -8,6 +8,8 @@ use seamline_model::InputError;
 /// A value is far too large at so many times its band's usual size, or at so many deviations from its mean.
 const SIZES_MAX: f64 = 15.0;
 const DEVIATIONS_MAX: f64 = 50.0;
+/// At so many times its size, even a small part of an image is in other units, or holds a code for missing data.
+const SIZES_ABSURD: f64 = 50.0;
 /// A band is far too small at this share of its usual size.
 const SIZE_MIN: f64 = 1.0 / 25.0;
 /// Fewer examples show nothing.
@@ -20,6 +22,8 @@ const INFINITE: f64 = 1e19;
 pub struct Usual {
     pub mean: f64,
     pub deviation: f64,
+    /// Whether it held a code for missing data then, which the weights have learned to cope with.
+    pub had_codes: bool,
 }
 
 /// How a sample of one band compares with that.
@@ -73,16 +77,24 @@ pub fn check(name: &str, sample: &[f32], usual: &[Option<Usual>]) -> Result<(), 
     let is_rescaled = |it: &&&Found| {
         it.usual.mean > it.usual.deviation && it.usual.size() * SIZE_MIN > 1.0 && it.range.1 <= 1.0 && has_fractions(it)
     };
+    let is_partly_absurd = |it: &&&Found| {
+        let limits = SIZES_ABSURD * it.usual.size()..INFINITE;
+        let absurd = examples().filter(|example| limits.contains(&example[it.band].abs().into())).count();
+        it.usual.mean.abs() > it.usual.deviation && !it.usual.had_codes && absurd as f64 > 0.05 * count
+    };
     let culprit = match small.len() {
         _ if has_grown => large.first(),
         bands if bands == found.len() => small.first(),
         _ => small.iter().filter(is_rescaled).nth(1),
     };
-    let Some(Found { band, usual, range: (least, most), .. }) = culprit else { return Ok(()) };
+    let Some(Found { band, usual, range: (least, most), .. }) = culprit.or(large.iter().find(is_partly_absurd)) else {
+        return Ok(());
+    };
     let [least, most, mean, deviation] = [*least, *most, usual.mean, usual.deviation].map(|it| it as f32);
     Err(InputError::Invalid(format!(
         "{name} seems to be in other units than the weights were learned from: its band {} runs from {least} to \
-         {most}, and had a mean of {mean} and a deviation of {deviation} then; convert it to those units, or learn \
+         {most}, and had a mean of {mean} and a deviation of {deviation} then; convert it to those units, declare \
+         its code for missing data, or learn \
          weights for these. If it is right as it is, give --trust-input",
         band + 1
     )))
@@ -93,7 +105,8 @@ mod tests {
     use super::*;
 
     fn is_refused(usual: &[(f64, f64)], value: impl Fn(usize, f32) -> f32) -> bool {
-        let usual: Vec<_> = usual.iter().map(|&(mean, deviation)| Some(Usual { mean, deviation })).collect();
+        let usual: Vec<_> =
+            usual.iter().map(|&(mean, deviation)| Some(Usual { mean, deviation, had_codes: false })).collect();
         let sample: Vec<f32> =
             (0..100 * usual.len()).map(|at| value(at % usual.len(), (at * 37 % 101) as f32 / 100.0)).collect();
         check("it", &sample, &usual).is_err()
@@ -104,6 +117,7 @@ mod tests {
         let bytes = [(80.0, 20.0); 3];
         assert!(is_refused(&bytes, |_, noise| 39.0 * (50.0 + 60.0 * noise)));
         assert!(is_refused(&bytes, |_, noise| noise));
+        assert!(is_refused(&bytes, |_, noise| if noise < 0.2 { -9999.0 } else { 80.0 }));
         assert!(is_refused(&[(3100.0, 800.0); 3], |_, noise| 50.0 + 60.0 * noise));
         let stack = [(-4.0, 3.0), (-4.0, 3.0), (120.0, 50.0), (120.0, 50.0), (120.0, 50.0)];
         assert!(is_refused(&stack, |_, noise| 255.0 * noise));

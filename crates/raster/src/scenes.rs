@@ -22,6 +22,9 @@ const SCENES_AT_ONCE: usize = 8;
 const LEVELS_SEARCHED: usize = 4;
 /// In the order in which they are looked for. A folder of arrays may well keep the pictures that those were made from.
 const ENDINGS: [&str; 8] = ["npy", "tif", "tiff", "vrt", "zarr", "png", "jpg", "jpeg"];
+/// Images that a scene cannot have.
+const OTHER_ENDINGS: [&str; 12] =
+    ["jp2", "img", "webp", "bmp", "gif", "gtiff", "geotiff", "nc", "h5", "hdf", "sid", "ecw"];
 const LAYOUTS: &str = "give a folder of scenes, each a folder with features.tif and annotations.tif, \
                        or with features.npy [H,W,F] and annotations.npy [H,W]; or a folder with images/ and masks/";
 
@@ -370,7 +373,7 @@ impl Annotated {
     fn in_folder(folder: &Place, reading: FeatureReading) -> Result<Option<Annotated>, InputError> {
         let missing = |what: &str| folder.invalid(format!("it has no {what}.npy, .tif, .vrt or .zarr; {LAYOUTS}"));
         match (ImageFile::find(folder, "features")?, ImageFile::find(folder, "annotations")?) {
-            (None, None) => Ok(None),
+            (None, None) => check_has_no_mask(folder).map(|()| None),
             (None, Some(_)) => Err(missing("features")),
             (Some(_), None) => {
                 for name in ["annotations.geojson", "annotations.gpkg", "annotations.shp"] {
@@ -439,6 +442,16 @@ fn in_folders(parent: &Place, mut names: Vec<String>, reading: FeatureReading) -
     Ok(found.into_iter().flatten().collect())
 }
 
+/// Refuses a folder that is no scene, but has an image beside another that is named like annotations.
+fn check_has_no_mask(folder: &Place) -> Result<(), InputError> {
+    let images = by_stem(folder, &folder.entries().unwrap_or_default());
+    let is_mask = |stem: &String| ["mask", "annot", "truth"].iter().any(|word| stem.to_lowercase().contains(word));
+    if images.len() > 1 && images.keys().any(is_mask) {
+        return Err(folder.invalid(format!("its files are not named as a scene's, and would be left out; {LAYOUTS}")));
+    }
+    Ok(())
+}
+
 /// Refuses a folder with `images/` and `masks/` that lies where a single scene is expected.
 fn check_holds_no_pairs(folder: &Place) -> Result<(), InputError> {
     let inner = plain_folders(folder);
@@ -478,7 +491,13 @@ fn images_in(folder: &Place) -> Result<BTreeMap<String, Place>, InputError> {
             return Err(found.invalid(format!("its images would be left out; move them up into {folder}, or away")));
         }
     }
-    Ok(by_stem(folder, &names))
+    let images = by_stem(folder, &names);
+    let is_unread =
+        |(stem, ending): (&str, &str)| OTHER_ENDINGS.contains(&&*ending.to_lowercase()) && !images.contains_key(stem);
+    match names.iter().find(|name| !name.starts_with('.') && name.rsplit_once('.').is_some_and(is_unread)) {
+        Some(name) => Err(folder.join(name).invalid("it would be left out; convert it to a .tif, or move it away")),
+        None => Ok(images),
+    }
 }
 
 /// Those of a folder's entries that are images, by their names without the ending.

@@ -63,7 +63,12 @@ fn check_units(image: &dyn Image, bands: &[Band]) -> Result<(), InputError> {
         Ok(())
     })?;
     let usual = |band: &Band| {
-        (band.least < band.most).then_some(Usual { mean: band.mean.into(), deviation: band.deviation.into() })
+        (band.least < band.most).then_some(Usual {
+            mean: band.mean.into(),
+            deviation: band.deviation.into(),
+            // Only such a code puts a band's limit just beyond its other values.
+            had_codes: (band.mean - band.least).min(band.most - band.mean) < 10.0 * band.deviation,
+        })
     };
     units::check(image.name(), &values, &bands.iter().map(usual).collect::<Vec<_>>())
 }

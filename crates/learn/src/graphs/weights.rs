@@ -147,7 +147,7 @@ impl GraphWeights {
             sample.extend(rows.step_by(stride).flatten());
         }
         let of_variables = |&[mean, scale]: &[f32; 2]| {
-            (scale > 0.0).then(|| Usual { mean: mean.into(), deviation: 1.0 / f64::from(scale) })
+            (scale > 0.0).then(|| Usual { mean: mean.into(), deviation: 1.0 / f64::from(scale), had_codes: false })
         };
         units::check(name, &sample, &self.standardise.iter().map(of_variables).collect::<Vec<_>>())
     }

@@ -81,6 +81,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Admission by construction](admission-by-construction.md) | How to bound memory for any data without refusing ordinary jobs |
 | [Converting old data](converting-old-data.md) | How a new release takes over the folders and the etcd of an old one |
 | [Gradients and weights: large sums, large verdicts, dense state](gradients-and-weights.md) | How a runtime made for small tallies carries large sums and dense state |
+| [Importing after a recovery](importing-after-a-recovery.md) | How the two sides of a recovery come together |
 | [Leases for outputs](leases-for-outputs.md) | Which node publishes a detached job's output, and how it knows that it has the real storage |
 | [A cluster that is never calm](never-calm.md) | How long to wait for lost copies and silent voters, when machines keep coming and going |
 | [One process alone, and a node's disk](one-process-and-its-disk.md) | Why a laptop runs the cluster's code |
@@ -119,6 +120,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Auditing an answer that is too large for a certificate](auditing-a-huge-answer.md) | How to check a proof of 115 TB |
 | [The baseline](baseline.md) | What real machines showed |
 | [Crashes and stutters](crashes-and-stutters.md) | How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent |
+| [Deceptive and unusual inputs](deceptive-and-unusual-inputs.md) | Whether the readers were mended for each kind of fault, or only for the reported files |
 | [Fencing a late writer](fencing-a-late-writer.md) | Why a result is moved into place from a folder that its successor can empty |
 | [Finishing the team's tools](finishing-the-teams-tools.md) | The page beside Dask's and Ray's, the operator's lifetime, PyTorch, and small jobs beside a huge one |
 | [One authority](one-authority.md) | Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered |

@@ -264,6 +264,43 @@ def test_a_map_of_an_earlier_release_becomes_version_0(release, name, site, buck
     assert corpus.digest_of_file(now() / "maps" / name) == old["digest"]
 
 
+@pytest.mark.parametrize("name", MAPS)
+def test_a_copy_of_a_folder_can_go_its_own_way_and_be_copied_back(name, labels, tmp_path):
+    (here := tmp_path / "here").mkdir()
+    succeed("label", FIRST, "-o", here / name)
+    there = shutil.copytree(here, tmp_path / "there")
+    succeed("label", EARLIER, "-o", there / name)
+    shutil.copytree(there, here, ignore=shutil.ignore_patterns(".seamline"), dirs_exist_ok=True)
+    for _ in range(3):
+        succeed("label", LATER, "-o", here / name)
+        assert holds(here / name, labels[LATER])
+    succeed("versions", here / name, "--restore", 1)
+    assert holds(here / name, labels[EARLIER])
+
+
+def test_a_log_that_is_copied_over_another_deletes_nothing_that_the_other_kept(tmp_path):
+    (here := tmp_path / "here").mkdir(), (there := tmp_path / "there").mkdir()
+    succeed("label", FIRST, "-o", here / "map.npy")
+    np.load(here / "map.npy", "r+")[0, 0] ^= 1
+    edited = (here / "map.npy").read_bytes()
+    succeed("label", FIRST, "-o", here / "map.npy")
+    for model in (FIRST, EARLIER, LATER):
+        succeed("label", model, "-o", there / "map.npy")
+    shutil.copytree(there, here, dirs_exist_ok=True)
+    succeed("label", FIRST, "-o", here / "map.npy")
+    assert Path(versions(here / "map.npy")[0]["path"]).read_bytes() == edited
+
+
+def test_pieces_without_an_index_are_listed_and_an_index_without_pieces_is_not_brought_back(labels, tmp_path):
+    succeed("label", FIRST, "-o", out := tmp_path / "map.vrt")
+    out.unlink()
+    succeed("label", EARLIER, "-o", out)
+    assert kept(out) == {"-": "only_pieces", "2": "current"}
+    shutil.rmtree(tmp_path / "map.vrt.pieces")
+    succeed("label", LATER, "-o", out)
+    assert "have been removed" in rasters.refusal("versions", out, "--restore", 2) and holds(out, labels[LATER])
+
+
 def test_nothing_is_written_among_the_kept_versions(tmp_path):
     for model in (FIRST, EARLIER):
         succeed("label", model, "-o", tmp_path / "map.tif")
@@ -278,7 +315,7 @@ def test_a_damaged_log_is_refused_before_any_work(labels, tmp_path):
     succeed("label", LATER, "-o", out)
 
 
-@pytest.mark.parametrize("target", ["map.zarr/labels/0", ".seamline/map.zarr/kept/1/map.zarr/labels/0"])
+@pytest.mark.parametrize("target", ["map.zarr/labels/0", ".seamline/map.zarr/kept/1-.*/map.zarr/labels/0"])
 @pytest.mark.parametrize("answer", ["an error within a 200", "a 200 without a result", "lost"])
 def test_no_chunk_is_left_out_for_a_copy_that_was_not_confirmed(target, answer, bucket, labels, tmp_path):
     """With SSE-KMS, and in directory buckets, a copy has another ETag than its source."""
@@ -289,7 +326,7 @@ def test_no_chunk_is_left_out_for_a_copy_that_was_not_confirmed(target, answer, 
         "a 200 without a result": lambda _: (200, {}, b" "),
         "lost": lambda request: bucket.answer(request) and error(500, "InternalError"),
     }
-    met = bucket.once(lambda request: request.source and request.key.startswith(target), answers[answer])
+    met = bucket.once(lambda request: request.source and re.match(target, request.key), answers[answer])
     succeed("label", LATER, "-o", out, env=bucket.env)
     assert met and holds(bucket.download(tmp_path / "later") / "map.zarr", labels[LATER])
     assert kept(out, env=bucket.env) == {"1": "previous", "2": "current"}

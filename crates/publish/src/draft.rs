@@ -174,6 +174,7 @@ impl Draft {
                     "its store ignores the conditions of a write, so nothing can be replaced there safely; \
                      remove the map first, or name another output"
                 }
+                Obstacle::Protected => "it is protected against writing; name another output",
                 Obstacle::CannotDelete => {
                     "the old map has overviews, a mask or arrays that this store cannot delete safely; \
                      remove that first, or name another output"
@@ -218,7 +219,8 @@ impl Draft {
             outcome = self.log.append(event, tail.claimed()).map_err(|cause| self.log.refused(cause))?;
         }
         self.log.tail = outcome.unwrap_or_else(|tail| tail).into();
-        claim.draft.claim = self.log.position();
+        let key = u32::from_str_radix(&claim.key()[..8], 16).expect("a hash is hexadecimal");
+        claim.draft = DraftId { claim: self.log.position(), key, start: 0 };
         self.claim = claim;
         if let Place::Path(_) = self.log.place() {
             // A killed installer may have left OUT absent. If this fails, the commit tries again.
@@ -406,18 +408,12 @@ impl Draft {
             let next = state.committed(self.claim.seen, version).expect("the claim is open, and nothing is pending");
             self.may_be_committed.store(true, SeqCst);
             let Ok(committed) = self.log.append(Event::Commit(plan.clone()), next).map_err(failed)? else { continue };
-            let number = committed.version();
-            let state = self.log.install(committed, Some(&plan)).map_err(|cause| {
-                let fix = format!(
-                    "the new version is committed, and `seamline versions {}` puts it in place",
-                    self.log.place()
-                );
-                failed(io::Error::new(cause.kind(), format!("{cause}; {fix}")))
-            })?;
+            let (number, kept) = committed.current.as_ref().map(|it| (it.number, it.displaces())).expect("it is ours");
+            let state = self.log.install(committed, Some(&plan)).map_err(|cause| self.log.uninstalled(cause))?;
             if state.current.as_ref().is_some_and(|it| it.number == number && it.stamps.is_some()) {
                 self.log.collect(&state);
-                let is_set_aside = state.retained.contains_key(&(number - 1));
-                return Ok(Published { set_aside: is_set_aside.then(|| self.log.layout.kept(number - 1)) });
+                let is_set_aside = state.retained.iter().any(|(id, _)| *id == kept);
+                return Ok(Published { set_aside: is_set_aside.then(|| self.log.layout.kept(kept)) });
             }
         }
     }
@@ -435,6 +431,9 @@ impl Draft {
             || contents.shared.iter().any(|folder| !state.needs(folder.draft));
         if has_lost_its_base {
             return Err(self.overtaken(&state.current.clone().unwrap_or_default().author));
+        }
+        if let Some(folder) = self.log.incomplete(&contents.shared).map_err(failed)? {
+            return Err(self.log.unusable(format_args!("that version's pieces have been removed from {folder}")));
         }
         // A late installer of the last version must have nothing left to move.
         let fence = || match state.current.as_ref().map(|last| storage.discard(&layout.draft(last.draft))) {
@@ -471,6 +470,7 @@ impl Draft {
                 area,
                 draft: self.id(),
                 stamp: files::stamps(&parts).map,
+                parts: files::essential(&parts).count(),
                 bytes: files::bytes(&parts),
             });
             plan.in_place.extend(parts);
@@ -491,7 +491,9 @@ impl Draft {
     pub fn finish(&self) -> Result<Standing, OutputError> {
         loop {
             match self.trace()? {
-                (Standing::Committed, state) => drop(self.log.settle(state).map_err(|cause| self.log.failed(cause))?),
+                (Standing::Committed, state) => {
+                    drop(self.log.settle(state).map_err(|cause| self.log.uninstalled(cause))?)
+                }
                 (Standing::Published, state) => {
                     self.log.collect(&state);
                     return Ok(Standing::Published);
@@ -549,5 +551,44 @@ impl Draft {
         let mut compare =
             || own.rewind().and(Ok(hash(&mut own)? == hash(&mut self.log.storage.open(self.log.place(), 0)?)?));
         compare().unwrap_or(false)
+    }
+}
+
+impl Log {
+    fn uninstalled(&self, cause: io::Error) -> OutputError {
+        let fix = format!("the new version is committed, and `seamline versions {}` puts it in place", self.place());
+        self.failed(io::Error::new(cause.kind(), format!("{cause}; {fix}")))
+    }
+
+    /// [Withdraws](Draft::withdraw) all claims that name this job, for one who does not have them. Says whether the job
+    /// has published the current version.
+    pub fn withdraw_claims_of(&self, job: &str) -> Result<bool, OutputError> {
+        let failed = |cause| self.failed(cause);
+        let is_the_jobs = |author: &Author| author.job.as_deref() == Some(job);
+        let last_committed = |state: &State| state.current.as_ref().map_or(0, |it| it.draft.claim.number);
+        loop {
+            let mut claims = Vec::new();
+            let tail = self.follow(last_committed(&self.tail).max(1), |record| {
+                if matches!(&record.event, Event::Claim { author, .. } if is_the_jobs(author)) {
+                    claims.push(record.state.at);
+                }
+            });
+            let state = tail.map_err(failed)?.unwrap_or_default();
+            claims.retain(|claim| claim.number > last_committed(&state));
+            if let Some(&open) = claims.iter().find(|claim| !state.withdrawn.contains(&claim.number)) {
+                drop(self.append(Event::Withdrawal, state.without(open)).map_err(failed)?);
+                continue;
+            }
+            if !claims.is_empty() && matches!(self.place(), Place::Url(_)) {
+                std::thread::sleep(LATE_WRITES);
+            }
+            // What is left costs only room, until the next commit.
+            let _ = self.discard_drafts(&state, |draft| claims.contains(&draft.claim));
+            let is_committed = state.current.as_ref().is_some_and(|it| is_the_jobs(&it.author));
+            if is_committed && state.is_pending {
+                self.settle(state).map_err(|cause| self.uninstalled(cause))?;
+            }
+            return Ok(is_committed);
+        }
     }
 }

@@ -1,9 +1,11 @@
 //! The rule of the log. Each record holds the whole state after it, so the last record is all that a writer needs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+const EXPIRED_MAX: usize = 4;
 
 /// A number in a log. A log that is removed and begun again has another id, in which the old numbers mean nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub struct Author {
 #[serde(try_from = "String", into = "String")]
 pub(crate) struct DraftId {
     pub claim: Position,
+    /// Some bits of the claim's key. A copy of a log goes on with the same numbers, and may be copied back.
+    pub key: u32,
     /// A writer may start again with other content, under the same claim.
     pub start: u32,
 }
@@ -54,6 +58,7 @@ pub struct Folder {
     pub area: Area,
     pub(crate) draft: DraftId,
     pub(crate) stamp: String,
+    pub(crate) parts: usize,
     pub(crate) bytes: u64,
 }
 
@@ -85,6 +90,14 @@ pub struct Version {
     pub(crate) stamps: Option<Stamps>,
 }
 
+/// Names the folder in which an install keeps what it has found at OUT. No other log or copy of this one has that name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct KeptId {
+    pub version: u64,
+    /// That of the draft which has replaced it. Whatever else turns up at OUT during that install gets a random one.
+    pub key: u32,
+}
+
 /// What an install has found at OUT.
 pub(crate) enum Displaced {
     Nothing,
@@ -107,10 +120,10 @@ pub(crate) struct State {
     pub replaced: Option<Version>,
     /// The version that is kept until the next install.
     pub previous: Option<Version>,
-    /// The one that was kept until the last.
-    pub expired: Option<Version>,
+    /// The last few before that, in case those who were to delete them were killed, with the tags of their own sidecars.
+    pub expired: Vec<(KeptId, Option<String>)>,
     /// The versions that are kept until somebody removes them, with the numbers of their commits.
-    pub retained: BTreeMap<u64, Option<u64>>,
+    pub retained: Vec<(KeptId, Option<u64>)>,
     /// The drafts whose folders something outside the log may name.
     pub pinned: BTreeSet<DraftId>,
     /// Claims later than that of the current version, which must never commit.
@@ -159,24 +172,27 @@ impl State {
     /// `unused`: as it was written, and named by no other file.
     pub fn installed(&self, stamps: Option<Stamps>, displaced: Displaced, is_previous_unused: bool) -> State {
         assert!(self.is_pending, "only a commit is installed");
-        let mut next = State { is_pending: false, replaced: None, previous: None, expired: None, ..self.claimed() };
-        match &self.previous {
-            Some(previous) if is_previous_unused && stamps.is_some() => next.expired = Some(previous.clone()),
-            Some(previous) => next.retain(previous.number, Some(previous)),
+        let mut next = State { is_pending: false, replaced: None, previous: None, ..self.claimed() };
+        match self.previous.as_ref().zip(self.previous_id()) {
+            Some((previous, id)) if is_previous_unused && stamps.is_some() => {
+                next.expired.insert(0, (id, previous.stamps.clone().and_then(|it| it.sidecar)));
+                next.expired.truncate(EXPIRED_MAX);
+            }
+            Some((previous, id)) => next.retain(id, Some(previous)),
             None => {}
         }
         match (displaced, &self.replaced) {
             (Displaced::Intact(kept), Some(old)) => next.previous = Some(Version { stamps: Some(kept), ..old.clone() }),
             // Its index may have been given another name.
             (Displaced::Nothing, old) => next.pin(old.as_ref()),
-            (_, old) => next.retain(self.version() - 1, old.as_ref()),
+            (_, old) => next.retain(self.current.as_ref().expect("there is a commit").displaces(), old.as_ref()),
         }
         next.current.as_mut().expect("there is a commit").stamps = stamps;
         next
     }
 
-    fn retain(&mut self, number: u64, version: Option<&Version>) {
-        self.retained.insert(number, version.map(|it| it.commit));
+    fn retain(&mut self, id: KeptId, version: Option<&Version>) {
+        self.retained.push((id, version.map(|it| it.commit)));
         self.pin(version);
     }
 
@@ -205,27 +221,39 @@ impl State {
         self.pinned.contains(&draft) || folders.any(|folder| folder.draft == draft)
     }
 
-    /// Whether a version is no longer kept.
-    pub fn has_expired(&self, number: u64) -> bool {
-        let is_previous = self.previous.as_ref().is_some_and(|it| it.number == number);
-        (self.base..self.version().saturating_sub(1)).contains(&number)
-            && !is_previous
-            && !self.retained.contains_key(&number)
+    /// Where the previous version is kept.
+    pub fn previous_id(&self) -> Option<KeptId> {
+        let successor = if self.is_pending { &self.replaced } else { &self.current };
+        self.previous.as_ref().and(successor.as_ref()).map(Version::displaces)
+    }
+}
+
+impl Version {
+    /// Where its install keeps the map that it finds.
+    pub(crate) fn displaces(&self) -> KeptId {
+        KeptId { version: self.number - 1, key: self.draft.key }
+    }
+}
+
+impl fmt::Display for KeptId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{}-{:08x}", self.version, self.key)
     }
 }
 
 impl fmt::Display for DraftId {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{:08x}-{}-{}", self.claim.log, self.claim.number, self.start)
+        write!(out, "{:08x}-{}-{:08x}-{}", self.claim.log, self.claim.number, self.key, self.start)
     }
 }
 
 impl DraftId {
     /// The one that is displayed like this.
     pub fn parse(name: &str) -> Option<DraftId> {
-        let [log, number, start] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        let [log, number, key, start] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         let claim = Position { log: u32::from_str_radix(log, 16).ok()?, number: number.parse().ok()? };
-        Some(DraftId { claim, start: start.parse().ok()? }).filter(|id| id.to_string() == name)
+        Some(DraftId { claim, key: u32::from_str_radix(key, 16).ok()?, start: start.parse().ok()? })
+            .filter(|id| id.to_string() == name)
     }
 }
 

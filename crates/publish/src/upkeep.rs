@@ -5,12 +5,10 @@ use std::io::{self, ErrorKind};
 use seamline_store::Place;
 
 use crate::files::{self, AUXILIARY};
+use crate::layout::Layout;
 use crate::log::{Event, Log};
-use crate::state::{Area, Displaced, DraftId, State, Version};
+use crate::state::{Area, Displaced, DraftId, Folder, KeptId, State, Version};
 use crate::storage::{Detail, Installed, Plan, both, each};
-
-/// So many expired versions are looked for, in case those who were to delete them were killed.
-const EXPIRED_MAX: u64 = 4;
 
 /// A file with one of these in its name may be a copy of an index.
 const IN_NAMES_OF_COPIES: [&str; 6] = [".vrt", ".bak", ".backup", ".old", ".orig", ".copy"];
@@ -23,12 +21,17 @@ impl Log {
             return Err(io::Error::new(ErrorKind::InvalidData, "a record of its log is missing"));
         };
         // A commit counts only if all its parts are there, and its writer may have been dead for long.
-        let mut is_whole = self.storage.has_parts(version, &plan)?;
-        for folder in &version.folders {
-            let found = self.storage.files(&self.place_of(folder), Detail::Sizes)?;
-            is_whole &= files::bytes(&found) >= folder.bytes;
-        }
+        let is_whole = self.storage.has_parts(version, &plan)? && self.incomplete(&version.folders)?.is_none();
         self.install(state, is_whole.then_some(&plan))
+    }
+
+    /// One of these folders that has lost parts, if any has.
+    pub(crate) fn incomplete(&self, folders: &[Folder]) -> io::Result<Option<Place>> {
+        let check = |folder: &&Folder| {
+            let place = self.place_of(folder);
+            Ok((files::essential(&self.storage.files(&place, Detail::Sizes)?).count() < folder.parts).then_some(place))
+        };
+        Ok(each(self.storage.width(), folders, check)?.into_iter().flatten().next())
     }
 
     /// The same for one who has the commit's plan. Without one, it only records that the version is lost.
@@ -40,12 +43,18 @@ impl Log {
         let install = || match plan {
             Some(plan) => self.storage.install(&version, plan, &is_pending),
             None => {
-                let kept = self.storage.map(&self.layout.kept(version.number - 1), Detail::Tags)?;
+                let kept = self.storage.map(&self.layout.kept(version.displaces()), Detail::Tags)?;
                 Ok(Some(Installed { stamps: None, displaced: kept.clone(), kept }))
             }
         };
         // What cannot be read, such as another user's, is kept.
-        let is_intact = || Ok(state.previous.as_ref().is_some_and(|it| self.is_intact(it).unwrap_or(false)));
+        let is_intact = || {
+            Ok(state
+                .previous
+                .as_ref()
+                .zip(state.previous_id())
+                .is_some_and(|(it, id)| self.is_intact(it, id).unwrap_or(false)))
+        };
         let (Installed { stamps, displaced, kept }, is_intact) = match both(self.storage.width(), install, is_intact) {
             Ok((Some(installed), is_intact)) => (installed, is_intact),
             Err(error) if is_pending()? => return Err(error),
@@ -72,8 +81,8 @@ impl Log {
     }
 
     /// Whether the previous version is as it was written, or has been removed.
-    fn is_intact(&self, version: &Version) -> io::Result<bool> {
-        let kept = self.storage.map(&self.layout.kept(version.number), Detail::Tags)?;
+    fn is_intact(&self, version: &Version, id: KeptId) -> io::Result<bool> {
+        let kept = self.storage.map(&self.layout.kept(id), Detail::Tags)?;
         let mut is_intact =
             !files::has_map(&kept) || version.stamps.as_ref().is_some_and(|it| it.map == files::stamps(&kept).map);
         for folder in &version.folders {
@@ -97,7 +106,7 @@ impl Log {
         names.retain(|name| {
             *name != layout.out.file_name() && !name.ends_with(".pieces") && !files::is_incidental(name)
         });
-        let set_aside = is_any_set_aside.then(|| layout.kept(state.version() - 1));
+        let set_aside = state.current.as_ref().filter(|_| is_any_set_aside).map(|it| layout.kept(it.displaces()));
         let shows_them = |index: &Place| {
             if !index.file_name().ends_with(".vrt") && !storage.begins_with(index, b'<')? {
                 return Ok(false);
@@ -105,7 +114,13 @@ impl Log {
             let text = storage.read(index)?.unwrap_or_default();
             Ok(paths.iter().any(|path| String::from_utf8_lossy(&text).contains(path)))
         };
-        let indexes = names.iter().map(|name| parent.join(name)).chain(set_aside);
+        // A copy may itself have been replaced, and be kept.
+        let with_its_versions = |name: &&String| {
+            let other = Layout { out: parent.join(name), link: None };
+            let versions = storage.entries(&other.all_kept())?.into_iter().map(|version| other.kept(version));
+            Ok(versions.chain([other.out.clone()]).collect::<Vec<_>>())
+        };
+        let indexes = each(storage.width(), &names, with_its_versions)?.concat().into_iter().chain(set_aside);
         Ok(each(storage.width(), indexes, shows_them)?.contains(&true))
     }
 
@@ -124,7 +139,9 @@ impl Log {
             let is_needed = |draft| Some(draft) == pending || (area.is_some() && state.needs(draft));
             let mut outcome = Ok(());
             for name in storage.entries(&top)? {
-                if DraftId::parse(&name).is_some_and(|draft| is_meant(draft) && !is_needed(draft)) {
+                if let Some(draft) = DraftId::parse(&name).filter(|&draft| is_meant(draft) && !is_needed(draft))
+                    && (area.is_none() || self.has_claimed(draft)?)
+                {
                     outcome = outcome.and(storage.discard(&top.join(&name)));
                 }
             }
@@ -133,23 +150,23 @@ impl Log {
         each(storage.width(), layout.areas().iter().copied().map(Some).chain([None]), clear)?.into_iter().collect()
     }
 
-    /// Sidecars that are not ours stay behind, since a mask may have been painted by hand.
+    /// Whether a draft is one of this log's, and not of a copy's.
+    fn has_claimed(&self, draft: DraftId) -> io::Result<bool> {
+        let event = self.record(draft.claim.number)?.map(|record| record.event);
+        Ok(matches!(event, Some(Event::Claim { key, .. }) if key.starts_with(&format!("{:08x}", draft.key))))
+    }
+
+    /// A late installer may have made its copy again, of a later map. That goes too. Sidecars that are not ours stay
+    /// behind, since a mask may have been painted by hand.
     fn remove_expired(&self, state: &State) -> io::Result<()> {
-        let remove = |&number: &u64| {
-            let map = self.layout.kept(number);
-            let found = self.storage.map(&map, Detail::Sizes)?;
-            let expired = state.expired.as_ref().filter(|it| it.number == number);
-            let own_sidecar = expired.and_then(|it| it.stamps.as_ref()?.sidecar.as_ref());
-            let mut doomed: Vec<_> = found.keys().filter(|suffix| !files::is_incidental(suffix)).collect();
-            if let Some((own, (suffix, listed))) = own_sidecar.zip(found.get_key_value(AUXILIARY)) {
-                let closer = || self.storage.files(&crate::layout::suffixed(&map, AUXILIARY), Detail::Tags);
-                if listed.tag == *own || closer()?.values().any(|file| file.tag == *own) {
-                    doomed.push(suffix);
-                }
-            }
-            self.storage.remove(&map, &doomed)
+        let remove = |(id, own_sidecar): &&(KeptId, Option<String>)| {
+            let map = self.layout.kept(id);
+            let mut found = self.storage.map(&map, Detail::Sizes)?;
+            found.retain(|suffix, file| {
+                !files::is_incidental(suffix) || (suffix == AUXILIARY && Some(&file.tag) == own_sidecar.as_ref())
+            });
+            self.storage.remove(&map, &Vec::from_iter(found.into_keys()))
         };
-        let recent = state.version().saturating_sub(EXPIRED_MAX + 1)..state.version();
-        each(self.storage.width(), recent.filter(|&number| state.has_expired(number)), remove).map(drop)
+        each(self.storage.width(), &state.expired, remove).map(drop)
     }
 }

@@ -31,3 +31,5 @@ With k = 3.3 and fallback edges of 0.1 to 1 nat, the engine lost 1.2 points of m
 | **Filter, then correct** | 0.624; 0.665 | 0.466; 0.483 | 0.338; 0.505 |
 
 The second is also cheaper, since only the filter needs its margin of 64 around each block of 256, and not the classifier. That prototype saw both the raw and the filtered scores; the engine sees only the filtered ones.
+
+On the test scenes `--filter` has an accuracy of 0.768 and a mean IoU of 0.604. That is above `--guide` alone, at 0.762 and 0.595, but **below OpenCV's setting**, at 0.775 and 0.614. The caution cost more there than on the development scenes.

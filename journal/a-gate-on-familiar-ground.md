@@ -67,6 +67,26 @@ Other units are caught apart from this, by each band's size alone, which old wei
 
 Letting the confidence fall with the trust raised its area under the ROC curve over all four places from 0.735 to 0.770, and from 0.774 to 0.790, for two classifiers on RGB. Within one place it can go either way (0.72 to 0.58, and 0.55 to 0.82), and on washed-out images it fell from 0.89 to about 0.5.
 
+## On the test scenes
+The aims were a mean IoU of 0.685, a boundary F of 0.585 and a road IoU of 0.43 in seen places. It got 0.694, **0.581, a miss,** and 0.432. Nothing was changed after that.
+No place was to lose more than 0.5 points of accuracy or 1.5 of mean IoU. These are the gains of tiles 1, 3, 4 and 6, for one draw of the sparse annotations:
+
+| | Accuracy | Mean IoU |
+|---|---|---|
+| Full, seen | +0.3 +1.4 +5.1 +20.0 | +1.1 -0.0 +7.2 +26.2 |
+| Full, seen, darker | +0.2 +0.4 +4.0 +11.2 | +0.0 -0.4 +5.9 +38.1 |
+| Full, unseen | +0.3 +0.7 +0.8 +2.2 | +0.5 -0.4 +2.7 +1.4 |
+| Full, unseen, darker | +0.3 +0.4 +0.7 +1.7 | +0.1 -0.1 +2.6 +1.2 |
+| Polygons, seen | -0.2 +0.8 +3.4 +6.4 | +0.1 +0.4 +3.7 +4.0 |
+| Polygons, seen, darker | +0.1 +0.3 +3.4 +4.9 | +0.0 -0.0 +3.9 +3.4 |
+| Polygons, unseen | +0.3 +0.7 +0.4 +2.2 | +0.5 -0.1 +1.9 +1.4 |
+| Polygons, unseen, darker | +0.2 +0.3 +0.6 +1.7 | +0.1 -0.0 +2.4 +1.3 |
+| Chips, seen | +0.2 +0.8 +2.5 +8.3 | +0.4 +0.0 +3.2 +14.9 |
+| Chips, seen, darker | +0.3 +0.3 +2.6 +5.3 | +0.3 -0.0 +3.9 +3.7 |
+| Chips, unseen | +0.3 +0.7 +0.4 +0.5 | +0.5 -0.0 +1.9 +0.3 |
+| Chips, unseen, darker | +0.2 +0.3 +0.6 +0.2 | +0.1 -0.1 +2.4 +0.2 |
+
 ## Cost, and what is left
+Learning on the eight whole scenes took about ten minutes of a core, against five for 0.3.0: folds amid the same places choose the larger perceptron.
 Labeling a scene of 0.45 megapixels took 6 s of a busy core with such weights, about as long as with 0.3.0's. Half of that is one vectorised kernel, presumably the product with 192 hidden units. Half of those units have weights under 0.012, and could probably be dropped.
 Nothing here tests 180 real classes, or a network that was not trained on the places that it labels.

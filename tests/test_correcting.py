@@ -205,7 +205,7 @@ def test_plain_weights_take_sound_images_that_look_unusual(plain_weights, case, 
 @pytest.mark.parametrize("factor", [10_000 / 255, 1 / 255])
 def test_other_units_are_refused_even_by_weights_without_a_gate(plain_weights, weights, factor, tmp_path):
     content = json.loads(plain_weights[1].read_text())
-    del content["gate"], content["scores"]
+    del content["gate"]
     (tmp_path / "old.json").write_text(json.dumps(content))
     logits, truth, image = scene(22)
     for arrays, given in (((factor * image,), tmp_path / "old.json"), ((logits, truth, factor * image), weights[1])):

@@ -34,11 +34,13 @@ struct File<'a, Legend, Scores, Provenance> {
     labels: usize,
     bands: usize,
     legend: Legend,
-    scores: Scores,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scores: Option<Scores>,
     made_from: Provenance,
     features: Vec<String>,
     #[serde(flatten)]
     weights: &'a Weights,
+    #[serde(skip_serializing_if = "Option::is_none")]
     gate: Option<&'a Gate>,
 }
 
@@ -66,7 +68,7 @@ impl Weights {
         &self,
         gate: Option<&Gate>,
         legend: impl Serialize,
-        scores: impl Serialize,
+        scores: Option<impl Serialize>,
         made_from: impl Serialize,
     ) -> String {
         let labels = self.classes.len();

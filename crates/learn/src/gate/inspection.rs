@@ -15,6 +15,8 @@ const WINDOWS_ALONG: [usize; 2] = [8, 4];
 const FEW_BANDS: usize = 16;
 /// One pixel in so many is taken of each window.
 const STRIDE: usize = 7;
+/// The sizes of codes for missing data, such as -9999. They stay in the sample, to be refused.
+const CODES: std::ops::Range<f32> = 999.0..1e19;
 
 /// How well weights know an image, as shares of its pixels with data.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -92,7 +94,7 @@ fn sample(
     for window in windows {
         image.read(window, &mut pixels)?;
         let pixel = |at: usize| &pixels.values[at * bands..][..own_bands];
-        let is_fill = |at: usize| pixel(at).iter().chain(pixel(at - 1)).all(|&value| value == pixel(at)[0]);
+        let is_fill = |at: usize| !CODES.contains(&pixel(at)[0].abs()) && pixel(at).iter().chain(pixel(at - 1)).all(|&value| value == pixel(at)[0]);
         let places = (1..window.area()).step_by(STRIDE).filter(|&at| pixels.valid[at] && !is_fill(at));
         let taken: Vec<_> = places.map(|at| (at, pixel(at))).collect();
         if !taken.is_empty() {

@@ -94,7 +94,10 @@ fn sample(
     for window in windows {
         image.read(window, &mut pixels)?;
         let pixel = |at: usize| &pixels.values[at * bands..][..own_bands];
-        let is_fill = |at: usize| !CODES.contains(&pixel(at)[0].abs()) && pixel(at).iter().chain(pixel(at - 1)).all(|&value| value == pixel(at)[0]);
+        let is_fill = |at: usize| {
+            !CODES.contains(&pixel(at)[0].abs())
+                && pixel(at).iter().chain(pixel(at - 1)).all(|&value| value == pixel(at)[0])
+        };
         let places = (1..window.area()).step_by(STRIDE).filter(|&at| pixels.valid[at] && !is_fill(at));
         let taken: Vec<_> = places.map(|at| (at, pixel(at))).collect();
         if !taken.is_empty() {

@@ -254,7 +254,10 @@ fn check_grid(labels: usize, windows: usize) {
     let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, Isa::best()).unwrap();
     let start: Vec<f32> = plan.parameters(&config).iter().map(|parameter| parameter.start).collect();
     let weights = plan.weights(&config, &Trainer::output(TileId(0), &start)).unwrap();
-    assert_eq!(crate::Weights::from_json("it", weights.to_json(None, (), None::<()>, ()).as_bytes()).as_ref(), Ok(&weights));
+    assert_eq!(
+        crate::Weights::from_json("it", weights.to_json(None, (), None::<()>, ()).as_bytes()).as_ref(),
+        Ok(&weights)
+    );
 
     let features = |rect| weights.recipe.read(&*scenes[0], rect, Isa::best()).unwrap();
     let (grid, all, mut whole) = (

@@ -209,8 +209,8 @@ fn answers_are_written_in_the_order_of_the_variables() {
     assert_eq!(marginals("a.MAR").unwrap(), b"MAR\n3 2 0.25 0.75 3 0.5 0.5 1e-30 2 0.0 1.0\n");
     assert!(labels("a.npy").unwrap().ends_with(&[b'\n', 1, 2, 0]));
     let padded = [0.25f32, 0.75, 0.0, 0.5, 0.5, 1e-30, 0.0, 1.0, 0.0].map(f32::to_ne_bytes);
-    assert!(marginals("a.npy").unwrap().ends_with(padded.as_flattened()));
-    assert!(labels("a.MAR").is_err() && marginals("a.MAP").is_err());
+    assert!(marginals("b.npy").unwrap().ends_with(padded.as_flattened()));
+    assert!(labels("b.MAR").is_err() && marginals("a.MAP").is_err());
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod costs;
 mod filtered;
 mod guide;
 mod holes;
+mod network;
 mod pins;
 mod quantise;
 mod scale;
@@ -25,7 +26,8 @@ use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Pa
 use seamline_model::{TOP, power_of_two};
 use serde::{Deserialize, Serialize};
 
-use crate::network::{Filter, Network};
+pub use self::network::ScoreRecipe;
+use self::network::{Filter, Network};
 use crate::read::{STRIPE_BYTES, TILE_SIDE};
 use crate::{Legend, Raster, rects};
 use filtered::FilteredGrid;

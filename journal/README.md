@@ -148,6 +148,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Voters in doubt, and pauses that came late](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [Watching a running job, and telling jobs apart](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [What ended jobs cost](what-ended-jobs-cost.md) | Attempts on the leader's memory and on the time of a takeover |
+| [What the redesigns cost](what-the-redesigns-cost.md) | Whether the log beside OUT, tagged records and the checks of inputs made anything slower |
 
 | Many bugs at once | |
 |---|---|

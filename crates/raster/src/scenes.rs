@@ -14,7 +14,7 @@ use seamline_model::{Image, InputError, Scene};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use crate::network::{self, Filter, Network};
+use crate::model::network::{self, Filter, Network};
 use crate::{BandOrder, Inputs, Raster, ScoreKind, ScoreRecipe, side_by_side};
 
 const SCENES_AT_ONCE: usize = 8;

@@ -1,4 +1,4 @@
-//! A grid whose scores have been through the [filter](crate::network::Filter).
+//! A grid whose scores have been through the [filter](crate::model::network::Filter).
 
 use std::sync::Arc;
 

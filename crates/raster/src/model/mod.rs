@@ -11,7 +11,7 @@ mod costs;
 mod filtered;
 mod guide;
 mod holes;
-mod network;
+pub(crate) mod network;
 mod pins;
 mod quantise;
 mod scale;

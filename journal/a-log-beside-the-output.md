@@ -50,8 +50,8 @@ The disk is real, with all calls, with only links, or with only plain renames. T
 
 | | Histories | Processes | Killed | Commits | Files by hand, all kept |
 |---|---:|---:|---:|---:|---:|
-| On a disk | 10,000 | 34,906 | 5,932 | 28,273 | 11,896 |
-| In a store | 10,000 | 35,091 | 3,802 | 27,744 | 17,895 |
+| On a disk | 10,000 | 34,906 | 6,002 | 28,154 | 11,991 |
+| In a store | 10,000 | 35,091 | 3,805 | 27,739 | 17,888 |
 
 ## What it costs
 
@@ -65,6 +65,7 @@ The disk is real, with all calls, with only links, or with only plain renames. T
 
 That gain comes from making independent requests side by side, and from probes that stay in the store. The log by itself adds about eight requests in turn.
 
+- We had expected to save 1,500 lines of Rust, and saved none. With the [leases](leases-for-outputs.md), about 3,300 went from the other crates, and `publish` has as many, and 1,100 of tests.
 - An output takes the room of two. On a disk each version is hashed three times: when it is committed, replaced and deleted. The time of that was not measured.
 - A chunk of a Zarr in a store costs four requests, where it cost three, and one process makes the copies. A `.vrt` copies only its index, so that is the format for a terapixel.
 - A `.tif` of more than 5 GiB in S3 passes through the publisher twice more, since `object_store` cannot copy in parts.

@@ -218,7 +218,13 @@ impl Storage for Disk {
     fn create(&self, record: &Place, content: Bytes) -> io::Result<bool> {
         let folder = record.parent();
         self.make_shared(&folder)?;
-        let [file, wrapper] = [(); 2].map(|()| folder.join(&format!("{TEMPORARY_PREFIX}{}", nonce())));
+        let prefix = format!("{TEMPORARY_PREFIX}{}", record.file_name());
+        let [file, wrapper] = [(); 2].map(|()| folder.join(&format!("{prefix}-{}", nonce())));
+        // These were on their way to earlier numbers, which are taken. One that stays costs only room.
+        for name in self.entries(&folder)?.iter().filter(|name| name.starts_with(TEMPORARY_PREFIX) && **name < prefix) {
+            let left = folder.join(name);
+            let _ = fs::remove_file(&*self.pin(&left)?).or_else(|_| self.discard(&left));
+        }
         let create = || {
             let path = self.pin(&file)?;
             let mut written = File::create_new(&*path)?;

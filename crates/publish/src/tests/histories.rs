@@ -170,6 +170,7 @@ impl History {
             assert!(all.contains(text), "a file of the user's is lost");
         }
         assert_eq!(site.texts_in(&log.layout.drafts()), [""; 0], "a draft is left");
+        assert_eq!(log.storage.entries(&log.layout.records()).unwrap().len() as u64, log.position().number);
         let left: Vec<_> = all.iter().filter(|text| text.parse().is_ok_and(|answer: u64| answer < ANSWERS)).collect();
         assert!(left.is_empty() || !is_untouched, "an old version is left: {:?}", log.versions());
     }

@@ -1,7 +1,7 @@
 # The promise checks
 <!-- Many bugs at once -->
 
-`make promises` holds a cluster under load and faults against the frozen list of 109 promises, `tools/promise_check/PROMISES.md`.
+`make promises` holds a cluster under load and faults against the list of promises, `tools/promise_check/PROMISES.md`.
 [The guarantees](../docs/guarantees.md#checking-every-promise-on-one-machine) say how it works. Somebody who did not write the code runs it on new seeds, and
 adds a row here for every run, whatever it shows. The first line of a run's `verdict.txt` has the counts. Each breach is a bug.
 
@@ -102,6 +102,39 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 2888f2ca | 800822 | 7 | Four kinds out of `merges` and `greed` | 854 | 4 | 1,025 | 48,002 | None |
 | 2888f2ca | 667132 | 7 | `troubled_drain`, `retire`, `disk_outage`, `unreadable_files`, `empty_disk`, `old_disk` | 803 | 13 | 717 | 40,888 | None |
 | 2888f2ca | 573162 | 7 | Eight kinds that the others had not drawn | 798 | 16 | 882 | 41,402 | None |
+| 38deda38 | 112016 | 7 | The control: `turnover` | 371 | 2 | 747 | 25,745 | Four checks, as they must |
+| Before d0e8c75d | 711840 | 5 | Four kinds of `storage`, with `missing_mount` | 250 | 6 | 590 | 19,513 | None |
+| Before a7e86f0f | 964447 | 7 | `turnover` | 258 | 2 | 485 | 17,273 | One in each kind. That build had no privacy yet |
+| Before 69412dca | 754941 | 7 | `recovery_beside_a_quorum`, `quorum_gone_for_good` | 307 | 2 | 488 | 24,181 | One cancelled job |
+| Before 69412dca | 167741 | 7 | `troubled_merge`, `swapped_disks`, `old_and_empty`, `slow_return` | 540 | 5 | 1,071 | 41,853 | Four jobs went back. H36 |
+| Before 227dc82f | 39061 | 5 | The upgrade from 0.2.0, `power_cut_of_all`, `empty_disk` | 121 | 2 | 245 | 7,031 | None |
+| Before 227dc82f | 112748 | 5 | The upgrade from 0.3.0, `quorum_gone_for_good`, `empty_disk` | 170 | 2 | 280 | 10,254 | None |
+| Before 049f8599 | 69251 | 7 | `troubled_merge`, `recovery_beside_a_quorum`, `slow_return` | 448 | 3 | 1,178 | 44,568 | None |
+| dd28e962 | 964185 | 7 | 11 kinds out of `voters`, `uploads`, `crashes` and `cuts` | 395 | 11 | 469 | 25,769 | None |
+| dd28e962 | 498152 | 7 | Seven kinds out of `disks`, `harder_disks` and `quorum_gone_for_good` | 389 | 7 | 484 | 25,710 | None |
+| dd28e962 | 913456 | 5 | The upgrade from 0.3.0, `storage`, `hung_output` | 393 | 7 | 679 | 26,323 | Three old weights files. One misjudgement |
+| dd28e962 | 365344 | 7 | `turnover`, `recovery_beside_a_quorum` | 407 | 3 | 680 | 30,609 | A19: one job |
+| dd28e962 | 317499 | 5 | The three kinds of power cut | 256 | 17 | 313 | 13,291 | One temporary file |
+| dd28e962 | 163988 | 7 | `greed`, `operators`, `poison`, `hung_disk`, `unreadable_files` | 379 | 7 | 901 | 34,109 | None |
+
+## The breaches on the way to 0.4.0
+
+These runs shared 32 cores with builds, at a load of 90 to 230. *Before* means a build of a branch from some minutes before that commit. No run showed a wrong label or bound, or lost a result.
+
+| Seed | Breach | Cause | Outcome |
+|---|---|---|---|
+| 112016 | No quorum after silent deaths; a result out of reach during turnover; no privacy | The control: 0.3.0 has those faults | The three new checks can fail |
+| 964447 | No quorum after silent deaths | When etcd's leader fell silent, its successor began the 3 s only after the election | Mended in eb50b51d |
+| 964447 | A job waited 32 s during turnover | It waited for copies to come back, though their nodes were back without them | Mended in eb50b51d |
+| 754941 | A cancelled job was behind the other side's cancel | An announced break | The check now demands a twin with all of those rounds |
+| 167741 | Four running jobs went back by 1 to 4 rounds after a merge | They were computed again, and said `recovered_at` | Since 782136d0 they take the other side's rounds. The check was not loosened |
+| 167741 | A pause until `cluster recover` | H36 | [Mended](recovering-without-an-emptied-voter.md) for four or five voters |
+| 913456 | Weights of 0.3.0's jobs were fetched with other bytes | Two new keys were written as `null` | Mended in 7e39064c |
+| 913456 | The leader moved while the store was out of its reach | The check was wrong: an *input* there hung too | That kind of fault no longer counts for promise 120 |
+| 365344 | A job was cancelled, and later `done` | A19: each side of a recovery had ended it. The cancelled end is its twin | **Open,** as a limit of the fault model. The check still reports it, but no longer the twin itself |
+| 317499 | A temporary file stayed in an output's log | A writer lost power while it made a record | It costs only room |
+
+`missing_mount` was never run against 0.3.0, so it has not been shown to catch that release's bug.
 
 ## The breaches at 2888f2ca
 
@@ -236,6 +269,9 @@ The poison struck three times, and failed its job with the tile named. The hung 
 `nodes_keep_to_their_memory` then read only the node's own process, and so missed the child that runs the tiles.
 
 ## What changed in the check
+
+For 0.4.0, three misjudgements were mended. A slow answer was judged by its arrival, and now owes a reason only if one was due when it was asked for. Publishing counts as progress when it passes its own high mark.
+The stream of a job that has ended gets the promised 30 s in a shortage, where it got 5. And anything in an output's folder is now left over, but for the map, its log and one earlier version.
 
 The first three rows of the table are from before the check joined the project. Since then:
 

@@ -30,6 +30,8 @@ and a *part* of a mosaic in other units beside the whole. Two of the refusals ju
 | Coordinates of corners after `[::2]`, which lie half a source pixel off | Centres after `coarsen`. rioxarray does the same |
 | A rare class whose bytes reach only 1, which is refused | A mask of 0 and 1 |
 
+**One came back.** A Dataset from a store that has lost every trace of it, by `.compute().drop_encoding()`, was at first refused for its alphabetical order. That refused sound Datasets too, so a766919b reads it as it stands. Its test is expected to fail (N55).
+
 **On real data.** Weights were learned on crops of 600 pixels from two scenes of Dubai, and used on four others, two of them also darker, washed out, and with red and blue swapped. None was refused.
 With `--scores` they lost at most 0.8 points of accuracy to the network, and the confidence found mistakes with an area under the ROC curve of 0.72 to 0.92.
 Weights on plain RGB reached only 0.45 to 0.80, mostly about 0.5, and a washed-out scene fell from an accuracy of 0.59 to 0.23 without being refused.

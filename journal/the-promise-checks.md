@@ -116,6 +116,9 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | dd28e962 | 365344 | 7 | `turnover`, `recovery_beside_a_quorum` | 407 | 3 | 680 | 30,609 | A19: one job |
 | dd28e962 | 317499 | 5 | The three kinds of power cut | 256 | 17 | 313 | 13,291 | One temporary file |
 | dd28e962 | 163988 | 7 | `greed`, `operators`, `poison`, `hung_disk`, `unreadable_files` | 379 | 7 | 901 | 34,109 | None |
+| 404eb4b2 | 188433 | 7 | `silent_deaths` | 206 | 2 | 348 | 11,948 | None |
+| 404eb4b2 | 300872 | 5 | The upgrade from 0.3.0, `missing_mount`, `power_cut_with_the_outputs` | 161 | 2 | 296 | 10,142 | One temporary file |
+| 404eb4b2 | 738128 | 7 | `troubled_merge` | 231 | 1 | 488 | 20,814 | A19: one job |
 
 ## The breaches on the way to 0.4.0
 
@@ -131,8 +134,8 @@ These runs shared 32 cores with builds, at a load of 90 to 230. *Before* means a
 | 167741 | A pause until `cluster recover` | H36 | [Mended](recovering-without-an-emptied-voter.md) for four or five voters |
 | 913456 | Weights of 0.3.0's jobs were fetched with other bytes | Two new keys were written as `null` | Mended in 7e39064c |
 | 913456 | The leader moved while the store was out of its reach | The check was wrong: an *input* there hung too | That kind of fault no longer counts for promise 120 |
-| 365344 | A job was cancelled, and later `done` | A19: each side of a recovery had ended it. The cancelled end is its twin | **Open,** as a limit of the fault model. The check still reports it, but no longer the twin itself |
-| 317499 | A temporary file stayed in an output's log | A writer lost power while it made a record | It costs only room |
+| 365344, 738128 | A job was cancelled, and later `done` | A19: each side of a recovery had ended it. The cancelled end is its twin | **Open,** as a limit of the fault model. The check still reports it, but no longer the twin itself |
+| 317499, 300872 | A temporary file stayed in an output's log | A writer died while it made a record | Mended in 8d4f2a96, after these runs |
 
 `missing_mount` was never run against 0.3.0, so it has not been shown to catch that release's bug.
 

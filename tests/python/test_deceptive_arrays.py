@@ -90,13 +90,11 @@ def twelve_numbered_variables(name):
     )
 
 
-@deceptive(("where",), ("astype",), ("copy",), ways=["memory"])
+@deceptive(("where",), ("astype",), ways=["memory"])
 def variables_from_a_store_after(step):
     placed().assign_coords(band=NAMES).to_dataset("band").to_zarr("source.zarr")
     stored = xarray.open_zarr("source.zarr", decode_coords="all").compute()
-    return Specimen(
-        {"where": stored.where(stored > -99), "astype": stored.astype("float64"), "copy": stored.drop_encoding()}[step]
-    )
+    return Specimen({"where": stored.where(stored > -99), "astype": stored.astype("float64")}[step])
 
 
 @deceptive(("uint8", 100), ("uint8", 1), ("bool", 1), ("int64", 1), ("uint16", 1000))
@@ -305,3 +303,11 @@ def test_a_crop_whose_coordinates_are_two_groups_up_keeps_its_place(path, versio
     )
     tree.to_zarr("a.zarr", zarr_format=version)
     record_property("refusal", refusal_by_the_program(Specimen(path)))
+
+
+@pytest.mark.known_bug("N55")
+def test_variables_that_have_lost_every_trace_of_their_store_are_not_read_in_its_order():
+    placed().assign_coords(band=NAMES).to_dataset("band").to_zarr("source.zarr")
+    assert refusal_by_the_library(
+        Specimen(xarray.open_zarr("source.zarr", decode_coords="all").compute().drop_encoding())
+    )

@@ -70,6 +70,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Refusing input by the look of its values](refusing-by-look.md) | When do a raster's values show that it is not what it is given as |
 | [Resuming a network, and the store that it leaves](resuming-a-network.md) | When `predict` may rely on windows that are stored already |
 | [Scores without a survey, and pixels without data](scores-and-nodata.md) | How to round logits without a survey, and drop a pixel from the graph |
+| [What an xarray forgets](what-an-xarray-forgets.md) | Which mistakes in an xarray can be told from a sound input, and which cannot |
 | [What outside services do](what-outside-services-do.md) | How a long job outlasts throttling, expired keys and thin links, and what it takes to reach somebody else's etcd |
 | [Writing a map that is larger than memory](writing-rasters.md) | How to write a COG that is larger than memory |
 
@@ -147,6 +148,7 @@ For a first taste, read [palettes](palettes.md), [what a saved round consists of
 | [Voters in doubt, and pauses that came late](voters-in-doubt.md) | Why etcd stayed down in six seeds, and a pause came late in four |
 | [Watching a running job, and telling jobs apart](watching-a-running-job.md) | Where progress comes from, what Ctrl-C means, and how the page may cancel |
 | [What ended jobs cost](what-ended-jobs-cost.md) | Attempts on the leader's memory and on the time of a takeover |
+| [What the redesigns cost](what-the-redesigns-cost.md) | Whether the log beside OUT, tagged records and the checks of inputs made anything slower |
 
 | Many bugs at once | |
 |---|---|

@@ -172,6 +172,15 @@ def test_an_edited_map_is_set_aside_though_its_times_were_put_back(name, labels,
     assert holds(out, edited)
 
 
+@pytest.mark.parametrize("name", ["map.npy", "map.png"])
+def test_a_window_replaces_another_in_a_plain_file_but_the_whole_map_only_with_overwrite(name, tmp_path):
+    command = ["label", "mosaic:90x100", "-o", tmp_path / name]
+    succeed(*command)
+    assert "--overwrite" in rasters.refusal(*command, "--window", "8,8,16x16")
+    succeed(*command, "--window", "8,8,16x16", "--overwrite")
+    succeed(*command, "--window", "50,50,8x8")
+
+
 def test_a_correction_that_was_saved_without_our_metadata_needs_no_flag(tmp_path):
     model, out = rasters.write(tmp_path / "a.tif", SCORES), tmp_path / "map.tif"
     succeed("label", model, *LOGITS, "-o", out)
@@ -375,3 +384,11 @@ def test_listing_the_versions_finishes_an_install_that_broke_off(bucket, labels,
     assert json.loads(succeed("versions", out, "--json", env=bucket.env).splitlines()[-1])["version"] == "2"
     after = bucket.download(tmp_path / "after")
     assert holds(after / "map.zarr", labels[LATER]) and not leftovers(after)
+
+
+@pytest.mark.parametrize("umask, mode", [(0o022, 0o755), (0o027, 0o750), (0o077, 0o700)])
+def test_pieces_that_are_made_in_a_private_folder_are_as_readable_as_their_index(umask, mode, tmp_path):
+    tmp_path.chmod(0o700)
+    subprocess.run(jobs.command("label", FIRST, "-o", tmp_path / "map.vrt"), umask=umask, check=True, timeout=SECONDS)
+    [folder] = (tmp_path / "map.vrt.pieces").iterdir()
+    assert [stat.S_IMODE(path.stat().st_mode) for path in (folder.parent, folder)] == [mode, mode]

@@ -177,6 +177,7 @@ impl Log {
         if let (Place::Path(hidden), PermissionDenied) = (self.layout.hidden(), cause.kind())
             && cause.raw_os_error().is_some()
             && hidden.exists()
+            && self.storage.obstacles(&Default::default(), &Default::default()).is_ok_and(|it| it.is_empty())
         {
             let fix = format!("have {} and all in it given the owner and the rights of its folder", hidden.display());
             return self.unusable(format_args!("{cause}; {fix}"));
@@ -258,7 +259,11 @@ impl Record {
         let is_suffix = |it: &String| it.is_empty() || files::SIDECARS.contains(&&**it) || it.starts_with('/');
         let is_plan_sound = |plan: &Plan| {
             let parts = plan.steps.iter().flat_map(|step| step.parts.keys());
-            parts.chain(plan.replaced.keys()).chain(&plan.remove_first).all(|it| is_suffix(it) && is_inside(it))
+            parts
+                .chain(plan.replaced.keys())
+                .chain(&plan.remove_first)
+                .chain(&plan.strays)
+                .all(|it| is_suffix(it) && is_inside(it))
                 && plan.steps.iter().all(|step| is_inside(&step.source))
         };
         let is_version_sound = |it: &Version| it.number > 0 && it.draft.claim.number < it.commit && it.commit <= number;

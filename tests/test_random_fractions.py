@@ -26,7 +26,7 @@ def cases(batch):
 def solve(goal, model, folder, *options):
     """The job, or None if its model cannot be rounded finely enough and is refused for that."""
     output, proof = folder / "answer.npy", folder / "proof.npz" if goal == "label" and (model / "scores.npy").exists() else None
-    process = jobs.run(goal, model, "-o", output, "--json", "--threads", 1, *options, *(("--certificate", proof) if proof else ()))
+    process = jobs.run(goal, model, "-o", output, "--overwrite", "--json", "--threads", 1, *options, *(("--certificate", proof) if proof else ()))
     if process.returncode == 2 and any(why in process.stderr for why in ("no scale", "cannot be rounded", "cannot hold pixels")):
         return None
     return jobs.Job.read(process, output, proof)

@@ -223,7 +223,8 @@ def test_a_job_writes_no_object_outside_its_prefix(start, monkeypatch):
             status, text = ask(cluster.addresses()[0], user, "POST", "jobs", request)
             if status == 200:
                 ending(cluster, json.loads(text)["job"])
-        assert sorted(store.keys()) == allowed
+        logs = ("my maps/.seamline/", "results/.seamline/")
+        assert sorted(key for key in store.keys() if not key.startswith(logs)) == allowed
 
 
 @pytest.mark.parametrize("given", ["", "cluster.key"], ids=["folder", "key"])

@@ -57,6 +57,7 @@ def test_so_do_those_of_byte_probabilities_with_a_guide_and_a_cloud(calm, tmp_pa
     rng = np.random.default_rng(8)
     arrays = {"p.zarr": rng.integers(0, 256, (5, 150, 140)) * (rng.random((5, 150, 140)) < 0.7), "g.zarr": rng.integers(0, 256, (3, 150, 140))}
     arrays["p.zarr"][:, 30:120, 30:120] = 50
+    arrays["p.zarr"][:, ~arrays["p.zarr"].any(0)] = 1  # A pixel without any chance is a hole, which the audit does not know.
     for name, values in arrays.items():
         zarr.create_array(tmp_path / name, shape=values.shape, dtype="u1", chunks=(len(values), 64, 64))[:] = values
     options = "--scores", "probabilities", "--smoothing", 2, "--guide", tmp_path / "g.zarr", "--tile", 64

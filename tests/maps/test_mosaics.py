@@ -115,7 +115,9 @@ def test_each_block_is_read_once_with_no_scratch_space(tmp_path):
         return count
 
     stored = sum(file.stat().st_size for file in (tmp_path / "a.zarr").rglob("*") if file.is_file())
-    assert bytes_read("-o", tmp_path / "a.npy", "--max-rounds", 1) - bytes_read("--dry-run") < 1.2 * stored
+    read = bytes_read("-o", tmp_path / "a.npy", "--max-rounds", 1) - bytes_read("--dry-run")
+    # The output is read back for its checksum.
+    assert read - (tmp_path / "a.npy").stat().st_size < 1.2 * stored
 
 
 @pytest.mark.parametrize("kind", ["logits", "floats", "bytes"])

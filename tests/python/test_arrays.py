@@ -191,7 +191,7 @@ def test_an_xarray_keeps_its_place_on_earth(logits, tmp_path):
     whole = rasters.as_xarray(logits).logits
     for array, transform in [(whole, rasters.TRANSFORM), (whole[:, 4:], rasters.TRANSFORM @ rasterio.Affine.translation(0, 4))]:
         assert seamline.label(array, **READ).labels.rio.crs == rasters.UTM
-        seamline.label(array, tmp_path / "labels.tif", **READ)
+        seamline.label(array, tmp_path / "labels.tif", overwrite=True, **READ)
         with rasterio.open(tmp_path / "labels.tif") as labels:
             assert labels.crs == rasters.UTM and labels.transform.almost_equals(transform, 1e-8)
     with pytest.raises(seamline.BadInput, match="different grid"):

@@ -392,3 +392,12 @@ def test_pieces_that_are_made_in_a_private_folder_are_as_readable_as_their_index
     subprocess.run(jobs.command("label", FIRST, "-o", tmp_path / "map.vrt"), umask=umask, check=True, timeout=SECONDS)
     [folder] = (tmp_path / "map.vrt.pieces").iterdir()
     assert [stat.S_IMODE(path.stat().st_mode) for path in (folder.parent, folder)] == [mode, mode]
+
+
+@pytest.mark.parametrize("name", ["target", "target.npy"])
+def test_an_array_is_written_through_a_link(name, tmp_path):
+    link, target = tmp_path / "link.npy", tmp_path / name
+    target.write_text("old")
+    link.symlink_to(target)
+    jobs.succeed("label", "mosaic:2x2,seed=1", "-o", link)
+    assert link.is_symlink() and target.read_bytes().startswith(b"\x93NUMPY")

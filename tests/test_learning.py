@@ -158,7 +158,8 @@ def test_one_small_polygon_in_a_large_scene_teaches_its_class(tmp_path):
 def test_degenerate_scenes_still_give_weights(tmp_path, shape, spread, classes):
     draw = np.random.default_rng(1)
     scenes = write([(spread * draw.normal(size=shape), draw.integers(classes, size=shape[:2]))], tmp_path)
-    assert jobs.learn(scenes, "--labels", 256, "--tile", 7, "--trust-input", "--validate", scenes).done["validation"]["pixels"] == shape[0] * shape[1]
+    trust = ["--trust-input"] * (classes == 1)
+    assert jobs.learn(scenes, "--labels", 256, "--tile", 7, *trust, "--validate", scenes).done["validation"]["pixels"] == shape[0] * shape[1]
 
 
 def test_a_class_weight_buys_recall(folder, trained):

@@ -251,33 +251,39 @@ def test_a_cluster_whose_folder_was_moved_can_be_stopped(up):
 
 
 def forged_frame(salt):
-    """Text that is also a whole frame of a node's log, if that has this salt. It holds version 100 of the users."""
-    for number in range(1000):
-        value = f"{number:04}".encode()
-        rest = struct.pack("<II", 3, len(value)) + salt + bytes([2, 100, 0]) + value
-        frame = b"sEaM" + struct.pack("<I", zlib.crc32(rest)) + rest
-        if frame.isascii():
-            return frame.decode()
+    """A whole frame of a node's log, if that has this salt. It says that etcd has lost commits, which halts the cluster."""
+    key = b"\x81\xa9Watermark\x82\xa6serial\xcd\xff\xff\xa4term\x01"
+    rest = struct.pack("<II", len(key), 0) + salt + key
+    return b"sEaM" + struct.pack("<I", zlib.crc32(rest)) + rest
 
 
-def test_a_flipped_byte_does_not_turn_a_users_text_into_records(up):
-    """R20. One forgery has no salt, as in the format of 0.2.0, and the other a guessed one."""
+@pytest.mark.parametrize("knows_salt", [False, True], ids=["guessed", "control"])
+def test_a_flipped_byte_does_not_turn_a_users_text_into_records(up, knows_salt):
+    """R20. One forgery has no salt, as in the format of 0.2.0, and the other a guessed one, or in the control the true one.
+
+    A frame is not UTF-8, so they are written over the text on the disk."""
     cluster = up(3)
     address, victim = cluster.addresses()[0], cluster.workers()[0]
     blob = json.loads(cluster.call(address, "POST", "blobs", bytes(32 * 32 * 12 + 256))[1])
-    about = {"name": "my model " + forged_frame(b"") + forged_frame(bytes(8)), "form": {"grid": {"height": 32, "width": 32, "labels": 2}}}
+    text = b"my model " + b"x" * len(forged_frame(b"") + forged_frame(bytes(8)))
+    about = {"name": text.decode(), "form": {"grid": {"height": 32, "width": 32, "labels": 2}}}
     model = {"about": about, "cut": {"grid": {"strength_max": 1, "block": 32}}, "pieces": [[blob]]}
     response, body = cluster.call(address, "POST", "jobs", {"key": "a", "model": model})
-    if response.status == 400:
-        pytest.skip(f"such a name is refused: {body}")
-    segments = lambda: [path for path in (cluster.disk(victim) / "files").glob("*.log") if b"my model" in path.read_bytes()]
+    assert response.status == 200, body
+    segments = lambda: [path for path in (cluster.disk(victim) / "files").glob("*.log") if text in path.read_bytes()]
     rig.until(segments, "the job to reach the node's disk")
     cluster.kill(victim)
     for path in segments():
-        path.write_bytes(path.read_bytes().replace(b"my model", b"my mudel", 1))
+        salt = struct.pack("<Q", int(path.stem.split("-")[1], 16) if knows_salt else 0)
+        path.write_bytes(path.read_bytes().replace(text, b"my mudel " + forged_frame(b"") + forged_frame(salt), 1))
     cluster.start(victim)
+    is_believed = lambda: cluster.recover()["recovered"]
+    if knows_salt:
+        rig.until(is_believed, "the forgery to be believed")
+        return
     rig.until(lambda: cluster.nodes()[victim]["trouble"] is None, "the node to join again")
     cluster.follow("mosaic:64x64,seed=1").job()
+    assert not is_believed()
 
 
 def test_a_lost_result_is_made_again_though_the_leader_cannot_read_the_input(faults, up, model):

@@ -79,3 +79,13 @@ def test_a_conversion_that_fails_leaves_the_old_folder_as_it_was(expected):
     process = jobs.run("fetch", "--state", "state/label", "-o", "out.npy")
     assert process.returncode == 2 and "999999999999.log" in process.stderr
     assert {path: path.is_file() and path.read_bytes() for path in Path("state").rglob("*")} == before
+
+
+def test_an_old_copy_that_is_put_over_the_converted_folder_is_refused_and_left_alone(expected):
+    backup = shutil.copytree("state/label", "backup")
+    fetch("state/label")
+    shutil.copytree(backup, "state/label", dirs_exist_ok=True)
+    before = {path: path.read_bytes() for path in Path("state/label/files").iterdir()}
+    process = jobs.run("fetch", "--state", "state/label", "-o", "out.npy")
+    assert process.returncode == 2 and "an old copy" in process.stderr
+    assert {path: path.read_bytes() for path in Path("state/label/files").iterdir()} == before

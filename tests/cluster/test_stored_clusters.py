@@ -1,5 +1,6 @@
 """The clusters of earlier releases start with this build, and have lost nothing. tests/corpus has them."""
 
+import base64
 import contextlib
 import fcntl
 import http.server
@@ -140,6 +141,25 @@ def test_an_old_cluster_that_has_lost_its_quorum_is_recovered(unpack):
     assert cluster.recover()["recovered"]
     cluster.wipe("n2", "n3")
     cluster.start("n2", "n3", "n4", "n5")
+    cluster.check_all()
+
+
+@every_release
+@pytest.mark.parametrize("lost", ["state/users", "state/job-forgotten/"])
+def test_an_etcd_that_is_behind_the_nodes_at_the_upgrade_is_not_believed(unpack, lost):
+    cluster = unpack("own_etcd")
+    key = f"seamline/{json.loads((cluster.folder / 'cluster.json').read_text())['id']}/{lost}".encode()
+    body = json.dumps({"key": base64.b64encode(key).decode(), "range_end": base64.b64encode(key + b"~").decode()})
+    url = cluster.expected["etcd"].split()[1] + "/v3/kv/deleterange"
+
+    def delete():
+        with contextlib.suppress(OSError), urllib.request.urlopen(url, body.encode()) as answer:
+            return json.load(answer)
+
+    assert int(rig.until(delete, "etcd")["deleted"])
+    cluster.start(*(path.name for path in cluster.folder.glob("n[0-9]")))
+    rig.until(lambda: cluster.count_in_logs("in etcd are converted"), "the conversion")
+    rig.until(lambda: cluster.recover()["recovered"], "etcd to be halted")
     cluster.check_all()
 
 

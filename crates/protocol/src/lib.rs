@@ -109,6 +109,7 @@ pub mod stored {
     pub use crate::job::ledger::{Delta, Header, Ledger, Part};
     pub use crate::job::result::{ShardResult, report_key};
     pub use crate::job::state::{KeyHash, Outcome, State, Tombstone};
+    pub use crate::job::watermark::Watermark;
     pub use crate::runtime::storage::frame::prefix as frame_prefix;
     pub use crate::runtime::storage::{Key, SegmentId, file_name};
 }

@@ -159,9 +159,14 @@ impl<'a, K: Keys> Conversion<'a, K> {
             }
         }
         let ledgers = found.assemble();
+        let mut users = old_users.as_ref().map_or(Ok(Users::default()), |old| users::of_etcd(format, old, seal))?;
+        // An attempt that has converted any of them has left its count in the fence.
+        let then = &mut self.fence.then;
+        then.watermark = then.watermark.max(ledgers.watermark(&users));
+        then.serial = then.serial.max(then.watermark.serial);
         let mut values = Vec::new();
         if let Some(old) = old_users {
-            let users = users::of_etcd(format, &old, &ledgers, seal)?;
+            users.extend(users::published(format, &old, &ledgers)?);
             values.push((stored::USERS_KEY.into(), tagged::encode(&users)));
         }
         for Delta { job, parts } in ledgers.convert(Holder::Authority { merged_at: self.fence.merged_at })? {

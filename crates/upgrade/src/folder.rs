@@ -39,7 +39,11 @@ pub fn is_inherited(data: &Path) -> bool {
 
 /// Converts a folder on which the caller holds the lock, if it needs that. Only a node of a cluster has a `seal`.
 pub fn convert(data: &Path, seal: Option<Seal>) -> Result<(), Error> {
-    if !is_inherited(data) || data.join(marker()).try_exists()? {
+    let is_converted = data.join(marker()).try_exists()?;
+    if is_converted && FORMATS.into_iter().any(|format| old_marker(data, format).exists()) {
+        return Err(Error::Mixed);
+    }
+    if is_converted || !is_inherited(data) {
         return Ok(());
     }
     let files = data.join("files");

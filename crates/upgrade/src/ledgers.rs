@@ -3,11 +3,12 @@
 //! An old ledger is named by a job's id and a *nonce*, since the two sides of a recovery could each have a job under
 //! one id. The loser then got another id, and the winner stayed where it was but was shown under a new one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_protocol::stored::{self, Delta, KeyHash, Outcome, State, Tombstone};
+use seamline_protocol::Users;
+use seamline_protocol::stored::{self, Delta, KeyHash, Outcome, State, Tombstone, Watermark};
 
 use crate::format4::{Fate, Header, InputError, JobId, Part, Publication, Round, RunId, SavedRound, Summary};
 use crate::{Error, Format, by_names, format3, hash64, spec};
@@ -117,6 +118,15 @@ impl Ledgers {
         published.map(|it| &it.header.submission).flat_map(|it| {
             it.output.iter().flat_map(|output| spec::paths_in(output)).map(|path| (it.claim.user.as_str(), path))
         })
+    }
+
+    /// The old formats have no watermarks. This one counts the submissions, ends, forgettings and changes of the users.
+    /// None of those is ever taken back, so a mirror with more of them than etcd shows that etcd has lost commits.
+    pub fn watermark(&self, users: &Users) -> Watermark {
+        let forgotten: BTreeSet<_> = self.forgotten.keys().chain(self.forgotten.values().flatten()).collect();
+        let ended = self.jobs.values().filter(|it| it.is_done() || it.fate.cancelled || it.fate.failure.is_some());
+        let changes = self.jobs.len() + ended.count() + 3 * forgotten.len() + users.rows().len();
+        Watermark { serial: changes as u64, term: 0 }
     }
 
     pub fn convert(&self, holder: Holder) -> Result<Vec<Delta>, Error> {

@@ -64,6 +64,9 @@ pub enum Error {
     /// A value fits its checksum, but not its type.
     #[error("a stored value is not a {0}, which is a bug in Seamline; please report it")]
     Misfit(&'static str),
+    /// A folder is marked as of two formats, so either way some of its segments would be taken for damage.
+    #[error("an old copy was put over the converted folder; put the copy into an empty folder instead")]
+    Mixed,
     /// Another node has taken over the conversion of etcd.
     #[error("another node is converting it")]
     Overtaken,

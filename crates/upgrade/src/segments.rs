@@ -52,6 +52,9 @@ pub fn convert(
     }
     let ledgers = found.assemble();
     let mut writer = Writer { folder: to, epoch, number: 0, values: Vec::new() };
+    if let Holder::Mirror = holder {
+        writer.values.push((stored::Key::Watermark(ledgers.watermark(&users)), Bytes::new()));
+    }
     if users.rows().len() > 0 {
         let UsersVersion { rows, digest } = users.version();
         writer.values.push((stored::Key::Users(rows, digest), tagged::encode(&users)));

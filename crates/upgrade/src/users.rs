@@ -22,23 +22,24 @@ pub fn of_mirror(format: Format, value: &[u8], seal: Seal) -> Result<Users, Erro
     Ok(users)
 }
 
-/// Those in etcd. They get a row for each file that was published for a user, who may therefore replace it.
-pub fn of_etcd(format: Format, value: &[u8], ledgers: &Ledgers, seal: Seal) -> Result<Users, Error> {
-    let row = |user: &str, name: u64| Bytes::from(format!("published {name:016x} {user}"));
-    let mut users;
+/// Those in etcd.
+pub fn of_etcd(format: Format, value: &[u8], seal: Seal) -> Result<Users, Error> {
     match format {
-        Format::V3 => {
-            users = of_mirror(format, &decode::<format3::Users>(value)?.table, seal)?;
-            users.extend(ledgers.published().map(|(user, path)| row(user, hash64(path.as_bytes()))));
-        }
-        Format::V4 => {
-            users = of_mirror(format, value, seal)?;
-            for (user, files) in decode::<format4::Users>(value)?.owners {
-                users.extend(files.keys().map(|&(name, _)| row(&user, name)));
-            }
-        }
+        Format::V3 => of_mirror(format, &decode::<format3::Users>(value)?.table, seal),
+        Format::V4 => of_mirror(format, value, seal),
     }
-    Ok(users)
+}
+
+/// They get a row for each file that was published for a user, who may therefore replace it.
+pub fn published(format: Format, value: &[u8], ledgers: &Ledgers) -> Result<Vec<Bytes>, Error> {
+    let row = |user: &str, name: u64| Bytes::from(format!("published {name:016x} {user}"));
+    Ok(match format {
+        Format::V3 => ledgers.published().map(|(user, path)| row(user, hash64(path.as_bytes()))).collect(),
+        Format::V4 => {
+            let owners = decode::<format4::Users>(value)?.owners;
+            owners.iter().flat_map(|(user, files)| files.keys().map(|&(name, _)| row(user, name))).collect()
+        }
+    })
 }
 
 /// A table that was not sealed with the cluster's key has never counted, and must not come to count now.

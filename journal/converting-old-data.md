@@ -41,3 +41,9 @@ For `--state` there was no way to fetch at all, so `fetch --state` is new. The j
 ## Under load
 
 I killed a five-node cluster of each old release while three clients submitted detached jobs, and started it with the new one. All 170 confirmed jobs were there: 141 done and published, and 29 failed as unfinished. In each format the owner of an old map could replace it, and another user could not.
+
+## An etcd that is behind at the upgrade
+
+Release 0.3.0 noticed that etcd had gone backwards by comparing content. Today's nodes compare watermarks, and converted mirrors at first had none. A review put back an older etcd just before an upgrade: a revoked token worked again, a finished job was gone, and `recover` saw no reason to act, where 0.3.0 had halted and kept both.
+
+Both conversions now make a watermark by counting submissions, ends, forgettings and changes of the users. The count only grows, so a mirror that is ahead halts etcd in the usual way. It misses lost rounds of unfinished jobs, and publications. Importing every converted folder would catch those too, but would make each upgrade a recovery; it was not built.

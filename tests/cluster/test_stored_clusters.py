@@ -35,6 +35,7 @@ class OldCluster(rig.Cluster):
 
     def check_result(self, job, expected):
         path = self.folder.parent / ("fetched.json" if "weights" in expected else "fetched.npy")
+        path.unlink(missing_ok=True)
         assert self.ask("fetch", job, "-o", path) == [expected["report"]]
         if "weights" in expected:
             assert corpus.includes(json.loads(path.read_text()), expected["weights"])

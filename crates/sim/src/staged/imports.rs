@@ -182,6 +182,10 @@ fn meet(ours: Side, theirs: Side, how: Return, has_time: [bool; 2]) -> Result<()
     for host in &world.cluster.hosts {
         assert!(!host.disk.lengths().any(|(name, _)| host.disk.is_former(name)) && host.retired == host.leaving);
     }
+    if let Side::Unfinished(_) = job {
+        world.order(Request::Cancel(id));
+        world.run_until(|world| !world.has_clients())?;
+    }
     world.clean_up()
 }
 

@@ -9,7 +9,7 @@ import rasters
 
 
 def label(folder, *words):
-    rasters.run("label", *words, "-o", folder / "map.npy", "--confidence", folder / "sure.tif")
+    rasters.run("label", *words, "-o", folder / "map.npy", "--confidence", folder / "sure.tif", "--overwrite")
     return np.load(folder / "map.npy"), rasters.read(folder / "sure.tif")
 
 

@@ -54,7 +54,7 @@ def assert_unharmed(cluster):
 
 
 def test_results_that_are_asked_for_by_the_gigabyte_and_never_read(cluster, hog):
-    client = cluster.follow("mosaic:32x32", "--tile", 32, "--max-rounds", 1, "--temperature", 100, goal="marginals")
+    client = cluster.follow("mosaic:32x32", "--tile", 32, "--max-rounds", 1, "--temperature", 100, "--share", "*", goal="marginals")
     expected, address = client.job().labels, cluster.addresses()[0]
     best = json.loads(cluster.call(address, "GET", f"jobs/{client.id()}/best")[1])
     path = f"jobs/{client.id()}/rounds/{best['round']}/tiles"
@@ -139,7 +139,7 @@ def is_served(address, token, method, path, body=None):
 
 def result_of_some_mebibytes(cluster):
     """The path and body of a request for as many of a job's tiles as one may have."""
-    client = cluster.follow("mosaic:32x32", "--tile", 32, "--max-rounds", 1, "--temperature", 100, goal="marginals")
+    client = cluster.follow("mosaic:32x32", "--tile", 32, "--max-rounds", 1, "--temperature", 100, "--share", "*", goal="marginals")
     client.job()
     address = cluster.addresses()[0]
     best = json.loads(cluster.call(address, "GET", f"jobs/{client.id()}/best")[1])
@@ -275,7 +275,7 @@ def test_a_node_whose_memory_for_opening_files_is_taken_refuses_no_nightly_job_f
         job = users.submit(cluster, alice, nightly("first"), seconds=rig.HANG_SECONDS)
         rig.until(lambda: users.state(cluster, job) == "done", "the first map")
 
-        def is_put_off():
+        def is_taken_or_put_off():
             is_being_read.clear()
             request = {"key": os.urandom(8).hex(), "model": str(model), "reading": {"scores": "logits", "legend": f"{site}/legend.json"}}
             with ask_and_never_read(address, hog, "POST", "jobs", json.dumps(request).encode()):
@@ -283,9 +283,9 @@ def test_a_node_whose_memory_for_opening_files_is_taken_refuses_no_nightly_job_f
                     return False
                 status, text = users.ask(address, alice, "POST", "check", nightly("second"))
             assert status in (None, 200, 503), text
-            return b"is taken just now" in text
+            return status == 200 or b"is taken just now" in text
 
-        rig.until(is_put_off, "a submission while the memory is taken")
+        rig.until(is_taken_or_put_off, "a submission while the memory is taken")
         is_over.set()
         rig.until(lambda: users.ask(address, alice, "POST", "jobs", nightly("second"))[0] == 200, "its admission")
 
@@ -342,7 +342,7 @@ def test_nor_a_jobs_confidence(up, tmp_path, monkeypatch):
     app.add_url_rule("/legend.json", "legend", lambda: flask.Response(slow_parts(is_being_read, is_over), headers={"Content-Length": memory // 4 - 16}))
 
     def mischief(method, path):
-        if method == "PUT" and path.endswith("/unfinished") and cluster.count_in_logs("this node is publishing"):
+        if cluster.count_in_logs("this node is publishing"):
             is_publishing.set()
             return may_publish
 

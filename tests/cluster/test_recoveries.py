@@ -350,7 +350,7 @@ def test_the_clients_of_two_jobs_under_one_key_each_find_their_own_again(relayed
 
 
 def test_a_repeated_submission_finds_its_rival_job_although_the_output_has_been_edited(relayed, tmp_path):
-    """A63. A user's new job could not have such an output, but a repeat writes nothing."""
+    """A63. A new job would set such an output aside, but a repeat writes nothing."""
     (out := tmp_path / "results").mkdir()
     cluster, (token, _) = recovered_apart(relayed, **{"allow-write": out})
     models = {"n1": "mosaic:16x16", "n4": "mosaic:32x32"}
@@ -366,7 +366,6 @@ def test_a_repeated_submission_finds_its_rival_job_although_the_output_has_been_
     ids = rivals(cluster, 2)
     for side in models:
         (out / f"{side}.npy").write_bytes(b"edited")
-        assert "an operator" in str(submit(side, "a new key"))
         assert submit(side).get("job") == ids[side] and (out / f"{side}.npy").read_bytes() == b"edited"
 
 

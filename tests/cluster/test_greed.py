@@ -298,43 +298,31 @@ def slow_parts(is_being_read, is_over):
         yield b" "
 
 
-def test_nor_does_it_give_up_a_jobs_output(up, tmp_path, monkeypatch):
-    """F79. The index of the map that another job is to replace comes slowly, and is as large as all of that memory."""
-    memory, has_pieces, is_being_read, is_over = 512 << 20, threading.Event(), threading.Event(), threading.Event()
+def test_an_output_whose_store_stands_still_holds_up_no_other(up, tmp_path, monkeypatch):
+    has_pieces, is_over = threading.Event(), threading.Event()
 
-    class SlowIndex(stores.Relay):
-        def do_GET(self):
-            if not self.path.endswith("/hog.vrt") or "Range" in self.headers or not has_pieces.is_set() or is_over.is_set():
-                return self.relay()
-            self.send_response(200)
-            for header in [("Content-Length", memory // 4 - 1024), ("ETag", '"1"'), ("Last-Modified", self.date_time_string())]:
-                self.send_header(*header)
-            self.end_headers()
-            for part in slow_parts(is_being_read, is_over):
-                self.wfile.write(part)
+    def mischief(method, path):
+        if path.endswith("/0-0.tif"):
+            has_pieces.set()
+        return is_over if has_pieces.is_set() else None
 
     with stores.s3("slow-index") as store, contextlib.ExitStack() as held:
-        # The publisher looks at the old map again once it has written the pieces.
-        proxy = stores.Proxy(store.port, lambda method, path: has_pieces.set() if path.endswith("/0-0.tif") else None)
-        proxy.RequestHandlerClass = SlowIndex
-        port = held.enter_context(stores.serving(proxy))
+        port = held.enter_context(stores.serving(stores.Proxy(store.port, mischief)))
         held.callback(is_over.set)
         for variable, value in store.env(port).items():
             monkeypatch.setenv(variable, value)
-        store.client.put_object(Bucket=store.bucket, Key="hog.vrt", Body=b"<VRTDataset/>")
         jobs.succeed("label", SMALL[0], "-o", tmp_path / "map.vrt")
-        cluster = up(1, "--memory", memory, "--allow-write", store.url, "--allow-write", tmp_path)
+        cluster = up(1, "--memory", 512 << 20, "--allow-write", store.url, "--allow-write", tmp_path)
         submit = lambda key, path: users.submit(cluster, cluster.token(), {"key": key, "model": SMALL[0], "output": {"path": path}}, seconds=rig.HANG_SECONDS)
-        submit("hog", f"{store.url}/hog.vrt")
-        assert is_being_read.wait(rig.HANG_SECONDS)
-        job = submit("nightly", f"{tmp_path}/map.vrt")
-        rig.until(lambda: cluster.count_in_logs("is taken just now") > 4 or users.state(cluster, job) in ("done", "failed"), "five tries")
-        is_over.set()
-        rig.until(lambda: users.state(cluster, job) in ("done", "failed"), "the job's end")
-        assert users.state(cluster, job) == "done"
+        hog = submit("hog", f"{store.url}/hog.vrt")
+        assert has_pieces.wait(rig.HANG_SECONDS)
+        for job in (submit("nightly", f"{tmp_path}/map.vrt"), hog):
+            rig.until(lambda: users.state(cluster, job) in ("done", "failed"), "the job's end")
+            assert users.state(cluster, job) == "done"
+            is_over.set()
 
 
-def test_nor_a_jobs_confidence(up, tmp_path, monkeypatch):
+def test_a_node_whose_memory_for_opening_files_is_taken_gives_up_no_confidence(up, tmp_path, monkeypatch):
     """F79. To paint it, the model is opened again. By then another user's legend comes slowly."""
     memory, is_being_read, is_over = 512 << 20, threading.Event(), threading.Event()
     is_publishing, may_publish = threading.Event(), threading.Event()

@@ -118,7 +118,7 @@ def test_the_guide_is_shown_under_the_map_to_those_who_may_open_a_model(up, brow
     scores = rasters.write(tmp_path / "scores.tif", draw.normal(size=(4, 300, 700)).astype(np.float32))
 
     def label(guide, *words):
-        return cluster.ask("label", scores, "--scores", "logits", "--guide", guide, "--max-rounds", 1, "-o", tmp_path / "x.npy", *words)[0]["job"]
+        return cluster.ask("label", scores, "--scores", "logits", "--guide", guide, "--max-rounds", 1, "-o", tmp_path / "x.npy", "--overwrite", *words)[0]["job"]
 
     def ask(job, query, token=cluster.token()):
         return cluster.call(cluster.addresses()[0], "GET", f"jobs/{job}/guide?{query}", headers={"Authorization": f"Bearer {token}"})

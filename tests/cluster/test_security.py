@@ -132,7 +132,7 @@ def test_only_nodes_reach_nodes_and_etcd(locked, foreign):
         for etcd in (f"{host}:{int(port) + 1}", f"{host}:{int(port) + 2}"):
             assert get(etcd, "/version", tls(locked, own)) == 200
             assert all(get(etcd, "/version", context) != 200 for context in strangers)
-        for path in ("/seamline.v1.Peer/Deliver", *(f"/v1/peer/{name}/{it}" for it in ("greet", "join", "log", "bootstrap", "addresses"))):
+        for path in ("/seamline.v1.Peer/Deliver", *(f"/v1/peer/{name}/{it}" for it in ("greet", "join", "reserve", "format", "bootstrap", "addresses"))):
             assert [get(address, path, context, bearer(locked.token()), "POST") for context in strangers] == [403, 403, None]
             assert get(address, path, tls(locked, own), method="POST") not in (401, 403, 404, None)
     metadata = (("seamline-cluster", name), ("seamline-lane", "control"))

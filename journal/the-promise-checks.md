@@ -119,6 +119,31 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 404eb4b2 | 188433 | 7 | `silent_deaths` | 206 | 2 | 348 | 11,948 | None |
 | 404eb4b2 | 300872 | 5 | The upgrade from 0.3.0, `missing_mount`, `power_cut_with_the_outputs` | 161 | 2 | 296 | 10,142 | One temporary file |
 | 404eb4b2 | 738128 | 7 | `troubled_merge` | 231 | 1 | 488 | 20,814 | A19: one job |
+| 55253636 | 199377 | 7 | The upgrade from 0.3.0, and 15 kinds of crash, cut, damage and recovery | 732 | 17 | 2,646 | 73,219 | None |
+| 55253636 | 233279 | 7 | Ten kinds out of `storage`, `turnover` and power cuts | 952 | 14 | 4,101 | 89,443 | `nothing_is_lost`: the last audit ran out of time for 1,764 jobs |
+
+## The breaches at 55253636
+
+The two runs were side by side, and neither was repeated. No answer or map was wrong, and no round or end went back. Neither had power cuts alone, so `nothing_is_recomputed` was not checked.
+
+**Seed 233279 fails, and that is open.** After the faults, the check has 120 s to follow and fetch every job that is kept. Of 3,458 jobs it did not follow 1,736, and could not fetch 28 more.
+
+- **Nothing shows a loss.** At the end all seven nodes listed all 3,458 as confirmed and ended, and none ever got 404 or 410. But the audit never got 380 of the results, so the record does not prove that they were kept.
+- **The time went into 931 fetches that had no answer in 6 s,** with every machine up. `constant_turnover` had twice taken every copy of some shards, and a result is made again only when it is asked for. All 375 that were made again in those minutes matched their digests. The slowest fetch that succeeded took 28 s, with its retries.
+- **Results that no fault had touched waited too.** Of the 678 jobs with such a fetch, 93 were submitted after the last loss of rounds. Why they waited was not found. A guess is that they queue behind the fetches of lost results.
+
+So it counts as the system's breach, of time, and the check's limit stays. The earlier runs with `turnover` had at most 747 jobs.
+
+### A review of the check's changes since 38deda38
+
+Somebody who wrote none of them has read them. No promise was reworded or removed.
+
+- **Promise 120 without `store_out_of_reach`: accepted.** That fault hangs an input too, and a leader that cannot read one hands over, as at 38deda38. In seed 233279 the leader logged a hung input, and handed over 6 s later.
+  But no fault now checks that promise for an output in a store. One that hangs only the requests under `maps/` would.
+- **Repeating an errand's 422 while storage fails somewhere: too wide.** It also repeats the rightful refusal of another user's OUT. In seed 233279 that held up the client that races two jobs for 63 s of a `missing_mount` of 69 s.
+  It hides no breach in a record, but promise 116 then meets little of that fault, or of `failing_input`. Only the 422 of a harmed node should be repeated.
+- **The timing of reasons, publishing as progress, private lists, and twins: accepted.** They correct false alarms, or follow announced breaks.
+- **Leftovers: stricter on the whole.** But any second folder of pieces passes for the kept version.
 
 ## The breaches on the way to 0.4.0
 

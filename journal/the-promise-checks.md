@@ -421,3 +421,11 @@ Only tests check these. `tests/cluster/test_promise_check.py` demands that every
 | The program's 3 s and 10 s, and a voter's 3 s | 29, 48 | They need a sight of what the program and the voters do, which no client has |
 | What the page shows | 82 | It needs a browser |
 | The mathematics and the files | 84 to 109, 117, 119, 122 to 124, 126 | They hold in one process, to whose answers `same_bits` holds the cluster |
+
+## The simulator and the suite at 55253636
+
+Of 34,000 fresh seeds, one failed. In seed 16620006610 a node deletes a former segment after a recovery, and the check finds that one of its results was not saved again.
+That job had been rewound before. Whether the importer or the check is wrong is not known.
+
+Under load, `test_a_map_is_published_although_the_publishers_disk_begins_to_hang_under_it` failed in two runs of the suite. In the first one's logs two waits ran in a row: 15 s for a piece on the publisher's own node, and then 17 s for the publisher,
+which counted the first wait as work. A first write now gets only 3 s of silence once storage has hung on its node meanwhile. If that hang was another output's, a slow write is passed on needlessly, once.

@@ -90,7 +90,13 @@ impl OutputChild {
             let limit = SILENCE_MAX * (1 << this.silences.min(DOUBLINGS_MAX));
             // The last step of a long write, such as a sync, may be long too. To wait as long as the work has taken so far
             // at most doubles what a hang costs.
-            let limit = |worked: Duration| if sender.is_closed() { None } else { Some(limit.max(worked)) };
+            let usual = |worked: Duration| limit.max(worked);
+            // A first write may have spent that time waiting for a piece that hung on this very node.
+            let began = (this.silences == 0 && matches!(call, Call::Write(_))).then(Instant::now);
+            let has_waited = || began.is_some() && *LAST_SILENCE.lock().unwrap() > began;
+            let limit = |worked| {
+                (!sender.is_closed()).then(|| if has_waited() { SILENCE_MAX_OF_A_LATER_PIECE } else { usual(worked) })
+            };
             let call = |session: Session| session.call(Request::Output(Json(call)), limit, take_note);
             let outcome = this.session(Bytes::new()).and_then(call);
             let _ = sender.send(outcome);

@@ -44,9 +44,9 @@ demo:
 
 # Each build has long stretches on one or two cores, so they overlap well. The tests then have the machine to themselves.
 test:
-	@$(NEED) compiler linters venv etcd curl chromium faults
+	@$(NEED) compiler linters venv etcd curl chromium faults s3 promtool
 	@$(MAKE) --no-print-directory --jobs=4 --output-sync=line lint build-tests build wheel
-	$(RUST_TESTS)
+	"$(PYTHON)" tools/rust_tests.py
 	$(PYTHON_TESTS)
 
 check:
@@ -72,7 +72,7 @@ test-rust: .venv/requirements.txt
 	$(RUST_TESTS)
 
 test-python: all wheel
-	@$(NEED) curl chromium faults
+	@$(NEED) curl chromium faults s3 promtool
 	$(PYTHON_TESTS)
 
 docs: .venv/requirements.txt
@@ -93,7 +93,7 @@ bench: all .venv/requirements.txt
 
 # Namespaces and loop devices need root.
 promises: all .venv/requirements.txt
-	@$(NEED) curl faults
+	@$(NEED) curl faults s3
 	$$([ "$$(id -u)" = 0 ] || echo sudo --preserve-env=SEAMLINE_BIN) "$(PYTHON)" -B tools/promise_check out/promises/$$(date +%Y%m%d-%H%M%S) --seconds $(FAULT_SECONDS)
 
 .venv/requirements.txt: tests/requirements.txt

@@ -19,53 +19,42 @@ not_in_nav: /journal/
 nav:
   - Home:
       - Seamline: README.md
-      - All the documents: docs/README.md
+      - The manual: docs/README.md
   - Tutorial: docs/tutorial.md
   - Guides:
       - Making maps:
-          - Connect a network: docs/networks.md
-          - Smooth its output: docs/smoothing.md
-          - Learn a model: docs/learning.md
-          - Train from polygons: docs/polygons.md
-          - Run nightly: docs/nightly.md
-          - Compute marginals: docs/marginals.md
-          - Label a region graph: docs/region-graphs.md
-          - Work in Python: docs/python.md
-      - Using a cluster:
-          - Manage your jobs: docs/jobs.md
-          - Watch a job: docs/watching.md
-      - Operating a cluster:
-          - Size a cluster: docs/sizing.md
-          - Start and run it: docs/cluster.md
-          - Use a launcher: deploy/README.md
-          - Secure it: docs/security.md
-          - Upgrade it: docs/upgrading.md
-          - Recover it: docs/recovering.md
+          - From a network to a map: docs/networks.md
+          - Learning from annotations: docs/learning.md
+          - Vector files in and out: docs/polygons.md
+          - Correcting a map: docs/updating.md
+          - The nightly run: docs/nightly.md
+          - Marginals: docs/marginals.md
+          - Region graphs: docs/region-graphs.md
+          - Python: docs/python.md
+      - Clusters:
+          - Using a cluster: docs/jobs.md
+          - Running a cluster: docs/cluster.md
+          - Launchers: deploy/README.md
+          - Security: docs/security.md
+          - When something goes wrong: docs/recovering.md
+          - Upgrading: docs/upgrading.md
   - Explanations:
-      - The method:
-          - The dual and the proof: docs/method.md
-          - The seam update: docs/seams.md
-          - Coarse to fine: docs/coarse-to-fine.md
-          - Learning: docs/how-learning-works.md
-      - The cluster:
-          - The five promises: docs/faults.md
-          - Fair shares: docs/sharing.md
-      - The project:
-          - Performance: docs/performance.md
-          - Architecture: ARCHITECTURE.md
-          - The journal: journal/README.md
+      - The method: docs/method.md
+      - Guarantees: docs/guarantees.md
+      - Performance: docs/performance.md
+      - Architecture: ARCHITECTURE.md
+      - The journal: journal/README.md
   - Reference:
-      - Glossary: docs/glossary.md
       - Commands: docs/commands.md
       - Python API: docs/python-api.md
       - HTTP API: docs/http-api.md
       - Rasters: docs/rasters.md
       - Outputs: docs/outputs.md
       - Object stores: docs/stores.md
+      - Grids: docs/grids.md
+      - Graphs in chunks: docs/graph-format.md
       - Limits: docs/limits.md
-      - Grid models: docs/grids.md
-      - Graph format: docs/graph-format.md
-      - Promises and their tests: docs/guarantees.md
+      - Glossary: docs/glossary.md
       - The contract: CONTRACT.md
       - Changelog: CHANGELOG.md
       - Contributing: CONTRIBUTING.md

@@ -17,9 +17,10 @@ import jobs  # noqa: E402
 LAUNCHER = """
 import os, resource, sys, time
 resource.setrlimit(resource.RLIMIT_CPU, [int(sys.argv.pop(1))] * 2)
-started = time.perf_counter()
+bytes_read = lambda: int(open("/proc/self/io").read().split()[1])
+before, started = bytes_read(), time.perf_counter()
 _, status, usage = os.wait4(os.posix_spawn(sys.argv[1], sys.argv[1:], os.environ), 0)
-print(time.perf_counter() - started, usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024, file=sys.stderr)
+print(time.perf_counter() - started, usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024, bytes_read() - before, file=sys.stderr)
 sys.exit(os.waitstatus_to_exitcode(status))
 """
 
@@ -29,6 +30,7 @@ class Cost:
     seconds: float
     cpu_seconds: float
     peak_bytes: float
+    bytes_read: float
 
 
 def parser(description, runs=3):
@@ -52,7 +54,7 @@ def measure(*command, cpu_limit=86400):
     launcher = [sys.executable, "-S", "-I", "-c", LAUNCHER, str(cpu_limit)]
     process = subprocess.run(launcher + [str(word) for word in command], capture_output=True, text=True)
     process.args = process.args[len(launcher) :]
-    cost = Cost(*map(float, process.stderr.split()[-3:]))
+    cost = Cost(*map(float, process.stderr.split()[-4:]))
     last_report = process.stdout.splitlines()[-1:]
     check.require(process.returncode == 0 or cost.cpu_seconds < 0.95 * cpu_limit, f"out of time after {''.join(last_report)[:130]}")
     return process, cost

@@ -3,7 +3,7 @@
 # kubectl apply -f deploy/kubernetes.yaml
 # kubectl exec seamline-0 -- seamline cluster create --data /var/lib/seamline/node     (once, when the pod runs)
 #
-# Clients in the cluster give --cluster https://seamline:7400 and a token. To grow, raise `replicas`.
+# Clients in the cluster give --cluster https://seamline:7400 and a token. To grow, scale the Deployment of workers.
 apiVersion: v1
 kind: Service
 metadata:
@@ -90,3 +90,54 @@ spec:
   maxUnavailable: 1
   selector:
     matchLabels: {app: seamline}
+---
+# Workers only compute, so they suit machines that can be taken back. Give them the core nodes' --store, if any.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: seamline-workers
+spec:
+  replicas: 0
+  selector:
+    matchLabels: {app: seamline-worker}
+  template:
+    metadata:
+      labels: {app: seamline-worker}
+    spec:
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, runAsUser: 7400, fsGroup: 7400}
+      # A worker hands back its work within 15 seconds of SIGTERM.
+      terminationGracePeriodSeconds: 20
+      containers:
+        - name: node
+          image: seamline
+          env:
+            - {name: IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          args:
+            - node
+            - --worker
+            - --data=/var/lib/seamline/node
+            - --credentials=/etc/seamline/cluster.key
+            - --listen=0.0.0.0:7400
+            - --advertise=$(IP)
+            - --join=seamline-0.seamline.$(NAMESPACE),seamline-1.seamline.$(NAMESPACE),seamline-2.seamline.$(NAMESPACE)
+            - --machine=$(MACHINE)
+            - --threads=8
+            - --memory=24GiB
+          resources:
+            requests: {cpu: "8", memory: 24Gi}
+            limits: {memory: 24Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/seamline}
+            - {name: key, mountPath: /etc/seamline, readOnly: true}
+      volumes:
+        - name: data
+          emptyDir: {}
+        - name: key
+          secret: {secretName: seamline, defaultMode: 288}

@@ -7,6 +7,10 @@
 # FOLDER is on a disk that all machines share. It gets the credentials and the addresses.
 # DATA is a folder on each machine's own disk. Ask for the same machines again (--nodelist) to go on from their disks.
 #
+# Further allocations can add workers, which only compute and may be preempted at any time:
+#
+#     sbatch --nodes 200 --partition preemptible --requeue deploy/seamline.sbatch FOLDER DATA --worker [the same flags]
+#
 #SBATCH --job-name=seamline
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
@@ -19,14 +23,19 @@ shift 2
 port=${SEAMLINE_PORT:-7400}
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-seamline credentials "$folder/credentials"
-# Only the first run with this FOLDER creates a cluster. In later runs, machines with empty disks can only join it.
-if [ ! -e "$folder/cluster.json" ]; then
-    srun --nodes=1 --ntasks=1 --nodelist="${hosts[0]}" seamline cluster create --data "$data/${hosts[0]}"
+if [[ " $* " == *" --worker "* ]]; then
+    [ -e "$folder/seeds" ] || { echo "$folder has no cluster yet; start its core nodes first" >&2; exit 2; }
+else
+    seamline credentials "$folder/credentials"
+    # Only the first run with this FOLDER creates a cluster. In later runs, machines with empty disks can only join it.
+    if [ ! -e "$folder/cluster.json" ]; then
+        srun --nodes=1 --ntasks=1 --nodelist="${hosts[0]}" seamline cluster create --data "$data/${hosts[0]}"
+    fi
+    nodes=$(for host in "${hosts[@]}"; do printf '{"name": "%s", "address": "%s:%s"},' "$host" "$host" "$port"; done)
+    echo "{\"id\": \"seamline\", \"nodes\": [${nodes%,}]}" > "$folder/cluster.json"
+    (IFS=,; echo "${hosts[*]:0:5}") > "$folder/seeds"
 fi
-nodes=$(for host in "${hosts[@]}"; do printf '{"name": "%s", "address": "%s:%s"},' "$host" "$host" "$port"; done)
-echo "{\"id\": \"seamline\", \"nodes\": [${nodes%,}]}" > "$folder/cluster.json"
-seeds=$(IFS=,; echo "${hosts[*]:0:5}")
+seeds=$(< "$folder/seeds")
 
 # A step for each machine, so that the death of one ends no other.
 for host in "${hosts[@]}"; do

@@ -85,3 +85,24 @@ That change was at first too wide: a node whose old disk had more rounds of the 
 again, since an archived ledger takes no rounds. Such a ledger now counts as having them all.
 
 So no run has been clean. Of the last 301,056 seeds, five failed, and none gave a wrong bit.
+
+## With workers and a store
+
+A seed with workers now costs 0.3 s. Its profile is flat, with 5% in copying and 10% in the allocator, so we left it. 100,000 seeds of all ranges take about six core-hours.
+
+**32100010613 and 32200020218** had failed on builds that nobody noted. They pass now, which explains nothing, since any change of the protocol gives a seed another course. A failure is worth only as much as the commit and the message that are kept with it.
+
+**32410001288** failed at 5abfea67 with "the store lacks shard 2", and the check was wrong. A fault destroyed a pack, the leader noted that in a page, a second fault destroyed that page, and the leader changed.
+The new one could not know better than to trust the pack. The check excuses that by putting every destroyed object back, but so it also put back the page. It now tries the pages as they are, too.
+
+**4410006707** fails at 5abfea67 and at dbffcc78 with "the job was cancelled by nobody", and **is not mended**. To make room, the simulator cancels every job whose id no client knows. It cancelled two, and 0.2 s later a client that had never had an answer repeated its submission, and was told `cancelled`.
+So by our reading the simulator blames the cluster for its own deed. `remove_jobs_without_a_client` should wait while any client is still submitting.
+
+Those were the only two failures among 12,200 fresh seeds at 5abfea67. None of 5,300 failed on an earlier build.
+
+## The final build's sweep
+
+It ran 42,400 of the 100,000 fresh seeds before we needed the machine. Two failed, and neither is mended. `seamline-sim replay SEED` repeats them.
+
+- **420001502.** A single process restarts, and its only disk then fails every read. It leaves its unreadable files out, and reports round 0 for a job that had saved round 2. It should wait for the disk, or end. We did not check what happens when the disk returns.
+- **32420023257.** The store loses an object of a finished job, which is computed again from round 0. Two minutes later a client still cannot fetch the outputs of round 42 of 62.

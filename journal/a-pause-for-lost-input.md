@@ -1,5 +1,5 @@
 # A pause for lost input
-<!-- Checking and measuring: When a job that could not read its input has really resumed -->
+<!-- The cluster: When a job that could not read its input has really resumed -->
 
 **The problem.** A job whose upload is lost must pause once and stay paused. `test_waiting` saw a false `resumed` twice, in about ten runs of the whole suite. The
 second time the nodes' logs were kept, and they showed the job going from paused to running and back every four seconds.

@@ -1,5 +1,5 @@
 # An ended job's reports, through a recovery
-<!-- Checking and measuring: How they outlast a recovery, and when a client is told that they are lost -->
+<!-- The cluster: How they outlast a recovery, and when a client is told that they are lost -->
 
 **The problem.** In nine of [a hundred thousand seeds](a-hundred-thousand-seeds.md) a client waited for ever for an archived job's reports. They are kept in etcd and
 in up to 16 of the job's results, but in no ledger, and a recovery filled the new etcd from ledgers alone. So each recovery silently halved their protection, and

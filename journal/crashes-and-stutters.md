@@ -1,5 +1,5 @@
 # Crashes and stutters
-<!-- Checking and measuring: How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent -->
+<!-- The cluster: How a dead or stuttering node is noticed sooner, and why the tiles of clouds are not lent -->
 
 **The problem.** A crash of a worker or of the leader stalled a job for 4 to 5 s, since silence was the only sign of death. And a node that ran a tenth of the time slowed a job of
 short rounds up to threefold. It was never silent for 4 s, and its shards' pace is the lesser of two measurements precisely so that a freeze does not count.

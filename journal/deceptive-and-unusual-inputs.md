@@ -20,7 +20,7 @@ of an array into a map of holes, because xarray keeps attributes through arithme
 **What was missed** lay one step from a reported case: few bits beside percent, byte strings beside names, a network that returns percent or labels beside one that returns a softmax,
 and a *part* of a mosaic in other units beside the whole. Two of the refusals judged a whole by its part, once by a `--window` and once by `predict`'s first window.
 
-**Five cases were dropped or changed instead of being mended,** since a sound input looks the same. The first four still give a map with exit code 0.
+**Five cases were dropped or changed instead of being mended,** since a sound input looks the same. The first four still gave a map with exit code 0. The first two were [later narrowed](bugs/percent-labels-and-collars.md).
 
 | Input | Its sound twin |
 |---|---|

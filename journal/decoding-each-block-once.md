@@ -19,6 +19,8 @@ A block is still decoded for a neighbour's strip before its own tiles run, so a 
 
 ## What waits
 
+[Planes](planes.md) have since replaced the cells of this section.
+
 - **Scores, not blocks.** A block becomes the solver's integers at once, cut into cells of one tile each. A cell is dropped when its tile is done, unless the tile keeps a state.
 - **Bytes stay bytes, without their zeros.** In the survey 13 of a pixel's 180 probabilities are not 0. A bit for each byte, and those 13, take 37 bytes where scores take 360.
   So 1 GiB of memory holds the frontier. Reading a cell is a `vpexpandb` and a table, with a plain loop as its twin.

@@ -15,7 +15,7 @@ one thread and 2 GiB, on a loaded machine, with a development build:
 | Turns between users, a reserve, and a line | 6.7 s | 1.07 | 0.35 |
 
 The 15 s were merely what that huge job had left to do. What remains is the busy users waiting for their own jobs.
-[docs/sharing.md](../docs/sharing.md) has the figures of a quiet machine with twice the threads: 0.21, 0.34 and 0.93.
+[docs/sharing.md](../docs/jobs.md#fair-shares) has the figures of a quiet machine with twice the threads: 0.21, 0.34 and 0.93.
 
 For the reserve we weighed a fixed part of each node, which would refuse ordinary models on nodes of 256 MiB, and letting
 small jobs overdraw, which gives up the promise that admitted jobs fit. Instead a long job pays a seventh on top of what

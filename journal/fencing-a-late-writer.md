@@ -1,5 +1,5 @@
 # Fencing a late writer
-<!-- Checking and measuring: Why a result is moved into place from a folder that its successor can empty -->
+<!-- Data in and out: Why a result is moved into place from a folder that its successor can empty -->
 
 This mechanism has been replaced by [a log beside the output](a-log-beside-the-output.md).
 

@@ -2,7 +2,7 @@
 <!-- Labeling a grid: How weather came to take a third of the rounds and of the state, and what is still missed after round 1 -->
 
 **The problem.** [The local schedule](a-local-schedule.md) missed four things: a quick stall at the old energy, the gaps of `layers` and `maze`, a network's logits in a third of the old time, and each area's best labels.
-Figures are single runs on seed 1, on a busy machine. [The performance page](../docs/performance.md#on-one-machine) has those of fresh seeds.
+Figures are single runs on seed 1, on a busy machine. [The performance page](the-figures-of-0-2-0.md#on-one-machine) has those of fresh seeds.
 
 ## Stalling
 [Fusion by a cut](a-shorter-attempt.md) brought the energy below the old solver's. That left room to stop sooner, but every way of doing so also stops scenes that would have converged.

@@ -84,4 +84,15 @@ Three more seeds were the simulator's own fault:
 
 Two sides that are cut off both confirm until they meet, and no design without an outside arbiter changes that. If both ended one job differently, a client of the side that is imported finds the other end under its id, and its own under the twin. Entries of a log that no known job can use are dropped, so a twin that a later machine brings may have to be computed again. A recovery waits five seconds for a file that cannot be read. What only that file has is unknown to the cluster until it can be, as if its machine were missing.
 
-Sharing is one list with a revision, so a stale list looks like a withdrawal, and an import drops whoever was added since. That errs on the safe side. A row for each change, as the users have, would mend it.
+## Shares across a recovery
+
+Sharing was first one list with a revision, and an import kept only the names that both lists had. So a disk that was merely old looked like a withdrawal, and undid every share that had been confirmed since.
+
+| Option | |
+|---|---|
+| The greater revision wins | Two sides count separately, so a withdrawn user can come back |
+| A row for each change, as the users have | It grows for ever, and rows alone do not say which of two came first |
+| A set that forgets what it removes | A share that only the old side knows survives a later withdrawal of that name |
+| **The last revision of each epoch, and that epoch's withdrawals** | Chosen. A list that has seen all of the other's changes wins whole. Otherwise a name goes only for a withdrawal that its side has not seen |
+
+A withdrawal is recorded even if the name is not in the list, since the share may be on a disk that has yet to return. If one side shares with a user and the other withdraws that user, neither knowing of the other, the disks are the same whichever came first. The withdrawal then stands.

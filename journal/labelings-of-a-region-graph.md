@@ -46,3 +46,21 @@ were pedigrees, which it was meant for, so it was not kept.
 A tally may not read the model, and a cut region's entry needs labels that two tiles choose in the same round. Scoring a round late would
 have woken, and made read its piece again, every tile whose neighbour changed a label. Instead a tile notes each cut region with its own labels
 filled in: a label and a cost for Potts, one row for a dense table. The note is saved but crosses no seam.
+
+## How the parts fit together
+Each tile passes messages, [as on a grid](../docs/method.md), and tiles exchange one vector for each variable or child region that they share. The bound is true for any
+messages and for whichever records of two tiles meet. The reports, the gap and [the ways to end](../docs/grids.md#how-a-job-ends) are those of grids, and reports also give the `temperature`.
+
+- **Annealing.** Message passing can get stuck short of the best bound. So when the gap stops closing, the job raises the temperature, halves it step by step, and finishes at zero.
+  Its bound is then that of the LP relaxation. If the job still ends as `stalled`, that relaxation is loose: its labeling may well be optimal, but that is not proven.
+- **`--tighten`** is the thing to try then. It adds regions, of up to 65,536 entries, over cycles of three or four variables that are *frustrated*: whose factors cannot all have their way.
+  It also makes regions that share two variables agree on that pair.
+- **Few labels in play.** A variable with more than 12 labels and no dense table keeps its likely labels, and [merges the
+  rest](../docs/method.md#palettes) into one. The bound holds for all labels.
+- **Forbidden entries.** Rounds report `score: null` until a labeling is found that uses no forbidden entry. From then on they report the best one so far.
+- **Search.** A tile that is still above its share of the gap after round 1 keeps its messages, and its labeling is repaired by backtracking and improved by exact
+  moves over large neighbourhoods. Tiles within the tolerance sleep.
+
+Search, cycles and the order of elimination are decided for one *district* at a time: a run of tiles with up to 8,192 variables
+in all, which at the default `--tile` is a single tile. A graph with forbidden entries is searched as a whole, if it takes up to 48 MiB. If a larger one has no allowed labeling after round 12, one thread reads all of it and looks for one, in bounded memory. Ties and forbidden entries that span two districts can leave a poorer labeling, so the partition leaves
+room to cut where the graph is thinnest. A job that stalls has a `hint` in its `done` event and its summary.

@@ -43,3 +43,7 @@ because the rest of the optimiser was tuned with them. At 180 labels the objecti
 ## Not done
 The entries of a dense table are not learned, only its strength. A shared table of many labels gets one strength for all its regions,
 since a strength each would unshare it.
+
+## The defaults
+Potts, robust and dense tables each have their own weights, and features are scaled by their range in the training data. Regions without a counting number get 0.1.
+The common label of a robust region that is too large to write out is latent. `--validate` labels for at most 20 rounds, and also reports `accuracy_without_regions`.

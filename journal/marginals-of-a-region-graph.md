@@ -60,3 +60,9 @@ little, so tiled jobs are as they were, and strongly coupled ones still end at t
 Those no longer swing; they crawl. In tiles of 32, the disagreement of Grids_11 is 0.0026, 0.0016, 0.0009 and 0.0004 in rounds 100, 200, 400 and 1,000, and
 Grids_12 and Pedigree_11 are alike, so the tolerance is many thousands of rounds away while the error against the true marginals is 0.4. More rounds are not
 what such a job needs, and its `hint` names a larger tile.
+
+## The budgets
+The entropy is bounded by weighted mini-bucket elimination. Its clusters may have 48 times the entries of the regions, up to 3 million for 8,192 variables, so a model's marginals are about as good within a large graph as alone.
+In small tiles, strong couplings come to agree ever more slowly, and can end at the round limit. The bound is true all the same, and in our runs it hardly moved after round 100.
+
+Exact messages of a large robust region with a high cap are #P-hard. Such a region sums over its common label instead of taking the best. The bound stays true, but every label then adds some weight, so the region counts for less.

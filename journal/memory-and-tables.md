@@ -76,7 +76,7 @@ On the server, all cores take 0.59 to 0.66 of the old time, and the trees 2.3 to
 Under AVX2 a quarter of its time makes the mosaic's scores, a fifth goes to passes, and a sixth to screening. Nothing else is much above a tenth.
 
 **Flat logits missed theirs on six jobs of ten.** Blocks no longer keep all 180 labels, and the jobs that took longest are four to eight times as fast. A job that
-took a few rounds before gains little: keeping and reloading messages is a fifth of its time, and cuts a tenth or more. [The figures](../docs/performance.md#what-a-pixel-costs).
+took a few rounds before gains little: keeping and reloading messages is a fifth of its time, and cuts a tenth or more. [The figures](the-figures-of-0-2-0.md#what-a-pixel-costs).
 
 ## An old bug
 A property test, run with more cases than usual, found a bound that fell between two rounds, and it did so on the old code too. Costs have 16 bits.

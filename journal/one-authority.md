@@ -1,5 +1,5 @@
 # One authority
-<!-- Checking and measuring: Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered -->
+<!-- The cluster: Why the second consensus protocol went, and how an etcd that is lost or has gone backwards is noticed and recovered -->
 
 **The problem.** The first design let the nodes replace a lost etcd with no operator. That took a second consensus protocol beside etcd: a roster whose
 majority witnessed all that a client saw, rulings to settle what two stores disagreed on, and ages to unmask an old disk. [Each look at it](the-small-side.md)

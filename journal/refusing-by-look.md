@@ -90,7 +90,7 @@ We had expected flat patches to be proof enough, but an enlarged probability has
 - **An alpha after three probabilities** has one meaning. The verdict is stored in the job's description, so nodes do not sample. If the sample meets no data, the band stays a class, and the first pixel that contradicts this ends the job.
 - **A pixel whose probabilities are all 0** is a hole. This needs no sample, but any raster of probabilities may now have holes. Labeling took 3.56 s before and 3.58 s after with 180 classes, and 16.4 s and 14.1 s with five, which is within that machine's noise.
   The nodata value meets no class: a map of 256 declares none, and a legend with the code 255 has 16 bits, as before. But xarray now shows a Zarr's labels as floats. To declare the value only where a hole turns up, the publisher would have to know of the holes in pieces that an earlier publisher has stored, and nothing records those.
-- **Logits that are all 0** stay data, although a plain `gdalwarp` leaves such a collar. It is also how one says that a cloud hides the ground.
+- **Logits that are all 0** stay data, although a plain `gdalwarp` leaves such a collar. It is also how one says that a cloud hides the ground. Only zeros in three corners [are refused](bugs/percent-labels-and-collars.md).
 
 ## Wrong guesses
 

@@ -39,3 +39,22 @@ So one band is refused at once only if it spans 0.9, and otherwise at the end, i
 - A network's masked output was read through its mask, and probabilities that were all 0 became class 0. The first now fails as NaN does, and the second is a hole, as in a file.
 
 `zarr.open(OUTPUT)[:]` no longer works, since one folder cannot be both an array and a group: their chunks have different paths.
+
+## A changed image
+An update has to know what each stored window was made of.
+
+| Option | Why, or why not |
+|---|---|
+| Compare the versions of the image's files | It reads no pixel, but a single GeoTIFF or an array then changes as a whole |
+| One index of digests, written when a run ends | It and the chunks can disagree after a crash, and a resumed run does not know its predecessor's digests |
+| A small object beside each chunk | Two requests a window, where 1.05 is the bar |
+| The digest at the chunk's end, in a frame that zstd skips (ddafb0a6) | It takes no request, and cannot part from its chunk. zarr, GDAL and xarray read such chunks, and all tests passed. But TensorStore refuses any byte after the first frame |
+| **A growing set of stamps, each a digest of an input with its chunk's checksum** | Chosen. A stamp is a fact, so none can go out of date, and a lost one costs one window. It takes 8 bytes a window and a request for 1,024. An update reads the whole image, and the end of each chunk |
+
+Our first design overwrote chunks. A stopped update would then leave a whole store, half of each image, which `label` would take in silence. So chunks are still written once: an update removes all stale ones first, and what is left is an ordinary unfinished run.
+The removal lies between two entries of a numbered log. With one entry, a second update could find a window fresh which the first was about to replace.
+
+At first `update=True` counted as the caller's word for the network, after one window. A second reader then mixed two networks in one store, with a fine-tuned function that agreed on that window. So the rule for resuming holds here too.
+They also let an overtaken update store its window late. The newer call failed, rightly, but its repetition saw a current store and kept that window. Every call on a store that has ever been updated now compares the stamps.
+
+For an area of interest we first thought of storing blank chunks outside it. Each would cost a request to write, and up to 47 MB of zeros to decode. The plan lists the windows that are made instead, so the reader still tells a lost chunk from one that was left out.

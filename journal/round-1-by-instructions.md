@@ -67,4 +67,4 @@ We had meant to sweep a few labels with no rest lane, and then prove the bound w
 A third of the job reads the uncompressed file and rounds it, again for each block that wakes in a later round. One scene took the old solver 0.5 s, so the bar allows it 0.17 s,
 which is about what it takes to read its 425 MB once. The single pass above saves 7%, by the profile. The rest depends on the number of rounds.
 
-[The figures](../docs/performance.md#on-one-machine) say where each bar stands.
+[The figures](the-figures-of-0-2-0.md#on-one-machine) say where each bar stands.

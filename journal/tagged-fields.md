@@ -40,3 +40,22 @@ It now holds stored values, chosen so that every field and variant occurs in one
 ## What it cost
 
 A saved round grows by about 100 bytes. I had guessed that nothing else would show, and was wrong. A forgotten job was stored as a whole state, so its tombstone carried a dozen names of empty fields, for ever. One of 100 crowded simulations then left 4,561 bytes on an idle disk, where 4,096 are allowed. Tombstones now have a variant of their own. Leaving out default fields was no way out, since the same types cross the wire in postcard.
+
+## When format 5 became final
+
+We went through everything that 0.4.0 stores, and asked how a later release would tell its format.
+
+| What | Its version | Its fields |
+|---|---|---|
+| A node's folder, `--state`, etcd | The disk format, in a marker | Named, but for the four above |
+| The store's objects | None, which we had missed. A bare `id` now stands for format 5, and a node refuses one that names a later format | Named, but for entries and the lines of a page, which the golden file pins |
+| A job's spec | Its engine | JSON. Only a small part of it must stay readable |
+| A map's log | `format` in each record | JSON |
+| A map's proof | The first byte of its index | Positional. With another version, an update is refused and the map stays as it is |
+| Manifests | That of the job or the proof | Named |
+| Weights | `format` | JSON |
+| A store of `predict` | None | JSON. A stamp that is not understood only has its window made again |
+
+The corpus has a sample of each. We first made it with an earlier build, and five of its tests soon failed, since the proof had been given a new version meanwhile. So a release's sample must come from its very last build.
+
+The conversion now also records that an earlier release's results cannot be computed again. Before, a lost one was rewound, and waited for ever for an engine that can no longer join.

@@ -1,5 +1,5 @@
 # The cold start: restarting etcd when one disk may be old
-<!-- Checking and measuring: How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule -->
+<!-- The cluster: How voters restart when one disk may be old, and what the model checker found wrong with each version of the rule -->
 
 *Release 0.3.0 replaced this rule by [a stricter one](bugs/A3-A4-every-voters-log.md).*
 

@@ -1,8 +1,8 @@
 # The figures behind the guides
-<!-- Checking and measuring: How the same pages serve GitHub and MkDocs, and the runs that used to stand in them -->
+<!-- Checking and measuring: The runs that used to stand in the manual -->
 
 These runs used to stand in the guides, where they stopped a reader who had a task. They were moved here unchanged when the documents became a site, and each guide keeps a short summary.
-Those of labeling grids are on [the benchmarks page](../docs/performance.md).
+Those of labeling grids are on [the benchmarks page](the-figures-of-0-2-0.md).
 
 ## Learning
 `benches/learning_maps.py` prints the figures of the first part, with default settings.

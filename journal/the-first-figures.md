@@ -1,11 +1,11 @@
 # The figures of 0.1.0
 <!-- Checking and measuring: What was measured before the solver and the control plane were rebuilt -->
 
-This was the page on performance before the solver, admission and the control plane were rebuilt. [The present figures](../docs/performance.md) are elsewhere.
+This was the page on performance before the solver, admission and the control plane were rebuilt. [The present figures](the-figures-of-0-2-0.md) are elsewhere.
 
 Every figure has its command, its commit and its worse runs. **The full job has not been run on 400 machines**: a cluster of that
 size could not be had. It was run at full size on 96. [Learning](learning-on-a-stack-of-bands.md#measured), [region graphs](../docs/region-graphs.md),
-[rasters](../docs/rasters.md#speed) and [fair shares](../docs/sharing.md#measured) have their figures on their own pages.
+[rasters](../docs/rasters.md#speed-and-scratch-space) and [fair shares](../docs/jobs.md#fair-shares) have their figures on their own pages.
 
 The *machines* are virtual, with one core (AMD EPYC, Zen 5) and 4 GiB, on shared hosts. The same work took from 0.3 to 2.2 µs a pixel
 from one to the next, and their traffic passes through tunnels that use that one core. The *server* has 32 cores (AMD EPYC, AVX2).

@@ -1,7 +1,7 @@
 # The full job
 <!-- Checking and measuring: What real machines showed -->
 
-**The plan** was 16 machines, then 64, then 400. The latest figures are in [docs/performance.md](../docs/performance.md).
+**The plan** was 16 machines, then 64, then 400. The latest figures are in [docs/performance.md](the-figures-of-0-2-0.md).
 
 | Machines | What it showed | What we did |
 |---|---|---|

@@ -2,7 +2,7 @@
 <!-- Checking and measuring: What made it fit, and where the time went under faults -->
 
 **The problem.** The survey with weather had never run at 200000 x 200000. It was refused for want of disk, and a quarter of it suggested 24 minutes on 100 machines, against a bar of 15.
-[The figures](../docs/performance.md#on-a-cluster) are on the benchmarks page. This entry says what we learned from them.
+[The figures](the-figures-of-0-2-0.md#on-a-cluster) are on the benchmarks page. This entry says what we learned from them.
 
 ## What made it fit
 We had blamed the sleeping shards and the idle rounds. What counted was [not logging the tiles' states](the-cost-of-a-round.md): with that alone, at 726071e, the job was admitted, took

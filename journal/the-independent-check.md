@@ -224,7 +224,7 @@ Findings 7 to 12 were mended the same afternoon. The regression tests are `test_
 ## The whole check again, after the last fix
 
 On 9c3314d, with fresh seeds, once. The machines had one core each, and each cluster's clients had a machine of four. Faults are counted from each machine's own notes of what
-it did or found on waking, but loss and slow disks from their plan. A power cut of all counts once for each cluster that it struck. [The kinds](../docs/guarantees.md#the-last-check) are in the list of promises.
+it did or found on waking, but loss and slow disks from their plan. A power cut of all counts once for each cluster that it struck. [The kinds](the-promise-checks.md#the-checks-on-separate-machines) are listed with the later checks.
 
 | Machines | Timetable, beside power cuts, loss and slow disks | Seed | Seconds | Faults | Jobs | Requests | Breaches |
 |---|---|---|---|---|---|---|---|

@@ -2,8 +2,8 @@
 <!-- Many bugs at once -->
 
 `make promises` holds a cluster under load and faults against the list of promises, `tools/promise_check/PROMISES.md`.
-[The guarantees](../docs/guarantees.md#checking-every-promise-on-one-machine) say how it works. Somebody who did not write the code runs it on new seeds, and
-adds a row here for every run, whatever it shows. The first line of a run's `verdict.txt` has the counts. Each breach is a bug.
+[The guarantees](../docs/guarantees.md#how-they-are-checked) say how it works. Somebody who did not write the code runs it on new seeds, and
+adds a row here for every run, whatever it shows. The first line of a run's `verdict.txt` has the counts. Each breach is a bug. The runs since 954b8f19 are on [a page of their own](checking-updates-and-rules.md).
 
 ## The runs
 
@@ -121,6 +121,71 @@ adds a row here for every run, whatever it shows. The first line of a run's `ver
 | 404eb4b2 | 738128 | 7 | `troubled_merge` | 231 | 1 | 488 | 20,814 | A19: one job |
 | 55253636 | 199377 | 7 | The upgrade from 0.3.0, and 15 kinds of crash, cut, damage and recovery | 732 | 17 | 2,646 | 73,219 | None |
 | 55253636 | 233279 | 7 | Ten kinds out of `storage`, `turnover` and power cuts | 952 | 14 | 4,101 | 89,443 | `nothing_is_lost`: the last audit ran out of time for 1,764 jobs |
+| 818fae5e | 449585 | 3, 4 workers, a store | `notice_to_workers`, `leader_lost_with_workers` | 103 | 2 | 401 | 9,216 | None |
+| 818fae5e | 179406 | 5 | `missing_mount`, `failing_input` | 169 | 2 | 624 | 14,930 | None |
+| 94cf3e88 | 733388 | 5, a store | `store_outage`, `recovery_beside_a_quorum`, `majority_goes_back` | 281 | 3 | 477 | 17,069 | None |
+| 94cf3e88 | 980557 | 3, 4 workers, a store | All nine of `workers` and `fleet` | 328 | 9 | 773 | 25,386 | The control: workers still held copies, and 90 events said `recomputed` |
+| 09dcfd3a | 741448 | 3, 4 workers | `workers`, `fleet`, `kill`, `power_cut_of_one`, `empty_disk` | 359 | 12 | 662 | 26,552 | None |
+| 09dcfd3a | 144253 | 3, 4 workers, a store | Four kinds out of `workers`, `fleet` and `store` | 625 | 4 | | | Stopped without a verdict: the check's own proxy had choked |
+| 09dcfd3a | 318226 | 3, 4 workers, a store | Ten kinds out of `workers`, `fleet`, `store` and `troubled_store` | 395 | 10 | 495 | 24,972 | None |
+| aad3a44d | 835321 | 3, 4 workers, a store | `long_absence` | 106 | 1 | 120 | 6,728 | All jobs stood still while one core node was away |
+| 5ffea62a | 895137 | 7 | Nine kinds out of `disks`, `harder_disks`, `turnover`, `operators` and `full_disk` | 554 | 9 | 681 | 32,362 | None |
+| 5ffea62a | 761430 | 5 | The upgrade from 0.3.0, `power`, `voters`, four kinds of `storage`, `long_dead_links` | 526 | 12 | 506 | 27,871 | None |
+| 5ffea62a | 739694 | 3, 4 workers | `workers`, `fleet`, `kill`, `partition`, `power_cut_of_one`, `empty_disk` | 503 | 17 | 592 | 30,329 | None |
+| 5ffea62a | 471316 | 5, 4 workers, a store | `partition`, `quorum_gone_for_good`, `amnesia`, `old_and_empty`, `worker_turnover`, `leader_cut_off_with_workers` | 502 | 6 | 257 | 25,105 | One job without a reason after a recovery. No job was forgotten |
+| 5ffea62a | 516153 | 7 | `cut_after_a_death`, `flapping`, `recovery_beside_a_quorum`, `troubled_merge` | 572 | 4 | 689 | 40,619 | One planned `forget` was never confirmed |
+| 4e39f9e1 | 890303 | 3, 4 workers, a store | Seven kinds out of `fleet`, `store`, `storage`, `long_absence` and `poison` | 504 | 7 | 319 | 23,226 | Two uploads were never taken. The standstill of seed 835321, not yet mended |
+| d3445f00 | 231868 | 7 | Nine kinds out of `uploads`, `disks`, `harder_disks`, `turnover`, `operators`, `poison` and `full_disk` | 418 | 9 | 517 | 23,375 | **`silent_deaths` cost the quorum** |
+| d3445f00 | 437223 | 5 | The upgrade from 0.3.0, four kinds of `storage`, `hung_input`, two kinds of power cut | 398 | 7 | 516 | 23,524 | None |
+| d3445f00 | 969811 | 3, 4 workers | `workers`, `fleet`, `kill`, `partition`, `power_cut_of_one`, `empty_disk` | 414 | 13 | 578 | 25,182 | None |
+| d3445f00 | 427292 | 3, 4 workers, a store | `fleet`, `majority_goes_back`, `every_core_disk_loses_its_rounds`, `long_absence`, `troubled_store` | 397 | 7 | 300 | 18,792 | None |
+| d3445f00 | 97289 | 5, a store | `amnesia`, `majority_goes_back`, `quorum_gone_for_good`, `recovery_beside_a_quorum` | 517 | 4 | 354 | 25,686 | **Six checks, all around one merge** |
+
+## The checks of the fleet and the new solver
+
+These runs shared 32 cores with builds, at a load of 60 to 330. So a run had about a third of the usual jobs, and not every kind of fault was drawn. None was repeated. No run showed a wrong bit, or lost anything for good.
+
+| Seed | Breach | Cause | Outcome |
+|---|---|---|---|
+| 980557 | Saved rounds were made again after workers had gone | That build had roles, but not yet the new layer of objects | It shows that the new check can fail. It has held in every run since |
+| 835321 | With a store, 13 jobs stood still for 42 s | Three core nodes were still demanded for three replicas, though the store holds those. A fleet with three would have stopped whenever its leader died | Mended in 30dad8f9: a majority is enough |
+| 471316 | A job had no reason in the last 3 s of a standstill of 33 s | The cluster had recovered by itself and said `resumed`, and publishing then took 4.4 s at a load of 300. The check restarts its clock for an operator's recovery, and not for that kind | Probably the check's fault. It was left as it is |
+| 471316, 516153 | `every_stop_was_tried` | The first run had too few jobs to forget any. In the second, the quorum was asked to forget jobs that had not ended yet | Those runs show less than they should. No promise was broken |
+| 890303 | Two clients never got a job | Every uploaded grid of more than twelve tiles failed. An estimate had begun to sample small jobs, and an upload's pieces are not there yet | Mended in 96eaf2d2. The check had passed 3,300 such exits as a client that gives up, and now counts any that comes within 10 s |
+| 231868 | Four voters fell silent, 5 s apart, and no job ended until they were back | The first was removed. The second died as a learner was being added, whose etcd then exited. It was still a member when the third died, which left two of four. The load was about 140 | **Open: promises 48 and 111.** Why it was not removed in time is not known. The cluster said why it waited, came back by itself and lost nothing |
+| 97289 | As the sides of a recovery met, six confirmed jobs got 404 for up to 5 s, and two clients exited. Two revoked tokens worked, one for 12 s. A cancelled job showed round 199 after 222, and its twin with 222 came only after the first audit | The recovery and the work apart took 73 s, and used up the 15 s that the timetable leaves for the merge. So clients reached the recovered side while it knew nothing of what the other had confirmed after the cut | **Open: promises 4, 22, 28 and 73.** All six jobs were fetched in the end. The arbiter stopped the old side before the new one confirmed anything, but the new one does not wait for commits that the store shows it to lack |
+| 97289 | One job had no reason for a moment, and the quorum confirmed no cancel | The old side said `resumed` just as the arbiter stopped it. With a store it can cancel nothing afterwards | The first is open, and small. The second is the check's: its plans expect two sides that confirm |
+
+### What the check gained
+
+- **Promises 127 to 135,** with twelve kinds of fault in `fleet.py`, and three more usual runs. The older faults strike only the core nodes, so during a partition the workers hear both sides.
+- **A 422 is repeated only if the node that gave it was harmed then, and it names the harmed folder.** The verdict excuses by the same function. Before, any refusal was repeated while any node was harmed.
+- **A real S3 server.** Of those that can be installed, SeaweedFS 4.18 heeds every condition, but its conditional writes stalled for 18 s and more in both of two trials. MinIO starts in 0.6 s, and each of 200 races of eight writers had one winner.
+  Unlike S3, it ignores the conditions of copies and deletions, and takes `If-Match` for a missing key. The cluster relies on none of those.
+- **A relay that parses nothing.** I had put the tests' proxy before the store. It opens two connections for each request, and under a cluster that saves there, fewer than 40 jobs ended in ten minutes.
+
+### What was tried beside it
+
+The exact fuzzers reach only chains and tiny grids, which never meet a wide kernel, a tree of tiles, or most seams. `tests/test_random_scenes.py` holds larger ones against rival labelings, scored in float64, and against other threads, shards, memory, instruction sets and layouts.
+
+| Attempt | Result |
+|---|---|
+| 470 such scenes with the new kernel, and over 2,000 fresh cases of the older fuzzers | No false bound, and no differing bit |
+| 16 rasters with holes, each as GeoTIFF, Zarr in four orders and encodings, a VRT and a glob. On disk and in a store, whole and in windows, alone, on a cluster and uploaded | One digest each |
+| A chunk or a shard appears, goes or is replaced in a store after submission | Noticed, ten times of ten |
+| Packs, pages and results in the cluster's store are deleted, flipped, cut short or swapped, and the leader or all nodes are killed | The right answer in 12 jobs of 12, and in each later fetch |
+| Two clusters share a store and a key, and one forgets its job | The other's result stays |
+| 20 maps with different empty areas replace each other at OUT, as Zarr and VRT with their confidence, on disk and in two stores | Each was read back rightly |
+| Bits flip in the scratch file, to which tiles' planes are spilled | **The job failed, and blamed its input.** Spills had no checksum, and have one since 7f242098 |
+
+### A review of the changed tests
+
+Somebody who wrote none of them has read each change since dbc47c72, up to d3445f00. Most are as strict as before, or stricter. These are not quite.
+
+- **`check_learning_reports` is looser.** If the best round is 64, 129 and so on, it is compared only with such rounds, also in a job whose tiles take no turns. Reports should say which objectives are of samples.
+- **The job that outgrows its disk** got 4 to 6 MiB more, since admission's estimate had grown. It must still pause.
+- **The simulator's referee** asks the product how many machines a job needs, and so cannot find that figure wrong. The recorded check has its own.
+- **The audit of a long job** samples 3 tiles where it took 24, and only a unit test replays a directive.
 
 ## The breaches at 55253636
 
@@ -130,7 +195,7 @@ The two runs were side by side, and neither was repeated. No answer or map was w
 
 - **Nothing shows a loss.** At the end all seven nodes listed all 3,458 as confirmed and ended, and none ever got 404 or 410. But the audit never got 380 of the results, so the record does not prove that they were kept.
 - **The time went into 931 fetches that had no answer in 6 s,** with every machine up. `constant_turnover` had twice taken every copy of some shards, and a result is made again only when it is asked for. All 375 that were made again in those minutes matched their digests. The slowest fetch that succeeded took 28 s, with its retries.
-- **Results that no fault had touched waited too.** Of the 678 jobs with such a fetch, 93 were submitted after the last loss of rounds. Why they waited was not found. A guess is that they queue behind the fetches of lost results.
+- **Results that no fault had touched waited too.** Of the 678 jobs with such a fetch, 93 were submitted after the last loss of rounds. They [queued behind the fetches of lost results](work-follows-the-tiles.md#fetches-that-waited-for-nothing), which is fixed.
 
 So it counts as the system's breach, of time, and the check's limit stays. The earlier runs with `turnover` had at most 747 jobs.
 
@@ -296,6 +361,35 @@ The last two minutes of each record are idle, because of H21.
 The poison struck three times, and failed its job with the tile named. The hung input struck too. `quorum_gone_for_good` did not: the leader, whom it takes first, was no voter, so a quorum lived.
 `nodes_keep_to_their_memory` then read only the node's own process, and so missed the child that runs the tiles.
 
+## The checks on separate machines
+
+Shortly before release 0.2.0, seven separate machines went through **233 faults in 27 minutes, and no promise was broken**. They served 34 clients and 6,106 jobs, of which 1,577 had maps to publish.
+The rehearsal had found two breaches, both mended, and two later fixes were checked on one machine only. [The journal](the-independent-check-again.md) has the counts, and what was not covered.
+
+A day earlier, a cluster of seven separate machines went through **261 faults in an hour, and no promise was broken**. It served 30 clients and 7,672 jobs, and was
+recovered three times from the loss of its quorum. A later repeat of 43 faults broke none either. [The journal](the-independent-check-of-one-authority.md) has the counts, and what was not covered.
+
+Before that, on release 0.1.0, ten clusters of 3 to 23 separate machines went through **304 faults, and no promise was broken**. They ran side by side for 30 minutes,
+and gave 91 minutes of record: 377,348 requests, 495,527 events and 7,662 jobs, of which 6,965 ran to their end. Each had 30 clients or more, and was recorded and
+checked with [the usual commands](../docs/guarantees.md#how-they-are-checked). An eleventh ran without `fsync`, and failed the check at its first power cuts, as it must.
+
+| Faults that struck | |
+|---|---|
+| Kills of one, two or all machines, or of etcd alone; retirements; all votes taken away | 30 |
+| Freezes just under the timeout, just over it, and long | 8, 8, 8 |
+| Power cuts that drop unsynced writes, of one machine and of all | 17, 53 |
+| Two-way partitions: at once, flapping, or a machine at a time. In at least 21 the leader was on the small side | 42 |
+| One-way partitions, in 11 with the leader on the small side; single dead links | 15, 7 |
+| Loss, mostly with delay; slow disks; full disks | 15, 6, 9 |
+| Flipped bits in a node's files, and in etcd's | 10, 10 |
+| Empty and old disks, 17 of them under a member of etcd; the same while those who know better are down | 19, 18 |
+| Clocks set by an hour to a year | 8 |
+| A second fault during recovery from the first. Many of the power cuts were that too | 10 |
+| Only two machines left for 40 s, which a client was told within 14 s; machines that die in turn, and the last three at once | 4, 7 |
+
+Three days of such checks made twelve findings, three of which took back something that a client had been told. All twelve are mended. None was a wrong bit,
+a trespass or a token shown. [The journal](the-independent-check.md) has each run and each finding.
+
 ## What changed in the check
 
 For 0.4.0, three misjudgements were mended. A slow answer was judged by its arrival, and now owes a reason only if one was due when it was asked for. Publishing counts as progress when it passes its own high mark.
@@ -420,12 +514,21 @@ Only tests check these. `tests/cluster/test_promise_check.py` demands that every
 | `cluster up`, new machines, an etcd of one's own, upgrades of one node at a time, and Ray | 57, 65 to 67, 69 | They need other clusters than the sandbox makes |
 | The program's 3 s and 10 s, and a voter's 3 s | 29, 48 | They need a sight of what the program and the voters do, which no client has |
 | What the page shows | 82 | It needs a browser |
-| The mathematics and the files | 84 to 109, 117, 119, 122 to 124, 126 | They hold in one process, to whose answers `same_bits` holds the cluster |
+| The mathematics and the files | 84 to 109, 117, 119, 122 to 124, 126, 136, 139, 141, 142, 144, 146 | They hold in one process, to whose answers `same_bits` holds the cluster |
 
 ## The simulator and the suite at 55253636
 
 Of 34,000 fresh seeds, one failed. In seed 16620006610 a node deletes a former segment after a recovery, and the check finds that one of its results was not saved again.
-That job had been rewound before. Whether the importer or the check is wrong is not known.
+That job had been rewound before. [The check was wrong](bugs/A110-a-result-with-the-round-of-another-run.md).
 
 Under load, `test_a_map_is_published_although_the_publishers_disk_begins_to_hang_under_it` failed in two runs of the suite. In the first one's logs two waits ran in a row: 15 s for a piece on the publisher's own node, and then 17 s for the publisher,
 which counted the first wait as work. A first write now gets only 3 s of silence once storage has hung on its node meanwhile. If that hang was another output's, a slow write is passed on needlessly, once.
+
+## Two open breaches
+
+Five runs at d3445f00 had 40 faults and 2,265 jobs in 36 minutes, beside builds, at a load of about 140. None showed a wrong bit or lost anything for good. Seeds 437223, 969811 and 427292 broke no promise. Two did. Both have since been mended: see [the first](voters-in-doubt.md#silence-that-nobody-counted) and [the second](an-arbiter-in-the-store.md#the-commits-themselves).
+
+| Seed | What happened | What is known |
+|---|---|---|
+| 231868, 7 nodes | Four voters fell silent 5 s apart. The second was still a member when the third died, so there was no quorum until they returned (promises 48 and 111) | It died while a learner was being added. Why it was not removed in time is not known |
+| 97289, 5 nodes and a store | After a recovery beside a quorum, six confirmed jobs got 404 for up to 5 s, two revoked tokens worked for up to 12 s, and a cancelled job showed round 199 after 222 (promises 4, 22, 28 and 73) | The arbiter stops the old side before the new one confirms anything. But the new side does not wait for the commits that the store shows it to lack. So a store closes only a part of A19 |

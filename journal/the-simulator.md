@@ -119,4 +119,4 @@ No seed gave a wrong bit. They were found after the last check on machines had b
 | 46603, 51518, 92533 | A node of 1.5 to 5 MB holds 7 to 36% more memory than it may, for a moment at least. The cause is not known |
 | 44815, 58089 | A node ends some 10 KB above the idle allowance |
 | 50768 | With `--replicas 1`, a new leader takes a shard for lost a moment before its holder joins. The job then stands still, and says that it runs |
-| 79549 | A store **without a roster** loses all its data as four new nodes join. One of those leads, and takes a confirmed job for a new one. Only a user's own etcd has no roster, and we [trust that to keep its data](../docs/guarantees.md#not-kept) |
+| 79549 | A store **without a roster** loses all its data as four new nodes join. One of those leads, and takes a confirmed job for a new one. Only a user's own etcd has no roster, and we [trust that to keep its data](../docs/guarantees.md#where-the-promises-end) |

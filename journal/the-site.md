@@ -1,5 +1,5 @@
 # The site
-<!-- Checking and measuring: How the same pages serve GitHub and MkDocs, and the runs that used to stand in them -->
+<!-- Checking and measuring: How the same pages serve GitHub and MkDocs -->
 
 **The problem.** The documents were twenty Markdown files that mixed instructions, explanation and lab notes. Nothing explained the method to somebody who did not want to read Rust, and the words were
 defined only in the architecture.

@@ -1,5 +1,5 @@
 # What a new store may not take back
-<!-- Checking and measuring: What a new store may not take back: the roster's majorities, old disks, and rulings -->
+<!-- The cluster: What a new store may not take back: the roster's majorities, old disks, and rulings -->
 
 **The problem.** The nodes replace a store that is lost or cut off. Each time, whatever a client has seen must be in the new one. On seven machines
 the independent check saw rounds taken back. The leader was cut off with two other machines and etcd's quorum. A round was shown once most nodes *that

@@ -51,6 +51,15 @@ Two things did not help. Plain `#[inline]` on the portable vectors gave 239 agai
 
 An `async fn` is compiled where it is awaited. `Node::start` was one, though it awaited nothing, and so the whole HTTP server was compiled a second time in `cli`.
 
+## Fewer copies
+The crate, now `grid-labeling`, had grown to 287 CPU seconds. It takes 126 since three changes, which we measured only together (one run each, side by side):
+
+- Copies for known shapes are made only for AVX2, AVX-512 and NEON, and most of them only for 16-bit words.
+- The rounding's 18 copies lay in one function, as the pass's once did. Each has its own now.
+- A table's general message is a call, where it was expanded in every caller.
+
+No bit changed, and neither did the time of the mosaic or of a job with `never_beside` in 32-bit words. An x86 processor without AVX2 is probably slower; we did not measure that.
+
 ## What is left
 `solve` is still a fifth of the build, and two fifths of its code are the plain and portable copies, which no recent x86 processor runs. They are what the fast ones are tested against,
 so they stay. On two cores the build takes about eight minutes, by arithmetic. Only a published wheel would end that.

@@ -1,5 +1,5 @@
 # Voters in doubt, and pauses that came late
-<!-- Checking and measuring: Why etcd stayed down in six seeds, and a pause came late in four -->
+<!-- The cluster: Why etcd stayed down in six seeds, and a pause came late in four -->
 
 **The problem.** Ten of [the hundred thousand seeds](a-hundred-thousand-seeds.md) were ours. In six, etcd stayed down although the
 checks said that it should start by itself. In four, a client was told that a job was running when it could not be. We replayed them at
@@ -64,3 +64,13 @@ scrapped. The voter that lags still counts by three, so it waits to hear from th
 
 By our reading it has to. If its disk were an old copy and the removed voter ran out of sight, those two could elect a leader that lacks later commits, and it cannot tell the cases apart. `docs/cluster.md` allows this pause.
 The simulator's operator does not, because it counts lost disks only among the memberships of logs that are up to date. We found this too late for a changed check to be reviewed, so the check stands and the seed fails.
+
+## Silence that nobody counted
+In [a check of the promises](the-promise-checks.md#two-open-breaches), voters fell silent 5 s apart and the second was still a member when the third died. It had died just as a learner was being added.
+One loop did everything in turn, and counted a member's three seconds only from when it next asked. An invitation may take 3 s, a silent learner 3 s, and an election a greeting's 2 s, and each came on top. The seconds were also thirty sleeps, which a loaded machine stretches.
+
+Now a task for each member examines it all the time, and the loop only reads the outcome. Every voter does the same, so a new leader has the verdicts at hand. At first followers watched only the leader, and the old seed failed again: the lead had changed during a removal, and the new leader died before the others had turned to it. A sleep counts for as long as it took, up to three times its length, so that a node which was itself frozen still accuses nobody. Shortening the calls' limits instead would have made every change fail on the loaded machines where this was seen.
+
+**That is not all of it.** Seed 48710 still loses its quorum in one of four such faults, at a load of 150. Each time a *follower* dies first, the call that removes it is never answered, and etcd changes its leader at that moment. Our guess is that etcd's leader blocks for seconds while it closes its stream to the silent peer. That has not been confirmed.
+
+It [has been since](a-removal-that-blocks.md).

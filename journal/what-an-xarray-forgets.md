@@ -50,3 +50,17 @@ Each of these is the very same object as a sound input, in values, order, attrib
 | `np.log` of a loaded store that is unconsolidated or has no coordinates | A Dataset that was built in that order |
 
 Likewise, `to_dataarray` on a store's Dataset fixes the order that it has then. That is how the manual told people to choose one.
+
+## What is refused, and what to do
+Some operations lose a part of an array's meaning. These are refused, and `trust_input=True` overrules the first five:
+
+| What you have | Do this |
+|---|---|
+| Scaled values that still have a `scale_factor` | Delete that attribute |
+| Areas of a nodata value, or logits far apart, whose attributes `to_dataarray` has dropped | Give the `Dataset` itself |
+| A nodata value that was masked band by band, and then computed with | Open the file without masking |
+| A slice with a transform, but no coordinates | Give it coordinates, or use `window=` |
+| Variables computed from a Zarr store, in an order that it may have given them | Name them in `legend=`, or stack them with `xarray.concat` |
+| Variables straight from a Zarr store, or numbered ones out of order | The same |
+| An array that has lost its file's mask, or whose bands differ in scale | Give the file's path |
+| Arrays whose coordinates differ | Align them, as with `reindex_like` |

@@ -1,5 +1,5 @@
 # What ended jobs cost
-<!-- Checking and measuring: Attempts on the leader's memory and on the time of a takeover -->
+<!-- The cluster: Attempts on the leader's memory and on the time of a takeover -->
 
 **The problem.** After 2,000 ended jobs the leader should be within 50 MiB of its idle size, and a takeover as fast as on an empty cluster. With
 [archiving](the-lost-result.md) it was 57 MiB above, and a takeover took 0.10 s against 0.02. **Both bars are still missed.** Every figure below is one run of

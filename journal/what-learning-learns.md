@@ -62,3 +62,9 @@ Logistic regression on single pixels, to choose quickly:
 
 Absolute values cost almost nothing and can be read in the weights file. With 180 classes even one window lost (0.981 against 0.988 where
 only the interiors of parcels are drawn): it is learned by heart. So the number of windows follows from the bands, the classes and the annotated pixels.
+
+## Units and size
+Each edge's strength is a function of the contrast in the guide image. It is a sum of fixed curves that fall as the contrast grows, and their weights cannot be negative. Contrast is measured by its rank among the
+training scenes' edges, so the guide's units do not matter either.
+
+Multiplying all weights by one number changes no map, so training fixes their size: no edge costs more than 10 nats. That limits only the likelihood, whose last report then counts `weights_at_limit`.

@@ -18,9 +18,9 @@ The folder is ours because its data folder has our format marker. A folder witho
 | The end of a file whose sync has failed | `Disk::sync`, under `node` | This process has appended it, and [no sync has succeeded since](bugs/R56-a-second-sync-that-succeeds.md), so it has never counted |
 | A damaged value | `Storage::damaged`, `Replica::open_result` | A read succeeded, and gave bytes that fail their checksum |
 | Entries under a fold or a result | `LogCopy::insert` | The entry that replaces them is durable on this disk |
-| A log or a result that the leader discards | `order_discards`, in `scheduler/placement.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left, and if it is from before a recovery, its log goes [only from a node that leaves](bugs/R62-a-hole-on-a-full-disk.md). No log from before a recovery goes [beside an unread segment](bugs/R77-a-job-that-pauses-at-a-hole.md). The leader [knew the copy as it is now](bugs/R65-a-segment-that-returns-as-its-node-leaves.md). If the copy is complete itself, they [have just read theirs](bugs/R40-a-surplus-log-was-the-last.md) |
+| A log or a result that the leader discards | `control/leader/keeping/logs.rs` | Every replica has reported all that is saved. For a job that has failed, all that is left, and if it is from before a recovery, its log goes [only from a node that leaves](bugs/R62-a-hole-on-a-full-disk.md). No log from before a recovery goes [beside an unread segment](bugs/R77-a-job-that-pauses-at-a-hole.md). The leader [knew the copy as it is now](bugs/R65-a-segment-that-returns-as-its-node-leaves.md). If the copy is complete itself, they [have just read theirs](bugs/R40-a-surplus-log-was-the-last.md) |
 | A copy that the leader rejects | `Jobs::take_copy` | It contradicts the digest that etcd has committed |
-| A surplus result | `control/leader/archive.rs` | As many machines as there are replicas hold it, [have just read it](bugs/R32-a-surplus-copy-was-the-last.md), and no earlier order is still open |
+| A surplus result | `control/leader/keeping/results.rs` | As many machines as there are replicas hold it, [have just read it](bugs/R32-a-surplus-copy-was-the-last.md), and no earlier order is still open |
 | A result on a node that leaves | `Replica::release_rivals` | Etcd has committed [another submission](bugs/R37-the-results-of-a-rival.md) under its key. The node knows every job, and [none is to have the result](bugs/R42-R43-the-results-of-rivals.md) |
 | A displaced job's result under its former id | `Replica::rename_results` | It is durable on this disk under the new id |
 | An [orphan](bugs/R50-the-logs-of-a-displaced-job.md): after a recovery, the log of a rival or of a forgotten job | `log/replica/orphans.rs` | It is durable on this disk under the displaced job's id. Or the node knows every job, and none may need it |
@@ -41,6 +41,16 @@ The folder is ours because its data folder has our format marker. A folder witho
 | A damaged blob | `Blobs::was_read` | A read succeeded, and gave bytes with another hash |
 | A blob that is overwritten, or whose write failed | `Blobs::keep` | The node has the content in hand. The old file is missing, or has failed for 20 s on a disk that takes writes |
 | Spills and the probe | `worker/tiles.rs`, `node/routing.rs` | They are of no use to another life of the node, and this one has dropped them |
+
+## The cluster's store
+
+Only the leader deletes there, in `control/leader/store/collector.rs`. A folder of no known job stays.
+
+| What | The proof |
+|---|---|
+| A run's logs | Etcd has committed that its job is forgotten or archived, or that the run is replaced |
+| A job's results | Etcd has committed that it is forgotten, and so are its twins |
+| Pages and packs of a run that goes on | The index no longer needs them, and this leader has had a change confirmed since, so any later leader has yet to read the index |
 
 ## Etcd
 

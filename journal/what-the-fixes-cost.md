@@ -102,7 +102,7 @@ time seamline label logits.tif --scores logits --smoothing 1 --threads 1 -o 7.ti
 - An array with [two values for no data](bugs/N36-every-value-for-no-data.md) is refused, and `predict` [reads the files of weights](bugs/N39-weights-beside-a-model.md) that a network names.
 - An xarray whose bands have two possible orders [must be stacked or reordered by the caller](bugs/N73-N74-two-orders-of-the-bands.md). `cluster recover` [waits 16 s for a frozen member of your own etcd](bugs/A109-a-stale-copy-taken-for-sound.md).
 - With your own etcd, `cluster recover` [first reads all the cluster's keys from every member](bugs/A88-A89-damage-in-your-own-etcd.md). A job whose input is gone for good [waits to publish its confidence](bugs/H113-a-confidence-in-an-upgrade.md) until it is cancelled.
-- To label a graph with forbidden entries and huge sums [reads it up to twice more](bugs/M73-a-large-hard-graph-stalls.md) at submission.
+- To label a graph with forbidden entries and huge sums [takes scores of 128 bits](bugs/M73-a-large-hard-graph-stalls.md).
 - Your own etcd [has one more key](bugs/A95-two-clusters-in-your-own-etcd.md). After new credentials, a node with an empty disk waits until a node that has them leads, and if every disk is gone, until that key is deleted.
 - A surplus copy that has just changed [goes a heartbeat later](bugs/R65-a-segment-that-returns-as-its-node-leaves.md). A node with a file that has been unreadable ever since a recovery [keeps its surplus logs of all older jobs](bugs/R77-a-job-that-pauses-at-a-hole.md), and holds up the archiving of cancelled ones.
 - After a recovery, a failed job's rounds [keep their room for longer](bugs/R62-a-hole-on-a-full-disk.md), and a merge that undoes an archiving [reads each of that job's results once](bugs/A70-a-latecomer-that-never-leaves.md).

@@ -3,6 +3,8 @@
 tools/ is importable here. `jobs.label(model, "--tile", 64)` runs a job and checks it; see tools/jobs.py.
 """
 import os
+import random
+import shutil
 import sys
 from pathlib import Path
 
@@ -29,6 +31,22 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.xfail(reason=f"known bug {', '.join(mark.args)}", strict=mark.kwargs.get("certain", True)))
 
 
+@pytest.fixture(autouse=True)
+def same_draws(request):
+    """Whatever a test or a tool draws from `random` itself is the same in every run. SEAMLINE_TEST_SEED gives other draws."""
+    random.seed(f"{os.environ.get('SEAMLINE_TEST_SEED', 0)} {request.node.name}")
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Emptied unless its test fails, since all together take over 20 GB. It stays, so that no later test gets its name."""
+    failed_before = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failed_before:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+        tmp_path.mkdir(exist_ok=True)
+
+
 @pytest.fixture
 def faults(tmp_path, monkeypatch):
     """Makes files fail or hang, for the processes that are started after it. So ask for it before `up`."""
@@ -37,6 +55,17 @@ def faults(tmp_path, monkeypatch):
     made = file_faults.Faults(tmp_path / "faults", monkeypatch)
     yield made
     made.mend()
+
+
+@pytest.fixture
+def real_s3(tmp_path):
+    """An empty bucket on a real S3 server of this test's own. Give its `env()` to whatever is to use its `url`."""
+    import stores
+
+    if not shutil.which("minio"):
+        pytest.skip("needs an S3 server: run `tools/need.sh s3`")
+    with stores.real_s3("bucket", tmp_path / "minio") as bucket:
+        yield bucket
 
 
 @pytest.fixture(scope="session")

@@ -193,6 +193,37 @@ def test_plain_weights_refuse_foreign_ground_unless_it_is_trusted(plain_weights,
     assert band(tmp_path / "sure.tif").max() <= 0.25
 
 
+def test_the_confidence_of_plain_weights_heeds_the_vicinity_whatever_the_tiles(plain_weights, tmp_path):
+    image = np.float32(scene(22, side=120)[2])
+    image[20:50, 30:70] = np.nan
+    files = "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif", "--trust-map", tmp_path / "trust.tif"
+    for more in [(), ("--update",)]:
+        image[60:70, 60:70] = COLOURS[len(more)]
+        jobs.succeed("label", tif(tmp_path / "image.tif", image), *plain_weights, "--tile", 25, *files, *more)
+    labels, sure, trust = (band(it) for it in files[1::2])
+    unsmoothed = json.loads(plain_weights[1].read_text())
+    (tmp_path / "own.json").write_text(json.dumps(unsmoothed | {"strengths": [0] * len(unsmoothed["strengths"])}))
+    own = jobs.solve("marginals", tmp_path / "image.tif", "--weights", tmp_path / "own.json").labels
+    weights = np.array([np.interp(np.arange(120), np.arange(7.5, 128, 16), row) for row in np.eye(8)]).repeat(16, 0)
+    near = np.einsum("ay,abc,bx->yxc", weights[:120], np.nan_to_num(own), weights[:120], optimize=True)
+    least = np.take_along_axis(np.minimum(own, near / near.sum(2, keepdims=True)), labels[..., None] % 4, 2)[..., 0]
+    np.testing.assert_allclose(sure, trust * least + (1 - trust) * least**8, atol=0.005)
+
+    pins = np.full(labels.shape, 255, np.uint8)
+    pins[90, 90] = (labels[90, 90] + 1) % 4
+    jobs.succeed("label", tmp_path / "image.tif", *plain_weights, *files, "--pins", tif(tmp_path / "pins.tif", pins))
+    assert band(tmp_path / "sure.tif")[90, 90] == 1
+
+
+def test_annotations_of_one_class_are_refused_unless_they_are_trusted(tmp_path):
+    _, truth, image = scene(23, side=32)
+    scenes = write([(image, np.where(truth == 2, truth, UNLABELED))], tmp_path / "scenes")
+    command = "learn", scenes, "--labels", 4, "--max-rounds", 1, "-o", tmp_path / "weights.json"
+    complaint = refusal(*command)
+    assert "only one class is annotated" in complaint and "the code 2" in complaint and not command[-1].exists()
+    jobs.succeed(*command, "--trust-input")
+
+
 @pytest.mark.parametrize("case", ["alike", "darker", "one class", "nearly empty"])
 def test_plain_weights_take_sound_images_that_look_unusual(plain_weights, case, tmp_path):
     image = scene(21, COLOURS[[2] * 4] if case == "one class" else COLOURS)[2]
@@ -200,6 +231,51 @@ def test_plain_weights_take_sound_images_that_look_unusual(plain_weights, case, 
     if case == "nearly empty":
         image[8:] = 0
     jobs.label(saved((image,), tmp_path), *plain_weights)
+
+
+TONES = {
+    "inverted": lambda image: 255 - image,
+    "much too dark": lambda image: np.uint8(0.25 * image),
+    "washed out": lambda image: np.uint8(0.35 * image + 160),
+}
+
+
+@pytest.fixture(scope="module")
+def dubai_weights(test_data, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("tones")
+    scenes = write(
+        [annotated.dubai_scene(f"tile{place}", f"00{part}") for place in "134" for part in "159"], folder / "train"
+    )
+    jobs.succeed("learn", scenes, "--labels", 5, "--windows", 0, "--max-rounds", 1, "-o", folder / "weights.json")
+    return "--weights", folder / "weights.json", "--window", "0,0,32x32"
+
+
+@pytest.mark.parametrize("tones", TONES)
+def test_plain_weights_refuse_known_ground_in_other_tones(dubai_weights, tones, tmp_path):
+    for place in "134":
+        image = TONES[tones](annotated.dubai_scene(f"tile{place}", "008")[0])
+        command = "label", saved((image,), tmp_path), *dubai_weights, "-o", tmp_path / f"{place}.npy"
+        assert f"seems to be {tones}" in refusal(*command)
+    jobs.succeed(*command, "--trust-input")
+
+
+@pytest.mark.parametrize(("place", "part"), [("1", "004"), ("3", "004"), ("4", "002"), ("6", "003")])
+def test_plain_weights_take_a_desert_a_sea_and_another_place(dubai_weights, place, part, tmp_path):
+    image = annotated.dubai_scene(f"tile{place}", part)[0]
+    for brightness in (1, 0.8):
+        jobs.label(saved((np.uint8(brightness * image),), tmp_path), *dubai_weights)
+
+
+def test_a_negative_that_is_also_a_sound_scene_is_taken(tmp_path):
+    """No check can refuse it: the negative of one scene of sand and water has the bytes of another."""
+    colours = np.array([(200, 180, 150), (55, 75, 105)] * 2)
+    scenes = [(image, truth % 2) for _, truth, image in (scene(seed, colours, side=256) for seed in range(2))]
+    scenes.append((255 - scenes[0][0], 1 - scenes[0][1]))
+    weights = tmp_path / "w.json"
+    jobs.succeed("learn", write(scenes, tmp_path / "train"), "--labels", 2, "--windows", 0, "-o", weights)
+    for number in (0, 2):
+        labels = jobs.label(tmp_path / f"train/{number:02}", "--weights", weights).labels
+        assert np.mean(labels == scenes[number][1]) > 0.99
 
 
 @pytest.mark.parametrize("factor", [10_000 / 255, 1 / 255])

@@ -20,6 +20,7 @@ import journal_index
 ROOT = Path(__file__).resolve().parent.parent
 EXAMPLE = re.compile(r"^```(sh|python)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 PAGES = [page for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))] if EXAMPLE.search(page.read_text())]
+WITH_THE_PACKAGES_COMMAND = ("tutorial.md", "nightly.md")
 IN_THE_CLONE = ("README.md", "tutorial.md", "grids.md", "nightly.md")
 
 
@@ -40,7 +41,8 @@ def test_the_examples_run(page, tmp_path):
     scripts = {"examples", "tools"} if page.name in IN_THE_CLONE else set()
     for name in scripts:
         (tmp_path / name).symlink_to(ROOT / name)
-    path = os.pathsep.join([str(Path(jobs.binary()).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
+    program = [] if page.name in WITH_THE_PACKAGES_COMMAND else [str(Path(jobs.binary()).parent)]
+    path = os.pathsep.join([*program, str(Path(sys.executable).parent), os.environ["PATH"]])
     (tmp_path / "page.py").write_text(script_of(page))
     try:
         subprocess.run([sys.executable, "page.py"], cwd=tmp_path, env=os.environ | {"PATH": path}, check=True, timeout=900)

@@ -309,12 +309,12 @@ def test_whole_logits_that_16_bits_cannot_tell_apart_are_refused(tmp_path):
     assert attempt("marginals", model, tmp_path, "--scores", "logits", "--temperature", 1000) is not None
 
 
-@pytest.mark.parametrize("kind", ["folder", "raster"])
+@pytest.mark.parametrize("kind", ["folder", "doubles", "raster"])
 def test_confidence_is_right_under_weak_edges(tmp_path, kind):
     """M25. A class that has no chance of being the label may still be likely enough to count."""
     scores, confidence = np.float32(3 * log_probabilities(1, 300)), tmp_path / "confidence.tif"
-    if kind == "folder":
-        arguments = (write_row(tmp_path / "model", scores, np.full(299, 0.05)),)
+    if kind in ("folder", "doubles"):
+        arguments = (write_row(tmp_path / "model", scores if kind == "folder" else np.float64(scores), np.full(299, 0.05)),)
     else:
         arguments = write_tif(tmp_path / "logits.tif", scores), "--scores", "logits", "--smoothing", 0.05
     labels = jobs.solve("label", *arguments, "--confidence", confidence).labels[0]

@@ -299,7 +299,7 @@ def test_an_outlier_does_not_hide_the_gap_of_a_graph(tmp_path, unit, constant):
     job, best = jobs.label(model), chain_truth(*chain)[0]
     gap = (best - graph.score(job.labels)) / (chain[0].max(1).sum() - best)
     assert job.done["gap"] is None or job.done["gap"] >= gap
-    assert job.done["status"] == "converged" if unit == 1 or not constant else job.done["status"] == "stalled" and "rounded" in job.done["hint"]
+    assert job.done["status"] == "converged" if unit >= 1e-3 or not constant else job.done["status"] == "stalled" and "rounded" in job.done["hint"]
 
 
 @pytest.mark.parametrize("tile", [8192, 500])
@@ -635,11 +635,11 @@ def test_so_does_one_without_weights(tmp_path):
     assert jobs.label(*arguments).done["status"] == "converged"
 
 
-@pytest.mark.known_bug("M73")
-def test_and_one_in_which_no_label_is_free(tmp_path):
-    """M73. Each label forbids one of the next variable's."""
+@pytest.mark.parametrize("masks", [-1e9, -np.random.default_rng(2).uniform(1e8, 4e9, 28_572)], ids=["alike", "unlike"])
+def test_a_large_graph_with_masks_and_no_free_label_converges(tmp_path, masks):
+    """Each label forbids one of the next variable's."""
     scores = np.random.default_rng(1).normal(size=(200_000, 3))
-    scores[::7, 1] = -1e9
+    scores[::7, 1] = masks
     table = np.array([[0.5, -np.inf, 0], [0, 0.5, -np.inf], [-np.inf, -0.5, 0.5]])
     model = write_chunk(tmp_path / "model", scores=scores, sides_scopes=chain_scopes(len(scores)), sides_tables=[table])
     assert jobs.label(model).done["status"] == "converged"

@@ -29,6 +29,12 @@ def test_hard_scene(tmp_path, name):
         assert not scenes.promises_gap(name) or job.done["gap"] <= yardstick.allowed_gap(theirs)
 
 
+@pytest.mark.known_bug("M74")
+def test_a_bay_with_strong_edges_converges(tmp_path):
+    folder = scenes.make("bay-strong-wins-t64", 1).write(tmp_path)
+    assert jobs.label(folder, "--tile", 64).done["status"] == "converged"
+
+
 @pytest.mark.parametrize("seed", [6101, 6102, 6103])
 def test_a_label_finds_its_way_through_a_maze(tmp_path, seed):
     folder = scenes.make("maze-t64", seed).write(tmp_path)

@@ -9,6 +9,7 @@ from scipy.spatial import cKDTree
 
 import annotated
 import baseline
+import check
 import jobs
 import rasters
 from annotated import UNLABELED, write
@@ -125,6 +126,23 @@ def test_nothing_but_scenes_and_config_changes_a_bit(folder):
     for options in [("--threads", 3, "--shards", 7), ("--shards", 500, "--rounds-ahead", 1)]:
         assert jobs.learn(*job, *options).answer == expected
     assert jobs.learn(*job, env={"SEAMLINE_ISA": "plain"}).answer == expected
+
+
+def test_tiles_that_take_turns_learn_180_classes_as_well_and_to_the_same_bits(tmp_path):
+    labels, train, test = annotated.synthetic(seed=11, bands=8, size=96, cell=10, noise=0.9)
+    job = write(train, tmp_path / "train"), "--labels", labels, "--validate", write(test[:2], tmp_path / "test")
+    awake, rotating = jobs.learn(*job), jobs.learn(*job, "--turns", 3, "--threads", 3, "--shards", 7)
+    assert rotating.done["status"] == "converged" and accuracy_of(rotating) > accuracy_of(awake) - 0.003
+    assert jobs.learn(*job, "--turns", 3, "--threads", 1, "--shards", 1).answer == rotating.answer
+
+
+@pytest.mark.parametrize("turns, rounds, right, wrong", [(1, 70, 5, 64), (3, 70, 64, 5), (3, 40, 40, 5)])
+def test_the_checker_passes_over_a_lower_objective_only_if_it_is_a_samples(turns, rounds, right, wrong):
+    reports = [{"event": "round", "round": n, "objective": abs(n - 5), "weights_digest": n} for n in range(1, rounds + 1)]
+    done = {"event": "done", "status": "round_limit", "round": rounds, "stats": {"turns": turns}}
+    check.check_reports([*reports, reports[right - 1] | done | {"best_round": right}])
+    with pytest.raises(check.Broken, match="not the best weights"):
+        check.check_reports([*reports, reports[wrong - 1] | done | {"best_round": wrong}])
 
 
 def test_units_copies_and_constants_among_the_bands_do_not_matter(small, trained, tmp_path):

@@ -1,9 +1,13 @@
 """`seamline marginals` on grids, against tests/reweighted.py."""
+import json
+
 import numpy as np
 import pytest
+import rasterio
 
 import check
 import jobs
+import rasters
 import reweighted
 
 
@@ -111,6 +115,35 @@ def test_180_classes_take_at_most_120_bytes_a_cut_edge_a_round(temperature, roun
         assert job.done["status"] == "converged" and abs(job.labels - whole.labels).max() < 0.01
 
 
+def test_tiles_with_a_margin_find_the_same_beliefs_in_a_few_rounds_and_bytes():
+    model = "mosaic:80x130,seed=3", "--temperature", 50
+    slow, fast = jobs.marginals(*model, "--tile", 48), jobs.marginals(*model, "--tile", 64, "--threads", 3, "--shards", 4)
+    assert fast.done["status"] == "converged" and 4 * fast.done["round"] < slow.done["round"]
+    assert abs(fast.labels - slow.labels).max() < 0.005
+    assert abs(fast.done["log_z_bound"] - slow.done["log_z_bound"]) < 0.001 * 80 * 130
+    assert fast.done["stats"]["border_bytes"] <= 120 * fast.done["stats"]["cut_edges"] * fast.done["round"]
+    assert jobs.marginals(*model, "--tile", 64, "--threads", 1, "--shards", 1).answer == fast.answer
+
+
+@pytest.mark.parametrize("tile", [16, 64])
+def test_the_likeliest_classes_can_be_written_alone_with_their_codes(tmp_path, tile):
+    logits = np.random.default_rng(0).normal(0, 2, (5, 40, 70)).astype(np.float32)
+    logits[:, 3:9, 4:20] = np.nan
+    codes = np.array([11, 300, 7, 42, 90])
+    (tmp_path / "legend.json").write_text(json.dumps({"classes": [{"name": f"c{c}", "value": int(c)} for c in codes]}))
+    model = rasters.write(tmp_path / "in.tif", logits), "--scores", "logits", "--smoothing", 0.5, "--tile", tile
+    model = *model, "--legend", tmp_path / "legend.json", "--trust-input"
+    whole, top = jobs.marginals(*model).labels, jobs.marginals(*model, "--top", 2).labels
+    has_data, order = ~np.isnan(logits[0]), np.argsort(-whole, axis=2, kind="stable")[..., :2]
+    assert np.array_equal(top[has_data], np.dstack([codes[order], np.take_along_axis(whole, order, 2)])[has_data])
+    assert np.isnan(top[~has_data]).all()
+    jobs.succeed("marginals", *model, "--top", 2, "-o", tmp_path / "top.tif", "--confidence", tmp_path / "sure.tif")
+    with rasterio.open(tmp_path / "top.tif") as file, rasterio.open(tmp_path / "sure.tif") as sure:
+        assert file.descriptions == ("class 1", "class 2", "probability 1", "probability 2")
+        assert np.array_equal(np.dstack(file.read()), top, equal_nan=True)
+        assert np.array_equal(sure.read(1), top[..., 2], equal_nan=True)
+
+
 @pytest.mark.parametrize(
     "options, word",
     [
@@ -119,6 +152,8 @@ def test_180_classes_take_at_most_120_bytes_a_cut_edge_a_round(temperature, roun
         (("--row-share", "1"), "share"),
         (("--max-rounds", "0"), "max-rounds"),
         (("--tile", "0"), "tile"),
+        (("--top", "0"), "top"),
+        (("--top", "4"), "top"),
     ],
 )
 def test_bad_settings(tmp_path, options, word):

@@ -230,6 +230,12 @@ def test_long_chains_with_huge_entries(tmp_path, batch):
         assert job.done["gap"] is None or best - score <= job.done["gap"] * (ceiling - best) + error
 
 
+@pytest.mark.known_bug("M75", certain=False)
+def test_a_log_z_near_a_trillion_is_bounded_within_its_rounding(tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "SEED", 615203)
+    test_long_chains_with_huge_entries(tmp_path, 40)
+
+
 @pytest.mark.parametrize("batch", range(BATCHES))
 def test_weighted_chains_with_both_kinds_of_mask(tmp_path, batch):
     """M66, M71, M72. A job may fail only if the best labeling pays huge entries, and whatever it reports must be true."""

@@ -16,7 +16,8 @@ ROOT = Path(__file__).resolve().parent.parent
 # The crates that each crate may depend on. A new crate must find its place here.
 MAY_USE = {
     "model": set(),
-    "grid-labeling": {"model"},
+    "wavefront": {"model"},
+    "grid-labeling": {"model", "wavefront"},
     "region-graphs": {"model"},
     "grid-marginals": {"model"},
     "learn": {"model", "region-graphs", "grid-marginals"},
@@ -28,15 +29,15 @@ MAY_USE = {
     "raster": {"model", "io", "store", "publish"},
     "job": {"publish", "learn", "grid-marginals", "raster", "model", "region-graphs", "grid-labeling", "io"},
     "upgrade": {"learn", "protocol"},
-    "node": {"model", "protocol", "import", "io", "job", "publish", "upgrade"},
+    "node": {"model", "protocol", "import", "io", "job", "publish", "store", "upgrade"},
     "cli": {"publish", "learn", "model", "grid-labeling", "io", "job", "node"},
     "python": {"model", "io", "raster", "job", "node", "cli"},
     "sim": {"model", "grid-labeling", "protocol", "import", "io", "job"},
 }
 
 # These know nothing of files, sockets, threads or time, and so take only libraries that do not either.
-PURE = ("model", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol", "import")
-PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand fearless_simd postcard rmp-serde serde serde_json thiserror twox-hash zstd".split())
+PURE = ("model", "wavefront", "region-graphs", "grid-labeling", "grid-marginals", "learn", "protocol", "import")
+PURE_LIBRARIES = set("blake3 bytemuck bytes crc32fast fastrand fearless_simd memchr postcard rmp-serde serde serde_json smallvec thiserror twox-hash zstd".split())
 
 # What a crate's own code may not reach in the standard library. A `Duration` is a number, not a clock.
 WORLD = r"fs|io|net|os|process|env|thread|time::(?!Duration\b)\w+"

@@ -3,6 +3,7 @@ import numpy as np
 import pytest
 
 import jobs
+import rasters
 import scenes
 
 SIZE, TILE, GAP = 512, 64, 0.0003
@@ -52,8 +53,31 @@ def test_without_multipliers_both_checks_fail(exact):
     assert seams_stand_out(split, exact)
 
 
-@pytest.mark.parametrize("tile", [1000, pytest.param(64, marks=pytest.mark.known_bug("M12"))], ids=["control", "tiles of 64"])
+@pytest.mark.parametrize("name", ["strait-180-t64", "strait-table-t64"])
+def test_a_small_grid_goes_on_from_the_messages_of_its_lifts(tmp_path, name):
+    done = jobs.label(scenes.make(name, 1).write(tmp_path), *scenes.options(name), "--max-rounds", 12).done
+    assert done["status"] == "converged", done["gap"]
+
+
+@pytest.mark.parametrize("tile", [1000, 64], ids=["control", "tiles of 64"])
 def test_a_grid_that_is_proven_in_one_tile_is_proven_in_several(tmp_path, tile):
     """M12. docs/guarantees.md: "Splitting a grid into tiles costs nothing". The scene is one of the project's own."""
     done = jobs.label(scenes.make("strait-t64", 1).write(tmp_path), "--tile", tile).done
     assert done["status"] == "converged", f"{done['status']} with a gap of {done['gap']}"
+
+
+def test_a_wide_area_in_which_two_labels_nearly_tie_is_proven_by_its_lifts(tmp_path):
+    """What rounding takes off the loser's costs adds up to more than the winner's lead."""
+    logits = np.random.default_rng(1).normal(0, 0.02, (2, 256, 256))
+    model = rasters.write(tmp_path / "logits.tif", (logits - logits.mean((1, 2), keepdims=True)).astype("float32"))
+    done = jobs.label(model, "--scores", "logits", "--smoothing", 2, "--tile", 128, "--trust-input", "--max-rounds", 6).done
+    assert done["status"] == "converged", done["gap"]
+
+
+def test_a_label_that_is_seldom_the_best_gains_nothing_by_rounding(tmp_path):
+    """It has more costs above 0 than its rival, and so more to lose by rounding down."""
+    lead = 0.1 - np.random.default_rng(1).gamma(0.3, 0.1 / 0.3, (256, 256))
+    model = rasters.write(tmp_path / "logits.tif", np.stack([lead - lead.mean() + 0.0002, 0 * lead]).astype("float32"))
+    job = jobs.label(model, "--scores", "logits", "--smoothing", 5, "--tile", 128, "--trust-input", "--max-rounds", 6)
+    assert job.done["status"] == "converged", job.done["gap"]
+    assert not job.labels.any()

@@ -1,6 +1,7 @@
 """The weights and maps of earlier releases still open. tests/corpus has them."""
 
 import json
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +11,7 @@ import rasterio
 import corpus
 import jobs
 
-pytestmark = pytest.mark.parametrize("release", corpus.RELEASES)
+every_release = pytest.mark.parametrize("release", corpus.RELEASES)
 ENDINGS = ["tif", "vrt", "zarr"]
 
 
@@ -27,6 +28,7 @@ def read(path):
 
 
 @pytest.mark.parametrize("kind", ["grid", "penalty", "graph"])
+@every_release
 def test_old_weights_make_the_model_that_they_made_then(unpack, kind):
     """A later solver may end elsewhere within the tolerance, and marginals are approximate."""
     expected = unpack("weights")
@@ -38,6 +40,7 @@ def test_old_weights_make_the_model_that_they_made_then(unpack, kind):
 
 
 @pytest.mark.parametrize("kind", ["grid", "penalty", "graph"])
+@every_release
 def test_learning_takes_old_weights_to_start_from(unpack, kind):
     expected = unpack("weights")
     jobs.succeed(*expected[f"{kind}.json"]["command"].split(), "--weights", f"weights/{kind}.json", "-o", "new.json")
@@ -47,6 +50,7 @@ def test_learning_takes_old_weights_to_start_from(unpack, kind):
 
 
 @pytest.mark.parametrize("ending", [*ENDINGS, "npy"])
+@every_release
 def test_an_old_map_is_scored_as_it_was_then(unpack, ending):
     expected = unpack("maps")[f"label.{ending}"]
     assert corpus.digest_of_file(Path(f"maps/label.{ending}")) == expected["digest"]
@@ -56,6 +60,7 @@ def test_an_old_map_is_scored_as_it_was_then(unpack, ending):
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
+@every_release
 def test_old_maps_serve_as_pins_and_as_probabilities(unpack, ending):
     command = unpack("maps")[f"label.{ending}"]["command"].split()
     jobs.succeed(*command, "--smoothing", 0, "--pins", f"maps/label.{ending}", "-o", "pinned.npy")
@@ -68,6 +73,7 @@ def test_old_maps_serve_as_pins_and_as_probabilities(unpack, ending):
 
 @pytest.mark.parametrize("goal", ["label", "marginals"])
 @pytest.mark.parametrize("ending", ENDINGS)
+@every_release
 def test_the_command_that_wrote_an_old_map_replaces_it(unpack, goal, ending):
     expected = unpack("maps")
     names = f"{goal}.{ending}", f"{goal}-confidence.{ending}"
@@ -78,3 +84,18 @@ def test_the_command_that_wrote_an_old_map_replaces_it(unpack, goal, ending):
     for name in names:
         replaced, fresh = (corpus.digest_of_file(Path(folder, name)) for folder in ("maps", "fresh"))
         assert expected[name]["digest"] != replaced == fresh
+
+
+@pytest.mark.parametrize("ending", [*ENDINGS, "npy"])
+@pytest.mark.parametrize("release", corpus.TAGGED)
+def test_an_old_map_is_updated_from_its_proof_and_goes_back_to_a_kept_version(unpack, ending):
+    expected, out = unpack("updates"), f"updates/map.{ending}"
+    first, second = expected[out]
+    kept = shutil.copytree("updates", "copy") + f"/map.{ending}"
+    jobs.succeed("versions", kept, "--restore", 1)
+    assert corpus.digest_of_file(Path(kept)) == first["digest"] != second["digest"]
+
+    command = *expected["command"].split(), "--update", "--pins", "updates/both.tif", "-o", out, "--json"
+    update = jobs.events_of(jobs.succeed(*command))[-1]["update"]
+    assert (update["parent"], update["parent_digest"]) == (2, second["report"]["digest"])
+    assert (update["changed_tiles"], update["undone_tiles"]) == (1, 0) and update["changed_pixels"] >= 60

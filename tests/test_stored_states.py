@@ -9,7 +9,8 @@ import pytest
 import corpus
 import jobs
 
-pytestmark = pytest.mark.parametrize("release", corpus.RELEASES)
+every_release = pytest.mark.parametrize("release", corpus.RELEASES)
+converted = pytest.mark.parametrize("release", corpus.CONVERTED)
 
 
 @pytest.fixture
@@ -19,6 +20,10 @@ def expected(release, tmp_path, monkeypatch):
     return corpus.unpack(release, "state", tmp_path)
 
 
+def has_this_engine(expected):
+    return expected["label"]["report"]["engine"] in jobs.succeed("--version")
+
+
 def fetch(folder):
     """The report, and the digest of the file."""
     (report,) = jobs.events_of(jobs.succeed("fetch", "--state", folder, "-o", "out.npy", "--json"))
@@ -26,12 +31,14 @@ def fetch(folder):
 
 
 @pytest.mark.parametrize("name", ["label", "marginals", "raster"])
+@every_release
 def test_a_finished_job_is_fetched_without_its_input(expected, name):
     report, digest = fetch(f"state/{name}")
     assert (report["digest"], digest) == (expected[name]["report"]["digest"], expected[name]["digest"])
 
 
 @pytest.mark.parametrize("name", ["label", "marginals", "raster"])
+@every_release
 def test_the_command_of_a_finished_job_writes_its_old_result(release, expected, name, tmp_path):
     spec = Path(f"state/{name}/job.json")
     spec.write_text(spec.read_text().replace(f"/var/corpus/{release}", str(tmp_path)))
@@ -46,15 +53,19 @@ def test_the_command_of_a_finished_job_writes_its_old_result(release, expected, 
 
 
 @pytest.mark.parametrize("change", [("seed=1", "seed=2"), ("32", "48"), ("--tile", "--window 0,0,8x8 --tile")])
+@every_release
 def test_another_command_is_not_given_the_old_result(expected, change):
     process = jobs.run(*expected["label"]["command"].replace(*change).split(), "--state", "state/label", "-o", "x.npy")
-    assert process.returncode == 2 and "may differ" in process.stderr and not Path("x.npy").exists()
+    reason = "other settings" if has_this_engine(expected) else "may differ"
+    assert process.returncode == 2 and reason in process.stderr and not Path("x.npy").exists()
 
 
+@every_release
 def test_an_unfinished_job_says_how_to_run_it_again_and_serves_its_saved_round(expected):
     unfinished = expected["unfinished"]
-    process = jobs.run(*unfinished["command"].split(), "--state", "state/unfinished", "-o", "out.npy")
-    assert process.returncode == 2 and "fetch --state" in process.stderr and "an empty folder" in process.stderr
+    if not has_this_engine(expected):
+        process = jobs.run(*unfinished["command"].split(), "--state", "state/unfinished", "-o", "out.npy")
+        assert process.returncode == 2 and "fetch --state" in process.stderr and "an empty folder" in process.stderr
     report, digest = fetch("state/unfinished")
     assert report["score"] >= unfinished["by_round"][str(unfinished["shown"])]["report"]["score"]
     assert digest == unfinished["by_round"][str(report["round"])]["digest"]
@@ -62,6 +73,7 @@ def test_an_unfinished_job_says_how_to_run_it_again_and_serves_its_saved_round(e
 
 @pytest.mark.parametrize("call", ["mkdir", "write", "fsync", "rename", "unlink", "rmdir"])
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace, to kill the program at a system call")
+@converted
 def test_a_conversion_that_is_killed_at_any_call_loses_nothing(expected, call):
     for count in itertools.count(1):
         folder = shutil.copytree("state/label", Path(f"killed-{count}"))
@@ -73,6 +85,7 @@ def test_a_conversion_that_is_killed_at_any_call_loses_nothing(expected, call):
     assert count > 1
 
 
+@converted
 def test_a_conversion_that_fails_leaves_the_old_folder_as_it_was(expected):
     Path("state/label/files/999999999999.log").mkdir()
     before = {path: path.is_file() and path.read_bytes() for path in Path("state").rglob("*")}
@@ -81,6 +94,7 @@ def test_a_conversion_that_fails_leaves_the_old_folder_as_it_was(expected):
     assert {path: path.is_file() and path.read_bytes() for path in Path("state").rglob("*")} == before
 
 
+@converted
 def test_an_old_copy_that_is_put_over_the_converted_folder_is_refused_and_left_alone(expected):
     backup = shutil.copytree("state/label", "backup")
     fetch("state/label")

@@ -48,7 +48,8 @@ def test_a_picture_holds_the_same_labels(tmp_path):
 def test_a_terminal_gets_a_bar(tmp_path):
     screen, terminal = pty.openpty()
     fcntl.ioctl(terminal, termios.TIOCSWINSZ, struct.pack("4H", 24, 100, 0, 0))
-    process = start(SMALL, "-o", tmp_path / "x.npy", stdout=terminal, stderr=terminal, env=os.environ | {"TERM": "xterm"})
+    long_enough = "mosaic:1500x1500,seed=2,noise=24", "--threads", 1
+    process = start(*long_enough, "-o", tmp_path / "x.npy", stdout=terminal, stderr=terminal, env=os.environ | {"TERM": "xterm"})
     os.close(terminal)
     shown = b""
     try:

@@ -8,8 +8,9 @@ labels. From those and the model, its part of the score and of the bound are wor
 pixels and for the edges to the right of them and below, so the parts of all tiles add up to the job's figures.
 Multipliers move score between tiles, so one tile's part of the bound may well be below its part of the score.
 
-The model is a mosaic, a folder of arrays, or byte probabilities in a Zarr array with a guide in another, as survey.py
-writes them. For those, repeat the job's `--smoothing` and `--guide`.
+The model is a mosaic, a folder of arrays, or byte probabilities in a Zarr array with a guide in another, as survey.py and
+watershed.py write them. For those, repeat the job's `--smoothing`, `--guide` and `--legend`. Most tiles of such a map may
+have no data, so the sample is drawn from those that have some.
 
 Windows, for a mosaic: labels around the corners of tiles, half of them where shards meet, are held against the truth.
 A seam must have no more wrong pixels beside it than any other line, and no more borders that are not in the truth.
@@ -18,10 +19,13 @@ Twenty windows find only gross seams: for the small effect of leaving tiles unco
 The program is SEAMLINE_BIN, or this checkout's release build. Exits 1 on the first broken promise.
 """
 import argparse
+import itertools
 import json
 import math
+import os
 import random
 import tempfile
+import urllib.request
 from pathlib import Path
 
 import numpy as np
@@ -69,6 +73,33 @@ class Folder:
         return check.Grid(scratch)
 
 
+class Tree(check.Grid):
+    """A grid whose penalty is the number of levels at which two classes lie in different groups, the classes being the first."""
+
+    def __init__(self, folder, paths):
+        super().__init__(folder)
+        depth = max(map(len, paths))
+        levels = [range(len(paths))] + [[(*path, i)[: depth - up] for i, path in enumerate(paths)] for up in range(depth)]
+        self.levels = [[np.flatnonzero([key == other for other in keys]) for key in dict.fromkeys(keys)] for keys in levels]
+        self.penalty = sum(np.array([[a != b for a in keys] for b in keys], np.int64) for keys in levels)
+
+    def _least_edge_cost(self, first, second, strength):
+        """Two classes of one group pay no more than its level."""
+        costs = [(first + second).min(1), first.min(1) + second.min(1) + strength * len(self.levels)]
+        for level, groups in enumerate(self.levels[1:], 1):
+            costs += [first[:, group].min(1) + second[:, group].min(1) + strength * level for group in groups]
+        return np.minimum.reduce(costs)
+
+
+def readable(name):
+    """A bucket must be one that anybody may read at AWS_ENDPOINT_URL, as store.py's is. That takes fsspec and aiohttp."""
+    return name.replace("s3:/", os.environ["AWS_ENDPOINT_URL"], 1) if str(name).startswith("s3://") else name
+
+
+def content_of(name):
+    return urllib.request.urlopen(readable(name)).read() if "://" in str(name) else Path(name).read_bytes()
+
+
 class Probabilities:
     """Byte probabilities and their guide, made into a model by the formulas in docs/rasters.md.
 
@@ -79,19 +110,26 @@ class Probabilities:
     REACH, TOP = 57343, 32766
     # A step has 2^this units.
     SCORE_SHIFT = 10
+    # A hole has class 0 in the model, and this label in the map.
+    HOLE = 255
 
-    def __init__(self, name, smoothing, guide):
+    def __init__(self, name, smoothing, guide, legend=None):
         import zarr
 
         require(guide and smoothing and 2 <= 8 * smoothing <= 1024, "give the job's --guide, and its --smoothing, from 1/4 to 128")
         self.fraction_bits = int(np.log2(self.REACH / (4 * smoothing))) + self.SCORE_SHIFT
-        self.probabilities, self.guide = zarr.open_array(name, mode="r"), zarr.open_array(guide, mode="r")
-        self.shape, self.strength = self.probabilities.shape[1:], int(smoothing * 2**self.fraction_bits)
-        self.options = "--scores", "probabilities", "--smoothing", smoothing, "--guide", guide
+        self.probabilities, self.guide = zarr.open_array(readable(name), mode="r"), zarr.open_array(readable(guide), mode="r")
+        self.options = "--scores", "probabilities", "--smoothing", smoothing, "--guide", guide, *(("--legend", legend) if legend else ())
+        classes = json.loads(content_of(legend))["classes"] if legend else [{}] * self.probabilities.shape[0]
+        self.paths = [tuple(filter(None, entry.get("group", "").split("/"))) for entry in classes]
+        levels = 1 + max(map(len, self.paths))
+        self.shape, self.strength = self.probabilities.shape[1:], int(smoothing * 2**self.fraction_bits / levels)
+        # As xarray reads it, the fill value of an array of version 2 with named dimensions is its nodata value.
+        self.nodata = self.guide.fill_value if "_ARRAY_DIMENSIONS" in self.guide.attrs else None
         # The guide's contrast is measured in the middle of each of 8 x 8 cells.
         rows, columns = (self.middles(length) for length in self.shape)
-        squares = [square for y in rows for x in columns for square in self.squared_differences((y, x))]
-        self.sharpness = sum(square.size for square in squares) / (4 * sum(square.sum() for square in squares))
+        squares = np.concatenate([square.compressed() for y in rows for x in columns for square in self.squared_differences((y, x))])
+        self.sharpness = squares.size / (4 * squares.sum())
 
     @staticmethod
     def middles(length):
@@ -100,20 +138,28 @@ class Probabilities:
         return [slice(start, start + 64) for start in starts]
 
     def squared_differences(self, part):
+        """Across and down. They are masked where the guide has no data."""
         image = self.guide[(slice(None), *part)].astype(np.float64)
-        return [(np.diff(image, axis=axis) ** 2).sum(0) for axis in (2, 1)]
+        image = np.ma.array(image, mask=np.broadcast_to((image == self.nodata).all(0), image.shape))
+        return [(np.ma.diff(image, axis=axis) ** 2).sum(0) for axis in (2, 1)]
+
+    def has_data(self, window):
+        return self.probabilities[(slice(None), *slices(window))].any()
 
     def grid(self, window, scratch):
-        units, step = 2**self.fraction_bits, 2**self.SCORE_SHIFT
-        scores = units * np.log(np.maximum(self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0).astype(float), 0.25))
-        np.save(scratch / "scores.npy", self.TOP * step - np.int64(scores.max(2, keepdims=True) - scores))
-        for name, squares in zip(("right", "down"), self.squared_differences(slices(window))):
-            np.save(scratch / f"{name}.npy", np.int32(self.strength / (1 + squares * self.sharpness) ** 2))
-        grid = check.Grid(scratch)
-        # A pixel may lose two units or a part of its cost, and each of its two edges a unit.
-        grid.allowance, grid.lost_part = 4, 2.0**-12
+        units, top = 2**self.fraction_bits, self.TOP << self.SCORE_SHIFT
+        values = self.probabilities[(slice(None), *slices(window))].transpose(1, 2, 0)
+        holes, scores = ~values.any(2), units * np.log(np.maximum(values.astype(float), 0.25))
+        scores[holes] = -top * (np.arange(values.shape[2]) > 0)
+        np.save(scratch / "scores.npy", top - np.int64(scores.max(2, keepdims=True) - scores))
+        is_cut = holes[:, :-1] | holes[:, 1:], holes[:-1] | holes[1:]
+        for name, squares, cut in zip(("right", "down"), self.squared_differences(slices(window)), is_cut):
+            np.save(scratch / f"{name}.npy", np.int32(self.strength / (1 + squares.filled(0) * self.sharpness) ** 2) * ~cut)
+        grid = Tree(scratch, self.paths)
+        # A pixel may lose two units or a part of its cost, and each of its two edges a unit for each level.
+        grid.allowance, grid.lost_part = 2 + 2 * len(grid.levels), 2.0**-12
         # The job's logarithms are those of a float32.
-        grid.error, grid.offsets = units * 2.0**-20, scores.max(2) - self.TOP * step
+        grid.error, grid.offsets, grid.holes = units * 2.0**-20, scores.max(2) - top, holes
         return grid
 
 
@@ -125,13 +171,15 @@ def slices(window):
 class Job:
     """A finished job, as its cluster shows it to any client. A window is (top, left, height, width)."""
 
-    def __init__(self, name, cluster, scratch, smoothing=None, guide=None):
+    def __init__(self, name, cluster, scratch, smoothing=None, guide=None, legend=None):
         self.name, self.cluster, self.scratch = name, cluster, Path(scratch)
         self.status = self.ask("status")
         require(self.status["state"] == "done", f"the job is {self.status['state']}, not done")
         model = self.status["model"]
         if model.endswith(".zarr"):
-            self.model = Probabilities(model, smoothing, guide)
+            self.model = Probabilities(model, smoothing, guide, legend)
+            reported = self.status["done"]["guide_mean_square"]
+            require(math.isclose(4 * reported * self.model.sharpness, 1, rel_tol=1e-6), f"the guide's sample does not give {reported}")
         else:
             self.model = Mosaic(model) if model.startswith("mosaic:") else Folder(model)
         self.edge = self.status["done"]["tile"]
@@ -155,7 +203,20 @@ class Job:
             multipliers = dict(file)
         # From here on, a unit is one of the model's steps.
         claim["shift"] = multipliers["shift"] = claim["shift"] - self.model.fraction_bits
-        return claim, self.model.grid(window, self.scratch), self.labels(window), multipliers
+        grid, labels = self.model.grid(window, self.scratch), self.labels(window)
+        if hasattr(grid, "holes"):
+            require(((labels == self.model.HOLE) == grid.holes).all(), f"the holes of the tile at {at} are not those of its input")
+            labels[grid.holes] = 0
+        return claim, grid, labels, multipliers
+
+    def sample(self, count, rng):
+        """The numbers of so many tiles, row by row. Unless that is all of them, tiles without data are passed over."""
+        tiles = self.rows * self.columns
+        if count >= tiles or not hasattr(self.model, "has_data"):
+            return rng.sample(range(tiles), min(count, tiles))
+        drawn = rng.sample(range(tiles), min(100 * count, tiles))
+        windows = ((tile, (tile // self.columns * self.edge, tile % self.columns * self.edge, self.edge, self.edge)) for tile in drawn)
+        return list(itertools.islice((tile for tile, window in windows if self.model.has_data(window)), count))
 
     def shard(self, row, column):
         """Tiles are numbered by halving the longer side again and again, and shards are even ranges of the numbers."""
@@ -215,7 +276,7 @@ def check_tiles(job, count, rng, pixels=()):
     """Checks so many random tiles, and those under the given pixels."""
     sums, done, tiles = [], job.status["done"], job.rows * job.columns
     chosen = {row // job.edge * job.columns + column // job.edge for row, column in pixels}
-    for tile in sorted(chosen.union(rng.sample(range(tiles), min(count, tiles)))):
+    for tile in sorted(chosen.union(job.sample(count, rng))):
         evidence = job.evidence(*divmod(tile, job.columns))
         sums.append(check_tile(*evidence))
     shift, (score, bound, proved, offset) = evidence[0]["shift"], map(sum, zip(*sums))
@@ -262,9 +323,9 @@ def rates_by_line(job, windows):
     return {"wrong pixels": (wrong[:-1] + wrong[1:]) / 2, "false borders": false_borders}
 
 
-def audit(name, cluster, tiles, windows, seed, pixels=(), smoothing=None, guide=None):
+def audit(name, cluster, tiles, windows, seed, pixels=(), smoothing=None, guide=None, legend=None):
     with tempfile.TemporaryDirectory(prefix="seamline-") as scratch:
-        job, rng = Job(name, cluster, scratch, smoothing, guide), random.Random(seed)
+        job, rng = Job(name, cluster, scratch, smoothing, guide, legend), random.Random(seed)
         print(f"job {name}: {job.status['model']}, digest {job.status['done']['digest']}; sampling with --seed {seed}")
         if tiles or pixels:
             check_tiles(job, tiles, rng, pixels)
@@ -282,8 +343,9 @@ if __name__ == "__main__":
     cli.add_argument("--at", action="append", default=[], metavar="ROW,COLUMN", help="a pixel whose tile is checked too")
     cli.add_argument("--smoothing", type=float)
     cli.add_argument("--guide")
+    cli.add_argument("--legend")
     a = cli.parse_args()
     try:
-        audit(a.job, a.cluster, a.tiles, a.windows, a.seed, [map(int, at.split(",")) for at in a.at], a.smoothing, a.guide)
+        audit(a.job, a.cluster, a.tiles, a.windows, a.seed, [map(int, at.split(",")) for at in a.at], a.smoothing, a.guide, a.legend)
     except check.Broken as broken:
         raise SystemExit(f"broken: {broken}")

@@ -85,7 +85,7 @@ class Bucket(http.server.ThreadingHTTPServer):
         return folder
 
     def listing(self, query: dict[str, str]) -> Answer:
-        prefix, after = query.get("prefix", ""), query.get("continuation-token", "")
+        prefix, after = query.get("prefix", ""), query.get("continuation-token", query.get("start-after", ""))
         shown = lambda key: prefix + "".join(key[len(prefix) :].partition("/")[:2]) if "delimiter" in query else key
         names = sorted(name for name in {shown(key) for key in self.objects if key.startswith(prefix)} if name > after)
         entries = [
@@ -107,7 +107,8 @@ class Bucket(http.server.ThreadingHTTPServer):
                 return self.listing(query)
             if "delete" in query:
                 keys = re.findall("<Key>(.*?)</Key>", request.body.decode())
-                self.objects = {name: it for name, it in self.objects.items() if name not in keys}
+                for name in keys:
+                    self.objects.pop(name, None)
                 return (
                     200,
                     {},

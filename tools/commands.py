@@ -2,13 +2,15 @@
 import os
 import re
 import subprocess
+from collections.abc import Iterator
 
 import jobs
 
 PREFACE = """\
 # The commands
 
-This is the program's own `--help`. `tools/commands.py` writes the page, and a test fails if the two differ.
+This page is generated from the program's `--help`, which also gives an example of each command. A flag is described only where it first appears.
+The Python package's command adds [`predict`](networks.md) and [the commands for vector files](polygons.md).
 
 | Exit code | Meaning |
 |---|---|
@@ -27,17 +29,39 @@ def help_of(*command):
     return said.stdout
 
 
-def sections(*command):
-    text = help_of(*command)
-    lines = "\n".join(line.rstrip() for line in text.splitlines())
-    yield f"## {' '.join(['seamline', *command])}\n\n```text\n{lines}\n```\n"
-    listed = text.partition("\nCommands:\n")[2].partition("\n\n")[0]
-    for name in re.findall(r"^  (?!help )([a-z]+) ", listed, re.MULTILINE):
-        yield from sections(*command, name)
+def without_repeats(paragraph: str, described: dict[str, list[str]], repeated: list[str]) -> str:
+    """A paragraph of help, less the entries that were last `described` in the same words. Their flags go into `repeated`."""
+    title, *entries = re.split(r"\n(?= {2,6}[-<[])", paragraph)
+    new = []
+    for entry in entries:
+        name = next(word for word in entry.split() if not word.endswith(","))
+        if name == "--help" or entry.split() == [name]:
+            continue
+        if described.get(name) != entry.split():
+            described[name] = entry.split()
+            new.append(entry)
+        elif name.startswith("--"):
+            repeated.append(f"`{name}`")
+    return "\n".join([title, *new]) if new or not entries else ""
+
+
+def sections(described: dict[str, list[str]], *command: str) -> Iterator[str]:
+    text = "\n".join(line.rstrip() for line in help_of(*command).splitlines())
+    if listed := text.partition("\nCommands:\n")[2].partition("\n\n")[0]:
+        for name in re.findall(r"^  (?!help )([a-z]+) ", listed, re.MULTILINE):
+            yield from sections(described, *command, name)
+        return
+    text = text.partition("\n\nFor example:")[0]
+    if command != ("label",):
+        text = re.sub(r"MODEL is one of:(\n.+)+", "MODEL is any that `label` takes.", text)
+    repeated: list[str] = []
+    lines = "\n\n".join(filter(None, [without_repeats(part, described, repeated) for part in text.split("\n\n")]))
+    also = f"\nIt also takes {', '.join(repeated)}.\n" if repeated else ""
+    yield f"## {' '.join(['seamline', *command])}\n\n```text\n{lines}\n```\n{also}"
 
 
 def reference():
-    return "\n".join([PREFACE, *sections()])
+    return "\n".join([PREFACE, *sections({})])
 
 
 if __name__ == "__main__":

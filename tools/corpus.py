@@ -12,6 +12,10 @@ from numpy.typing import NDArray
 
 FOLDER = Path(__file__).resolve().parent.parent / "tests/corpus"
 RELEASES = sorted(path.name for path in FOLDER.iterdir() if path.is_dir())
+# Those whose clusters and `--state` folders have an earlier disk format, and whose maps have neither log nor proof.
+CONVERTED = ["0.2.0", "0.3.0"]
+TAGGED = [release for release in RELEASES if release not in CONVERTED]
+BUCKET = "corpus"
 
 # The settings of every `predict` store.
 WINDOW, HALO = 32, 8

@@ -22,6 +22,7 @@ import numpy as np
 import rasterio
 
 import corpus
+import stores
 
 PROGRAM = sys.argv[1]
 RELEASE = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
@@ -141,6 +142,20 @@ def maps() -> Any:
     return expected | {"label.png": {"command": f"label {RASTER}"} | written(f"label {RASTER}", "maps/label.png")}
 
 
+def updates() -> Any:
+    """Maps of two versions, with their logs and proofs. The second has the first of two corrections."""
+    with rasterio.open("inputs/annotations.tif") as truth:
+        wrong, profile = (truth.read() + 1) % 3, truth.profile | {"nodata": 255, "compress": "deflate"}
+    pins = np.full_like(wrong, 255)
+    for name, square in [("first", np.s_[:, 20:28, 20:28]), ("both", np.s_[:, 132:140, 132:140])]:
+        pins[square] = wrong[square]
+        with rasterio.open(f"updates/{name}.tif", "w", **profile) as file:
+            file.write(pins)
+    lines = [f"label {RASTER}", f"label {RASTER} --update --pins updates/first.tif"]
+    names = [f"updates/map.{ending}" for ending in ("tif", "vrt", "zarr", "npy")]
+    return {"command": lines[0]} | {name: [written(line, name) for line in lines] for name in names}
+
+
 def predict() -> Any:
     import onnx.parser
 
@@ -237,7 +252,9 @@ class Cluster:
         run(f"cluster recover {self.folder}")
 
     def result(self, job: str, goal: str) -> Any:
-        return written(self.line(f"fetch {job}"), f"{self.part}-fetched.{'json' if goal == 'learn' else 'npy'}")
+        output = f"{self.part}-fetched.{'json' if goal == 'learn' else 'npy'}"
+        Path(output).unlink(missing_ok=True)
+        return written(self.line(f"fetch {job}"), output)
 
     def contents(self, without_result: tuple[str, ...] = ()) -> Any:
         """All that clients can learn from it."""
@@ -291,7 +308,7 @@ def cluster() -> Any:
                 file.write(source.read())
         content = damaged.read_bytes()
         damaged.write_bytes(content[:20000] + bytes(2000) + content[22000:])
-        it.submit("failed", f"label {damaged} --scores logits")
+        it.submit("failed", f"label {damaged} --scores logits" + " --trust-input" * (RELEASE not in corpus.CONVERTED))
         until(lambda: it.status("failed")["state"] == "failed")
         damaged.unlink()
 
@@ -336,6 +353,24 @@ def own_etcd() -> Any:
             etcd.terminate()
 
 
+def store() -> Any:
+    """A cluster with a worker, which keeps its results, an input of many files and a map in an object store."""
+    it = Cluster("store")
+    with stores.s3(corpus.BUCKET) as bucket:
+        os.environ.update(bucket.env())
+        shutil.copytree("predict/function-finished.zarr", "store/bucket/inputs/scores.zarr")
+        bucket.upload("store/bucket")
+        line = f"label {bucket.url}/inputs/scores.zarr --scores probabilities --tile 32 -o {bucket.url}/maps/map.zarr"
+        roots = f"--allow-read {bucket.url}/inputs --allow-write {bucket.url}/maps"
+        with it.up(f"--nodes 3 --workers 1 --store {bucket.url}/cluster {roots}"):
+            begin(it)
+            it.finish("published", line, "user")
+            it.finish("merged", f"label {RASTER} --min-area 40 --upload", "user")
+            expected = it.contents() | {"command": line}
+        bucket.download("store/bucket")
+    return expected
+
+
 def recovered() -> Any:
     """n4 and n5 were missed by the recovery, and have not run since."""
     it = Cluster("recovered")
@@ -375,7 +410,8 @@ def merged() -> Any:
 
 
 def main() -> None:
-    parts = [inputs, weights, maps, predict, state, cluster, own_etcd, recovered, *[merged] * (RELEASE == "0.3.0")]
+    parts = [inputs, weights, maps, predict, state, cluster, recovered]
+    parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged]}.get(RELEASE, [updates, store])
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)
     for make in parts:

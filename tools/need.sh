@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs those of the named things that are missing: compiler, linters, venv, etcd, curl, chromium, faults.
+# Installs those of the named things that are missing: compiler, linters, venv, etcd, curl, chromium, faults, s3, promtool.
 # For Debian and Ubuntu.
 set -euo pipefail
 
@@ -37,6 +37,30 @@ install_fault_tools() {
     [ ${#missing[@]} = 0 ] || apt_install "${missing[@]}"
 }
 
+# Debian has no S3 server. conda-forge has MinIO, which is one static program.
+install_s3() {
+    local conda prefix
+    conda=$(command -v micromamba || command -v mamba || command -v conda) || {
+        echo "no minio, and no micromamba to install it with: nothing will be tested against a real S3 server"
+        return
+    }
+    echo "installing minio"
+    prefix=$(mktemp -d)
+    "$conda" create --quiet --yes --prefix "$prefix/env" --override-channels --channel conda-forge 'minio-server>=2024.12' >/dev/null
+    as_root install "$prefix/env/bin/minio" /usr/local/bin/minio
+    rm -r "$prefix"
+}
+
+# Older releases of Debian have it only in the server's package, which would start a service.
+install_promtool() {
+    local folder
+    folder=$(mktemp -d)
+    as_root apt-get update -qq || true
+    (cd "$folder" && { apt-get download -qq promtool || apt-get download -qq prometheus; } 2>/dev/null && dpkg -x ./*.deb .)
+    as_root install "$folder/usr/bin/promtool" /usr/local/bin/promtool
+    rm -r "$folder"
+}
+
 for thing in "$@"; do
     case $thing in
     compiler) { have cc && have c++; } || apt_install build-essential ;;
@@ -46,6 +70,8 @@ for thing in "$@"; do
     curl) have curl || apt_install curl ;;
     etcd) have etcd || install_etcd ;;
     faults) install_fault_tools ;;
-    *) echo "error: $thing is none of compiler, linters, venv, etcd, curl, chromium, faults" >&2; exit 2 ;;
+    promtool) have promtool || install_promtool ;;
+    s3) have minio || install_s3 ;;
+    *) echo "error: $thing is none of compiler, linters, venv, etcd, curl, chromium, faults, s3, promtool" >&2; exit 2 ;;
     esac
 done

@@ -6,7 +6,7 @@ from mkdocs.plugins import event_priority
 from mkdocs.structure.files import File
 
 ROOT = Path(__file__).resolve().parent.parent
-PUBLISHED = ("*.md", "docs/**/*.*", "journal/**/*.md", "deploy/README.md", "examples/*.py", "LICENSE", "CITATION.cff")
+PUBLISHED = ("*.md", "docs/**/*.*", "journal/**/*.md", "deploy/README.md", "deploy/alerts.yml", "examples/*.py", "LICENSE", "CITATION.cff")
 
 CODE_BLOCK = re.compile(r"(^```.*?^```$)", re.MULTILINE | re.DOTALL)
 PARAGRAPH_ABOVE_A_LIST = re.compile(r"(?<=\n\n)((?:(?!- |\d+\. ).+\n)+)(?=- |\d+\. )")

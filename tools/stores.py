@@ -1,4 +1,4 @@
-"""Stores on loopback: two S3 servers, Azure's emulator, a web server with TLS, and a proxy that misbehaves in front of either."""
+"""Stores on loopback: three S3 servers, Azure's emulator, a web server with TLS, and a proxy that misbehaves in front of either."""
 import asyncio
 import collections
 import contextlib
@@ -8,12 +8,14 @@ import http.client
 import http.server
 import ipaddress
 import logging
+import os
 import socket
 import ssl
 import subprocess
 import threading
 import time
 import urllib.parse
+from collections.abc import Iterator
 from pathlib import Path
 
 import boto3
@@ -52,16 +54,17 @@ class S3:
         endpoint = f"http://127.0.0.1:{port or self.port}"
         return {"AWS_ENDPOINT_URL": endpoint, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
 
-    def keys(self):
-        return [it["Key"] for it in self.client.list_objects_v2(Bucket=self.bucket).get("Contents", [])]
+    def keys(self, prefix=""):
+        pages = self.client.get_paginator("list_objects_v2").paginate(Bucket=self.bucket, Prefix=prefix)
+        return [it["Key"] for page in pages for it in page.get("Contents", [])]
 
     def upload(self, folder):
         for path in (path for path in Path(folder).rglob("*") if path.is_file()):
             self.client.put_object(Bucket=self.bucket, Key=str(path.relative_to(folder)), Body=path.read_bytes())
 
-    def download(self, folder):
+    def download(self, folder, prefix=""):
         """Copies every object. One that is deleted meanwhile is missing from the copy, as it is from the store."""
-        for key in self.keys():
+        for key in self.keys(prefix):
             try:
                 content = self.client.get_object(Bucket=self.bucket, Key=key)["Body"].read()
             except self.client.exceptions.NoSuchKey:
@@ -162,9 +165,31 @@ def strict_s3(bucket, folder):
 
 
 @contextlib.contextmanager
-def emulator(command, port):
+def real_s3(bucket: str, folder: Path) -> Iterator[S3]:
+    """MinIO, which `tools/need.sh s3` installs. It checks signatures, and of several racing conditional PUTs exactly one wins.
+
+    Unlike S3 it ignores the conditions of a copy and of a deletion, and takes a PUT with If-Match for a key that does not exist."""
+    port = free_port()
+    command = ["minio", "server", folder / "objects", "--address", f"127.0.0.1:{port}", "--certs-dir", folder / "certificates"]
+    settings = {"MINIO_ROOT_USER": KEY, "MINIO_ROOT_PASSWORD": SECRET, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CI_CD": "on"}
+    with emulator(command, port, os.environ | settings):
+        deadline = time.monotonic() + 60
+        while status_of(port, "/minio/health/cluster") != 200:
+            assert time.monotonic() < deadline, "minio does not start"
+            time.sleep(0.05)
+        yield S3(port, bucket)
+
+
+def status_of(port: int, path: str) -> int:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        connection.request("GET", path)
+        return connection.getresponse().status
+
+
+@contextlib.contextmanager
+def emulator(command, port, env=None):
     """Runs a store's own program until it is no longer needed."""
-    with subprocess.Popen([str(word) for word in command], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+    with subprocess.Popen([str(word) for word in command], env=env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
         try:
             while not is_listening(port):
                 assert process.poll() is None, f"{command[0]} has ended"

@@ -3,8 +3,8 @@
 import { LOGIN_KEY, login, ownPage, request } from "./api.js";
 import { element, hasEnded } from "./tables.js";
 
-// A node decodes no more for one request.
-const DOWNLOAD_PIXELS_MAX = 2048 * 2048;
+// The file is not compressed, and the browser holds all of it.
+const DOWNLOAD_PIXELS_MAX = 8192 * 8192;
 
 export async function logIn(token) {
   const response = await request("session", { method: "POST", headers: { Authorization: `Bearer ${token}` } });
@@ -26,6 +26,7 @@ export class Actions {
     parts.keep.onclick = () => this.#askToConfirm(false);
     parts.confirm.onclick = () => this.#attempt(() => this.#cancel());
     parts.download.onclick = () => this.#attempt(() => this.#download());
+    atlas.map.on("zoomstart", () => (parts.outcome.textContent = ""));
   }
 
   show(job) {
@@ -57,19 +58,12 @@ export class Actions {
     const { job, name } = this.#job;
     const { top, left, height, width } = this.atlas.windowInView();
     if (height * width > DOWNLOAD_PIXELS_MAX) {
-      throw new Error(`Zoom in to 4 megapixels or less, or get the whole map with: seamline fetch ${job} -o labels.tif`);
+      throw new Error(`Zoom in to 64 megapixels or less, or get the whole map with: seamline fetch ${job} -o labels.tif`);
     }
-    const response = await request(`jobs/${job}/labels?window=${top},${left},${height}x${width}`);
-    const href = URL.createObjectURL(new Blob([npyHeader(height, width, response.headers.get("Seamline-Dtype")), await response.blob()]));
-    const download = `${name ?? job}-round-${response.headers.get("Seamline-Round")}-at-${top}-${left}.npy`;
+    const response = await request(`jobs/${job}/map.tif?window=${top},${left},${height}x${width}`);
+    const href = URL.createObjectURL(await response.blob());
+    const download = `${name ?? job}-round-${response.headers.get("Seamline-Round")}-at-${top}-${left}.tif`;
     element("a", { href, download }).click();
     URL.revokeObjectURL(href);
   }
-}
-
-// NumPy's format, version 1.0: a magic string, the length of the text that follows, and that text, 128 bytes in all.
-function npyHeader(height, width, dtype) {
-  const descr = dtype === "uint16" ? "<u2" : "|u1";
-  const text = `{'descr': '${descr}', 'fortran_order': False, 'shape': (${height}, ${width}), }`.padEnd(117) + "\n";
-  return new Blob([new Uint8Array([0x93]), "NUMPY", new Uint8Array([1, 0, text.length, 0]), text]);
 }

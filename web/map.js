@@ -64,11 +64,29 @@ export class Atlas {
     parts.guide.onchange = () => this.#showGuide();
     parts.opacity.oninput = () => this.#fadeLabels();
     this.map.on("zoomend", () => this.#fadeLabels());
+    this.map.on("mousemove click", ({ latlng }) => this.#showPlace(-latlng.lat, latlng.lng));
+    parts.address.onfocus = () => parts.address.select();
+  }
+
+  #showPlace(row, column) {
+    const { transform, height, width } = this.#shown;
+    const lines = [`Row ${number(Math.floor(row))}`, `Column ${number(Math.floor(column))}`];
+    if (transform) {
+      const [x, a, b, y, d, e] = transform;
+      const digits = Math.min(12, Math.max(0, Math.ceil(-Math.log10(Math.hypot(a, d))) + 1));
+      lines.push(`x ${(x + a * column + b * row).toFixed(digits)}`, `y ${(y + d * column + e * row).toFixed(digits)}`);
+    }
+    const isInside = row >= 0 && row < height && column >= 0 && column < width;
+    this.parts.place.textContent = isInside ? lines.join("\n") : "";
   }
 
   // Brings the labels up to date, unless they are still loading: a fast job must not starve them.
   async follow(job) {
     if (job.job !== this.#job?.job) this.#open(job);
+    const { address } = this.parts;
+    const href = new URL(`v1/jobs/${job.job}/map.tif`, location).href;
+    if (address.value !== href) address.value = href;
+    address.parentElement.hidden = !(job.state === "done" && job.goal === "label");
     if (!job.grid || job.saved_round === this.#shown.saved || this.#isBusy || this.#isLoading()) return;
     this.#isBusy = true;
     const best = await get(`jobs/${job.job}/map`).catch(() => null);
@@ -127,6 +145,7 @@ export class Atlas {
     this.#tiles = L.imageOverlay("data:,", bounds, { className: "tiles" });
     gap.parentElement.hidden = gapScale.hidden = tileLegend.hidden = true;
     legend.replaceChildren();
+    this.parts.place.textContent = "";
     shown.textContent = `${number(height)} × ${number(width)} pixels. Labels appear once a round is saved.`;
     // `setMinZoom` would start an animation, which ends at the last job's centre.
     this.map.options.minZoom = Math.min(0, Math.floor(Math.log2(SIDE / Math.max(height, width))));

@@ -12,6 +12,8 @@ const POLL_MILLISECONDS = 1000;
 const part = (id) => document.getElementById(id);
 const charts = new Charts(part("charts"));
 const atlas = new Atlas({
+  place: part("place"),
+  address: part("address"),
   atlas: part("atlas"),
   map: part("map"),
   legend: part("legend"),

@@ -1,6 +1,6 @@
 # A62. A job that has filled the disks during a partition stays paused afterwards
 
-**This is partly open.** The last paragraph says what is left.
+**This is closed.** The last paragraph says how. The *clearing* that the others describe is gone.
 
 **How it showed.** In seed 20280232753, one of 40,000. Eleven nodes have 4.6 MiB of disk each, and a job's estimate is about two thirds of all that. Two partitions each leave about half of the nodes with the job, which is rewound once.
 Node after node runs out of disk. When all are back, only one has room, and the job stays paused until the run ends, 22 minutes later. It says how much disk is missing. Nothing is lost, and no recovery is involved.
@@ -33,6 +33,9 @@ The faults were kills, a leader's power cut or freeze, partitions, blackouts, an
 No shard fell below three copies, or as many as it had, by more than the number of disks harmed. In 37 runs a shard that was left with three or fewer lost a further copy after the harm, or one with more ended below three.
 These were not traced. Nearly all fit a disk that is harmed just after it has read its copy, since a read counts for 8 s, as for any discard. Without a clearing the surplus would have stayed.
 
-**What is still open.** In the other 120 runs the job was still paused for disk over seven minutes later. So it was with 11 of the 56 seeds without any further fault.
+**What was left.** In the other 120 runs the job was still paused for disk over seven minutes later. So it was with 11 of the 56 seeds without any further fault.
 In the one that was traced, the job ran again after its clearing, and filled the disks within 0.1 s without saving a round. It thus got no second clearing, though 14 of its 20 shards had four or five copies. Without the outage it never pauses.
-`a_job_that_fills_the_disks_again_after_a_clearing_goes_on` stages a job that stays paused, and is expected to fail.
+
+**The end.** Replicas [left the placement](../saving-in-a-store.md#without-a-store), and the three rules became one: a full disk takes no new entries, but its copies count. So a surplus can always go. A copy leaves a full disk only for one with room
+for its real size, which replicas now report, so nothing is moved in circles. A node also forgets what it refused of shards that it has lost. That needs no clearing and no timer.
+`a_job_that_fills_the_disks_again_once_its_surplus_has_gone_goes_on`, which was expected to fail, passes for all of its six jobs. The 646 runs were not repeated.

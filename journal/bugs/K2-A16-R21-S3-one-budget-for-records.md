@@ -4,7 +4,7 @@
 
 **The cause.** Jobs were counted, and their bytes were not. Nothing knew etcd's quota or its alarm.
 
-**The fix.** `job::footprint` says what a ledger costs in memory and in etcd, and `leader::budget` holds the sum to [one room](../../docs/sharing.md#the-room-for-records), with half for each user. New jobs are refused at seven eighths of it, and running ones pause at the limit. Admission, placement and each node's allocator take the records' memory off what shards get. Nodes read etcd's quota from its metrics. If old revisions fill it all the same, any node that is refused compacts it (only the cluster's own), defragments it and clears the alarm.
+**The fix.** `job::footprint` says what a ledger costs in memory and in etcd, and `leader::budget` holds the sum to [one room](../../docs/cluster.md#the-room-for-records), with half for each user. New jobs are refused at seven eighths of it, and running ones pause at the limit. Admission, placement and each node's allocator take the records' memory off what shards get. Nodes read etcd's quota from its metrics. If old revisions fill it all the same, any node that is refused compacts it (only the cluster's own), defragments it and clears the alarm.
 
 Three nodes of 256 MiB were filled with 9,097 tiny jobs. Through a list, a takeover and a restart of all, the highest peak was 138 MiB.
 A dry run admits `mosaic:200000x200000` on 28 nodes of 2400 MiB.

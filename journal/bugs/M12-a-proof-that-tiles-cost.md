@@ -1,4 +1,4 @@
-# M12. A grid that is proven in one tile can stall in several (open)
+# M12. A grid that is proven in one tile can stall in several
 
 **How it shows.** The scene `strait-t64` converges in one tile, after 168 rounds, and stalls at a gap of 10.6% in tiles of 64. Its labels are right, its bound is true, and its status is honest.
 
@@ -18,6 +18,9 @@ Then each suspect was changed in turn, in a build that was not kept:
 **What that showed.** It is not a matter of patience, of precision or of the number of labels. A blank of 64 x 384 pixels with two labels is a plain chain of six tiles, and after 280 rounds on cells its bound was still 81 for each row, where 95 is right.
 Nearly all of that gap lay on and beside one seam, and neither ten times the sweeps nor more momentum removed it. The likely cause is the order of a sweep. It drains a tile's belief towards two opposite corners, so the edges of a seam that are near those fill up, while the others are offered next to nothing.
 
-**What is left to try.** A tile should offer its belief to the edges of a seam that still have room, as a maximum flow would. Mirroring the sweeps in every other round might do that. The flow must then also survive the lift to pixels, since from 0.5% even two tiles need 200 rounds.
+**What we meant to try next.** A tile should offer its belief to the edges of a seam that still have room, as a maximum flow would. Mirroring the sweeps in every other round might do that. The flow must then also survive the lift to pixels, since from 0.5% even two tiles need 200 rounds.
 
-**The test.** `test_splitting.py`, marked as expected to fail.
+**The fix** was none of those. [A tree of tiles](../a-tree-of-tiles.md) solves the whole strait on one lattice of cells, so no flow has to settle across seams. That left 0.2%, and the kernel with pixels in its lanes, which does not drain
+a tile towards its corners, closed the rest.
+
+**The test.** `test_splitting.py`.

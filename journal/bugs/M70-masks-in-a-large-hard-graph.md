@@ -7,7 +7,7 @@
 **The fix.** Such a graph is read again, at the coarsest unit that is fine enough. The sum then does not fit, so the answer is checked as in M66.
 
 **What stays.** A graph is still refused, with the advice to write `-inf`, if a single mask leaves too coarse a unit and the masks have no common measure.
-A labeling job without weights keeps the unit that has room for the sum, unless every variable has a label that is in no forbidden entry. A very large one can therefore end as `stalled`, with a true gap and the same advice ([M73](M73-a-large-hard-graph-stalls.md)). A finer unit would cut its messages short, and could cost it the best labeling where many masks conflict.
+A labeling job without weights could stall on such a graph, until it got [wider scores](M73-a-large-hard-graph-stalls.md).
 
 **The test.** `test_graph_truth.py`: so do marginals without weights.
 

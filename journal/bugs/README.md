@@ -64,6 +64,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A104, A105. What turned up on a disk after a recovery halted a sound etcd](A104-A105-what-turns-up-after-a-check.md)
 - [A106. The simulator put back a majority of the voters](A106-a-fault-beyond-the-limit.md)
 - [A109. `cluster recover` took a member's stale copy for a sound one](A109-a-stale-copy-taken-for-sound.md)
+- [A110. The simulator gave a result the round of another run](A110-a-result-with-the-round-of-another-run.md)
+- [A120. A recovery during an upgrade could fail a job that was done](A120-a-recovery-during-an-upgrade.md)
+- [A121. A revocation that only an unreadable file holds](A121-a-revocation-in-an-unreadable-file.md)
 - [F1, F2. A Zarr input was not pinned](F1-F2-a-zarr-that-changes.md)
 - [F3, K4, N1, F19. An output replaced an input](F3-K4-N1-F19-an-output-that-is-an-input.md)
 - [F4. Replacing a `.zarr` deleted the user's arrays](F4-the-users-arrays-in-our-zarr.md)
@@ -122,6 +125,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [F102. The least float64 counted only in every band, if only a VRT declared it](F102-a-vrts-least-float64.md)
 - [F104. A lost answer failed a command whose map was the same as before](F104-the-same-map-and-a-lost-answer.md)
 - [F105. A certificate in a folder that was made late replaced a later one](F105-a-certificate-in-a-late-folder.md)
+- [F106, F107, F108. Three faults that the log beside the output left open](F106-F107-F108-what-the-log-left-open.md)
 - [H2, R3. A disk that hangs was never taken for failed](H2-a-disk-that-hangs.md)
 - [H3. A job failed because the holders of its upload were down while it published](H3-an-upload-out-of-reach.md)
 - [H4. A poison tile in the pass that makes a confidence killed nodes for ever](H4-poison-in-the-confidence.md)
@@ -245,7 +249,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [M8. A region graph's score fell](M8-a-score-that-fell.md)
 - [M9. A certificate did not prove the bound](M9-padding-in-a-certificate.md)
 - [M10. A large robust region was another model](M10-large-robust-regions.md)
-- [M12. A grid that is proven in one tile can stall in several (open)](M12-a-proof-that-tiles-cost.md)
+- [M12. A grid that is proven in one tile can stall in several](M12-a-proof-that-tiles-cost.md)
 - [M13. Padding that is ignored was refused](M13-padding.md)
 - [M14. A tree in tiles converged too early](M14-converged-too-early.md)
 - [M15. The bound and the gap of a raster were those of another model](M15-the-gap-of-a-raster.md)
@@ -444,3 +448,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [S55. A revocation that arrived late took the name's next token](S55-a-late-revocation.md)
 - [S56. Quick users starved one on a slow link](S56-quick-users-starved-a-slow-one.md)
 - [S57. Large requests with long checks cut each other off for ever](S57-long-checks-cut-each-other-off.md)
+- [U8. Publishing stood at 99% for 34 s, and gave no reason](U8-a-clock-that-nobody-saw.md)
+- [A damaged scratch file](a-damaged-scratch-file.md)
+- [An image in other tones was labeled without a word](an-image-in-other-tones.md)
+- [News of jobs overtook a revocation](news-overtook-a-revocation.md)
+- [Percent, small maps of labels, and collars of zeros](percent-labels-and-collars.md)

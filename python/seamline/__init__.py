@@ -10,18 +10,22 @@ import importlib
 from types import ModuleType
 from typing import TYPE_CHECKING
 
+from ._areas import areas, sample
 from ._client import Client, Job
 from ._errors import BadInput, Error, Failed, NotConverged, Refused
+from ._evaluate import evaluate
 from ._jobs import label, learn, marginals
 from ._models import Graph, Grid, Scene
 from ._native import __version__
+from ._outlines import polygons
 from ._polygons import rasterize
 from ._predict import predict
 from ._results import Labeling, Marginals, Result, Weights
 
 __all__ = [
     "BadInput", "Client", "Error", "Failed", "Graph", "Grid", "Job", "Labeling", "Marginals", "NotConverged", "Refused",
-    "Result", "Scene", "Weights", "__version__", "label", "learn", "marginals", "predict", "rasterize",
+    "Result", "Scene", "Weights", "__version__", "areas", "evaluate", "label", "learn", "marginals", "polygons", "predict", "rasterize",
+    "sample",
 ]
 
 if TYPE_CHECKING:

@@ -2,17 +2,19 @@
 import signal
 import sys
 
-from . import _native, _polygons
+from . import _commands, _native
 from ._relaunch import RELAUNCH, hold_for_children
 
 
 def main() -> None:
     # The interpreter would only note Ctrl-C, for a time when it has control again.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    if sys.argv[1:2] == ["rasterize"]:
-        sys.exit(_polygons.main(sys.argv[2:]))
+    sys.exit(_commands.run(sys.argv[1:], run_program))
+
+
+def run_program(words: list[str]) -> int:
     hold_for_children(_native.__file__)
-    sys.exit(_native.main(sys.argv, RELAUNCH))
+    return _native.main([sys.argv[0], *words], RELAUNCH)
 
 
 if __name__ == "__main__":

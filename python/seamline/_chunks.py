@@ -70,7 +70,9 @@ class ChunkedArray:
 
     def get_bytes(self, window: Window) -> Array:
         """The chunk of an array of bytes that has this window, and has been written."""
-        content = self.folder.get(self.key(window.top, window.left), zstd=True) or b""
+        return self.as_bytes(self.folder.get(self.key(window.top, window.left), zstd=True) or b"", window)
+
+    def as_bytes(self, content: bytes, window: Window) -> Array:
         return np.frombuffer(content, np.uint8).reshape(-1, self.side, self.side)[:, : window.height, : window.width]
 
     def stored_bytes(self, window: Window) -> int:

@@ -5,8 +5,11 @@ import hashlib
 import importlib
 import os
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
+
+import numpy as np
 
 from ._chunks import Array
 from ._errors import BadInput
@@ -15,6 +18,33 @@ Network = Callable[[Array], Any]
 
 # An ONNX tensor whose values lie in another file has this key: `location`, with its tag and length.
 EXTERNAL_DATA_KEY = b"\n\x08location"
+# How many windows a GPU gets at once, unless it lacks the memory.
+GPU_BATCH = 8
+
+
+@dataclass
+class Batched:
+    """A network on a GPU, which is given several windows in one call."""
+
+    run: Callable[[Sequence[Array]], Any]
+    batch: int = GPU_BATCH
+
+    def __call__(self, window: Array) -> Any:
+        return self.run([window])[0]
+
+    def many(self, windows: Sequence[Array]) -> list[Any]:
+        """A network that fails on a batch, for want of memory or because it takes only one, gets smaller ones from then on."""
+        size = min(self.batch, len(windows))
+        try:
+            outputs = list(self.run(windows[:size]))
+        except Exception:
+            if size == 1:
+                raise
+            outputs = []
+        if len(outputs) != size and size > 1:
+            self.batch = size // 2
+            return self.many(windows)
+        return outputs + (self.many(windows[size:]) if len(windows) > size else [])
 
 
 def as_function(network: Any, threads: int | None = None) -> Network:
@@ -35,8 +65,11 @@ def as_function(network: Any, threads: int | None = None) -> Network:
 def for_sending(network: Any) -> Any:
     """The network in a form that can reach a worker on another machine."""
     if isinstance(network, (str, os.PathLike)):
-        with open(network, "rb") as file:
-            return file.read()
+        try:
+            with open(network, "rb") as file:
+                return file.read()
+        except OSError as error:
+            raise BadInput(f"the network {network} cannot be read: {error.strerror}") from None
     if is_onnx_session(network):
         raise BadInput("an ONNX session cannot be sent to Ray's workers; give the path of its model instead")
     return network
@@ -59,15 +92,23 @@ def is_onnx_session(network: Any) -> bool:
 
 
 def onnx_session(model: Any, threads: int | None) -> Any:
-    onnxruntime = importlib.import_module("onnxruntime")
+    try:
+        onnxruntime = importlib.import_module("onnxruntime")
+    except ImportError:
+        raise BadInput("an ONNX network needs ONNX Runtime; run `pip install onnxruntime`, or onnxruntime-gpu") from None
     options = onnxruntime.SessionOptions()
     options.intra_op_num_threads = threads or 0
     providers = [name for name in ("CUDAExecutionProvider", "CPUExecutionProvider") if name in onnxruntime.get_available_providers()]
-    return onnxruntime.InferenceSession(model, options, providers=providers)
+    try:
+        return onnxruntime.InferenceSession(model, options, providers=providers)
+    except Exception as error:
+        raise BadInput(f"ONNX Runtime cannot load the network: {error}") from error
 
 
 def of_onnx(session: Any) -> Network:
     name = session.get_inputs()[0].name
+    if "CUDAExecutionProvider" in getattr(session, "get_providers", list)():
+        return Batched(lambda windows: session.run(None, {name: np.stack(windows)})[0])
     return lambda window: session.run(None, {name: window[None]})[0][0]
 
 
@@ -78,12 +119,11 @@ def of_torch(module: Any) -> Network:
         raise BadInput("the PyTorch module is in training mode, where dropout and batch norms spoil it; call its eval()")
     like = next(module.parameters(), torch.empty(0))
 
-    def run(window: Array) -> Any:
+    def run(windows: Sequence[Array]) -> Any:
         with torch.inference_mode():
-            output = module(torch.from_numpy(window)[None].to(like.device, like.dtype))
-            return logits_in(output)[0].float().cpu().numpy()
+            return logits_in(module(torch.stack([torch.from_numpy(it).to(like.device, like.dtype) for it in windows])))
 
-    return run
+    return (lambda window: run([window])[0]) if like.device.type == "cpu" else Batched(run)
 
 
 def logits_in(output: Any) -> Any:

@@ -20,10 +20,16 @@ Size = Union[int, str]
 class Options(TypedDict, total=False):
     # What the output may replace
     overwrite: bool
+    require_converged: bool
     # How to read the model
     weights: Union[Place, Weights, dict[str, Any]]
     scores: Literal["logits", "probabilities"]
     trust_input: bool
+    # How to read vector files, which only this package does
+    field: str
+    layer: str
+    line_width: Union[float, str]
+    smallest_on_top: bool
     # What decides the answer
     tolerance: float
     max_rounds: int
@@ -52,6 +58,11 @@ class InferenceOptions(Options, total=False):
     sharpness: float
     guide: Union[Place, ArrayLike]
     pins: Union[Place, ArrayLike]
+    aoi: Union[Place, ArrayLike]
+    aoi_layer: str
+    aoi_margin: int
+    previous: Union[Place, ArrayLike]
+    change_cost: float
     legend: Union[Place, dict[str, Any]]
     window: Union[tuple[int, int, int, int], str]
     bbox: Sequence[float]
@@ -60,8 +71,10 @@ class InferenceOptions(Options, total=False):
 
 
 class LabelOptions(InferenceOptions, total=False):
+    update: bool
     certificate: Place
     trust_map: Place
+    min_area: Union[int, str, dict[Any, Union[int, str]]]
     patience: int
     tighten: bool
 
@@ -69,11 +82,14 @@ class LabelOptions(InferenceOptions, total=False):
 class MarginalsOptions(InferenceOptions, total=False):
     temperature: float
     row_share: float
+    top: int
 
 
 class LearnOptions(Options, total=False):
     labels: int
     legend: Union[Place, dict[str, Any]]
+    annotations: Place
+    guide: Place
     validate: Scenes
     objective: Literal["errors", "likelihood"]
     class_weights: Sequence[float]
@@ -81,4 +97,5 @@ class LearnOptions(Options, total=False):
     windows: int
     regularisation: float
     lag: int
+    turns: int
     sweeps: int

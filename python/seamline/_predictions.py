@@ -2,6 +2,7 @@
 
 A chunk is written once. A run that makes a window whose chunk exists compares the two, and it makes every window unless
 the store *vouches* for its network. So a run that ends has a store of its own network's output, whoever else wrote to it.
+Only an update removes chunks. It does so between two entries of a numbered log, which it cannot write if another got there first.
 """
 
 from __future__ import annotations
@@ -10,16 +11,18 @@ import heapq
 import itertools
 import json
 import math
+import threading
+import uuid
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
 from typing import Any
 
 import numpy as np
 
 from . import _native
+from ._calls import log
 from ._chunks import Array, ChunkedArray, Coordinate, Window, finish_group, put_json
-from ._errors import BadInput
+from ._errors import BadInput, Failed
 
 Georeference = tuple[str | None, Sequence[float] | None]
 
@@ -31,12 +34,12 @@ PLAN_FILE = "predict.json"
 CHANGED_FILE = "changed"
 # Says that two networks have written to the store at the same time.
 MIXED_FILE = "mixed"
+# The log of updates. Its last entry overrules the plan's version of the image.
+UPDATES_FOLDER = "updates"
 # Two processors may round a probability's byte differently, but by no more than this.
 ROUNDING = 2
 # The window on which a known network is checked is picked from among so many that are not blank.
 PROBE_CANDIDATES = 16
-# Chunks are looked for on so many threads, and in batches of this size.
-LOOKUP_THREADS, LOOKUP_BATCH = 16, 1024
 
 START_AFRESH = "remove it, or name another output"
 
@@ -55,6 +58,10 @@ class Plan:
     scores: str
     window: int
     halo: int
+    aoi: str = "none"
+    """The digest of the area of interest."""
+    runs: list[list[int]] | None = None
+    """The windows that it touches, by `Interest.runs`. The engine's reader expects just these."""
 
     def has_network_of(self, saved: dict[str, Any]) -> bool:
         names = {"version": self.version, "network_version": self.network_version}
@@ -70,11 +77,16 @@ def is_of_a_group(saved: dict[str, Any]) -> bool:
 class Predictions:
     """One run's view of a store. Its windows are numbered row by row."""
 
-    def __init__(self, name: str, plan: Plan) -> None:
+    def __init__(self, name: str, plan: Plan, is_update: bool = False) -> None:
         self.folder, self.plan = _native.Folder(name), plan
+        self.is_update = is_update
+        """Whether the store may be of another version of the image."""
+        self._entries = 0
         self.name = self.folder.name.rstrip("/")
         self.columns = math.ceil(plan.image_shape[2] / plan.window)
-        self.count = math.ceil(plan.image_shape[1] / plan.window) * self.columns
+        self.rows = math.ceil(plan.image_shape[1] / plan.window)
+        self.runs = plan.runs or [[0, self.rows * self.columns]]
+        self.count = sum(end - first for first, end in self.runs)
         # Looked for first, since another run may begin and finish meanwhile.
         is_taken = any(map(self.folder.has, (".zarray", ".zgroup", "zarr.json")))
         self.saved = self._read_plan()
@@ -82,6 +94,7 @@ class Predictions:
             raise BadInput(f"{self.name} holds something else already; {START_AFRESH}")
         self.is_group = not self.saved or is_of_a_group(self.saved)
         self.array = ChunkedArray(f"{self.name}/{VARIABLE}" if self.is_group else self.name, plan.window)
+        self._lock, self._has_noted_change = threading.Lock(), False
         self._check_is_unmixed()
 
     def _check_is_unmixed(self) -> None:
@@ -92,15 +105,68 @@ class Predictions:
         """Refuses any other plan than this run's."""
         try:
             saved = dict(json.loads(self.folder.get(PLAN_FILE) or "{}"))
+            self._entries = max(
+                map(int, filter(str.isdecimal, self.folder.names(UPDATES_FOLDER) if saved else [])), default=0
+            )
+            if self._entries:
+                saved |= json.loads(self.folder.get(f"{UPDATES_FOLDER}/{self._entries}") or "")
         except (json.JSONDecodeError, UnicodeError, TypeError):
             raise BadInput(f"{self.name} has a damaged {PLAN_FILE}; {START_AFRESH}") from None
         # What is not compared here shows in the windows.
-        unchecked = {"scores"} if is_of_a_group(saved) else {"scores", "image_version"}
+        unchecked = {"scores"} if is_of_a_group(saved) and not self.is_update else {"scores", "image_version"}
         for key, value in asdict(self.plan).items():
-            before = None if key in unchecked else saved.get(key)
+            before = None if key in unchecked or not saved else saved.get(key, getattr(Plan, key, None))
             if before != value and None not in (before, value):
-                raise BadInput(f"{self.name} was begun with {key} {before}, and not {value}; {START_AFRESH}")
+                fix = START_AFRESH + ", or say update=True" * (key == "image_version")
+                raise BadInput(f"{self.name} was begun with {key} {before!s:.100}, and not {value!s:.100}; {fix}")
+        if saved.get("is_removing") and not self.is_update:
+            raise BadInput(f"{self.name} is being updated, or its update was stopped; say update=True")
         return saved
+
+    def may_be_outdated(self) -> bool:
+        """Whether it may have windows of another image. An update that was overtaken can store one at any time."""
+        return bool(self.saved) and (self.is_update or self._entries > 0)
+
+    def check_can_be_updated(self, georeference: Georeference) -> None:
+        if not self.is_group:
+            raise BadInput(
+                f"{self.name} is older than 0.4.0, and cannot tell which windows have changed; {START_AFRESH}"
+            )
+        if content := self.array.folder.get(".zattrs"):
+            before, now = json.loads(content), placing(georeference)
+            if any(before.get(key) != now.get(key) for key in ("crs", "GeoTransform")):
+                raise BadInput(f"{self.name} was made of an image that lies elsewhere; {START_AFRESH}")
+
+    def adopt_image(self, stale: Array) -> None:
+        """Removes these windows, after which the store is an unfinished one of this run's image."""
+
+        def note(is_removing: bool) -> None:
+            self._entries += 1
+            entry = {"image_version": self.plan.image_version, "is_removing": is_removing, "run": uuid.uuid4().hex}
+            name, content = f"{UPDATES_FOLDER}/{self._entries}", json.dumps(entry).encode()
+            # A request whose answer was lost is repeated, and then finds its own entry.
+            if not self.folder.put(name, content) and self.folder.get(name) != content:
+                raise Failed(f"another call is updating {self.name}; repeat this one when that has ended")
+
+        is_current = self.saved["image_version"] == self.plan.image_version and not self.saved.get("is_removing")
+        if is_current and not len(stale):
+            return
+        note(is_removing=True)
+        self.array.folder.remove([self.array.key(part.top, part.left) for part in map(self.window, stale)])
+        note(is_removing=False)
+
+    def tail(self, part: Window) -> bytes:
+        return self.array.folder.tail(self.array.key(part.top, part.left))
+
+    def is_wanted(self) -> Array:
+        """Whether each window is to have a chunk."""
+        is_wanted = np.zeros(self.rows * self.columns, bool)
+        for first, end in self.runs:
+            is_wanted[first:end] = True
+        return is_wanted
+
+    def number(self, part: Window) -> int:
+        return part.top // self.plan.window * self.columns + part.left // self.plan.window
 
     def window(self, number: int) -> Window:
         side, (_, height, width) = self.plan.window, self.plan.image_shape
@@ -109,16 +175,22 @@ class Predictions:
 
     def find_stored(self) -> Array:
         """Whether each window has its chunk."""
-        is_stored = np.zeros(self.count, bool)
-        with ThreadPoolExecutor(LOOKUP_THREADS) as lookups:
-            for start in range(0, self.count if self.saved else 0, LOOKUP_BATCH):
-                batch = slice(start, start + LOOKUP_BATCH)
-                is_stored[batch] = list(lookups.map(self.array.has, map(self.window, range(self.count)[batch])))
-        return is_stored
+        self.saved = self.saved or self._read_plan()
+        if not self.saved:
+            return np.zeros(self.rows * self.columns, bool)
+        return np.frombuffer(self.array.folder.find_chunks(self.rows, self.columns), bool)
 
     def vouches(self) -> bool:
         """Whether all chunks that have been found so far are known to be of this run's network."""
         return self.plan.has_network_of(self.saved) and not self.folder.has(CHANGED_FILE)
+
+    def to_check(self, stored: Array) -> Array:
+        """Those of some stored windows on which this run's network must be checked."""
+        if self.vouches():
+            return np.array([self.most_telling(stored)])
+        advice = "a store that only one version= has written needs just one"
+        log.warning("all %d windows of %s are made again, and compared; %s", len(stored), self.name, advice)
+        return stored
 
     def most_telling(self, stored: Array) -> int:
         """Which of these windows to check a network on. Networks agree on a blank, so it is one that compresses badly."""
@@ -134,25 +206,30 @@ class Predictions:
 
     def begin(self, classes: int) -> int:
         """Saves the plan, unless there is one. Returns the number of classes that the store has."""
-        if not self.saved:
-            put_json(self.folder, PLAN_FILE, asdict(self.plan) | {"classes": classes, "variable": VARIABLE})
-            self.saved = self._read_plan()
+        with self._lock:
+            if not self.saved:
+                put_json(self.folder, PLAN_FILE, asdict(self.plan) | {"classes": classes, "variable": VARIABLE})
+                self.saved = self._read_plan()
         return int(self.saved["classes"])
 
-    def put(self, part: Window, probabilities: Array, is_check: bool) -> None:
-        """Stores a window, or compares it with the stored one. A run's checks come before its other windows."""
-        if not self.array.has(part):
-            if not self.plan.has_network_of(self.saved) and not self.folder.has(CHANGED_FILE):
-                self.folder.put(CHANGED_FILE, b"")
-            if self.array.put(part.top, part.left, probabilities):
-                return
+    def put(self, part: Window, chunk: _native.Chunk, is_stored: bool, is_check: bool) -> bytes | None:
+        """Stores a window in one request and gives its tail, or compares it with the stored one. A run's checks come before its other windows."""
+        if not is_stored:
+            with self._lock:
+                if not (self.plan.has_network_of(self.saved) or self._has_noted_change):
+                    self.folder.put(CHANGED_FILE, b"")
+                    self._has_noted_change = True
+            if tail := self.array.folder.put_chunk(self.array.key(part.top, part.left), chunk):
+                return tail
         stored = self.array.get_bytes(part)
+        probabilities = self.array.as_bytes(chunk.content(), part)
         if (np.maximum(stored, probabilities) - np.minimum(stored, probabilities)).max() > ROUNDING:
             if not is_check:
                 self.folder.put(MIXED_FILE, b"")
             raise BadInput(
                 f"{self.name} was begun with another network or image, which gave other values on {part}; {START_AFRESH}"
             )
+        return None
 
     def is_finished(self) -> bool:
         return self.array.folder.has(".zarray")

@@ -49,6 +49,8 @@ class Plan:
     founders: list[str]
     """The addresses of the first nodes."""
     options: list[str]
+    workers: str | None = None
+    """The resource by which Ray marks the machines that only compute."""
 
     @property
     def is_trial(self) -> bool:
@@ -80,13 +82,22 @@ class Cluster:
 
 
 def start(
-    folder: str | os.PathLike[str], *, data: str, port: int = 7400, timeout: float = 120, **options: Any
+    folder: str | os.PathLike[str],
+    *,
+    data: str,
+    workers: str | None = None,
+    port: int = 7400,
+    timeout: float = 120,
+    **options: Any,
 ) -> Cluster:
     """Starts a node on each of Ray's machines, and on each that joins later. Returns once the cluster takes jobs.
 
     `folder` is on this machine, and gets the cluster's credentials and addresses: keep it, and give it to `--cluster`.
     `data` is a folder on each machine's own disk. The nodes listen on `port` and the next two. Other keywords are flags
     of `seamline node`, such as `memory="32GiB"` or `allow_read=["/data"]`. Every machine needs this package and etcd.
+
+    `workers` names a custom resource of Ray's, such as "spot". Machines that have it become workers, which only compute,
+    may vanish at any time, and need no etcd.
     """
     if not ray.is_initialized():
         ray.init(address="auto")
@@ -94,12 +105,14 @@ def start(
     _native.create_credentials(home / "credentials")
     listing = home / "cluster.json"
     known = json.loads(listing.read_text()) if listing.exists() else {"id": os.urandom(8).hex(), "nodes": []}
-    founders = known.setdefault("founders", addresses(ray_nodes(), port)[:REPLICAS])
+    founders = known.setdefault("founders", addresses(without_workers(ray_nodes(), workers), port)[:REPLICAS])
+    if not founders:
+        raise Failed(f"every machine of Ray has the resource {workers!r}, and a cluster needs some that are not workers")
     listing.write_text(json.dumps(known))
     options.setdefault("replicas", len(founders))
     # The credentials, and the disks of the other nodes on a host, are no job's business.
     private = flags({"deny": [(home / "credentials").resolve(), data]})
-    plan = Plan(known["id"], data, port, founders, flags(options) + private)
+    plan = Plan(known["id"], data, port, founders, flags(options) + private, workers)
     if plan.is_trial or len(founders) < REPLICAS:
         why = f"Ray had fewer than {REPLICAS} hosts when {folder} was founded, so the loss of one can lose jobs"
         warnings.warn(f"{why}; for real work, start with another folder once it has more", stacklevel=2)
@@ -150,6 +163,12 @@ def ray_nodes() -> dict[str, str]:
     return {node["NodeID"]: node["NodeManagerAddress"] for node in ray.nodes() if node["Alive"]}
 
 
+def without_workers(hosts: dict[str, str], resource: str | None) -> dict[str, str]:
+    """Those of these nodes of Ray that lack the resource."""
+    workers = {node["NodeID"] for node in ray.nodes() if resource in node["Resources"]}
+    return {id: host for id, host in hosts.items() if id not in workers}
+
+
 def addresses(hosts: dict[str, str], port: int) -> list[str]:
     """Where the nodes on these hosts listen: the first of each host, then the second of each, and so on."""
     slots = [(slot, host) for host, count in collections.Counter(hosts.values()).items() for slot in range(count)]
@@ -182,16 +201,21 @@ class Supervisor:
             self.keepers = {id: self.keepers.get(id) or self.keeper(id, alive) for id in alive}
 
     def keeper(self, id: str, alive: dict[str, str]) -> Any:
+        core = without_workers(alive, self.plan.workers)
+        # While no core machine is up, the first ones are the likeliest to return.
+        seeds = addresses(core, self.plan.port)[:SEEDS] or self.plan.founders
+        slots = list(alive.values()).count(alive[id])
         return Keeper.options(  # type: ignore[attr-defined]
             name=f"{self.plan.cluster_id}-{id}",
             namespace=NAMESPACE,
             lifetime="detached",
             get_if_exists=True,
             scheduling_strategy=NodeAffinitySchedulingStrategy(id, soft=False),
-        ).remote(self.plan, self.key, alive[id], addresses(alive, self.plan.port))
+        ).remote(self.plan, self.key, alive[id], slots, seeds, id not in core)
 
     def create(self) -> None:
-        ray.get(next(iter(self.keepers.values())).create.remote())
+        core = without_workers(ray_nodes(), self.plan.workers)
+        ray.get(next(keeper for id, keeper in self.keepers.items() if id in core).create.remote())
 
     def survey(self) -> list[dict[str, Any]]:
         return answers([keeper.describe.remote() for keeper in self.keepers.values()])
@@ -234,16 +258,17 @@ def take_slot(data: str, host: str, slots: int) -> tuple[int, Path, IO[str]]:
 class Keeper:
     """Runs one node, and runs it again whenever it ends."""
 
-    def __init__(self, plan: Plan, key: bytes, host: str, alive: list[str]) -> None:
-        slot, home, self.claim = take_slot(plan.data, host, sum(it.startswith(f"{host}:") for it in alive))
+    def __init__(self, plan: Plan, key: bytes, host: str, slots: int, seeds: list[str], is_worker: bool) -> None:
+        slot, home, self.claim = take_slot(plan.data, host, slots)
         self.address = f"{host}:{plan.port + PORTS_PER_NODE * slot}"
         self.log, self.secrets = home / "node.log", Path(tempfile.mkdtemp(prefix="seamline-"))
         (self.secrets / "cluster.key").write_bytes(key)
         self.data = home / "node"
         own = {"data": self.data, "listen": self.address, "machine": home.name if plan.is_trial else host}
-        own |= {"join": ",".join(alive[:SEEDS]), "cluster_id": plan.cluster_id}
+        own |= {"join": ",".join(seeds), "cluster_id": plan.cluster_id}
         own |= {"credentials": self.secrets / "cluster.key"}
         self.command = [*RELAUNCH, "node", "--until-stdin-closes", *flags(own), *plan.options]
+        self.command += ["--worker"] * is_worker
         self.lock, self.is_stopped, self.restarted = threading.Lock(), False, 0
         self.process = self.spawn()
         threading.Thread(target=self.keep, daemon=True).start()

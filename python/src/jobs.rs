@@ -172,7 +172,7 @@ impl Cluster {
         overwrite: bool,
     ) -> PyResult<Call> {
         let window = window.map(str::parse::<Window>).transpose().map_err(raise)?;
-        let to = Destination { path, confidence, trust_map, window: None, overwrite };
+        let to = Destination { path, confidence, trust_map, window: None, overwrite, ..Destination::default() };
         let places = places.hand_over();
         self.call(move |client, caller| {
             let beginning = places.map_or_else(|| Beginning::now(&to), |places| places.beginning);

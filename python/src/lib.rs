@@ -8,7 +8,9 @@
 //! | `loan` | A NumPy array as a raster |
 //! | `raster` | The engine's readers and stores |
 
+mod buffer;
 mod call;
+mod chunk;
 mod jobs;
 mod loan;
 mod raster;
@@ -39,16 +41,24 @@ fn main(python: Python<'_>, arguments: Vec<OsString>, relaunch: Vec<OsString>) -
     python.detach(|| seamline_cli::main(arguments.into_iter(), Some(relaunch)))
 }
 
+/// See [`seamline_cli::arguments_of`].
+#[pyfunction]
+fn arguments_of(words: Vec<OsString>) -> (Vec<OsString>, std::collections::BTreeMap<String, OsString>) {
+    seamline_cli::arguments_of(words)
+}
+
 #[pymodule]
 mod _native {
     #[pymodule_export]
     use super::{
+        arguments_of,
         call::Call,
+        chunk::{Chunk, Spares},
         jobs::{Cluster, Places, create_credentials, run},
         loan::{Loan, array_axes, array_coding, array_georeference},
         main,
         raster::{Folder, Reader},
-        results::{NewFile, classes, georeference, save_raster},
+        results::{NewFile, classes, evaluate, georeference, save_raster},
     };
 
     #[pymodule_export]

@@ -21,6 +21,20 @@ pub fn georeference(answer: &Bound<'_, PyAny>) -> PyResult<(Option<String>, Opti
     Ok((georef.to_text(), georef.transform))
 }
 
+/// The scores of `seamline evaluate`, as JSON.
+#[pyfunction]
+pub fn evaluate(
+    python: Python<'_>,
+    pairs: Vec<[String; 2]>,
+    legend: Option<&str>,
+    threads: usize,
+    is_trusted: bool,
+) -> PyResult<String> {
+    seamline_raster::reread_store_settings();
+    let scores = python.detach(|| seamline_job::evaluate(&pairs, legend, threads.max(1), is_trusted)).map_err(raise)?;
+    Ok(serde_json::json!(scores).to_string())
+}
+
 /// The code and the colour of each of a grid's classes.
 #[pyfunction]
 pub fn classes(answer: &Bound<'_, PyAny>) -> PyResult<Vec<(u16, [u8; 3])>> {

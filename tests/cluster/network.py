@@ -15,6 +15,7 @@ import struct
 import subprocess
 import threading
 import time
+import types
 from pathlib import Path
 
 import jobs
@@ -157,6 +158,24 @@ class Relayed(ByHand):
         finally:
             for server in self.servers:
                 self.loop.call_soon_threadsafe(server.close)
+
+
+class Choked(Relayed):
+    """Long packets for the node that is named `choked` wait, with all that follow them. Those of etcd are spared."""
+
+    choked = None
+
+    async def pump(self, link, reader, writer):
+        _, port = writer.get_extra_info("peername") or (None, 0)
+        is_for_the_node = port == FIRST_PORT + PORTS_PER_NODE * (int(link[1].removeprefix("n")) - 1)
+
+        async def read(most):
+            data = await reader.read(most)
+            while is_for_the_node and link[1] == self.choked and len(data) > 4000:
+                await asyncio.sleep(0.05)
+            return data
+
+        await super().pump(link, types.SimpleNamespace(read=read), writer)
 
 
 class Distant(Relayed):

@@ -146,6 +146,11 @@ class Cluster:
     def log_of(self, name):
         return (self.folder / f"logs/{name}.log").read_text(errors="replace")
 
+    def unexplained_terms(self):
+        """How many leaders there have been, less those that stuttered. On a busy machine any may, and then rightly hands over."""
+        logs = {name: self.log_of(name) for name in self.pids}
+        return sum(log.count("this node leads") - log.count(f" {name} stutters") for name, log in logs.items())
+
     def publishers(self):
         """The nodes that are at work on an output, or were when they were killed."""
         logs = {name: self.log_of(name) for name in self.pids}
@@ -169,19 +174,19 @@ class Cluster:
 
         return until(look, "all the voters")
 
-    def let_lead_etcd(self, name):
-        """Has etcd's leader hand over to the voter on this node."""
+    def call_etcd(self, name, method, body):
+        """The answer of this node's member."""
         authority, own = self.identity()
         tls = ssl.create_default_context(cafile=authority)
         tls.load_cert_chain(own)
-        nodes = self.nodes()
+        host, port = self.addresses()[list(self.pids).index(name)].rsplit(":", 1)
+        with contextlib.closing(http.client.HTTPSConnection(host, int(port) + 1, context=tls)) as connection:
+            connection.request("POST", f"/v3/{method}", json.dumps(body))
+            return json.loads(connection.getresponse().read())
 
-        def call(voter, method, body):
-            host, port = nodes[voter]["address"].rsplit(":", 1)
-            with contextlib.closing(http.client.HTTPSConnection(host, int(port) + 1, context=tls)) as connection:
-                connection.request("POST", f"/v3/maintenance/{method}", json.dumps(body))
-                return json.loads(connection.getresponse().read())
-
+    def let_lead_etcd(self, name):
+        """Has etcd's leader hand over to the voter on this node."""
+        call = lambda voter, method, body: self.call_etcd(voter, f"maintenance/{method}", body)
         member = call(name, "status", {})["header"]["member_id"]
         for voter in self.voters():
             call(voter, "transfer-leadership", {"targetID": member})
@@ -211,8 +216,8 @@ class Cluster:
 
     def kill(self, *names):
         self.signal(signal.SIGKILL, names)
-        until(lambda: not processes_in(*(self.pids[name] for name in names)), f"{names} to die")
         self.last_fault = time.time()
+        until(lambda: not processes_in(*(self.pids[name] for name in names)), f"{names} to die")
 
     def freeze(self, *names):
         self.signal(signal.SIGSTOP, names)
@@ -225,8 +230,11 @@ class Cluster:
     @contextlib.contextmanager
     def held(self):
         """Holds every node still, so that the job cannot run away while a test arranges its fault."""
-        names = [name for name, pid in self.pids.items() if processes_in(pid)]
-        self.signal(signal.SIGSTOP, names)
+        names = []
+        for name in self.pids:
+            with contextlib.suppress(ProcessLookupError):
+                self.signal(signal.SIGSTOP, [name])
+                names.append(name)
         try:
             yield
         finally:

@@ -1,4 +1,5 @@
 """tools/audit.py, which checks samples of a job from outside: it passes true figures and catches doctored ones."""
+import json
 import random
 
 import numpy as np
@@ -57,7 +58,6 @@ def test_so_do_those_of_byte_probabilities_with_a_guide_and_a_cloud(calm, tmp_pa
     rng = np.random.default_rng(8)
     arrays = {"p.zarr": rng.integers(0, 256, (5, 150, 140)) * (rng.random((5, 150, 140)) < 0.7), "g.zarr": rng.integers(0, 256, (3, 150, 140))}
     arrays["p.zarr"][:, 30:120, 30:120] = 50
-    arrays["p.zarr"][:, ~arrays["p.zarr"].any(0)] = 1  # A pixel without any chance is a hole, which the audit does not know.
     for name, values in arrays.items():
         zarr.create_array(tmp_path / name, shape=values.shape, dtype="u1", chunks=(len(values), 64, 64))[:] = values
     options = "--scores", "probabilities", "--smoothing", 2, "--guide", tmp_path / "g.zarr", "--tile", 64
@@ -66,6 +66,27 @@ def test_so_do_those_of_byte_probabilities_with_a_guide_and_a_cloud(calm, tmp_pa
     assert "9 of 9 tiles hold" in capsys.readouterr().out
     with pytest.raises(check.Broken):
         audit.audit(name, calm.folder, tiles=0, windows=0, seed=1, pixels=[(0, 0)], smoothing=2, guide=tmp_path / "p.zarr")
+
+
+def test_so_do_those_of_a_survey_with_holes_a_class_tree_and_a_sea(calm, tmp_path, capsys):
+    rng = np.random.default_rng(9)
+    arrays = {"p.zarr": rng.integers(1, 60, (6, 190, 180)), "g.zarr": rng.integers(1, 256, (3, 190, 180))}
+    arrays["p.zarr"][:, 20:130, 10:170] = rng.integers(98, 101, (6, 110, 160)) * np.array([1, 1, 0, 0, 1, 0])[:, None, None]
+    for name, values in arrays.items():
+        values[:, 125:, 100:] = 0
+        attributes = {"_ARRAY_DIMENSIONS": ["band", "y", "x"]}
+        zarr.create_array(tmp_path / name, data=values.astype("u1"), zarr_format=2, fill_value=0, attributes=attributes)
+    legend = tmp_path / "legend.json"
+    legend.write_text(json.dumps({"classes": [{"name": f"class {i}", "group": "ab"[i // 3]} for i in range(6)]}))
+    options = "--scores", "probabilities", "--smoothing", 2, "--guide", tmp_path / "g.zarr", "--legend", legend, "--tile", 64
+    name = calm.ask("label", tmp_path / "p.zarr", *options, "-o", tmp_path / "whole.npy")[0]["job"]
+    job = audit.Job(name, calm.folder, tmp_path, 2, tmp_path / "g.zarr", legend)
+    audit.check_tiles(job, 9, random.Random(1))
+    assert "9 of 9 tiles hold" in capsys.readouterr().out
+    assert sorted(job.sample(8, random.Random(1))) == list(range(8))
+    job.labels = lambda window, fetch=job.labels: fetch(window) % 255
+    with pytest.raises(check.Broken, match="holes"):
+        job.evidence(2, 1)
 
 
 def test_doctored_figures_are_caught(job):
@@ -121,9 +142,8 @@ def test_the_tiles_of_a_blank_hold_after_their_many_rounds(calm, tmp_path):
     audit.check_tiles(finished(calm, tmp_path, model, "--tile", 64, "--upload"), 12, random.Random(1))
 
 
-def test_tiles_that_were_directed_by_the_controller_hold(calm, tmp_path):
-    """The flat area is told what the ordinary ground has left over, and this bay's gap stays open for long after that."""
-    model = scenes.make("bay-wins-t64", 1).write(tmp_path / "model")
-    job = finished(calm, tmp_path, model, "--tile", 64, "--upload")
-    assert job.status["done"]["best_round"] > 32
-    audit.check_tiles(job, 24, random.Random(1))
+def test_tiles_hold_after_more_rounds_than_their_outputs_list(calm, tmp_path):
+    model = scenes.make("layers-t64", 1).write(tmp_path / "model")
+    job = finished(calm, tmp_path, model, "--tile", 64, "--upload", "--tolerance", 0.0001, "--max-rounds", 80)
+    assert job.status["done"]["best_round"] > 64
+    audit.check_tiles(job, 3, random.Random(1))

@@ -23,7 +23,7 @@ import network
 import rasters
 import rig
 from users import (MIB, ONE_PIXEL, MemoryLimit, add, ask, begin, memory_of, put_blob, revoke, small_job_ends, state, submit,
-                   uploaded_grid, within)
+                   piece_of, uploaded_grid, within)
 
 REFUSED = 507
 
@@ -97,7 +97,11 @@ def thin_link(url, bytes_per_second):
     def serve():
         with contextlib.suppress(OSError):
             while near := server.accept()[0]:
-                far = socket.create_connection((host, int(port)))
+                try:
+                    far = socket.create_connection((host, int(port)))
+                except ConnectionRefusedError:
+                    near.close()
+                    continue
                 for end in near, far:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 for way in (near, far, 0), (far, near, 1 / bytes_per_second):
@@ -195,8 +199,8 @@ def test_a_cluster_whose_room_for_uploads_is_full_has_a_way_out(start):
         taken = []
         for token in tokens:
             while True:
-                scores = np.frombuffer(os.urandom(2 * 32 * 32 * 250), np.int16) // 64
-                status, text = answer(cluster, token, "POST", "blobs", scores.tobytes() + bytes(4 * (2 * 32 * 32 + 64)))
+                piece = piece_of(32, 250, lambda size: (np.frombuffer(os.urandom(size), np.int16) // 64).tobytes())
+                status, text = answer(cluster, token, "POST", "blobs", piece)
                 if status == REFUSED:
                     break
                 model = uploaded_grid("noise", [json.loads(text)], 32, 250)
@@ -378,15 +382,23 @@ def counted(text):
     return head + bytes([length]) + text
 
 
+def packed(text):
+    """A string, as MessagePack writes it."""
+    if len(text) < 32:
+        return bytes([0xA0 + len(text)]) + text
+    kind, width = (0xD9, 1) if len(text) < 1 << 8 else (0xDA, 2) if len(text) < 1 << 16 else (0xDB, 4)
+    return bytes([kind]) + len(text).to_bytes(width, "big") + text
+
+
 def test_a_job_that_fails_with_a_long_reason_stops_no_other(start, tmp_path):
     """S1. The reason names a file twice, whose name has 900,000 bytes."""
     cluster = start(3, "--memory", "512MiB", roots=[tmp_path / "data"])
     user = add(cluster, "ordinary")
     model = described_mosaic(cluster, user, tmp_path / "data")
-    version = model["Map"]["base"]["Scores"]["raster"]["version"]
-    plan, second = zstandard.decompress(base64.b64decode(version["mosaic"])), counted(bytes(tmp_path / "data/b.tif"))
+    (part,) = model["Map"]["base"]["Scores"]["raster"]["version"]["manifest"]["parts"]
+    plan, second = zstandard.decompress(base64.b64decode(part["inline"])), packed(bytes(tmp_path / "data/b.tif"))
     assert second in plan
-    version["mosaic"] = base64.b64encode(zstandard.compress(plan.replace(second, counted(b"/" + b"x" * 900_000 + b".vrt")))).decode()
+    part["inline"] = base64.b64encode(zstandard.compress(plan.replace(second, packed(b"/" + b"x" * 900_000 + b".vrt")))).decode()
 
     job = submit(cluster, user, {"key": "odd", "model": model})
     assert within(40, lambda: state(cluster, job) in ("failed", "paused"))
@@ -523,7 +535,7 @@ def test_requests_that_wait_for_pictures_of_a_job_with_a_large_description_fill_
     """K42. A node decodes for two of a user's requests at a time."""
     cluster = start(1, "--memory", "256MiB")
     operator, viewer = cluster.token(), add(cluster, "viewer", "--role", "viewer")
-    model = uploaded_grid("blank", [put_blob(cluster, operator, bytes(2 * 2 * 32 * 32 + 4 * (2 * 32 * 32 + 64)))], 1024)
+    model = uploaded_grid("blank", [put_blob(cluster, operator, piece_of(32))], 1024)
     model["pieces"] *= 32 * 32
     model["about"]["map"] = {"reading": {"note": "x" * 850_000}}
     (job,), _ = fill(cluster, operator, model, 1)
@@ -664,7 +676,7 @@ def test_a_job_that_outgrows_the_disk_keeps_to_it_and_pauses_alone(up, tmp_path,
     np.save(model / "right.npy", np.full((512, 511), 300, np.int16))
     np.save(model / "down.npy", np.full((511, 512), 300, np.int16))
     # One user's uploads get three eighths of the disk, and this one must only just fit.
-    disk = (52 if is_uploaded else 48) * MIB
+    disk = (58 if is_uploaded else 52) * MIB
     cluster = up(3, "--disk", disk)
     client = cluster.follow(model, "--tile", 16, "--tolerance", 0, *["--upload"] * is_uploaded)
     client.wait_for("paused")

@@ -1,6 +1,8 @@
 """etcd starts again after its quorum has stopped. It takes nothing back, and with every disk there it needs no operator."""
 import json
+import os
 import shutil
+import signal
 import socket
 import subprocess
 import time
@@ -231,6 +233,19 @@ def test_a_cluster_comes_back_after_two_of_its_three_nodes_restart(up):
     assert identities(cluster) == before
 
 
+def cut_the_power_between_commits(cluster):
+    """Leaves every voter with the same log. One that lacked the last entry might not be started at all."""
+    voters = cluster.voters()
+    for pid in cluster.pids.values():
+        os.kill(pid, signal.SIGSTOP)
+    # Their members go on, and put what they have applied into their databases.
+    time.sleep(1)
+    statuses = lambda: (cluster.call_etcd(name, "maintenance/status", {}) for name in voters)
+    rig.until(lambda: len({it[key] for it in statuses() for key in ("raftIndex", "raftAppliedIndex")}) == 1, "etcd to be at rest")
+    cluster.freeze(*cluster.pids)
+    cluster.kill(*cluster.pids)
+
+
 @pytest.mark.parametrize("pause", ["process", "machine"])
 def test_a_voter_that_was_paused_starts_on_no_stale_reports(folders, tmp_path, pause):
     """A15. One old disk. A voter hears that all logs are alike, and is paused before it acts, while the others confirm a job."""
@@ -239,9 +254,7 @@ def test_a_voter_that_was_paused_starts_on_no_stale_reports(folders, tmp_path, p
     listed = json.loads(next(cluster.disk("n1").glob("etcd/*/directory")).read_text().partition("\n")[2])["members"]
     named = {machine: name for name, machine in cluster.machines.items()}
     sleeper, forgetful, witness = (named[member["machine"]] for member in sorted(listed, key=lambda member: member["id"]))
-    time.sleep(1.5)
-    cluster.freeze(*cluster.pids)
-    cluster.kill(*cluster.pids)
+    cut_the_power_between_commits(cluster)
     cluster.copy_disk(forgetful, tmp_path / "old disk")
     starts = lambda name: (cluster.folder / f"logs/{name}.log").read_text().count("a cold start")
 
@@ -383,9 +396,7 @@ def test_a_voter_whose_database_has_lost_a_key_is_replaced(up, tmp_path, key):
     Or else each page of its database counts one key too few."""
     cluster = up(3, "--etcd-program", etcd_that_n3_waits_for(tmp_path))
     job, truth = archived_job(cluster)
-    time.sleep(1)
-    cluster.freeze(*cluster.pids)
-    cluster.kill(*cluster.pids)
+    cut_the_power_between_commits(cluster)
     (database,) = cluster.disk("n1").glob("etcd/*/data/member/snap/db")
     content = bytearray(database.read_bytes())
     if key:

@@ -73,12 +73,15 @@ def test_results_that_are_asked_for_by_the_gigabyte_and_never_read(cluster, hog)
 def test_uploads_leave_the_disk_to_jobs(cluster, hog):
     """K17. Each user gets at most half of the room, and two together more than half of the disk."""
     address, taken = cluster.addresses()[0], []
+    have_the_same_blobs = lambda: len({len(list(cluster.disk(name).glob("files/blob-*"))) for name in cluster.pids}) == 1
     for token in hog, rig.succeed("user", "add", "other-hog", "--cluster", cluster.folder).strip():
         statuses = []
         while 507 not in statuses:
             assert len(statuses) * (4 << 20) < DISK
             response, text = cluster.call(address, "POST", "blobs", os.urandom(4 << 20), {"Authorization": f"Bearer {token}"})
             statuses.append(response.status)
+            # Each node counts what it has itself, and two of the three are enough to confirm a blob.
+            rig.until(lambda: response.status != 200 or have_the_same_blobs(), "the third copy")
         assert b"disk" in text
         taken.append(statuses.count(200) * (4 << 20))
     assert max(taken) <= 0.75 * DISK / 2 and sum(taken) > DISK / 2

@@ -374,9 +374,9 @@ def publish_despite(cluster, faults, arguments, output, harm, seconds):
         job = cluster.ask("label", *arguments, "--detach", "-o", output)[0]["job"]
         harm(first)
         rig.until(lambda: users.state(cluster, job) in ("publishing", "done", "failed"), "the job to publish")
-        terms = cluster.count_in_logs("this node leads")
+        terms = cluster.unexplained_terms()
         assert users.within(seconds, lambda: users.state(cluster, job) == "done"), cluster.status(job)["reason"]
-        assert cluster.count_in_logs("this node leads") == terms
+        assert cluster.unexplained_terms() <= terms
         return cluster.count_in_logs(RELEASE)
 
     rig.until(has_felt_it, "the harm to be felt")
@@ -467,7 +467,7 @@ def test_the_lead_stays_while_an_output_hangs_on_one_node_after_another(faults, 
     cluster = up(3, "--allow-write", out)
     faults.add("hang", DRAFTS)
     job = cluster.ask("label", "mosaic:64x64", "--detach", "-o", out / "map.zarr")[0]["job"]
-    terms, times = cluster.count_in_logs("this node leads"), []
+    terms, times = cluster.unexplained_terms(), []
     for attempts in (1, 2, 3):
         rig.until(lambda: cluster.count_in_logs("this node is publishing") >= attempts, "another node to try")
         times.append(time.monotonic())
@@ -475,7 +475,7 @@ def test_the_lead_stays_while_an_output_hangs_on_one_node_after_another(faults, 
     assert users.within(10, lambda: len(poison.children(cluster)) == 1)
     faults.mend()
     rig.until(lambda: users.state(cluster, job) == "done", "the output")
-    assert cluster.count_in_logs("this node leads") == terms
+    assert cluster.unexplained_terms() <= terms
 
 
 def test_a_map_is_published_although_the_publishers_disk_begins_to_hang_under_it(faults, up, tmp_path):

@@ -4,7 +4,7 @@ Then the checker is checked: each forgery changes the true record in one place, 
 """
 import itertools
 import json
-import random
+import os
 import shutil
 import time
 
@@ -14,6 +14,8 @@ from history import access, maps, promises
 from history.clients import Recorder
 from history.record import Record, earliest
 from history.work import Reference
+
+SEED = int(os.environ.get("SEAMLINE_TEST_SEED", 0))
 
 
 def do_harm(cluster, go_on, spare):
@@ -47,7 +49,7 @@ def test_the_record_keeps_every_promise_and_no_forgery_of_it_does(up, tmp_path):
     cluster, reference = up(4, f"--allow-write={outputs}"), Reference(jobs.binary())
     nodes = [node["address"] for node in cluster.nodes().values()]
     load = {"side": 40, "clients": 25, "works": 3, "outputs": outputs, "shared": tmp_path / "models"}
-    recorder = Recorder(tmp_path / "record", nodes, cluster.credentials, jobs.binary(), random.randrange(10**9), **load).start()
+    recorder = Recorder(tmp_path / "record", nodes, cluster.credentials, jobs.binary(), SEED, **load).start()
 
     def go_on():
         wanted = recorder.finished + 3

@@ -14,7 +14,7 @@ import pytest
 import jobs
 import rig
 from file_faults import FastClock, Faults
-from users import within
+from users import piece_of, uploaded_grid, within
 
 # A node stops counting a file that has given errors for 20 s, and looks at its files every 8 s.
 SET_ASIDE_WITHIN_SECONDS = 45
@@ -155,8 +155,7 @@ def test_an_upload_that_takes_over_an_hour_is_whole(folders, their_etcd, tmp_pat
 def test_a_job_that_names_a_blob_which_no_node_has_is_refused(up):
     """R15."""
     cluster = up(1)
-    about = {"name": "lost", "form": {"grid": {"height": 32, "width": 32, "labels": 2}}}
-    model = {"about": about, "cut": {"grid": {"strength_max": 1, "block": 32}}, "pieces": [["ab" * 32]]}
+    model = uploaded_grid("lost", ["ab" * 32], 32)
     response, body = cluster.call(cluster.addresses()[0], "POST", "jobs", {"key": "a", "model": model})
     assert response.status == 404 and b"ab" * 32 in body
     assert not cluster.jobs()
@@ -264,10 +263,9 @@ def test_a_flipped_byte_does_not_turn_a_users_text_into_records(up, knows_salt):
     A frame is not UTF-8, so they are written over the text on the disk."""
     cluster = up(3)
     address, victim = cluster.addresses()[0], cluster.workers()[0]
-    blob = json.loads(cluster.call(address, "POST", "blobs", bytes(32 * 32 * 12 + 256))[1])
+    blob = json.loads(cluster.call(address, "POST", "blobs", piece_of(32))[1])
     text = b"my model " + b"x" * len(forged_frame(b"") + forged_frame(bytes(8)))
-    about = {"name": text.decode(), "form": {"grid": {"height": 32, "width": 32, "labels": 2}}}
-    model = {"about": about, "cut": {"grid": {"strength_max": 1, "block": 32}}, "pieces": [[blob]]}
+    model = uploaded_grid(text.decode(), [blob], 32)
     response, body = cluster.call(address, "POST", "jobs", {"key": "a", "model": model})
     assert response.status == 200, body
     segments = lambda: [path for path in (cluster.disk(victim) / "files").glob("*.log") if text in path.read_bytes()]

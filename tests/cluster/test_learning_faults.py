@@ -32,6 +32,21 @@ def test_a_machine_is_killed_for_good(up, lesson, role):
     cluster.finish(client, lesson[1])
 
 
+def test_tiles_that_take_turns_outlive_a_lost_machine_and_a_crash_of_all(up):
+    """They have no state, so all that a sleeping tile has learned is in its last record."""
+    arguments = ("scenes:3x200x200,labels=40", "--labels", 40, "--turns", 8, "--tolerance", 0, "--max-rounds", 140)
+    expected, cluster = jobs.learn(*arguments), up(4)
+    client = cluster.follow(*arguments, goal="learn")
+    client.advance(7)
+    lost = cluster.workers()[-1]
+    cluster.kill(lost)
+    client.advance(30)
+    names = sorted(set(cluster.pids) - {lost})
+    cluster.kill(*names)
+    cluster.start(*names)
+    cluster.finish(client, expected)
+
+
 def test_the_leader_crashes_when_half_the_shards_have_the_new_weights(up, lesson):
     """Two of four machines freeze. The others use up the weights that are on their way, and so are `LAG` steps ahead."""
     cluster = up(4)

@@ -38,6 +38,14 @@ def test_with_too_little_memory_left_a_job_pauses_and_no_node_exceeds_its_own(up
         assert json.loads(cluster.call(address, "GET", "node")[1])["peak_memory_bytes"] <= MEMORY
 
 
+def test_a_small_graph_fits_small_nodes_even_if_all_its_labels_are_in_play(up):
+    cluster = up(3, "--memory", memory := 512 << 20)
+    graph = "regions:3000,noise=1000", "--tile", 300, "--tolerance", 0, "--max-rounds", 8
+    assert cluster.follow(*graph).job().answer == jobs.label(*graph).answer
+    for address in cluster.addresses():
+        assert json.loads(cluster.call(address, "GET", "node")[1])["peak_memory_bytes"] <= memory
+
+
 def test_a_forgotten_jobs_files_go_though_every_node_restarts_at_once(up):
     cluster = up(3)
     client = cluster.follow("scenes:4x128x128,labels=180", "--labels", 180, "--tolerance", 0, goal="learn")

@@ -73,6 +73,8 @@ def test_the_nodes_make_the_very_files_of_one_process(calm, tmp_path, upload):
     part = xarray.open_zarr(tmp_path / "part.zarr", chunks=None).confidence
     assert (part == rasters.read(tmp_path / "alone-sure.tif")[70:, 1000:2301]).all()
     if not upload:
+        # A painter that is still open may have all the values that it needs.
+        rig.until(lambda: not any(rig.processes_running("quarantine", pid) for pid in calm.pids.values()), "the nodes to close the model")
         model.unlink()
         process = jobs.run("fetch", job, "--cluster", calm.folder, *files("late"))
         assert process.returncode == 1 and "a.tif" in process.stderr and not list(tmp_path.glob("*late*"))

@@ -57,3 +57,21 @@ def test_tiles_that_sleep_give_their_beliefs_at_the_end(calm):
     expected = jobs.marginals(*arguments)
     assert expected.done["status"] == "converged"
     assert calm.follow(*arguments, goal="marginals").job().answer == expected.answer
+
+
+def test_tiles_with_a_margin_that_go_on_iterating_outlive_a_wiped_machine(up, tmp_path):
+    """Evidence crosses a blank strip from afar, so the tiles there keep a state, and the others have ended in round 0."""
+    scores = np.random.default_rng(1).integers(-150, 150, (70, 400, 3), np.int16)
+    edges = np.full((70, 400), 40, np.int16)
+    scores[:, 10:260], edges[:, 9:260] = 0, 200
+    for name, array in dict(scores=scores, right=edges[:, 1:], down=edges[1:]).items():
+        np.save(tmp_path / f"{name}.npy", array)
+    arguments = (tmp_path, "--temperature", 50, "--tile", 64, "--max-rounds", 200)
+    expected, cluster = jobs.marginals(*arguments), up(3)
+    assert len(expected.rounds) > 40, "the job has become too easy to have faults in"
+    victim, client = cluster.workers()[-1], cluster.follow(*arguments, "--upload", goal="marginals")
+    client.advance(5)
+    cluster.kill(victim)
+    cluster.wipe(victim)
+    cluster.start(victim)
+    cluster.finish(client, expected)

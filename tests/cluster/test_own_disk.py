@@ -16,7 +16,7 @@ def test_a_failed_read_of_a_spill_changes_no_bit(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path / "disk"))
     faults = Faults(tmp_path / "faults", monkeypatch)
     model = rig.write_frustrated(tmp_path / "model", 256, seed=1)
-    arguments = (model, "--tile", 32, "--memory", "58MiB", "--threads", 1, "--max-rounds", 17, "--tolerance", 0, "--temperature", 5)
+    arguments = (model, "--tile", 32, "--memory", "71MiB", "--threads", 1, "--max-rounds", 17, "--tolerance", 0, "--temperature", 5)
     expected = jobs.marginals(*arguments).done
     client = rig.Client(tmp_path / "beliefs.npy", *arguments, goal="marginals")
     client.wait_for("round", 9)

@@ -1,6 +1,7 @@
 """The live page in a real browser, and the metrics and logs, against a running cluster."""
 import json
 import os
+import re
 import shutil
 import urllib.error
 import urllib.request
@@ -181,7 +182,12 @@ def test_a_large_job_is_watched_in_its_first_round_and_cancelled_by_its_owner(up
     rig.until(lambda: painted(browser), "the small job's map")
     with browser.expect_download() as download:
         browser.get_by_role("button", name="Download the labels in view").click()
-    assert np.array_equal(np.load(download.value.path()), jobs.label("mosaic:300x200").labels)
+    assert np.array_equal(rasters.read(download.value.path()), jobs.label("mosaic:300x200").labels)
+    browser.locator("#map").hover()
+    expect(browser.locator("#place")).to_have_text(re.compile(r"Row 1(49|50)\s+Column (99|100)"))
+    expect(browser.get_by_label("Address for QGIS")).to_have_value(re.compile(r"http://.*/v1/jobs/\w+/map.tif"))
+    box = browser.locator("#map").bounding_box()
+    assert box["width"] * box["height"] > 1500 * 900 / 2
 
 
 def test_a_sketch_has_the_labels_at_any_scale_and_the_gap_where_it_is(up, tmp_path):
@@ -260,6 +266,7 @@ def test_metrics_need_a_token_and_logs_are_json(up, endless, monkeypatch):
         return sum(it.value for it in samples if it.name == f"seamline_{name}" and labels.items() <= it.labels.items())
 
     assert total("leader") == total("jobs") == 1 and total("sent_bytes_total") > 0
+    assert total("workers_wanted") >= 1
     assert total("job_saved_round", id=client.id()) >= 1 and total("node_shards") == cluster.status(client.id())["shards"]
     lines = [json.loads(line) for log in cluster.folder.glob("logs/*.log") for line in log.read_text().splitlines()]
     assert any(line["message"] == "submitted" and (line["job"], line["user"]) == (client.id(), "operator") for line in lines)

@@ -10,6 +10,7 @@ import rasters
 import rig
 import users
 from staging import ENDLESS
+from vouching import call, finish
 
 CORNER = "top=0&left=0&step=1"
 QUERIES = {"guide": CORNER, "sketch": f"{CORNER}&layer=labels"}
@@ -148,3 +149,16 @@ def test_python_shares_a_job(calm, tokens):
     assert job.share("bob")["shared_with"] == ["bob", "carol"]
     assert bob.job(job.name).result().labels.shape == (8, 8)
     assert job.unshare()["shared_with"] == [] and job.name not in [it["job"] for it in bob.jobs()]
+
+
+@pytest.mark.known_bug("T6", certain=False)
+def test_a_node_that_is_cut_off_does_not_deny_a_share_that_it_has_missed(relayed):
+    cluster = relayed("abcd")
+    token, leader = users.add(cluster, "bob"), cluster.leader()
+    job, apart = finish(cluster, leader, "shared"), next(name for name in cluster.pids if name != leader)
+    rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}/labels", token=token)[0] == 403, "its refusal")
+    rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}/best")[0] == 200, "it to know the job")
+    cluster.partition(apart)
+    rig.until(lambda: call(cluster, leader, "POST", f"jobs/{job}/share", {"add": ["bob"]})[0] == 200, "the share")
+    status = rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}", token=token, seconds=30)[0], "an answer")
+    assert status in (200, 503)

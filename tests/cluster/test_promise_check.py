@@ -11,7 +11,7 @@ import jobs
 from history import faults, maps, promises
 from history.record import Record
 from history.work import Reference, Work, strips
-from promise_check import errands, greed, more_faults, privacy, stopped, strict, tap, turnover, upgrade
+from promise_check import errands, fleet, greed, more_faults, placing, privacy, reviewers, stopped, strict, surveys, tap, turnover, upgrade
 
 FOLDER = Path(strict.__file__).parent
 LIST = (FOLDER / "PROMISES.md").read_text().partition("## Announced breaks")[0]
@@ -19,8 +19,8 @@ ROWS = re.findall(r"^\| (\d+) \| (.*?) \| (.*) \|$", LIST, re.MULTILINE)
 
 
 def test_the_list_is_frozen():
-    assert [int(number) for number, _, _ in ROWS] == list(range(1, 127))
-    for rows, digest in ((ROWS[:109], "290c1cfebcfbcb6b"), (ROWS[109:], "c61dfdf829a56c14")):
+    assert [int(number) for number, _, _ in ROWS] == list(range(1, 147))
+    for rows, digest in ((ROWS[:109], "290c1cfebcfbcb6b"), (ROWS[109:126], "c61dfdf829a56c14"), (ROWS[126:135], "058b661fecfb0a47"), (ROWS[135:144], "754a7784a7fc0734"), (ROWS[144:], "97be55771cc11cb5")):
         words = "\n".join(promise for _, promise, _ in rows)
         assert hashlib.sha256(words.encode()).hexdigest()[:16] == digest, "no promise may be reworded"
 
@@ -36,11 +36,11 @@ def test_every_promise_has_a_check_or_a_reason_for_having_none():
     spans = re.findall(r"(\d+)(?: to (\d+))?", " ".join(re.findall(r"^\| .*? \| ([\d, to]+) \| .+ \|$", lacks, re.MULTILINE)))
     excused = {number for first, last in spans for number in range(int(first), int(last or first) + 1)}
     checked = {int(number) for number, _, rest in ROWS if re.search(r"`\w+`|All of A", rest.rpartition(" | ")[2])}
-    assert checked | excused == set(range(1, 127))
+    assert checked | excused == set(range(1, 147))
 
 
 def test_the_usual_runs_have_every_kind_of_fault():
-    usual = {kind for _, names in more_faults.USUAL_RUNS.values() for kind in more_faults.kinds_named(names)}
+    usual = {kind for _, names, *_ in more_faults.USUAL_RUNS.values() for kind in more_faults.kinds_named(names)}
     assert usual == set(more_faults.GROUPS["all"])
 
 
@@ -233,6 +233,14 @@ def test_a_wrong_request_that_is_taken_is_a_breach():
     catches(errands.wrong_requests_get_their_error, {"op": "wrong", "promise": 79, "allowed": errands.FENCED, "status": 422}, {"status": 200}, {"status": 500})
 
 
+def test_a_later_job_that_a_revoked_token_sees_is_a_breach():
+    catches(privacy.a_revoked_token_sees_nothing_newer, {"op": "look back", "status": 401}, {"status": 200})
+
+
+def test_a_submission_that_fails_at_once_is_a_breach():
+    catches(promises.good_requests_are_served, {"op": "exit", "ended": 11, "job": None, "code": 1, "file": None}, {"ended": 1})
+
+
 def test_a_job_that_goes_on_with_a_changed_input_is_a_breach():
     work = Work("label", "arrays", 1, 16, 16, 8, 3)
     report, failure = Reference(jobs.binary()).rounds(work)[2], {"state": "failed", "reason": "scores.npy has changed"}
@@ -249,6 +257,32 @@ def test_a_map_of_the_wrong_one_of_two_rivals_is_a_breach():
     catches(errands.the_later_job_keeps_its_out, one_user, *forgeries)
     two_users = one_user | {"users": ["ida", "jon"], "ends": [early, failed], "readings": [{}, early_map]}
     catches(errands.the_later_job_keeps_its_out, two_users, {"readings": [{}, late_map]}, {"ends": [early, late]}, {"ends": [failed, late]})
+
+
+def test_a_survey_that_fails_or_has_other_bits_is_a_breach():
+    done, file = surveys.alone(jobs.binary(), 1)
+    done = done | {"stats": dict(zip(("cut_edges", "border_bytes"), done["stats"]))}
+    entry = {"op": "survey", "seed": 1, "variant": [], "code": 0, "last": done, "file": file}
+    catches(surveys.a_survey_gives_the_bits_of_one_process, entry, {"code": 1}, {"file": "other"}, {"last": done | {"bound": 0}})
+
+
+def test_a_large_map_that_is_missing_or_broken_is_a_breach():
+    entry = {"op": "placed map", "state": "publishing", "allowed": [None], "map": None}
+    catches(placing.a_placed_map_is_whole_and_the_latest, entry, {"state": "failed"}, {"map": "broken"}, {"allowed": [0]})
+
+
+def test_an_update_that_is_lost_has_other_bits_or_fails_without_a_rival_is_a_breach():
+    reference, about = Reference(jobs.binary()), {"name": "a", "seed": 1}
+    (_, base), (proof, corrected), *_ = reviewers.versions(reference.program, 1).items()
+    update = about | {"op": "update", "began": 1, "ended": 2, "reviewer": 0, "code": 0, "last": dict(zip(reviewers.REPORTED, proof))}
+    look, other = about | {"op": "reviewed map", "began": 3, "ended": 4}, update | {"began": 3, "ended": 4, "reviewer": 1}
+    for promise, right, wrong in [
+        (reviewers.no_correction_is_lost, look | corrected, look | base),
+        (reviewers.an_update_gives_the_bits_of_one_process, look | corrected, look | {"map": "broken"}),
+        (reviewers.an_update_gives_the_bits_of_one_process, other, other | {"last": update["last"] | {"bound": 0}}),
+        (reviewers.only_a_rival_fails_an_update, other | {"began": 1, "code": 1}, other | {"code": 1}),
+    ]:
+        assert not list(promise(Record([update, right]), reference)) and list(promise(Record([update, wrong]), reference))
 
 
 def test_a_forgotten_job_that_is_back_is_a_breach():
@@ -305,8 +339,9 @@ def test_a_fault_that_does_not_strike_or_an_errand_that_is_not_run_is_reported()
 
 def test_only_a_node_whose_input_fails_may_call_a_model_unreadable():
     fault = [{"op": "deed", "began": time, "ended": time, "deed": deed, "who": [1], "outcomes": [None]} for time, deed in ((10, "fail_input"), (20, "mend_input"))]
-    for node, time, is_breach in (("second", 15, False), ("first", 15, True), ("second", 25, True)):
-        record = strict.without_rightful_failures(record_of(*fault, {"op": "submit", "began": time, "ended": time, "node": node, "status": 422}))
+    for node, time, folder, is_breach in (("second", 15, "models", False), ("first", 15, "models", True), ("second", 25, "models", True), ("second", 15, "outputs", True)):
+        refusal = {"op": "submit", "began": time, "ended": time, "node": node, "status": 422, "reply": {"message": f"cannot use a/{folder}/b"}}
+        record = strict.without_rightful_failures(record_of(*fault, refusal))
         assert bool(list(promises.good_requests_are_served(record, None))) == is_breach
 
 
@@ -328,6 +363,38 @@ def test_a_node_that_keeps_restarting_excuses_no_wait():
         assert bool(list(turnover.lost_results_are_made_again_at_once(record_of(*fault, *fetches), None))) == is_breach
         statuses = [moment("submitted", 1, work=strips(1)[0]), *map(standing, range(1, wait)), standing(wait, state="done")]
         assert bool(list(strict.turnover_holds_no_job_up(record_of(*fault, *statuses), None))) == is_breach
+
+
+def fleet_record(*entries, has_store=False):
+    return Record([record_of().entries[0] | {"workers": ["second"], "has_store": has_store}, *record_of(*entries).entries[1:]])
+
+
+def test_a_worker_that_leads_or_votes_is_a_breach():
+    breaches = lambda *entries: list(fleet.workers_hold_no_office(fleet_record(*entries), None))
+    assert not breaches(moment("probe", 1, reply={"leader": True}), moment("fault", 1, voters=[0]))
+    assert breaches(moment("probe", 1, node="second", reply={"leader": True})) and breaches(moment("fault", 1, voters=[0, 1]))
+
+
+def test_only_harm_to_the_core_nodes_of_a_cluster_without_a_store_excuses_recomputing():
+    lost = moment("event", 20, event={"event": "recomputed"})
+    for harmed_at, forgets, has_store, is_breach in ((10, True, False, False), (10, False, False, True), (30, True, False, True), (10, True, True, True)):
+        record = fleet_record(moment("fault", harmed_at, forgets=forgets), lost, has_store=has_store)
+        assert bool(list(fleet.no_saved_round_is_lost_with_a_machine(record, None))) == is_breach
+
+
+def test_a_worker_that_does_not_leave_when_it_is_told_to_is_a_breach():
+    notice = moment("fault", 0, fault="notice_to_workers") | {"ended": 60}, moment("deed", 1, deed="terminate", who=[1])
+    for deaths, is_breach in (([(5, 0)], False), ([(5, -15)], True), ([(40, 0)], True), ([], True)):
+        record = fleet_record(*notice, *(moment("death", time, who=1, code=code) for time, code in deaths))
+        assert bool(list(fleet.a_worker_leaves_on_notice(record, None))) == is_breach
+
+
+def test_with_a_store_only_one_side_of_a_recovery_may_confirm():
+    job = lambda time, is_hidden: moment("submit" if not is_hidden else "aside", time, is_hidden=is_hidden, work=strips(1)[0], reply=standing(time)["reply"])
+    apart = moment("recovery apart", 10), moment("deed", 50, deed="heal")
+    for times, has_store, is_breach in (((5, 20), True, False), ((25, 20), True, True), ((25, 20), False, False), ((55, 20), True, False)):
+        record = fleet_record(*apart, job(times[0], False), job(times[1], True), has_store=has_store)
+        assert bool(list(fleet.one_side_confirms(record, None))) == is_breach
 
 
 @pytest.mark.parametrize(("time", "right", "wrong"), [(5, 404, 200), (15, 200, 404), (25, 404, 200)])

@@ -46,9 +46,13 @@ def ending(cluster, job):
     return rig.until(lambda: status if (status := cluster.status(job))["state"] in ("done", "failed", "cancelled") else None, "the end")
 
 
-def assert_published(folder, expected, ending_of_both):
+def assert_has_the_values(folder, expected, ending_of_both):
     for name in ("map", "sure"):
         assert (values_of(folder / f"{name}{ending_of_both}") == values_of(expected / f"{name}.tif")).all()
+
+
+def assert_published(folder, expected, ending_of_both):
+    assert_has_the_values(folder, expected, ending_of_both)
     assert not [path for path in folder.rglob("*") if "drafts" in path.parent.parts or path.name.startswith(".seamline-")]
 
 
@@ -76,8 +80,12 @@ class Store:
         self.victims = lambda path: False
 
     def content(self):
-        """All but the records of the logs."""
-        return {key: self.s3.client.get_object(Bucket=self.s3.bucket, Key=key)["Body"].read() for key in self.keys()}
+        """All but the records of the logs, and whatever is deleted meanwhile."""
+        found = {}
+        for key in self.keys():
+            with contextlib.suppress(self.s3.client.exceptions.NoSuchKey):
+                found[key] = self.s3.client.get_object(Bucket=self.s3.bucket, Key=key)["Body"].read()
+        return found
 
     def keys(self):
         return without_logs(self.s3.keys())
@@ -181,10 +189,6 @@ def test_another_node_publishes_when_the_leader_and_the_publisher_are_lost(clust
     store.heal()
     assert ending(cluster, job)["state"] == "done"
     assert_published(store.s3.download(tmp_path / "then"), expected, out)
-    if fault == "freeze":
-        cluster.thaw(*victims)
-        rig.until(lambda: not cluster.publishers(), "the old publisher to stop")
-        assert_published(store.s3.download(tmp_path / "later"), expected, out)
     # The held piece may land at this very moment, and is then there until its node has removed it (F50). Nothing else may be.
     keys = set(store.keys())
     if moment in (LAST_PIECE, LAST_DRAFTED) and len(keys) > files:
@@ -192,6 +196,13 @@ def test_another_node_publishes_when_the_leader_and_the_publisher_are_lost(clust
         assert left <= keys and keys - left <= store.struck_keys
     else:
         assert len(keys) == files
+    if fault == "freeze":
+        cluster.thaw(*victims)
+        rig.until(lambda: not cluster.publishers(), "the old publisher to stop")
+        assert_has_the_values(store.s3.download(tmp_path / "awake"), expected, out)
+        # A node that wakes repeats its requests before it learns of its successor, and removes those parts a little later.
+        rig.until(lambda: len(now := set(store.keys())) == files and now <= keys, "its late parts to be removed")
+        assert_has_the_values(store.s3.download(tmp_path / "later"), expected, out)
 
 
 @pytest.mark.parametrize("out", [".vrt", ".zarr"])
@@ -227,6 +238,23 @@ def test_no_stored_piece_is_written_again_when_a_node_dies(cluster, store, expec
     assert cluster.count_in_logs("this node is publishing") == (1 if victim == "leader" else 2)
     pieces = {path.rsplit("/", 1)[1] for path in written if ".pieces/" in path or "/parts/map/labels/0." in path}
     assert pieces and pieces <= {"0-7168.tif", "0.14", "0.15"}
+
+
+def test_an_install_that_creeps_on_unseen_gives_a_reason(cluster, store):
+    copied_at = [0.0]
+
+    def is_too_soon(path):
+        is_copy = "map.zarr/labels/0." in path
+        if is_copy and time.monotonic() > copied_at[-1] + 5:
+            return copied_at.append(time.monotonic())
+        return is_copy
+
+    store.victims, store.mischief = is_too_soon, "throttle"
+    job = detach(cluster, "mosaic:8x32000,seed=5", "-o", f"{store.s3.url}/map.zarr")
+    reason = rig.until(lambda: store.struck.is_set() and cluster.status(job)["reason"], "a reason")
+    assert "map.zarr is not published yet" in reason
+    store.heal()
+    assert ending(cluster, job)["state"] == "done"
 
 
 def test_a_job_that_loses_its_quorum_while_publishing_says_why_it_waits(cluster, store, expected, tmp_path):
@@ -275,9 +303,9 @@ def test_a_publisher_that_wakes_after_a_later_job_leaves_its_map_alone(cluster, 
     store.proxy.release(late)
     cluster.thaw(*victims)
     rig.until(lambda: not cluster.publishers(), "the old publisher to stop")
-    rig.until(lambda: not any("/drafts/" in key for key in store.keys()), "its late parts to be removed")
-    assert_published(store.s3.download(tmp_path / "later"), expected, out)
-    assert published.items() >= store.content().items()
+    without_drafts = lambda content: not any("/drafts/" in key for key in content) and content
+    assert published.items() >= rig.until(lambda: without_drafts(store.content()), "its late parts to be removed").items()
+    assert_has_the_values(store.s3.download(tmp_path / "later"), expected, out)
 
 
 @pytest.mark.parametrize("ending_of_both", [".zarr", ".vrt", ".tif"])
@@ -297,28 +325,39 @@ def test_every_node_is_killed_while_it_writes_to_a_path(folders, tmp_path, endin
     assert_published(out, alone, ending_of_both)
 
 
-@pytest.mark.parametrize("out, victims", [(".zarr", LAST_DRAFTED), (".zarr", LAST_PIECE), (".vrt", LAST_DRAFTED), (".zarr", ("sure.zarr/.zmetadata",))])
-def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, store, expected, tmp_path, out, victims):
+@pytest.mark.parametrize("out", [".zarr", ".vrt"])
+def test_a_store_that_fails_fails_the_job_and_keeps_the_earlier_map(cluster, store, expected, out):
     rasters.run("label", EARLIER, *store.outputs(out))
     before = store.content()
-    store.strike(*victims, mischief="deny")
+    store.strike(*LAST_DRAFTED, mischief="deny")
     job = detach(cluster, MODEL, *store.outputs(out))
     watched = jobs.run("watch", job, "--cluster", cluster.folder)
     status = cluster.status(job)
     assert watched.returncode == 1 and status["state"] == "failed" and not status["output"]["published"]
     assert all("InvalidAccessKeyId" in text and stores.KEY not in text for text in (watched.stderr, json.dumps(status)))
-    after = store.content()
-    if victims == LAST_DRAFTED:
-        assert after == before
-    else:
-        # The confidence has been committed, and the map too if it is the victim. The next writer installs them.
-        assert all(after[key] == before[key] for key in before if key.startswith("map"))
-        assert set(before.values()) <= set(after.values()) and "is committed" in status["reason"]
-        store.s3.download(seen := tmp_path / "seen")
-        rasters.run("label", EARLIER, "-o", tmp_path / "map.tif", "--confidence", tmp_path / "sure.tif")
-        shown = expected if victims == LAST_PIECE else tmp_path
-        assert (values_of(seen / "sure.zarr") == values_of(shown / "sure.tif")).all()
+    assert store.content() == before
     assert (cluster.fetch(job) == values_of(expected / "map.tif")).all()
+
+
+@pytest.mark.parametrize("victims, cancels", [(LAST_PIECE, True), (("sure.zarr/.zmetadata",), False)], ids=["map", "confidence"])
+def test_a_job_whose_store_fails_after_its_commit_ends_only_when_its_map_is_in_place(cluster, store, expected, tmp_path, victims, cancels):
+    rasters.run("label", EARLIER, *store.outputs(".zarr"))
+    before = store.content()
+    store.strike(*victims, mischief="deny")
+    job = detach(cluster, MODEL, *store.outputs(".zarr"))
+    releases = lambda: cluster.count_in_logs("this node gives its lease back")
+    rig.until(lambda: releases() >= len(cluster.pids), "every node to fail")
+    if cancels:
+        cluster.ask("cancel", job)
+        rig.until(lambda: releases() >= 2 * len(cluster.pids), "every node to fail again")
+    status, after = cluster.status(job), store.content()
+    assert status["state"] == "publishing" and not status["output"]["published"]
+    assert "is committed" in status["reason"] and "InvalidAccessKeyId" in status["reason"] and stores.KEY not in json.dumps(status)
+    assert all(after[key] == before[key] for key in before if key.startswith("map")) and set(before.values()) <= set(after.values())
+    assert (cluster.fetch(job) == values_of(expected / "map.tif")).all()
+    store.heal()
+    assert ending(cluster, job)["state"] == "done"
+    assert_published(store.s3.download(tmp_path / "then"), expected, ".zarr")
 
 
 def test_a_cancel_removes_the_pieces_of_a_job_whose_log_was_deleted(cluster, store):
@@ -340,7 +379,7 @@ def test_a_cancel_removes_the_pieces_of_a_job_whose_log_was_deleted(cluster, sto
 def test_a_cancel_removes_the_pieces_even_if_the_leader_dies(cluster, store):
     store.strike(*LAST_DRAFTED)
     job = detach(cluster, MODEL, *store.outputs(".zarr"))
-    rig.until(lambda: cluster.status(job)["output"]["progress"] > 0 and store.struck.is_set(), "some progress")
+    rig.until(lambda: cluster.status(job)["output"]["progress"] > 0.01 and store.struck.is_set(), "some progress")
     assert store.keys()
     victims = cluster.leader_and_publisher()
     cluster.ask("cancel", job)
@@ -363,3 +402,21 @@ def test_a_job_that_repeats_its_last_step_leaves_a_later_commands_map_alone(clus
         cluster.thaw(name)
     assert ending(cluster, job)["state"] == "done"
     assert_published(store.s3.download(tmp_path / "later"), expected, out)
+
+
+def test_a_job_whose_map_is_put_in_place_slowly_but_steadily_reports_no_pause(folders, store, monkeypatch):
+    """Its sixteen chunks take longer together than an output may stand still, and each a small part of that."""
+    monkeypatch.setenv("SEAMLINE_STORE_TIMEOUT", str(rig.HANG_SECONDS))
+    cluster = folders().up("--nodes", 3, "--threads", 1, f"--allow-write={store.s3.url}")
+    turns = {}
+
+    def one_at_a_time(method, path):
+        chunk = path.partition("?")[0]
+        if method == "PUT" and "/map.zarr/labels/0" in chunk and chunk not in turns:
+            turns[chunk] = threading.Event()
+            threading.Timer(1.6 * len(turns), turns[chunk].set).start()
+            return turns[chunk]
+
+    store.proxy.mischief = one_at_a_time
+    events = [event["event"] for event in cluster.ask("watch", detach(cluster, MODEL, "-o", f"{store.s3.url}/map.zarr"))]
+    assert len(turns) == 16 and events[-1] == "done" and "paused" not in events[events.index("publishing") :]

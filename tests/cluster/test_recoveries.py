@@ -1,11 +1,7 @@
 """A recovery leaves nobody out for good. What either side has confirmed is kept when they meet."""
 import base64
-import contextlib
 import functools
-import http.client
-import json
 import shutil
-import ssl
 import time
 
 import pytest
@@ -87,28 +83,18 @@ def test_what_could_not_be_read_during_a_recovery_is_imported_once_it_can(faults
     rig.until(lambda: all(session(cluster, name, token) == 200 for name in cluster.pids for token in tokens), "the users to be known")
 
 
-def call_etcd(cluster, name, method, body):
-    authority, own = cluster.identity()
-    tls = ssl.create_default_context(cafile=authority)
-    tls.load_cert_chain(own)
-    host, port = address(cluster, name).rsplit(":", 1)
-    with contextlib.closing(http.client.HTTPSConnection(host, int(port) + 1, context=tls)) as connection:
-        connection.request("POST", f"/v3/kv/{method}", json.dumps(body))
-        return json.loads(connection.getresponse().read())
-
-
 def test_a_recovery_keeps_to_the_memory_however_many_reports_etcd_has(up):
     """A36. To make 100 MiB of reports would take hours, so they are put straight into etcd."""
     crc32c = pytest.importorskip("google_crc32c", reason="it comes with Zarr 3").value
     cluster = up(3)
     job, (voter, *others) = finish(cluster, "n1", "precious"), cluster.voters()
     text = lambda content: base64.b64encode(content).decode()
-    (first,) = call_etcd(cluster, voter, "range", {"key": text(b"seamline/"), "range_end": text(b"seamline0"), "limit": 1})["kvs"]
+    (first,) = cluster.call_etcd(voter, "kv/range", {"key": text(b"seamline/"), "range_end": text(b"seamline0"), "limit": 1})["kvs"]
     prefix, report = b"/".join(base64.b64decode(first["key"]).split(b"/")[:2]), bytes(2048)
     for number in range(400):
         keys = [prefix + f"/reports/{number:016x}/{round:010}".encode() for round in range(128)]
         puts = [{"key": text(key), "value": text(report + crc32c(key + report).to_bytes(4, "little"))} for key in keys]
-        rig.until(lambda: call_etcd(cluster, voter, "txn", {"success": [{"request_put": put} for put in puts]}).get("succeeded"), "etcd")
+        rig.until(lambda: cluster.call_etcd(voter, "kv/txn", {"success": [{"request_put": put} for put in puts]}).get("succeeded"), "etcd")
     cluster.kill(*others)
     before = users.memory_of(cluster.pids[voter], "VmHWM")
     assert cluster.recover(at=voter)["recovered"] and not cluster.count_in_logs("nothing can be salvaged")
@@ -479,9 +465,19 @@ def test_a_revoked_operator_can_only_look_on_a_node_that_is_cut_off(relayed):
     assert status == 403 and "operator.token" in str(body)
     for path, body in [("node/drain", {}), ("check", {"key": "k", "model": "mosaic:16x16"})]:
         assert call(cluster, alone, "POST", path, body, deputy, seconds=30)[0] == 503
-    cluster.heal()
-    all_serve(cluster, job)
-    assert identities(cluster) == before and session(cluster, alone, deputy) == 401
+
+    def is_refused():
+        status, body = call(cluster, alone, "GET", "jobs", token=deputy, seconds=30)
+        assert job not in str(body), "the token is shown a job from after its revocation"
+        return status == 401
+
+    def heal():
+        cluster.heal()
+        all_serve(cluster, job)
+        assert identities(cluster) == before and session(cluster, alone, deputy) == 401
+
+    # Some of the token's requests are let in before the node hears from the leader, and answered afterwards.
+    rig.side_by_side(lambda step: step(), [heal] + 2 * [lambda: rig.until(is_refused, "the revocation to arrive")])
 
 
 def test_the_quorums_nodes_deny_no_job_of_theirs_while_the_sides_of_a_recovery_meet(relayed):

@@ -329,9 +329,10 @@ def test_secrets_are_nowhere_but_in_the_credentials(locked):
     said += [jobs.run(*words, env={"SEAMLINE_TOKEN": token}) for words in (("jobs", "--help"), ("cluster", "status", locked.folder, "--json"))]
     texts = [(process.stdout + process.stderr).encode() for process in said]
     texts += [locked.call(locked.addresses()[0], *request)[1] for request in LOOKING + RULING[:1]]
-    processes = [pid for group in locked.pids.values() for pid in rig.processes_in(group)]
-    texts += [Path(f"/proc/{pid}/{part}").read_bytes() for pid in processes for part in ("cmdline", "environ")]
     with locked.held():
+        # A node's children come and go unless it is held.
+        processes = [pid for group in locked.pids.values() for pid in rig.processes_in(group)]
+        texts += [Path(f"/proc/{pid}/{part}").read_bytes() for pid in processes for part in ("cmdline", "environ")]
         files = [path for path in locked.folder.rglob("*") if path.is_file()]
         texts += [path.read_bytes() for path in files if path.parent != locked.credentials]
         secret_files = [path for path in files if path.parent == locked.credentials or b"PRIVATE KEY" in path.read_bytes()]

@@ -7,19 +7,18 @@ import jobs
 import rig
 
 
-@pytest.mark.parametrize("at_once, job", [(3, "work"), (1, "long_work")], ids=["together", "in turn"])
-def test_nodes_join_and_the_first_ones_leave_during_a_job(up, request, at_once, job):
-    work = request.getfixturevalue(job)
+@pytest.mark.parametrize("at_once", [3, 1], ids=["together", "in turn"])
+def test_nodes_join_and_the_first_ones_leave_during_a_job(up, long_work, at_once):
     cluster = up(3)
     identities = cluster.identities()
-    first, client = [cluster.leader(), *cluster.workers()], cluster.follow(*work.arguments, "--rounds-ahead", 2)
+    first, client = [cluster.leader(), *cluster.workers()], cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
     client.advance(2)
     assert jobs.run("cluster", "leave", cluster.folder, first[0]).returncode == 1, "two nodes cannot hold three replicas"
     joined = [cluster.add() for _ in first]
     with ThreadPoolExecutor(at_once) as pool:
         list(pool.map(cluster.leave, first))
     assert not any(cluster.disk(name).exists() for name in first)
-    cluster.finish(client, work.expected)
+    cluster.finish(client, long_work.expected)
     assert not client.seen("paused") and not client.seen("recomputed")
     assert cluster.voters() == joined and cluster.identities() == identities
 

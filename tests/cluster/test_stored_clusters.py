@@ -17,8 +17,10 @@ import rasterio
 import corpus
 import jobs
 import rig
+import stores
 
 every_release = pytest.mark.parametrize("release", corpus.RELEASES)
+converted = pytest.mark.parametrize("release", corpus.CONVERTED)
 
 # What a status says of a job however it has ended.
 LASTING = "job name key user priority goal settings model submitted saved_round report forget_after_seconds".split()
@@ -44,6 +46,8 @@ class OldCluster(rig.Cluster):
 
     def check_job(self, expected):
         before = expected["status"]
+        if before["state"] == "paused" and self.release in corpus.TAGGED:
+            return self.check_unfinished(before)
         status = self.status(before["job"])
         assert {key: status[key] for key in LASTING} == {key: before[key] for key in LASTING}
         if before["state"] == "paused":
@@ -56,6 +60,17 @@ class OldCluster(rig.Cluster):
         if "events" in expected:
             events = [it for it in self.ask("watch", before["job"]) if it["event"] != "progress"]
             assert events == expected["events"]
+
+    def check_unfinished(self, before):
+        """Within one format a job waits for its engine. If that is this one, it has gone on."""
+        self.ask("cancel", before["job"])
+        assert self.status(before["job"])["saved_round"] >= before["saved_round"]
+        self.ask(
+            "fetch",
+            before["job"],
+            "-o",
+            self.folder.parent / f"so-far.{'json' if before['goal'] == 'learn' else 'npy'}",
+        )
 
     def check_all(self):
         assert corpus.includes(self.ask("user", "list"), self.expected["users"])
@@ -91,14 +106,32 @@ def unpack(release, tmp_path):
         yield unpack
 
 
-@every_release
-@pytest.mark.parametrize("part", ["cluster", "own_etcd", "recovered"])
+@pytest.mark.parametrize(
+    "release, part",
+    [*itertools.product(corpus.RELEASES, ["cluster", "recovered"]), *itertools.product(corpus.CONVERTED, ["own_etcd"])],
+)
 def test_users_jobs_and_results_carry_over(unpack, part):
     cluster = unpack(part)
     for _ in range(2):
         cluster.down()
         cluster.up("--reset-roots").check_all()
     cluster.check_new_work()
+
+
+@pytest.mark.parametrize("release", corpus.TAGGED)
+def test_a_cluster_with_a_store_serves_its_results_and_updates_its_map(unpack, tmp_path, monkeypatch):
+    cluster = unpack("store")
+    with stores.s3(corpus.BUCKET) as bucket:
+        bucket.upload(tmp_path / "store/bucket")
+        for name, value in bucket.env().items():
+            monkeypatch.setenv(name, value)
+        cluster.up().check_all()
+        done = jobs.events_of(jobs.output_of(cluster.run_as("user", *cluster.expected["command"].split(), "--update")))[
+            -1
+        ]
+        cluster.down()
+    before = cluster.expected["jobs"]["published"]["report"]
+    assert (done["update"]["changed_tiles"], done["score"]) == (0, before["score"])
 
 
 @pytest.mark.parametrize("release", ["0.3.0"])
@@ -125,7 +158,7 @@ def test_an_old_result_is_fetched_as_the_map_that_its_release_wrote(unpack, tmp_
         assert window.colormap(1)[1][:3] == (0x1B, 0x78, 0x37)
 
 
-@every_release
+@converted
 def test_old_results_outlast_every_node_that_had_them(unpack):
     cluster = unpack("cluster").up("--reset-roots")
     for _ in range(3):
@@ -133,6 +166,22 @@ def test_old_results_outlast_every_node_that_had_them(unpack):
     for name in ("n1", "n2", "n3"):
         cluster.leave(name)
     cluster.check_all()
+
+
+@pytest.mark.parametrize("release", ["0.3.0"])
+def test_a_lost_result_that_only_its_release_could_make_again_is_refused_for_good(unpack):
+    cluster = unpack("recovered").up("--reset-roots")
+    cluster.check_all()
+    cluster.down()
+    for segment in cluster.folder.glob("n[0-9]/files/*.log"):
+        segment.unlink()
+    path = f"jobs/{cluster.expected['jobs']['before']['status']['job']}/labels"
+    address = cluster.up().addresses()[0]
+    answer, body = rig.until(
+        lambda: (it := cluster.call(address, "GET", path))[0].status != 503 and it, "a final answer"
+    )
+    assert answer.status == 409 and b"only Seamline 0.3.0" in body
+    assert cluster.status("before")["state"] == "done" and not cluster.count_in_logs("rewinding")
 
 
 @every_release
@@ -145,7 +194,7 @@ def test_an_old_cluster_that_has_lost_its_quorum_is_recovered(unpack):
     cluster.check_all()
 
 
-@every_release
+@converted
 @pytest.mark.parametrize("lost", ["state/users", "state/job-forgotten/"])
 def test_an_etcd_that_is_behind_the_nodes_at_the_upgrade_is_not_believed(unpack, lost):
     cluster = unpack("own_etcd")
@@ -164,7 +213,7 @@ def test_an_etcd_that_is_behind_the_nodes_at_the_upgrade_is_not_believed(unpack,
     cluster.check_all()
 
 
-@every_release
+@converted
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace, to kill the program at a system call")
 def test_a_node_that_is_killed_again_and_again_while_it_converts_loses_nothing(unpack):
     cluster = unpack("cluster")
@@ -203,7 +252,7 @@ def counting_relay(target):
         server.shutdown()
 
 
-@every_release
+@converted
 def test_the_conversion_of_etcd_loses_nothing_if_it_is_killed_ever_later(unpack):
     cluster = unpack("own_etcd")
     name = json.loads((cluster.folder / "cluster.json").read_text())["id"]

@@ -41,3 +41,12 @@ def test_so_do_learned_weights_with_strong_edges_pins_and_a_window(calm, tmp_pat
     alone = jobs.marginals(*job)
     for upload in ((), ("--upload",)):
         assert jobs.marginals(*job, "--cluster", calm.folder, *upload).answer == alone.answer
+
+
+@pytest.mark.parametrize("tile", [64, 4], ids=["enough to sample its time", "enough to sample its disk"])
+def test_an_upload_of_many_tiles_is_estimated_before_it_is_sent_and_then_solved(calm, tmp_path, tile):
+    """An estimate samples the tiles of a larger model, and those of an upload are not there yet."""
+    jobs.write_mosaic(tmp_path / "model", 264, 264, seed=1)
+    job = tmp_path / "model", "--tile", tile, "--max-rounds", 2
+    jobs.succeed("label", *job, "--cluster", calm.folder, "--upload", "--dry-run")
+    assert jobs.label(*job, "--cluster", calm.folder, "--upload").answer == jobs.label(*job).answer

@@ -46,10 +46,10 @@ def test_a_voter_that_restarts_beside_a_quorum_is_replaced_and_never_votes_on_it
 
 def test_a_quorum_on_the_small_side_of_a_partition_goes_on_and_the_large_side_waits(relayed, long_work):
     cluster = relayed("abcdefg")
-    identities, small = cluster.identities(), cluster.voters()[:3]
-    large = [name for name in cluster.pids if name not in small]
-    client = cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
+    identities, client = cluster.identities(), cluster.follow(*long_work.arguments, "--rounds-ahead", 2)
     client.advance(3)
+    small = cluster.voters()[:3]
+    large = [name for name in cluster.pids if name not in small]
     cluster.partition(*small)
     rig.until(lambda: all("no quorum" in str(cluster.nodes()[name]["trouble"]) for name in large), "the large side to wait")
     client.advance(rig.BEYOND_THE_WINDOW)

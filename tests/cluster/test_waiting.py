@@ -196,6 +196,26 @@ def test_a_stream_has_a_line_every_second_while_the_leader_is_frozen(up, tmp_pat
     assert is_known or events[-1]["cause"]["error"] in ("not_found", "unavailable")
 
 
+def test_a_users_stream_keeps_talking_while_its_node_waits_for_a_change_of_the_users(folders, tmp_path):
+    """The node hears that there is a new user, but the table is too long to reach it."""
+    cluster = folders(network.Choked).up("abc")
+    token, *_ = rig.side_by_side(lambda number: users.add(cluster, f"{number:064}", "--role", "viewer"), range(25))
+    job = cluster.ask("label", rig.write_frustrated(tmp_path, 96, seed=1), "--tile", 48, *ENDLESS, "--detach")[0]["job"]
+    name = cluster.workers()[0]
+    with contextlib.closing(http.client.HTTPConnection(cluster.nodes()[name]["address"], timeout=rig.HANG_SECONDS)) as connection:
+        connection.request("GET", f"/v1/jobs/{job}/events", headers={"Authorization": f"Bearer {token}"})
+        lines = connection.getresponse()
+        cluster.choked = name
+        (adding := threading.Thread(target=users.add, args=(cluster, "late"))).start()
+        times = [time.monotonic()]
+        while times[-1] < times[0] + 3:
+            lines.readline()
+            times.append(time.monotonic())
+    cluster.choked = None
+    adding.join()
+    assert max(later - earlier for earlier, later in itertools.pairwise(times)) <= 1.5
+
+
 def test_lost_copies_are_recomputed_without_a_long_silence(folders, their_etcd, tmp_path):
     """H8. Five of eight machines die, and with them every copy of some shards. Three are enough to make those again."""
     (tmp_path / "model").mkdir()

@@ -20,6 +20,8 @@ THREE = rasters.softmax(np.float32(4 * (np.arange(3)[:, None, None] == TRUTH % 3
 ALPHA = np.uint8(255 * ~HOLES)[None]
 PARCELS = NOISE[:1, ::4, ::4].repeat(4, 1).repeat(4, 2)
 RAMP = np.linspace(0, 1, TRUTH.shape[1]) * np.ones_like(NOISE[:1])
+ROWS, COLUMNS = np.meshgrid(*(np.linspace(-1, 1, side) for side in TRUTH.shape), indexing="ij")
+CORNERS = np.maximum(abs(ROWS + 0.3 * COLUMNS), abs(COLUMNS - 0.3 * ROWS)) > 0.9
 
 MISTAKES = {
     "a softmax": (PROBABILITIES, "logits", "look like probabilities"),
@@ -46,6 +48,7 @@ MISTAKES = {
     "five classes and an alpha": (np.concatenate([np.uint8(255 * PROBABILITIES), ALPHA]), "probabilities", "alpha"),
     "logits and an alpha": (np.concatenate([LOGITS, ALPHA]), "logits", "alpha"),
     "three logits in bytes and an alpha": (np.concatenate([np.uint8(99 + 9 * LOGITS[:3]), ALPHA]), "logits", "alpha"),
+    "logits in a collar of zeros": (LOGITS * ~CORNERS, "logits", "collar"),
     "an undeclared nodata value": (np.where(HOLES, np.float32(-9999), LOGITS), "logits", "nodata"),
 }
 
@@ -69,6 +72,8 @@ SOUND = {
     "a class that is nowhere": (np.uint8([DESERT]), "probabilities"),
     "a mask of 0 and 255": (np.uint8(255 * HARD[1:2]), "probabilities"),
     "a hard map as logits": (np.float32(HARD), "logits"),
+    "logits under a cloud along a side": (LOGITS * (ROWS > -0.5), "logits"),
+    "logits under a cloud that spares one corner": (LOGITS * (ROWS + COLUMNS > 1), "logits"),
     "log probabilities": (np.log(PROBABILITIES), "logits"),
     "positive logits": (LOGITS + 2, "logits"),
     "logits around 20": (LOGITS + 19.2, "logits"),
@@ -110,6 +115,7 @@ def test_unusual_but_sound_scores_are_labeled(tmp_path, form, values, scores):
         ("five classes and an alpha", WITH_HOLES),
         ("logits and an alpha", WITH_HOLES),
         ("an undeclared nodata value", WITH_HOLES),
+        ("logits in a collar of zeros", np.where(CORNERS, 255, TRUTH)),
     ],
 )
 def test_the_way_round_gives_the_right_map(tmp_path, name, wanted):
@@ -172,6 +178,41 @@ def test_a_finished_map_or_a_band_of_few_bits_is_no_probability_out_of_255(tmp_p
     label(tmp_path, write(tmp_path / "a.tif", LOGITS))
     for model in tmp_path / "map0.tif", write(tmp_path / "b.tif", np.uint8(127 * HARD[1]), nbits=7):
         assert "never reaches a half" in refusal(tmp_path, model, scores="probabilities")
+
+
+@pytest.mark.parametrize("form", ["tif", "vrt", "zarr"])
+def test_percent_that_states_its_unit_is_refused_however_low_it_stays(tmp_path, form):
+    values = SOUND["a class that is never sure"][0]
+    model = write(tmp_path / "a.tif", values)
+    with rasterio.open(model, "r+") as file:
+        file.units = ["%"]
+    if form == "vrt":
+        rasterio.shutil.copy(model, model := tmp_path / "a.vrt", driver="VRT")
+    elif form == "zarr":
+        model = chips.store(tmp_path / "a.zarr", chips.array(values).assign_attrs(units="percent"))
+    assert "percent" in refusal(tmp_path, model, scores="probabilities")
+
+
+def test_a_map_that_names_its_values_is_refused_however_few_borders_it_has(tmp_path):
+    array = chips.array(np.uint8(2 + HARD[1:2])).assign_attrs(flag_values=[2, 3], flag_meanings="land water")
+    assert "map of classes" in refusal(tmp_path, chips.store(tmp_path / "a.zarr", array), scores="probabilities")
+
+
+def test_a_collar_of_zeros_matters_only_to_a_window_that_reaches_it(tmp_path):
+    model = write(tmp_path / "a.tif", LOGITS * ~CORNERS)
+    assert "collar" in refusal(tmp_path, model, "--window", "0,0,16x16")
+    assert (label(tmp_path, model, "--window", "12,20,16x16").labels == TRUTH[12:28, 20:36]).all()
+
+
+def test_inputs_with_the_bytes_of_a_mistake_can_be_sound(tmp_path):
+    """Each pair has the same bytes and different right maps, so no reader can tell them apart."""
+    chance, classes = 0.05 + 0.55 * HARD[1:2], 2 + HARD[1:2]
+    percent, faint = np.uint8(np.round(100 * chance)), np.uint8(np.round(255 * (chance * 100 / 255)))
+    codes, fainter = np.uint8(classes), np.uint8(np.round(255 * (classes / 255)))
+    for mistake, sound in (percent, faint), (codes, fainter):
+        files = write(tmp_path / "mistake.tif", mistake), write(tmp_path / "sound.tif", sound)
+        assert files[0].read_bytes() == files[1].read_bytes()
+        assert not label(tmp_path, files[1], scores="probabilities").labels.any()
 
 
 def test_an_alpha_that_no_sample_meets_still_gives_no_class(tmp_path):

@@ -1,7 +1,8 @@
 """Mosaics without a VRT or with a huge one, parts of a raster, and the ways from bytes to scores."""
 import os
+import shutil
 import subprocess
-import sys
+import tempfile
 from pathlib import Path
 
 import numpy as np
@@ -101,23 +102,24 @@ def test_a_dry_run_says_how_many_bytes_will_be_read(tmp_path):
     assert input_bytes("mosaic:64x64") == 0
 
 
-@pytest.mark.skipif(sys.platform != "linux", reason="it counts bytes in /proc")
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 def test_each_block_is_read_once_with_no_scratch_space(tmp_path):
     values = np.uint8(np.rint(255 * rasters.softmax(3 * rasters.speckled(4, 2048, 2048, classes=20)[1])))
     zarr.create_array(tmp_path / "a.zarr", shape=values.shape, dtype="u1", chunks=(20, 512, 512))[:] = values
 
     def bytes_read(*options):
-        command = jobs.command("label", tmp_path / "a.zarr", *PROBABILITIES, "--threads", 2, *options)
-        process = subprocess.Popen(command, env=os.environ | {"SEAMLINE_SCRATCH": "0"})
-        os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
-        count = int(Path(f"/proc/{process.pid}/io").read_text().split()[1])
-        assert process.wait() == 0
-        return count
+        command = jobs.command("label", tmp_path / "a.zarr", *PROBABILITIES, "--threads", 1, *options)
+        traces = Path(tempfile.mkdtemp(dir=tmp_path))
+        tracer = ["strace", "--seccomp-bpf", "-ff", "-y", "-s0", "-e", "trace=pread64,preadv2", "-o", traces / "t"]
+        subprocess.run([*tracer, *command], env=os.environ | {"SEAMLINE_SCRATCH": "0"}, check=True)
+        calls = [line for trace in traces.iterdir() for line in trace.read_text().splitlines() if "/a.zarr/c/" in line]
+        return sum(max(0, int(call.rpartition(" = ")[2].split()[0])) for call in calls)
 
     stored = sum(file.stat().st_size for file in (tmp_path / "a.zarr").rglob("*") if file.is_file())
-    read = bytes_read("-o", tmp_path / "a.npy", "--max-rounds", 1) - bytes_read("--dry-run")
-    # The output is read back for its checksum.
-    assert read - (tmp_path / "a.npy").stat().st_size < 1.2 * stored
+    # The dry run of so few tiles solves none, and reads only what the checks of the input do.
+    read = bytes_read("-o", tmp_path / "a.npy", "--max-rounds", 1) - bytes_read("--dry-run", "--tile", 768)
+    # Two or three of the sixteen chunks are read twice, and the aim allows four.
+    assert 0.9 * stored < read < 1.26 * stored
 
 
 @pytest.mark.parametrize("kind", ["logits", "floats", "bytes"])

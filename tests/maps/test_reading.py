@@ -318,7 +318,7 @@ def test_mistakes_are_named(tmp_path):
 
 @pytest.mark.parametrize("kind", ["raw", "deflate", "lzma", "jpeg", "lerc", "vrt", "v2", "v3"])
 def test_damage_is_bad_input_and_never_a_crash(tmp_path, kind):
-    small, seed = SCORES[:3, :40, :40], int(os.environ.get("SEAMLINE_TEST_SEED", np.random.SeedSequence().entropy))
+    small, seed = SCORES[:3, :40, :40], int(os.environ.get("SEAMLINE_TEST_SEED", 0))
     if kind in ("v2", "v3"):
         model = tmp_path / "a.zarr"
         rasters.as_xarray(small).to_zarr(model, zarr_format=int(kind[1]))

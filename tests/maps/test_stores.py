@@ -192,7 +192,7 @@ def test_keys_from_a_profile(files, s3, tmp_path):
 @contextlib.contextmanager
 def held_in_the_middle(s3, *arguments):
     """Starts a command, and gives it once it has stored some chunks and hangs on another."""
-    is_held = threading.Event()
+    is_held, before = threading.Event(), set(s3.keys())
 
     def hold(method, path):
         if method == "PUT" and path.endswith(("labels/0.4", "labels/0/4", "0-2048.tif")):
@@ -202,6 +202,11 @@ def held_in_the_middle(s3, *arguments):
     with stores.serving(stores.Proxy(s3.port, hold)) as port:
         process = subprocess.Popen(jobs.command(*arguments, "--threads", 1), env=os.environ | s3.env(port) | QUICK)
         assert is_held.wait(300)
+        # Chunks are sent side by side, so the one that hangs may be the first to arrive.
+        deadline = time.monotonic() + 300
+        while before.issuperset(without_logs(s3.keys())):
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
         yield process
 
 
@@ -214,4 +219,6 @@ def test_an_interrupted_writer_clears_up_and_a_killed_one_is_cleared_up_after(s3
             assert process.wait() == -stop
         assert (without_logs(s3.keys()) == inputs) == (stop == signal.SIGTERM)
     rasters.run("label", "mosaic:9x9,seed=1", *arguments[2:], env=s3.env())
-    assert len(set(without_logs(s3.keys())) - set(inputs)) == {"b.zarr": 6, "b.vrt": 2}[out]
+    left = set(without_logs(s3.keys())) - set(inputs)
+    proof = {key for key in left if "/extras/" in key}
+    assert (len(left - proof), len(proof)) == ({"b.zarr": 6, "b.vrt": 2}[out], 2)

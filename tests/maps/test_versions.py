@@ -231,6 +231,21 @@ def test_permissions_carry_over_and_close_the_kept_versions_too(name, mode, tmp_
         assert any(path.stat().st_mode & 0o007 == 0 for path in way), f"anybody can read {file}"
 
 
+@pytest.mark.parametrize("name", [*MAPS, "map.npy"])
+def test_a_map_that_is_made_private_leaves_no_kept_version_for_others_to_read(name, tmp_path):
+    tmp_path.chmod(0o755)
+    for model in (FIRST, LATER):
+        subprocess.run(
+            jobs.command("label", model, "-o", tmp_path / name), check=True, capture_output=True, umask=0o022
+        )
+    (tmp_path / name).chmod(0o700)
+    hidden = [path for path in (tmp_path / ".seamline").rglob("*") if path.is_file() and path.parent.name != "log"]
+    assert hidden
+    for file in hidden:
+        way = [file, *(parent for parent in file.parents if tmp_path in parent.parents)]
+        assert any(path.stat().st_mode & 0o077 == 0 for path in way), f"others can read {file}"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to act as other users")
 @pytest.mark.parametrize("name", MAPS)
 def test_the_members_of_a_group_share_a_folders_logs(name, labels):
@@ -257,7 +272,7 @@ def test_a_file_system_may_lack_hard_links_and_special_renames(name, lacking, la
     assert kept(folder / name) == {"2": "previous", "3": "current"} and not leftovers(folder)
 
 
-@pytest.mark.parametrize("release", corpus.RELEASES)
+@pytest.mark.parametrize("release", corpus.CONVERTED)
 @pytest.mark.parametrize("name", ["label.tif", "label.vrt", "label.zarr"])
 def test_a_map_of_an_earlier_release_becomes_version_0(release, name, site, bucket, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)

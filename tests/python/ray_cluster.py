@@ -11,6 +11,7 @@ from pathlib import Path
 
 import ray
 
+import network
 import rig
 
 # Ray reads its token once in a process.
@@ -22,19 +23,20 @@ class RayCluster:
 
     def __init__(self):
         self.cpus = 0
-        self.hosts = [f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{last}" for last in range(2, 7)]
+        self.hosts = [network.loopback_address() for _ in range(5)]
         self.machines = {}
         # A socket's path must be short, and pytest's folders are not.
         self.scratch = tempfile.TemporaryDirectory(prefix="ray")
 
     def up(self, machines):
-        self.port = random.randrange(10_000, 16_000)
+        # The head listens on every address. Lower ports are those of other tests' clusters, and higher ones the kernel's.
+        self.port = random.SystemRandom().randrange(17_000, 32_000)
         self.start(0, "--head", f"--port={self.port}", "--include-dashboard=false", f"--temp-dir={self.scratch.name}")
         for machine in range(1, machines):
             self.join(machine)
 
-    def join(self, machine):
-        self.start(machine, f"--address={self.hosts[0]}:{self.port}")
+    def join(self, machine, *options):
+        self.start(machine, f"--address={self.hosts[0]}:{self.port}", *options)
 
     def start(self, machine, *options):
         command = [Path(sys.executable).with_name("ray"), "start", "--block", f"--node-ip-address={self.hosts[machine]}"]

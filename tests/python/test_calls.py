@@ -75,7 +75,8 @@ def test_an_output_is_the_programs_file(tmp_path):
 
 @pytest.mark.parametrize("goal", ["label", "marginals", "learn"])
 def test_every_flag_has_a_typed_keyword(goal):
-    flags = set(re.findall(r"^ +(?:-\w, )?--([a-z-]+)", rig.succeed(goal, "-h"), re.MULTILINE))
+    shown = subprocess.check_output([sys.executable, "-m", "seamline", goal, "-h"], text=True)
+    flags = set(re.findall(r"^ +(?:-\w, )?--([a-z-]+)", shown, re.MULTILINE))
     keywords = typing.get_type_hints(getattr(_options, f"{goal.title()}Options"))
     assert {flag.replace("-", "_") for flag in flags - {"help", "json", "output", "detach", "dry-run"}} == set(keywords)
 

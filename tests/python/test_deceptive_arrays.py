@@ -11,6 +11,7 @@ pytest.importorskip("rioxarray")
 
 import rasterio  # noqa: E402
 
+import seamline  # noqa: E402
 from specimens import (  # noqa: E402
     CODES,
     COLLAR,
@@ -305,9 +306,16 @@ def test_a_crop_whose_coordinates_are_two_groups_up_keeps_its_place(path, versio
     record_property("refusal", refusal_by_the_program(Specimen(path)))
 
 
-@pytest.mark.known_bug("N55")
-def test_variables_that_have_lost_every_trace_of_their_store_are_not_read_in_its_order():
-    placed().assign_coords(band=NAMES).to_dataset("band").to_zarr("source.zarr")
-    assert refusal_by_the_library(
-        Specimen(xarray.open_zarr("source.zarr", decode_coords="all").compute().drop_encoding())
-    )
+@pytest.mark.parametrize("consolidated", [True, False])
+def test_the_map_of_variables_that_have_lost_every_trace_of_their_store_names_each_pixels_class(consolidated):
+    placed().assign_coords(band=NAMES).to_dataset("band").to_zarr("source.zarr", consolidated=consolidated)
+    loaded = xarray.open_zarr("source.zarr", decode_coords="all").compute().drop_encoding()
+    typed = xarray.Dataset({name: loaded[name].copy() for name in loaded.data_vars}, attrs=loaded.attrs)
+    assert typed.identical(loaded)
+
+    def named(model, path):
+        seamline.label(model, scores="logits", smoothing=0.5).save(path)
+        with rasterio.open(path) as written:
+            return np.array([written.tags()[f"CLASS_{code}"] for code in range(len(NAMES))])[written.read(1)]
+
+    assert (named(loaded, "loaded.tif") == named(loaded[list(NAMES)], "meant.tif")).mean() > 0.999

@@ -55,8 +55,8 @@ def test_pins_may_be_polygons(image, tmp_path):
     "second, name, crs, words",
     [
         (box(5, 5, 9, 9), "elm", "EPSG:32633", "feature 1 has the unknown class 'elm'; give it"),
-        (box(500, 5, 600, 9), "oak", "EPSG:32633", "feature 1 lies outside"),
-        (box(5, 5, 9, 9), "oak", "EPSG:32634", "ogr2ogr -t_srs 'EPSG:32633'"),
+        (box(5, 5, 9, 9), "", "EPSG:32633", "feature 1 has no class"),
+        (box(5, 5, 9, 9), "oak", "EPSG:32634", "every feature lies outside"),
     ],
 )
 def test_bad_input_names_the_file_the_feature_and_the_fix(image, tmp_path, second, name, crs, words):

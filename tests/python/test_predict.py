@@ -4,6 +4,7 @@ import functools
 import io
 import itertools
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -34,7 +35,7 @@ def blur(image):
 
 def jittery(image):
     """The same network on a processor that rounds in another way each time."""
-    return blur(image) + np.random.default_rng().uniform(-0.004, 0.004, image.shape)
+    return blur(image) + np.random.default_rng(random.getrandbits(32)).uniform(-0.004, 0.004, image.shape)
 
 
 def chunks(store):

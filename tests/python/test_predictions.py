@@ -5,17 +5,20 @@ import shutil
 import subprocess
 import sys
 import types
+import uuid
 
 import dask.array
 import numpy as np
 import pytest
 import rasterio
 import rioxarray
+import scipy.special
 import xarray
 import zarr
 
 import rasters
 import seamline
+import stores
 
 LOGITS = rasters.speckled(0, 70, 90)[1]
 READ = dict(scores="probabilities", smoothing=0)
@@ -138,8 +141,8 @@ def test_a_ray_cluster_that_grows_gets_more_tasks_at_once(tmp_path, monkeypatch)
     ray.remote = lambda **_: lambda function: types.SimpleNamespace(remote=function)
     ray.cluster_resources = lambda: {"CPU": 1 if len(waits) < 2 else 40}
     monkeypatch.setitem(sys.modules, "ray", ray)
-    monkeypatch.setattr("seamline._predict.RESIZE_SECONDS", 0)
-    seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 8, 0, ray=True)
+    monkeypatch.setattr("seamline._making_on_ray.RESIZE_SECONDS", 0)
+    seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 3, 0, ray=True)
     assert waits[:3] == [1, 16, 80]
 
 
@@ -203,3 +206,51 @@ def test_the_array_is_a_store_by_itself_and_keeps_no_other_images_crs(tmp_path):
 def test_logits_that_no_window_can_judge_are_stored_in_the_end(tmp_path):
     stored = zarr.open(seamline.predict(np.copy, np.full((3, 40, 40), 0.5), tmp_path / "p.zarr", 16, 0))
     assert (stored[:] == 85).all()
+
+
+def test_a_window_costs_one_request_and_resuming_lists_the_store(monkeypatch):
+    requests, image = [], np.random.default_rng(0).normal(size=(3, 240, 320)).astype("f4")
+    with stores.s3(uuid.uuid4().hex) as bucket:
+        with stores.serving(stores.Proxy(bucket.port, lambda method, path: requests.append((method, path)))) as port:
+            for name, value in bucket.env(port).items():
+                monkeypatch.setenv(name, value)
+            counts = []
+            for _ in range(2):
+                requests.clear()
+                seamline.predict(np.copy, image, f"{bucket.url}/p.zarr", 8, 0, version=1)
+                counts.append(len(requests))
+        assert sum("/probabilities/0/" in key for key in bucket.keys()) == 1200
+    assert counts[0] <= 1.05 * 1200 and counts[1] < 100
+
+
+def test_a_wide_image_has_every_window_in_its_place(tmp_path):
+    stored = zarr.open(seamline.predict(np.copy, LOGITS, tmp_path / "p.zarr", 4, 0))[:]
+    assert abs(stored - 255 * rasters.softmax(LOGITS)).max() < 0.51
+
+
+@pytest.mark.parametrize("most", [1, 3, 8])
+def test_a_network_that_cannot_take_a_whole_batch_gets_smaller_ones(most, tmp_path):
+    sizes = []
+
+    def run(_, inputs):
+        if len(inputs["image"]) > most:
+            raise MemoryError
+        sizes.append(len(inputs["image"]))
+        return [inputs["image"]]
+
+    session = types.SimpleNamespace(run=run, get_providers=lambda: ["CUDAExecutionProvider"])
+    session.get_inputs = lambda: [types.SimpleNamespace(name="image")]
+    stored = zarr.open(seamline.predict(session, LOGITS, tmp_path / "p.zarr", 16, 0))[:]
+    assert abs(stored - 255 * rasters.softmax(LOGITS)).max() < 0.51
+    assert max(sizes) == {1: 1, 3: 2, 8: 8}[most]
+
+
+@pytest.mark.parametrize("layout", ["classes last", "reversed", "float64", "infinite"])
+def test_the_softmax_is_right_for_any_layout_and_size_of_logits(layout, tmp_path):
+    logits = np.random.default_rng(1).normal(0, 30, (200, 37, 37)).astype("f4")
+    if layout == "infinite":
+        logits[1:50] = -np.inf
+    given = {"classes last": np.asfortranarray(logits), "reversed": logits[::-1, ::-1].copy()[::-1, ::-1]}
+    output = given.get(layout, logits.astype("f8"))
+    stored = zarr.open(seamline.predict(lambda _: output, LOGITS[:, :30, :35], tmp_path / "p.zarr", 37, 0))[:]
+    assert abs(stored - 255 * scipy.special.softmax(logits[:, :30, :35], 0)).max() < 0.51

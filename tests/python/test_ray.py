@@ -27,7 +27,7 @@ def test_a_job_outlasts_a_node_a_machine_and_the_head(cloud, tmp_path):
     expected = seamline.label(model, threads=2, **settings)
 
     def start():
-        return seamline.ray.start(tmp_path / "team", data=str(tmp_path / "disks"), threads=1, memory="512MiB", timeout=300)
+        return seamline.ray.start(tmp_path / "team", data=str(tmp_path / "disks"), workers="spot", threads=1, memory="512MiB", timeout=300)
 
     cloud.up(4)
     cluster = start()
@@ -36,9 +36,11 @@ def test_a_job_outlasts_a_node_a_machine_and_the_head(cloud, tmp_path):
     # A node that dies is started again, and a machine that joins gets one.
     victim = cluster.nodes()[0]
     os.kill(victim["pid"], signal.SIGKILL)
-    cloud.join(4)
+    cloud.join(4, '--resources={"spot": 1}')
     rig.until(lambda: any(node["restarted"] for node in cluster.nodes()), "a restart")
     rig.until(lambda: sum(node["up"] for node in cluster.client.nodes()) == 5, "five nodes")
+    workers = [node["address"] for node in cluster.client.nodes() if node["role"] == "worker"]
+    assert workers == [f"{cloud.hosts[4]}:7400"]
 
     job = cluster.client.submit(model, **settings)
     advance(job)

@@ -49,9 +49,10 @@ class Recorder:
 
     Every node has a reader and a prober, seven clients have an errand each, and the others own jobs. `shared` is a
     folder that every node may read under that same path. With `outputs`, a folder that shows what the nodes write under
-    `outputs_url`, four more clients publish maps there and read them."""
+    `outputs_url`, four more clients publish maps there and read them. `layout` says which nodes are `workers`, and whether
+    the cluster `has_store`."""
 
-    def __init__(self, path, nodes, credentials, program, seed, side=192, clients=30, pace=0.1, works=6, shared=None, outputs=None, outputs_url=None):
+    def __init__(self, path, nodes, credentials, program, seed, side=192, clients=30, pace=0.1, works=6, shared=None, outputs=None, outputs_url=None, **layout):
         self.wire, self.nodes, self.pace, self.draw = Wire(path, credentials), nodes, pace, random.Random(seed)
         self.program, self.scratch = Program(program, self.wire, nodes), tempfile.TemporaryDirectory()
         self.models = {work: work.model(shared or self.scratch.name, program) for work in catalogue(seed, side, works)}
@@ -71,7 +72,7 @@ class Recorder:
         self.loops += itertools.islice(itertools.cycle([self.own, self.command, self.own]), max(clients - len(self.loops), 2))
         self.pool = ThreadPoolExecutor(len(self.loops))
         about = {"clients": len(self.loops), "kinds": sorted(self.unfinished), "tail": self.wire.tokens["operator"][-TAIL:]}
-        self.wire.write("start", nodes=nodes, seed=seed, endings=endings, unix_time=time.time() - self.wire.now(), **about)
+        self.wire.write("start", nodes=nodes, seed=seed, endings=endings, unix_time=time.time() - self.wire.now(), **about, **layout)
 
     def start(self):
         for name, (role, priority) in self.users.items():

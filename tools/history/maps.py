@@ -66,15 +66,15 @@ def leftovers(folder):
 
 
 def needless(paths):
-    """Of the files in an output's folder, all but the maps, their logs, and one earlier version of each."""
+    """Of the files in an output's folder, all but the maps, their logs and proofs, and one earlier version of each."""
     name = rf"(?:{'|'.join(LAYERS)})\.\w+"
     found, versions = [], collections.defaultdict(set)
     for path in paths:
-        if match := re.match(rf"(\.seamline/{name}/kept|{name}\.pieces)/([^/]+)/", path):
+        if match := re.match(rf"(\.seamline/{name}/(?:kept|extras)|{name}\.pieces)/([^/]+)/", path):
             versions[match[1]].add(match[0])
         elif not re.fullmatch(rf"{name}(\.aux\.xml|/(\w+/)?(\.z\w+|[\d./]+))?|\.seamline/({name}/log/\d+\.json|\.probes/\w+)", path):
             found.append(path)
-    return found + [each for top, folders in versions.items() if len(folders) > 1 + top.endswith(".pieces") for each in sorted(folders)]
+    return found + [each for top, folders in versions.items() if len(folders) > 1 + top.endswith((".pieces", "/extras")) for each in sorted(folders)]
 
 
 def a_map_is_whole_and_the_latest(record, reference):

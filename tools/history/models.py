@@ -47,9 +47,11 @@ def zarr(work, path, _):
 
 def annotated(work, path, _):
     draw, shape = random.Random(work.seed), (work.height, work.width)
+    # Even the smallest scene needs a second class, or it is rightly refused.
+    rows = min(7, work.height - 1)
     for scene in (path / "a", path / "b"):
         scene.mkdir(parents=True)
-        truth = [(y // 7 + 2 * (x // 9)) % LABELS for y in range(work.height) for x in range(work.width)]
+        truth = [(y // rows + 2 * (x // 9)) % LABELS for y in range(work.height) for x in range(work.width)]
         write_npy(scene / "features.npy", (*shape, 3), [draw.gauss(label == band, 1) for label in truth for band in range(3)], "<f4")
         write_npy(scene / "annotations.npy", shape, [label if draw.random() < 0.8 else 255 for label in truth], "|u1")
 

@@ -4,6 +4,7 @@ import itertools
 import math
 
 from . import access, maps
+from .program import PATIENCE_SECONDS
 from .record import ENDS, Frontier, earliest, is_prompt
 from .wire import SILENCE_SECONDS
 from .work import SOURCES
@@ -245,6 +246,8 @@ def good_requests_are_served(record, _):
     for entry in record.of("exit"):
         if (entry["code"], bool(entry["file"])) != ((0, True) if entry["job"] else (1, False)):
             yield f"the program exited with {entry['code']}", entry
+        elif not entry["job"] and entry["ended"] - entry["began"] < PATIENCE_SECONDS:
+            yield "the program gave up on a submission sooner than it may", entry
 
 
 def no_node_panics(record, _):

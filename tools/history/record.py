@@ -32,6 +32,7 @@ class Record:
         self.entries, self.by_op = entries, collections.defaultdict(list)
         for entry in entries:
             self.by_op[entry["op"]].append(entry)
+        self.workers, self.has_store = entries[0].get("workers", []), entries[0].get("has_store", False)
         self.probes_by_node = collections.defaultdict(list)
         for probe in self.of("probe"):
             self.probes_by_node[probe.get("node")].append(probe)
@@ -97,9 +98,11 @@ class Record:
         return probes[first - 1 : last + 1] if first else []
 
     def shortages(self, replicas):
-        """The stretches of time in which fewer machines than `replicas` answered any probe, with a little cut off each end."""
-        last, enough = {}, []
-        for probe in self.answered("probe"):
+        """The stretches of time in which fewer core nodes than `replicas` answered any probe, with a little cut off each end.
+
+        A store holds the replicas itself. Then a shortage is one of voters, of which two are the fewest that can go on."""
+        last, enough, replicas = {}, [], 2 if self.has_store else replicas
+        for probe in (probe for probe in self.answered("probe") if probe.get("node") not in self.workers):
             last[probe["reply"]["machine"]] = probe["ended"]
             enough += sorted(last.values(), reverse=True)[replicas - 1 : replicas]
         return [(start + 1, end - 1) for start, end in itertools.pairwise(enough) if end - start > 3]

@@ -18,7 +18,7 @@ HERE = Path(__file__).resolve().parent
 sys.path[:1] = [str(HERE.parent), str(HERE.parent.parent / "tests/cluster")]
 
 import sandbox
-from promise_check import more_faults, recording, verdict
+from promise_check import fleet, more_faults, recording, verdict
 
 
 def usual_runs(options):
@@ -28,14 +28,14 @@ def usual_runs(options):
     options.folder.mkdir(parents=True, exist_ok=True)
     runs = {}
     try:
-        for number, (name, (nodes, faults)) in enumerate(more_faults.USUAL_RUNS.items()):
+        for number, (name, (nodes, faults, *layout)) in enumerate(more_faults.USUAL_RUNS.items()):
             flags = [f"--faults={faults}", f"--nodes={nodes}", f"--seed={options.seed + number}", f"--seconds={options.seconds}", f"--show={options.show}"]
             # Off by default, since fewer faults then fit into a run. Turn it on to tell which fault stopped a job. Its
             # gain was not measured, and no journal entry covers it.
             # Off by default, since it breaks the nodes on purpose. Turn it on to show that the check can fail: it then
             # found 124 breaches. See journal/the-promise-checks.md.
             flags += ["--patient"] * options.patient + ["--without-fsync"] * options.without_fsync
-            flags += [f"--upgrade-from={options.upgrade_from}"] * bool(options.upgrade_from)
+            flags += layout or [f"--upgrade-from={options.upgrade_from}"] * bool(options.upgrade_from)
             with open(options.folder / f"{name}.txt", "a") as log:
                 runs[name] = subprocess.Popen([sys.executable, HERE, options.folder / name, *flags], stdout=log, stderr=log, start_new_session=True)
             print(f"{name}: seed {options.seed + number}, followed in {log.name}", flush=True)
@@ -58,6 +58,8 @@ def main(options):
             return 2
         if not options.faults:
             return usual_runs(options)
+        if not options.workers and set(options.faults) & {*fleet.OF_WORKERS, *fleet.OF_BOTH_ROLES}:
+            cli.error("those faults need --workers")
         recording.record(options, options.folder.absolute())
     return verdict.check(options.folder, options.show)
 
@@ -68,6 +70,8 @@ cli.add_argument("--seed", type=int, default=random.randrange(10**6), help="fixe
 cli.add_argument("--seconds", type=int, default=700, help="no fault begins after this")
 cli.add_argument("--faults", type=more_faults.kinds_named, help=f"kinds, or the groups {', '.join(more_faults.GROUPS)}")
 cli.add_argument("--nodes", type=int, default=7, help="with --faults: 5 or more; `power` and `voters` also work with 3 or 4")
+cli.add_argument("--workers", action="store_true", help=f"with --faults: add {fleet.WORKERS} workers, which the groups `workers` and `fleet` strike")
+cli.add_argument("--store", action="store_true", help="with --faults: the cluster keeps what is saved in a real S3 server")
 cli.add_argument("--patient", action="store_true", help="after every fault, wait until each job has moved on")
 cli.add_argument("--without-fsync", action="store_true", help="the control: nodes do not sync their shards' logs, so with --faults power_cut_of_all the check must fail")
 # Off by default, since it needs a build of that release, and a minute more. Turn it on before a release that changes a

@@ -2,7 +2,7 @@
 from history import faults
 from history.faults import Step, down, frozen, severed
 
-from . import bucket, turnover
+from . import bucket, fleet, turnover
 
 # Longer than a job may wait without a reason.
 LONG = 42
@@ -271,13 +271,14 @@ MINORITY = (hung_disk, dead_disk, long_full_disk, long_absence, long_cut, half_f
 # The same holds while storage fails for one or two machines only.
 STORAGE = (failing_input, hung_output_of_one, store_out_of_reach, missing_mount)
 # These strike only a cluster that is whole.
-AFTER_A_CALM = (*MINORITY, *STORAGE, *turnover.KINDS, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
+AFTER_A_CALM = (*MINORITY, *STORAGE, *turnover.KINDS, *fleet.OF_WORKERS, *fleet.OF_THE_STORE, poison, needless_recovery, flood, full_room, full_etcd, recovery_beside_a_quorum, troubled_merge, swapped_disks, unreadable_files)
 SLOW = (slow_disk, packet_loss, thin_link)
 GROUPS = faults.GROUPS | {"power": POWER, "voters": VOTERS, "uploads": UPLOADS, "minority": MINORITY, "slow": SLOW}
 GROUPS |= {"outages": (disk_outage, hung_output, unreadable_files), "operators": (troubled_drain, needless_recovery)}
 GROUPS |= {"storage": (*STORAGE, troubled_store, power_cut_with_the_outputs), "authority": (full_etcd, recovery_beside_a_quorum)}
 GROUPS |= {"greed": (flood, full_room), "merges": (recovery_beside_a_quorum, troubled_merge, swapped_disks)}
 GROUPS |= {"harder_disks": (*faults.HARDER_DISKS[:3], old_and_empty), "machines": faults.MACHINES_OWN, "turnover": turnover.KINDS}
+GROUPS |= {"workers": fleet.OF_WORKERS, "fleet": fleet.OF_BOTH_ROLES, "store": fleet.OF_THE_STORE}
 GROUPS["all"] = (*dict.fromkeys(kind for group in GROUPS.values() for kind in group), poison, faults.quorum_gone_for_good)
 KINDS = {kind.__name__: kind for kind in GROUPS["all"]}
 
@@ -294,11 +295,12 @@ def line_up(fault, leader, voters):
 
 
 def forgets(fault):
-    """Whether it makes a disk lose something that it had synced."""
-    return any(step.deed in ("wipe", "wipe_etcd", "restore", "flip", "truncate", "lose_rounds") for step in fault.steps)
+    """Whether it makes a core node's disk lose something that it had synced."""
+    harms = ("wipe", "wipe_etcd", "restore", "flip", "truncate", "lose_rounds")
+    return any(step.deed in harms and not set(step.who) <= set(fleet.EVERY_WORKER) for step in fault.steps)
 
 
-# Side by side, these have every kind of fault: each run's name, its number of nodes, and its faults.
+# Side by side, these have every kind of fault: each run's name, its number of core nodes, its faults, and its flags.
 USUAL_RUNS = {
     "crashes": (7, "voters,uploads,crashes,cuts"),
     "minorities": (5, "minority,slow,outages,hung_disk_and_power_cut"),
@@ -308,4 +310,7 @@ USUAL_RUNS = {
     # `full_room` stays apart from `full_etcd`, whose small quota leaves the other users too little beside the hoard.
     "merges": (7, "merges,greed"),
     "turnover": (7, "turnover,empty_disk"),
+    "workers": (3, "workers,fleet,power_cut_of_one,kill,freeze_just_over,partition,empty_disk", "--workers"),
+    "store": (3, "workers,fleet,store,troubled_store,store_out_of_reach,long_absence,kill,empty_disk,old_disk", "--workers", "--store"),
+    "fence": (5, "store,recovery_beside_a_quorum,old_and_empty,amnesia,quorum_gone_for_good,partition", "--store"),
 }

@@ -1,4 +1,4 @@
-"""Users who ask for each other's jobs, and the promise that they see only what was shared with them."""
+"""Users who ask for each other's jobs, and the promises that they see only what they may."""
 
 import collections
 import os
@@ -17,7 +17,7 @@ WITHDRAWAL_SECONDS = 2.5
 class Neighbours:
     def __init__(self, clients: Recorder) -> None:
         self.clients, self.wire = clients, clients.wire
-        self.loops = [self.peek_at_any, self.share_for_a_while]
+        self.loops = [self.peek_at_any, self.share_for_a_while, self.look_back]
 
     def peek(self, user: str, job: str, view: str) -> None:
         self.wire.call("peek", user, self.clients.any_node(), "GET", f"jobs/{job}{view}", job=job, view=view)
@@ -36,6 +36,22 @@ class Neighbours:
             for view in ("", "/best", "/labels") * 3:
                 self.peek(FRIEND, job, view)
                 self.clients.stopping.wait(0.5)
+
+    def look_back(self) -> None:
+        """A viewer who has just been revoked asks every node for a job that is newer than that."""
+        name = f"viewer-{os.urandom(4).hex()}"
+        if self.clients.enrol(name, "viewer")["status"] != 200:
+            return
+        self.clients.stopping.wait(2)
+        if self.clients.insist("revoke", "operator", "DELETE", f"users/{name}", name=name)["status"] in (200, 204):
+            entry = self.clients.insist("aside", OWNER, "POST", "jobs", errands.SMALL | {"key": name})
+            for node in self.clients.nodes if entry["status"] == 200 else ():
+                self.wire.call("look back", name, node, "GET", f"jobs/{entry['reply']['job']}")
+
+
+def a_revoked_token_sees_nothing_newer(record: Record, _: object) -> Breaches:
+    """Promise 145. It holds on every node, with or without a leader."""
+    yield from (("a revoked token was shown a later job", entry) for entry in record.answered("look back"))
 
 
 def a_job_is_seen_only_while_it_is_shared(record: Record, _: object) -> Breaches:
@@ -80,4 +96,4 @@ def some_job_was_shared(record: Record, _: object) -> Breaches:
         yield ("no job was shared and then fetched",)
 
 
-ALWAYS = (a_job_is_seen_only_while_it_is_shared, some_job_was_shared)
+ALWAYS = (a_job_is_seen_only_while_it_is_shared, a_revoked_token_sees_nothing_newer, some_job_was_shared)

@@ -24,11 +24,11 @@ import sandbox
 import test_poison
 from history import faults, maps
 from history.clients import Order, Recorder
-from history.record import ENDS
+from history.record import ENDS, Record
 from history.wire import BROKEN_OFF, TAIL
 from history.work import Work
 
-from . import bucket, errands, greed, more_faults, privacy, stopped, strict, tap, upgrade
+from . import bucket, errands, fleet, greed, more_faults, placing, privacy, reviewers, stopped, strict, surveys, tap, upgrade
 
 # How long a cluster gets to finish a job once every machine is back and in touch.
 COMEBACK_SECONDS = 60
@@ -54,9 +54,10 @@ int fdatasync(int file) { return fsync(file); }
 class Clients(Recorder):
     """The project's clients, and some more: long uploaded jobs that every fault meets, and a watch on each node's door."""
 
-    def __init__(self, cluster, seed, shared, more_loops):
+    def __init__(self, cluster, seed, shared, more_loops, has_store):
         super().__init__(cluster.folder / "record.jsonl", cluster.nodes, cluster.credentials, cluster.program, seed, side=64,
-                         clients=2 * len(cluster.nodes) + 17, pace=0.15, shared=cluster.models, outputs=cluster.outputs)
+                         clients=2 * len(cluster.nodes) + 17, pace=0.15, shared=cluster.models, outputs=cluster.outputs,
+                         workers=cluster.nodes[cluster.cores :], has_store=has_store)
         self.long_works = [Work("label", "arrays", seed + variant, 48, 48, 16, 150) for variant in range(4)]
         self.models |= {work: work.model(cluster.models, cluster.program) for work in self.long_works}
         self.revoked, self.own_order = collections.deque(maxlen=3), threading.local()
@@ -67,6 +68,10 @@ class Clients(Recorder):
         self.loops += [*self.errands.loops, self.publish_to_the_store, self.label_from_the_store, self.interrupt]
         self.loops += [self.upload_a_long_job, self.publish_an_upload, self.give_a_lifetime, self.dismiss, self.tidy, self.haunt]
         self.loops += [self.fetch_an_old_result, *privacy.Neighbours(self).loops, *more_loops]
+        self.loops += [surveys.Surveyor(self, cluster.models, shared.store, seed).label]
+        # Moto's server is too slow for so many chunks.
+        self.loops += [placing.Placer(self, cluster.models, shared.store).publish] if has_store else []
+        self.loops += [reviewers.Reviewers(self, cluster.models, shared.store, seed).review] * 2
         self.loops += [lambda node=node: self.knock(node) for node in self.nodes]
         self.loops += [lambda node=node: self.ask_after_slow_jobs(node) for node in self.nodes]
         self.pool = ThreadPoolExecutor(len(self.loops))
@@ -79,9 +84,9 @@ class Clients(Recorder):
     def retry(self, attempt):
         """A node whose input gives errors, or that lacks the folder of OUT, turns a submission down, and another takes it."""
         while True:
-            was_failing, entry = self.shared.is_failing_somewhere(), super().retry(attempt)
-            is_turned_down = entry["status"] != 200 if entry["op"] == "submit" else (entry["op"], entry["status"]) == ("aside", 422)
-            if not is_turned_down or not (was_failing or self.shared.is_failing_somewhere()) or not self.has_time():
+            entry = super().retry(attempt)
+            is_turned_down = entry["op"] in ("submit", "aside") and entry["status"] == 422
+            if not (is_turned_down and self.has_time() and strict.is_rightly_unreadable(entry, self.shared.harms)):
                 return entry
 
     def insist(self, op, user, *request, **fields):
@@ -164,12 +169,13 @@ class Clients(Recorder):
     def publish_an_upload(self):
         """The program leaves at once, and the cluster needs the upload once more, for the confidence."""
         self.own_order.is_long = True
-        order, began = self.order(("uploaded",)), self.wire.now()
+        order = self.order(("uploaded",))
         out = self.outputs / f"uploaded-{order.user}"
         words = [self.models[order.work], *order.work.options(None), "--key", order.key, "--priority", order.priority, "--upload", "--detach"]
         self.output(out.name)
         events = []
         while not events and self.has_time():
+            began = self.wire.now()
             with self.program.start(order.user, "label", *words, "-o", out / "map.zarr", "--confidence", out / "sure.zarr") as (child, end):
                 events, (code, complaints) = [event for event in map(json.loads, child.stdout) if event["event"] == "submitted"], end()
             if code and not events:
@@ -231,12 +237,9 @@ class SharedFolders:
 
     def __init__(self, cluster, read_faults, store):
         self.cluster, self.read_faults, self.store = cluster, read_faults, store
-        self.is_input_failing = False
+        self.harms = {}
         cluster.outputs.rmdir()
         self.output_disk = sandbox.Disk(cluster.outputs)
-
-    def is_failing_somewhere(self):
-        return self.is_input_failing or any(each.mounts for each in self.cluster.machines)
 
     def harm(self, how, folder, who):
         for node in filter(None, (self.cluster.machines[number].node for number in who)):
@@ -246,7 +249,6 @@ class SharedFolders:
         self.harm("hang", self.cluster.models, who)
 
     def fail_input(self, who):
-        self.is_input_failing = True
         self.harm("fail", self.cluster.models, who)
 
     def hang_own_output(self, who):
@@ -280,7 +282,6 @@ class SharedFolders:
 
     def mend_input(self, _):
         self.read_faults.mend()
-        self.is_input_failing = False
 
     def hang_output(self, _):
         self.output_disk.hang()
@@ -294,13 +295,20 @@ class Saboteur:
 
     def __init__(self, cluster, clients, shared):
         self.cluster, self.clients, self.wire, self.shared = cluster, clients, clients.wire, shared
-        self.everyone, self.is_over = range(len(cluster.nodes)), threading.Event()
+        self.everyone, self.is_over, self.storage_deeds = range(len(cluster.nodes)), threading.Event(), []
         self.is_poisoned, self.is_hopeless, self.restarts = False, False, True
         self.greed = greed.Greed(clients)
         self.stopped = stopped.Stopped(clients, cluster)
 
     def do(self, deed, who, *what):
         began = self.wire.now()
+        # With a store only one side of a recovery confirms anything, so every client may go on asking both.
+        if deed in ("hide", "reveal") and self.shared.store.folder:
+            return
+        if deed in strict.STORAGE_DEEDS:
+            # The clients must know of a harm before it can strike.
+            self.storage_deeds.append({"op": "deed", "deed": deed, "who": list(who), "began": began, "ended": began + 1})
+            self.shared.harms = strict.storage_harms(Record([{"op": "start", "nodes": self.cluster.nodes}, *self.storage_deeds]))
         if deed in SharedFolders.DEEDS:
             getattr(self.shared, deed)(who)
             outcomes = [None] * len(who)
@@ -348,7 +356,8 @@ class Saboteur:
         def recover():
             began, command = self.wire.now(), [*machine.enter, self.cluster.program, "cluster", "recover", f"https://{node}", "--json"]
             done = subprocess.run(command, capture_output=True, text=True, env=os.environ | {"SEAMLINE_TOKEN": self.wire.tokens["operator"]})
-            self.wire.write("recovery apart", began, code=done.returncode, stdout=done.stdout[:300], stderr=done.stderr[-1000:])
+            side = [self.cluster.nodes[number] for number in who]
+            self.wire.write("recovery apart", began, nodes=side, code=done.returncode, stdout=done.stdout[:300], stderr=done.stderr[-1000:])
 
         def hidden(op, user, *request, **fields):
             return machine.inside(lambda: self.wire.call(op, user, node, *request, **fields, is_hidden=True))
@@ -403,7 +412,8 @@ class Saboteur:
             self.spare_user = self.clients.enrol(f"spare-{self.wire.now():.0f}")["name"]
             time.sleep(2)
         leader, voters = self.cluster.offices()
-        line, began = more_faults.line_up(fault, leader, voters), self.wire.now()
+        workers = list(self.everyone[self.cluster.cores :])
+        line, began = more_faults.line_up(fault, leader, voters) + self.clients.draw.sample(workers, len(workers)), self.wire.now()
         self.note_memory()
         print(f"{began:5.0f} s  {fault.kind}", flush=True)
         origin = began
@@ -420,7 +430,7 @@ class Saboteur:
             if step.deed in ("fill_etcd", "hoard", "flood"):
                 origin = self.wire.now()
                 self.note_memory()
-        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE) and len(line) > 3
+        is_minor = more_faults.KINDS[fault.kind] in (*more_faults.MINORITY, *more_faults.STORAGE) and (self.cluster.cores > 3 or self.shared.store.folder is not None)
         self.wire.write("fault", began, fault=fault.kind, line=line, leader=leader, voters=voters, forgets=more_faults.forgets(fault), is_minor=is_minor)
 
     def poison(self, first_round, restarts):
@@ -457,6 +467,7 @@ class Saboteur:
         """Notes the files on the nodes' disks that hold the end of some token."""
         tails = "\n".join(token[-TAIL:] for token in list(self.wire.tokens.values()))
         command = ["grep", "--recursive", "--files-with-matches", "--fixed-strings", "--file=-", *(each.disk for each in self.cluster.machines)]
+        command += filter(None, [self.shared.store.folder])
         self.wire.write("disk search", files=subprocess.run(command, input=tails, capture_output=True, text=True).stdout.splitlines())
 
     def unfinished(self):
@@ -464,7 +475,7 @@ class Saboteur:
         return {(job["job"], job["saved_round"]) for job in entry["reply"] if job["state"] not in ENDS} if entry["status"] == 200 else set()
 
     def follow(self, seed, kinds, seconds, is_patient):
-        timetable, copied = faults.timetable(seed, kinds, len(self.everyone), 2 * seconds + 200), -1000
+        timetable, copied = faults.timetable(seed, kinds, self.cluster.cores, 2 * seconds + 200), -1000
         for fault, following in zip(timetable, timetable[1:]):
             if self.wire.now() > seconds or self.is_hopeless:
                 break
@@ -507,7 +518,7 @@ def preloads(options, folder, read_faults):
 
 def flags(options, folder):
     """What the nodes are told beyond the sandbox's own flags."""
-    roots = [f"--allow-read={bucket.URL}/models", f"--allow-write={bucket.URL}/maps"]
+    roots = [f"--allow-read={bucket.URL}/models", f"--allow-write={bucket.URL}/maps", *[f"--store={bucket.URL}/cluster"] * options.store]
     if more_faults.full_etcd not in options.faults:
         return roots
     (folder / "small-etcd").write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes={SMALL_QUOTA}\n')
@@ -522,9 +533,9 @@ def record(options, folder):
     with pytest.MonkeyPatch.context() as passing_environment:
         read_faults = file_faults.Faults(folder / "read-faults", passing_environment)
     store = bucket.Bucket(folder)
-    cluster = sandbox.Cluster(folder, options.nodes, options.upgrade_from or jobs.binary(), preloads(options, folder, read_faults) | store.environment, flags(options, folder))
+    cluster = sandbox.Cluster(folder, options.nodes, options.upgrade_from or jobs.binary(), preloads(options, folder, read_faults) | store.environment, flags(options, folder), fleet.WORKERS * options.workers)
     shared = SharedFolders(cluster, read_faults, store)
-    with store.serving(), tap.listening(folder), cluster:
+    with store.serving(cluster.scratch / "store" if options.store else None), tap.listening(folder), cluster:
         print("A power cut kept a synced write, and lost two that were not synced.", flush=True)
         if (folder / "venom").exists():
             shutil.move(folder / "venom/poisoned", cluster.models)
@@ -534,7 +545,7 @@ def record(options, folder):
             if not has_come_back:
                 cluster.do("recover", [0])
                 assert cluster.wait(cluster.is_whole, COMEBACK_SECONDS), f"the upgraded cluster does not start: {cluster.survey()}"
-        clients = Clients(cluster, options.seed, shared, [legacy.ask_any] if legacy else [])
+        clients = Clients(cluster, options.seed, shared, [legacy.ask_any] if legacy else [], options.store)
         if legacy:
             legacy.hand_over(clients, has_come_back)
         saboteur = Saboteur(cluster, clients, shared)

@@ -9,7 +9,7 @@ import math
 
 from history.record import ENDS, Record, earliest, is_prompt
 
-from . import errands, greed, privacy, stopped, turnover, upgrade
+from . import errands, fleet, greed, placing, privacy, reviewers, stopped, surveys, turnover, upgrade
 
 PAUSE_SECONDS, USERS_SECONDS, LINE_SECONDS, GIVE_UP_SECONDS, SILENT_NODE_SECONDS = 30, 2, 1, 60, 3
 # What the recorder's own threads and a busy machine may add to a time that is measured from outside.
@@ -17,19 +17,31 @@ SLACK_SECONDS = 0.5
 # Each deed that begins something, what that is, and the deeds that end it.
 SPELLS = {"kill": ("down", "start"), "power_cut": ("down", "start"), "retire": ("down", "start"), "freeze": ("down", "thaw", "start")}
 SPELLS |= {"freeze_node": ("down", "thaw"), "hide": ("down", "reveal"), "thin": ("thin", "widen")} | dict.fromkeys(("cut", "bar", "lose"), ("cut", "heal"))
-SPELLS |= {"fail_input": ("failing input", "mend_input"), "unmount_outputs": ("failing input", "mount_outputs")}
+SPELLS |= {"terminate": ("down", "start"), "fail_input": ("models", "mend_input"), "unmount_outputs": ("outputs", "mount_outputs")}
+STORAGE_DEEDS = ("fail_input", "mend_input", "unmount_outputs", "mount_outputs")
+
+
+def storage_harms(record):
+    """For each shared folder and node, when that node could not use it."""
+    return {folder: spells(record, folder) for folder in ("models", "outputs")}
+
+
+def is_rightly_unreadable(entry, harms):
+    """Whether a 422 names a folder that was failing, at that time, for the very node that gave it."""
+    is_harmed = lambda folder: overlaps(harms[folder].get(entry["node"], []), entry["began"], entry["ended"])
+    return any(f"/{folder}/" in str(entry["reply"]) and is_harmed(folder) for folder in harms)
 
 
 def without_rightful_failures(record):
     """Takes out the jobs that have checks of their own since they may fail, and the 422 of a node whose input gives errors or that lacks OUT's folder."""
-    jobs, failing, entries = {entry["job"] for entry in record.of("poison")}, spells(record, "failing input"), []
+    jobs, harms, entries = {entry["job"] for entry in record.of("poison")}, storage_harms(record), []
     # The other side's end of a job is listed by itself. Whether the job's own end has changed is still checked.
     is_twin = lambda status: record.of("recovery apart") and record.owners.get(status.get("twin_of")) == status["user"]
     is_ordinary = lambda status: status["job"] not in jobs and not is_twin(status) and status["user"] not in (*errands.USERS, errands.VETERAN_USER)
     for entry in record.entries:
         if entry["op"] == "list" and entry["status"] == 200:
             entries.append(entry | {"reply": list(filter(is_ordinary, entry["reply"]))})
-        elif entry["op"] != "submit" or entry["status"] != 422 or not overlaps(failing[entry["node"]], entry["began"], entry["ended"]):
+        elif entry["op"] != "submit" or entry["status"] != 422 or not is_rightly_unreadable(entry, harms):
             entries.append(entry)
     return Record(entries)
 
@@ -212,8 +224,8 @@ def a_minority_costs_only_time(record, _):
 
 
 def turnover_holds_no_job_up(record, _):
-    """Promise 110. That one node keeps restarting is no excuse for a job to stand still for 30 s."""
-    for fault in turnover.faults_of(record, turnover.constant_turnover):
+    """Promises 110 and 128. That one node keeps restarting, or that workers come and go, is no excuse for a job to stand still for 30 s."""
+    for fault in (fault for kind in (turnover.constant_turnover, *fleet.OF_WORKERS) for fault in turnover.faults_of(record, kind)):
         for job, start, end in standstills(record, record.sights, excuses=lambda deed: False):
             if min(end, fault["ended"]) - max(start, fault["began"]) > PAUSE_SECONDS:
                 yield f"job {job} stood still from {start:.0f} s to {end:.0f} s", fault
@@ -313,6 +325,10 @@ ALWAYS = (
     *greed.ALWAYS,
     *stopped.ALWAYS,
     *turnover.ALWAYS,
+    *fleet.ALWAYS,
     *privacy.ALWAYS,
     *upgrade.ALWAYS,
+    *surveys.ALWAYS,
+    *reviewers.ALWAYS,
+    *placing.ALWAYS,
 )

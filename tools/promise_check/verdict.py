@@ -25,7 +25,7 @@ def check(folder, show):
         chosen += (promises.nothing_is_recomputed,)
     broken = promises.breaches(record, reference, chosen)
     program = sandbox.run(jobs.binary(), "--version").strip()
-    lines = [f"{program}: seed {record.entries[0]['seed']}, {len(record.entries[0]['nodes'])} nodes, {record.entries[-1]['ended']:.0f} s, {len(record.works)} jobs, "
+    lines = [f"{program}: seed {record.entries[0]['seed']}, {len(record.entries[0]['nodes'])} nodes{f', {len(record.workers)} of them workers' * bool(record.workers)}{', a store' * record.has_store}, {record.entries[-1]['ended']:.0f} s, {len(record.works)} jobs, "
              f"{sum('status' in entry for entry in record.entries)} requests, {len(record.of('event'))} events, {struck.total()} faults",
              "faults: " + ", ".join(f"{count} {kind}" for kind, count in struck.most_common())]
     silences = [silence for _, silence in strict.long_silences(record)]

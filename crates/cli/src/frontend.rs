@@ -23,6 +23,11 @@ pub trait Frontend {
     /// What ends the waiting early, with nothing written.
     fn interrupt(&self) -> Interrupt;
 
+    /// Whether it puts `done` into words. That event then also has the classes' `shares`.
+    fn shows_a_summary(&self) -> bool {
+        false
+    }
+
     /// Takes what the user should be told if the process is ended from now on.
     fn say_if_interrupted(&self, _words: String) {}
 

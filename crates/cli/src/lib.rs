@@ -17,6 +17,7 @@ mod signals;
 mod spelling;
 mod terminal;
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::sync::OnceLock;
 
@@ -44,6 +45,23 @@ fn interface() -> clap::Command {
     commands::examples::add_to_subcommands(Arguments::command(), "")
 }
 
+/// A command's operands, and the last value of each of its flags, as far as these words can be read.
+pub fn arguments_of(words: Vec<OsString>) -> (Vec<OsString>, BTreeMap<String, OsString>) {
+    let (mut operands, mut values) = (Vec::new(), BTreeMap::new());
+    let interface = interface().no_binary_name(true).ignore_errors(true);
+    let Ok(matches) = interface.clone().try_get_matches_from(words) else { return (operands, values) };
+    let Some((name, given)) = matches.subcommand() else { return (operands, values) };
+    for argument in interface.find_subcommand(name).into_iter().flat_map(clap::Command::get_arguments) {
+        let words = given.try_get_raw(argument.get_id().as_str()).ok().flatten().into_iter().flatten();
+        match argument.get_long() {
+            _ if argument.is_positional() => operands.extend(words.map(OsString::from)),
+            Some(flag) => values.extend(words.map(|word| (flag.to_owned(), word.into()))),
+            None => {}
+        }
+    }
+    (operands, values)
+}
+
 /// What `--version` prints after the program's name.
 fn version() -> &'static str {
     static VERSION: OnceLock<String> = OnceLock::new();
@@ -60,10 +78,19 @@ pub fn main(arguments: impl Iterator<Item = OsString>, relaunch: Option<Vec<OsSt
         RELAUNCH.get_or_init(|| words);
     }
     let arguments: Vec<_> = arguments.collect();
-    let parse = || Arguments::from_arg_matches(&interface().get_matches_from(arguments));
-    match std::panic::catch_unwind(|| parse().unwrap_or_else(|error| error.exit()).command.run()) {
-        Ok(Ok(())) => 0,
-        Ok(Err(failure)) => {
+    let parse = || Arguments::from_arg_matches(&interface().try_get_matches_from(arguments)?);
+    match std::panic::catch_unwind(|| parse().map(|arguments| arguments.command.run())) {
+        Ok(Ok(Ok(()))) => 0,
+        // The Python package adds to the help.
+        Ok(Err(usage)) => {
+            let _ = usage.print();
+            let unknown = usage.get(clap::error::ContextKind::InvalidSubcommand).map(ToString::to_string);
+            if let Some(name) = unknown.filter(|it| ["predict", "polygons", "areas", "sample"].contains(&&**it)) {
+                terminal::note(format_args!("`{name}` comes with the Python package: python -m seamline {name}"));
+            }
+            usage.exit_code() as u8
+        }
+        Ok(Ok(Err(failure))) => {
             terminal::note(&failure);
             failure.exit_code()
         }

@@ -1,16 +1,19 @@
 //! A certificate for one tile of a job that is too large for a whole one.
 //!
-//! A tile's round depends only on its own and its neighbours' records of the round before. So the record of round `r`
-//! can be made again from the tiles within `r` seams, its *light cone*, whatever the size of the grid.
+//! A visit depends only on the tile's own and its neighbours' records of the round before, and on any advice. Each output
+//! has the [history](History) of its tile: the rounds of its visits, and its advice. So a record can be made again from
+//! the few visits that led up to it, its *light cone*, whatever the size of the grid or of a flat area.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_model::{InputError, Program, Record, Round, Step, TileId, Turn, inbox};
+use seamline_model::{InputError, Round, TileId};
 
 use crate::directive::Directive;
-use crate::policy::PartialSums;
-use crate::{Certificate, Labeling, codec, output};
+use crate::labeling::tile::{Record, Turn, blank_record};
+use crate::output::{self, History};
+use crate::seam::Border;
+use crate::{Certificate, Labeling};
 
 /// A tile's terms of a saved round's sums: its pixels, and the edges to the right of them and below.
 pub struct Audit {
@@ -26,80 +29,120 @@ pub struct Audit {
 
 /// Why a tile could not be audited.
 #[derive(Debug, thiserror::Error)]
-pub enum AuditError {
+pub enum AuditError<E> {
     /// The model could not be read.
     #[error(transparent)]
     Input(#[from] InputError),
+    /// An output could not be fetched.
+    #[error(transparent)]
+    Fetch(E),
     /// The job did not commit what this model and this version give.
     #[error("the saved record of tile {} is not the one that a replay gives", .0.0)]
     Differs(TileId),
 }
 
-/// Replays a tile. `saved` holds its output and those of its neighbours, all as of one round.
-pub fn audit(labeling: &Labeling, tile: TileId, saved: &[(TileId, Bytes)]) -> Result<Audit, AuditError> {
-    let mut cone =
-        Cone { labeling, last_rounds: BTreeMap::new(), steps: BTreeMap::new(), directive: Directive::default() };
-    for (tile, output) in saved {
-        let (round, directive) = output::origin(output).ok_or(AuditError::Differs(*tile))?;
-        if cone.last_rounds.values().all(|&last| last < round) {
-            cone.directive = directive;
-        }
-        cone.include(*tile, round);
-    }
+/// Replays a tile. `fetch` gives the output of any tile, always as of the same round.
+pub fn audit<E>(
+    labeling: &Labeling,
+    tile: TileId,
+    mut fetch: impl FnMut(TileId) -> Result<Bytes, E>,
+) -> Result<Audit, AuditError<E>> {
     let (tiling, shift) = (labeling.tiling(), labeling.solver.shift());
+    let mut cone = Cone { labeling, members: BTreeMap::new() };
+    let checked: Vec<_> = tiling.neighbours(tile).map(|(_, other)| other).chain([tile]).collect();
+    cone.include(checked.iter().map(|&tile| (tile, Round::MAX)).collect(), &mut fetch)?;
     let mut certificate = labeling.empty_certificate(tiling.rect(tile).grown(1, tiling.shape().rect()));
     cone.replay(&mut certificate)?;
-    if let Some((tile, _)) = saved.iter().find(|(tile, output)| cone.record(*tile).output != output) {
-        return Err(AuditError::Differs(*tile));
+    if let Some(&tile) = checked
+        .iter()
+        .find(|tile| cone.members[tile].record.output != output::without_statement(&cone.members[tile].saved))
+    {
+        return Err(AuditError::Differs(tile));
     }
-    let sums: PartialSums = codec::decode(&labeling.partial_sums(tile, cone.record(tile), &cone.inbox(tile)));
+    let sums = labeling.solver.partial_sums(tile, &cone.members[&tile].record, &cone.inbox(tile));
     let ceiling = sums.ceiling << shift;
     Ok(Audit { ceiling, score: ceiling - sums.energy, bound: ceiling - sums.bound, certificate })
 }
 
 struct Cone<'a> {
     labeling: &'a Labeling,
-    /// The round through which each tile is needed.
-    last_rounds: BTreeMap<TileId, Round>,
-    steps: BTreeMap<TileId, Step>,
-    /// That of the last round. The bound holds under any directive, so it need not be trusted.
-    directive: Directive,
+    members: BTreeMap<TileId, Member>,
+}
+
+struct Member {
+    saved: Bytes,
+    /// The bound holds under any directive and advice, so this need not be trusted.
+    history: History,
+    /// The round through which it is needed.
+    last_round: Round,
+    /// As far as it has been replayed.
+    record: Record,
+    kept: Bytes,
 }
 
 impl Cone<'_> {
-    fn include(&mut self, tile: TileId, round: Round) {
-        if self.last_rounds.get(&tile).is_some_and(|&last| last >= round) {
-            return;
-        }
-        self.last_rounds.insert(tile, round);
-        if let Some(before) = round.checked_sub(1) {
-            self.labeling.neighbours(tile).into_iter().for_each(|other| self.include(other, before));
-        }
-    }
-
-    fn replay(&mut self, certificate: &mut Certificate) -> Result<(), InputError> {
-        let nothing = Step::default();
-        for round in 0..=self.last_rounds.values().copied().max().unwrap_or(0) {
-            let directive = &codec::encode(&self.directive.as_of(round));
-            let mut steps = Vec::new();
-            for (&tile, _) in self.last_rounds.iter().filter(|&(_, &last)| last >= round) {
-                let Step { record, state, .. } = self.steps.get(&tile).unwrap_or(&nothing);
-                let inbox = &if round == 0 { Vec::new() } else { self.inbox(tile) };
-                let sums = &if round == 0 { Bytes::new() } else { self.labeling.partial_sums(tile, record, inbox) };
-                let turn = Turn { tile, round, directive, record, state, inbox, partial_sums: sums };
-                steps.extend(self.labeling.replay(turn, certificate)?.map(|step| (tile, step)));
+    /// Takes in some tiles through some rounds, and all that their visits rest on.
+    fn include<E>(
+        &mut self,
+        mut wanted: Vec<(TileId, Round)>,
+        fetch: &mut impl FnMut(TileId) -> Result<Bytes, E>,
+    ) -> Result<(), AuditError<E>> {
+        while let Some((tile, round)) = wanted.pop() {
+            if !self.members.contains_key(&tile) {
+                let saved = fetch(tile).map_err(AuditError::Fetch)?;
+                let history = output::history(&saved).ok_or(AuditError::Differs(tile))?;
+                let record = blank_record(self.labeling.tiling().neighbours(tile).count());
+                self.members.insert(tile, Member { saved, history, last_round: 0, record, kept: Bytes::new() });
             }
-            self.steps.extend(steps);
+            let member = self.members.get_mut(&tile).expect("it has been taken in");
+            let round = member.history.last_visit(round);
+            // A first visit needs nothing of the neighbours.
+            if round > member.last_round.max(1) {
+                wanted.extend(self.labeling.tiling().neighbours(tile).map(|(_, other)| (other, round - 1)));
+            }
+            member.last_round = member.last_round.max(round);
         }
         Ok(())
     }
 
-    fn record(&self, tile: TileId) -> &Record {
-        &self.steps[&tile].record
+    fn replay(&mut self, certificate: &mut Certificate) -> Result<(), InputError> {
+        let latest = self.members.values().map(|member| &member.history).max_by_key(|history| history.round);
+        let directive = latest.map_or(Directive::default(), |history| history.directive.clone());
+        for round in 1..=self.members.values().map(|member| member.last_round).max().unwrap_or(0) {
+            let mut steps = Vec::new();
+            let is_due = |member: &Member| round <= member.last_round && member.history.last_visit(round) == round;
+            for (&tile, member) in self.members.iter().filter(|(_, member)| is_due(member)) {
+                let (record, solver) = (member.record.clone(), &self.labeling.solver);
+                let inbox = if round == 1 { record.borders.clone() } else { self.inbox(tile) };
+                let surroundings = solver.partial_sums(tile, &record, &inbox).surroundings;
+                let (directive, advice) = (directive.as_of(round), member.history.advice(round));
+                let turn = Turn {
+                    tile,
+                    round,
+                    directive,
+                    record,
+                    kept: &member.kept,
+                    inbox,
+                    surroundings,
+                    advice,
+                    held: [false; 4],
+                };
+                steps.extend(solver.advance(turn, Some(certificate))?.map(|step| (tile, step)));
+            }
+            for (tile, step) in steps {
+                self.members.entry(tile).and_modify(|member| (member.record, member.kept) = (step.record, step.kept));
+            }
+        }
+        Ok(())
     }
 
-    fn inbox(&self, tile: TileId) -> Vec<Bytes> {
-        inbox(self.labeling, tile, |other| self.record(other))
+    fn inbox(&self, tile: TileId) -> Vec<Border> {
+        let tiling = self.labeling.tiling();
+        let border = |(_, other)| {
+            let place = tiling.neighbours(other).position(|(_, back)| back == tile);
+            self.members[&other].record.borders[place.expect("neighbours are mutual")].clone()
+        };
+        tiling.neighbours(tile).map(border).collect()
     }
 }
 
@@ -112,6 +155,31 @@ mod tests {
     use super::*;
     use crate::LabelConfig;
 
+    /// A frustrated corner retires in debt, and the controller then has the other tiles make up for it.
+    #[test]
+    fn tiles_that_were_directed_by_the_controller_replay() {
+        let mut directed = 0;
+        for (scene, step) in (0..12).flat_map(|scene| (1..40).map(move |step| (scene, step))) {
+            let tolerance = f64::from(step) / 1000.0;
+            let noise = |i: u32, below: u32| (i.wrapping_mul(0x9e37_79b9) >> 8).wrapping_mul(i | 1) % below;
+            let shape = Shape { height: 16, width: 16, labels: 3 };
+            let scores = (0..16 * 16 * 3).map(|i| noise(i + 1000 * scene, 40) as i16).collect();
+            let strengths: Vec<_> = (0..240).map(|i| if i < 60 { 30 } else { 6 }).collect();
+            let penalty = Some(vec![1, 0, 2, 2, 1, 0, 0, 2, 1]);
+            let grid = DenseGrid { shape, scores, right: strengths.clone(), down: strengths, penalty };
+            let config = LabelConfig { tile: 4, tolerance, ..LabelConfig::default() };
+            let labeling = Labeling::new(Arc::new(grid), config).unwrap();
+            let job = Lockstep::run(&labeling).unwrap();
+            let saved = |tile: TileId| job.records()[tile.0 as usize].output.clone();
+            let is_directed = |&tile: &TileId| !output::history(&saved(tile)).unwrap().directive.halvings.is_empty();
+            if let Some(tile) = (0..16).map(TileId).find(is_directed) {
+                assert!(audit(&labeling, tile, |tile| Ok::<_, ()>(saved(tile))).is_ok());
+                directed += 1;
+            }
+        }
+        assert!(directed > 0);
+    }
+
     #[test]
     fn only_what_was_committed_replays() {
         let scores = (0..12 * 12 * 3).map(|i: i32| (i * i * 7919 % 41) as i16).collect();
@@ -120,20 +188,16 @@ mod tests {
         let config = LabelConfig { tile: 2, tolerance: 0.0, max_rounds: 3, ..LabelConfig::default() };
         let labeling = Labeling::new(Arc::new(grid), config).unwrap();
         let (job, tile) = (Lockstep::run(&labeling).unwrap(), labeling.tiling().at(2, 3));
-        let tiles = labeling.neighbours(tile).into_iter().chain([tile]);
-        let saved: Vec<_> = tiles.map(|tile| (tile, job.records()[tile.0 as usize].output.clone())).collect();
-        assert!(audit(&labeling, tile, &saved).is_ok());
+        let saved = |tile: TileId| job.records()[tile.0 as usize].output.clone();
+        assert!(audit(&labeling, tile, |tile| Ok::<_, ()>(saved(tile))).is_ok());
 
-        for (i, (other, output)) in saved.iter().enumerate() {
-            let Record { borders, note, .. } = &job.records()[other.0 as usize];
-            let borders: Vec<crate::seam::Border> = borders.iter().map(|border| codec::decode(border)).collect();
-            let note = &note[1..];
-            let labels = crate::decode_labels(output, labeling.tiling().rect(*other)).unwrap();
-            let mut doctored = saved.clone();
-            let (round, directive) = output::origin(output).unwrap();
-            doctored[i].1 =
-                output::record(round, &directive, borders, note, crate::decode_gap(output).unwrap(), &labels).output;
-            assert!(matches!(audit(&labeling, tile, &doctored), Err(AuditError::Differs(found)) if found == *other));
+        for other in labeling.tiling().neighbours(tile).map(|(_, other)| other).chain([tile]) {
+            let output = saved(other);
+            let labels = crate::decode_labels(&output, labeling.tiling().rect(other)).unwrap();
+            let (history, gap) = (output::history(&output).unwrap(), crate::decode_gap(&output).unwrap());
+            let doctored = output::record(history, vec!["other borders"], "another note", gap, &labels).output;
+            let fetch = |tile| Ok::<_, ()>(if tile == other { doctored.clone() } else { saved(tile) });
+            assert!(matches!(audit(&labeling, tile, fetch), Err(AuditError::Differs(found)) if found == other));
         }
     }
 }

@@ -1,11 +1,9 @@
 //! The bytes of records. They come from this crate and travel under checksums, so one that does not decode is a bug.
 
 use std::cell::RefCell;
-use std::marker::PhantomData;
 
 use bytes::Bytes;
-pub(crate) use seamline_model::codec::{decode, encode, size};
-use serde::de::DeserializeOwned;
+pub(crate) use seamline_model::codec::{decode, encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -36,37 +34,6 @@ pub(crate) fn decompress(bytes: &[u8]) -> Vec<u8> {
 
 pub(crate) fn inflate(bytes: &[u8], size_max: usize) -> Option<Vec<u8>> {
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size_max)).ok()
-}
-
-/// A large value followed by some bytes, with one allocation.
-pub(crate) fn encode_front(value: &impl Serialize, rest: &[u8]) -> Bytes {
-    let room = Vec::with_capacity(size(value) as usize + rest.len());
-    let mut bytes = postcard::to_extend(value, room).expect("plain data encodes");
-    bytes.extend_from_slice(rest);
-    bytes.into()
-}
-
-/// The value at the front of some bytes, and the bytes after it. The empty string is the default value.
-pub(crate) fn decode_front<T: DeserializeOwned + Default>(bytes: &[u8]) -> (T, &[u8]) {
-    if bytes.is_empty() {
-        return (T::default(), bytes);
-    }
-    postcard::take_from_bytes(bytes).expect("a state of this version")
-}
-
-/// A value that stays compressed until it is needed, so that a round can pass it on without decoding it.
-#[derive(Serialize, Deserialize)]
-#[serde(bound = "")]
-pub(crate) struct Compressed<T>(Bytes, PhantomData<T>);
-
-impl<T: Serialize + DeserializeOwned> Compressed<T> {
-    pub fn new(value: &T) -> Self {
-        Compressed(compress(&encode_front(value, &[])), PhantomData)
-    }
-
-    pub fn decompress(&self) -> T {
-        postcard::from_bytes(&decompress(&self.0)).expect("a state of this version")
-    }
 }
 
 /// Many words, which are coded as all their low bytes and then all their high ones, since those compress better apart.

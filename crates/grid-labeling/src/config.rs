@@ -1,5 +1,6 @@
 //! What a user may say about a labeling job.
 
+use seamline_model::Shape;
 use serde::{Deserialize, Serialize};
 
 /// Everything, besides the model, that decides a labeling job's answer.
@@ -23,5 +24,15 @@ pub struct LabelConfig {
 impl Default for LabelConfig {
     fn default() -> Self {
         LabelConfig { tolerance: 0.001, max_rounds: 1000, patience: None, tile: 256, multipliers: true }
+    }
+}
+
+impl LabelConfig {
+    /// The side of a grid's tiles, unless the user gives one. A larger tile has half the seams, saves a tenth of the time
+    /// where scores have fractions, and may need four times the memory. See journal/what-a-fleet-pays-for.md.
+    pub fn tile_for(shape: Shape, has_fractions: bool) -> u64 {
+        const HUGE_PIXELS: u64 = 1 << 30;
+        LabelConfig::default().tile
+            * if has_fractions && shape.height.saturating_mul(shape.width) > HUGE_PIXELS { 2 } else { 1 }
     }
 }

@@ -29,6 +29,11 @@ struct Waiting {
 }
 
 impl Guesses {
+    /// Whether that of a seam is waiting, or being made.
+    pub fn has(&self, first: TileId, side: Side) -> bool {
+        self.0.lock().unwrap().slots.contains_key(&(first, side.is_upright()))
+    }
+
     /// The guess for the seam to the right of a tile or below it, which `make` makes unless the other tile has.
     pub fn take(
         &self,

@@ -36,28 +36,26 @@
 //! ```text
 //! to take all that the edge believes:    send(b)
 //! to give it all to the other tile:      send(-send(a))
-//! to share it:                           the mean of the two
 //! ```
 //!
-//! Under any of them the edge's term and the pixel's together lose nothing, as in the edge update of MPLP++ (Tourani,
+//! Under either the edge's term and the pixel's together lose nothing, as in the edge update of MPLP++ (Tourani,
 //! Shekhovtsov, Rother and Savchynskyy 2018, section 4). In round 1 all tiles work at once: a seam's first tile holds a
 //! guess at `a` and gives, and the other takes. After that, tiles work on their pixels by turns, as the black and the
-//! white squares of a chessboard, and the one that works takes all. So this is block coordinate ascent too. Sharing is
-//! used only on the coarse cells described below, where neighbours work in the same round.
+//! white squares of a chessboard, and the one that works takes all. So this is block coordinate ascent too.
 //!
 //! # The rounds
 //!
 //! The *tolerance* is the duality gap, relative to the bound, at which the job may end. A *flat area* is one where the
 //! scores hardly tell some labels apart, such as a cloud or a sea. Messages cross it too slowly, so it is first solved
-//! on *cells*, which are squares of pixels that must all take one label.
+//! on *cells*, which are squares of pixels that must all take one label. Tiles send their cells up a tree, whose nodes
+//! solve many tiles at once, and send *advice* down.
 //!
 //! Round 0 only gives each tile an empty record. In each later round, each tile does the first of these that applies:
 //!
 //! ```text
 //! in round 1                    guess its seams' multipliers from narrow strips, and solve its pixels
-//! if it has a wide flat area and too much gap, or joins a neighbour that has,
-//!                               solve that area with its neighbours on cells of 16, then 8, then 4 pixels a side,
-//!                               over many rounds, and then lift those multipliers and labels to its pixels
+//! if it has advice on a flat area
+//!                               take the multipliers and labels from that, and solve its pixels again
 //! if its neighbourhood has more than its share of the gap, and is still closing it,
 //!                               take the seams' multipliers on its turn, and solve its pixels again
 //! otherwise                     sleep
@@ -79,12 +77,14 @@
 //! |---|---|
 //! | `labeling`, `config`, `policy`, `directive` | The job: its reports, when it ends, and what it tells the tiles |
 //! | `schedule`, `wake` | Every parameter, and what a tile does in a round |
-//! | `solve` | The inner loop: how long a subproblem is swept, and where |
+//! | `interior`, `solve` | The inside of a tile, and its inner loop: how long a subproblem is swept, and where |
 //! | `labeling::tile`, `limits` | A tile's round, the record that it leaves, and the most that it may hold, keep and send |
 //! | `opening`, `guesses` | The first guess at a seam, which its two tiles share |
-//! | `flats`, `pyramid`, `resolution` | Where a tile is flat, and its model on coarse cells |
+//! | `flats`, `cells` | Where a tile is flat, and the model and the solver for coarse cells |
+//! | `tree`, `labeling::post` | Which tiles solve the cells of others, and in which rounds |
 //! | `seam`, `seam_messages`, `sparse`, `trust` | What crosses a seam, and the multipliers that follow from it |
 //! | `output`, `certificate`, `replay`, `audit` | What a client gets, and how it can check that |
+//! | `proof`, `split`, `assembler`, `update` | What a map keeps of its bound, and how it is labeled again after an edit |
 //! | `subproblem`, `labels` | Message passing inside a tile, and the labeling that comes of it |
 //! | `penalty`, `units`, `simd` | One message, the integers that it is in, and the instructions that make it |
 //!
@@ -107,13 +107,16 @@
 #![forbid(unsafe_code)]
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod assembler;
 mod audit;
+mod cells;
 mod certificate;
 mod codec;
 mod config;
 mod directive;
 mod flats;
 mod guesses;
+mod interior;
 mod labeling;
 mod labels;
 mod limits;
@@ -121,26 +124,31 @@ mod opening;
 mod output;
 mod penalty;
 mod policy;
-mod pyramid;
+mod proof;
 mod replay;
-mod resolution;
 mod schedule;
 mod seam;
 mod seam_messages;
 mod simd;
 mod solve;
 mod sparse;
+mod split;
 mod subproblem;
+mod tree;
 mod trust;
 mod units;
+pub mod update;
 mod wake;
 
+pub use assembler::{ProofAssembler, SeamProver};
 pub use audit::{Audit, AuditError, audit};
 pub use certificate::Certificate;
 pub use config::LabelConfig;
 pub use labeling::Labeling;
-pub use output::{decode_gap, decode_labels};
-pub use replay::certify;
+pub use output::{decode_gap, decode_labels, digest_of};
+pub use policy::depth;
+pub use proof::{Edges, Fingerprint, Merged, Section, Terms, TileProof, Total};
+pub use replay::{certify, certify_until};
 
 #[cfg(test)]
 mod tests;

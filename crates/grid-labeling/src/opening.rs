@@ -5,35 +5,44 @@
 //!
 //! Good multipliers leave ties, which two tiles would break differently. So the strip's labels go with them, as hints.
 
-use seamline_model::{Grid, InputError, Rect, Shape, Side};
+use seamline_model::planes::Rim;
+use seamline_model::{Grid, InputError, Planes, Rect, Shape, Side};
 
+use crate::flats::{FlatBlocks, Flats, Openings, Scale};
+use crate::interior::{Cut, Interior, Start};
 use crate::penalty::{VECTORS_MAX, Way, level};
 use crate::schedule::Schedule;
 use crate::seam::End;
 use crate::simd::{LANES, Lanes, Vector, Word, vectorised};
-use crate::subproblem::{EDGE, Loader, Seams};
+use crate::subproblem::EDGE;
 use crate::units::Units;
 
-/// How far a strip reaches to each side of its seam, and beyond each end. With less, its hints are so often wrong that
-/// the labels' last errors line up along the seams.
+/// How far a strip reaches to each side of its seam. With less, its hints are so often wrong that the labels' last errors
+/// line up along the seams.
 pub(crate) const REACH: usize = EDGE;
-/// No strip is wide enough for a flat area, which is solved from coarse to fine instead. So a seam that crosses one gets
-/// a narrow strip of one block, which ends where the seam does. So does that of a tile too small for a wide strip.
+/// That of a tile that is too small for it.
 const NARROW_REACH: usize = EDGE / 2;
+
+/// Whether the strip over a seam of this `length` reaches as far beyond each end, which the labels at the corners need.
+/// A large tile has few corners, and is probably a chunk of a store, where each that it touched would cost a request.
+pub(crate) fn overhangs(length: usize) -> bool {
+    length < 512
+}
 
 /// The first side's border, and the highest and the lowest seam messages that will do.
 pub(crate) type Guess<W> = (End, [Vec<Lanes<W>>; 2]);
 
 /// The strip over the seam to the right of a tile or below it, and the tile's pixels along that seam within the strip.
-fn strip(shape: Shape, tile: Rect, side: Side, is_narrow: bool) -> (Rect, Vec<(usize, usize)>) {
+pub(crate) fn strip(shape: Shape, tile: Rect, side: Side, is_narrow: bool) -> (Rect, Vec<(usize, usize)>) {
     let (depth, seam) = match side.is_upright() {
         true => (tile.width, Rect { left: tile.right(), width: 0, ..tile }),
         false => (tile.height, Rect { top: tile.bottom(), height: 0, ..tile }),
     };
-    let (reach, room) = match (is_narrow, side.is_upright()) {
-        (true, true) => (NARROW_REACH, Rect { top: tile.top, height: tile.height, ..shape.rect() }),
-        (true, false) => (NARROW_REACH, Rect { left: tile.left, width: tile.width, ..shape.rect() }),
-        (false, _) => (REACH, shape.rect()),
+    let reach = if is_narrow { NARROW_REACH } else { REACH };
+    let room = match side.is_upright() {
+        _ if overhangs(seam.height + seam.width) && !is_narrow => shape.rect(),
+        true => Rect { top: tile.top, height: tile.height, ..shape.rect() },
+        false => Rect { left: tile.left, width: tile.width, ..shape.rect() },
     };
     let strip = seam.grown(reach.min(depth) as u64, room);
     let (y, x) = ((seam.top - strip.top) as usize, (seam.left - strip.left) as usize);
@@ -45,39 +54,38 @@ fn strip(shape: Shape, tile: Rect, side: Side, is_narrow: bool) -> (Rect, Vec<(u
 pub(crate) fn guess<W: Word>(
     grid: &dyn Grid,
     units: &Units<W>,
+    scale: &Scale,
     tile: Rect,
     side: Side,
     schedule: &Schedule,
 ) -> Result<Guess<W>, InputError> {
-    let load = |is_narrow| {
-        let (strip, middle) = strip(grid.shape(), tile, side, is_narrow);
-        Loader::new(grid, units, strip, &[const { None }; 4]).load(&[], None).map(|loaded| (loaded, strip, middle))
-    };
-    let narrow = load(true)?;
-    let is_small = tile.height.max(tile.width) < REACH;
-    let is_narrow = is_small || narrow.0.blocks.iter().any(|block| block.input.is_flat);
-    let (mut subproblem, strip, middle) = is_narrow.then_some(narrow).map_or_else(|| load(false), Ok)?;
+    let nothing = [const { None }; 4];
+    let is_narrow = tile.height.max(tile.width) < REACH;
+    let (strip, middle) = strip(grid.shape(), tile, side, is_narrow);
+    let mut inside = Interior::open(grid, units, strip, &nothing, Start { rim: Rim::Unwanted, ..Start::default() })?;
     let sweeps = if is_narrow { schedule.narrow_guess_sweeps } else { schedule.guess_sweeps };
+    let Cut { forward: mut seam_messages, backward, strengths, labels, flat_blocks } =
+        inside.cut(sweeps, &middle, side);
+    let blocks = FlatBlocks::new(strip, flat_blocks);
+    drop(inside);
 
-    for _ in 1..sweeps {
-        subproblem.sweep(Seams::Open);
-    }
-    subproblem.pass_forward(Seams::Open);
-    let mut seam_messages = subproblem.messages(middle.iter().copied(), side);
-    let (mut labels, mut proposal) = (vec![0; strip.area()], vec![0; strip.area()]);
-    subproblem.round(Way::Backward, &mut labels);
-    subproblem.pass_backward();
-    let backward = subproblem.messages(middle.iter().copied(), side);
-
-    subproblem.round(Way::Forward, &mut proposal);
-    subproblem.improve(&mut labels, &mut proposal);
     let step = if side.is_upright() { 1 } else { strip.width };
-    let hint = |&(y, x): &(usize, usize)| {
-        (!subproblem.locate((y, x)).0.input.is_flat).then(|| [0, step].map(|step| labels[y * strip.width + x + step]))
-    };
-    let hints = middle.iter().map(hint).collect();
+    let pixels = middle.iter().map(|&(y, x)| [0, step].map(|step| y * strip.width + x + step));
+    let mut is_open = Vec::new();
+    // No strip is wide enough for a flat area, so where one crosses the seam there is no hint.
+    if blocks.any() && !is_narrow {
+        let planes = Planes::of(grid, strip, Rim::Unwanted)?;
+        let is_free = Flats::find(scale, &planes, &blocks, &labels, &Openings::default()).into_free();
+        let edges = pixels.clone().zip(&strengths);
+        is_open = edges.map(|([first, second], &strength)| strength > 0 && is_free[first] && is_free[second]).collect();
+        if !is_open.contains(&true) {
+            is_open.clear();
+        }
+    }
+    let hint =
+        |(edge, pixels): (usize, [usize; 2])| (is_open.get(edge) != Some(&true)).then(|| pixels.map(|at| labels[at]));
+    let hints = pixels.enumerate().map(hint).collect();
 
-    let strengths = subproblem.strengths(middle.into_iter(), side);
     let n = units.vectors();
     let mut lows = backward;
     vectorised!(units.isa, S => for ((high, low), &strength) in
@@ -91,11 +99,19 @@ pub(crate) fn guess<W: Word>(
             *room = top.add(load(most)).sub(load(least)).lanes();
         }
         level::<S, W>(room, W::MAX);
-        for ((high, low), room) in high.iter_mut().zip(low).zip(&*room) {
+        for ((high, low), room) in high.iter_mut().zip(&mut *low).zip(&*room) {
             let (middle, leeway) = (top.sub(load(high).add(load(low)).half()), load(room).half());
             (*high, *low) = (middle.add(leeway).lanes(), middle.sub(leeway).lanes());
         }
         high.as_flattened_mut()[units.labels..].fill(W::MAX);
+        if !units.penalty.is_potts() {
+            // Under a table, a label that is set low pulls its kin down with it. So none may go lower than they allow.
+            low.as_flattened_mut()[units.labels..].fill(W::ZERO);
+            low.iter_mut().for_each(|low| *low = top.add(top).sub(load(low)).lanes());
+            let taken = level::<S, W>(low, cap) + units.penalty.send::<S>(Way::Forward, W::of(strength), low);
+            let highest = top.add(top).sub(W::In::<S>::splat(taken));
+            low.iter_mut().zip(&*high).for_each(|(low, high)| *low = highest.sub(load(low)).min(load(high)).lanes());
+        }
     });
-    Ok((End { strengths, hints, ..End::default() }, [seam_messages, lows]))
+    Ok((End { strengths, hints, is_open, ..End::default() }, [seam_messages, lows]))
 }

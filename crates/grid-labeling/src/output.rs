@@ -3,16 +3,56 @@
 //! Outputs are all that a client can fetch. The receipt lets it [replay](crate::audit) a tile and know that it got the
 //! very note and borders from which the job's sums were made.
 
+use bytes::Bytes;
+use seamline_model::report::Digest;
 use seamline_model::{Label, Record, Rect, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
 use crate::directive::Directive;
+use crate::proof::Statement;
 
+/// What a replay must know of a tile's visits, besides the model.
+#[derive(Default)]
+pub(crate) struct History {
+    /// The round of the last, and what it was told.
+    pub round: Round,
+    pub directive: Directive,
+    /// A bit for each of the first rounds in which it made one.
+    early: u64,
+    /// The round of its lift, and the advice that it followed.
+    lift: Option<(Round, Bytes)>,
+}
+
+impl History {
+    pub fn after(before: History, round: Round, directive: &Directive, advice: Option<Bytes>) -> History {
+        let early = before.early | 1u64.checked_shl(round).unwrap_or(0);
+        History {
+            round,
+            directive: directive.clone(),
+            early,
+            lift: advice.map(|advice| (round, advice)).or(before.lift),
+        }
+    }
+
+    /// The last round up to this one in which the tile may have made a visit.
+    pub fn last_visit(&self, round: Round) -> Round {
+        match round.min(self.round) {
+            round @ ..u64::BITS => (self.early & u64::MAX >> (u64::BITS - 1 - round)).checked_ilog2().unwrap_or(0),
+            round => round,
+        }
+    }
+
+    pub fn advice(&self, round: Round) -> Option<Bytes> {
+        self.lift.as_ref().filter(|lift| lift.0 == round).map(|lift| lift.1.clone())
+    }
+}
+
+/// Results of earlier releases are still read, so this keeps its layout. They have another number in the place of `early`.
 #[derive(Serialize, Deserialize)]
 struct Receipt {
-    /// The round of the visit that made the labels, and what it was told.
     round: Round,
+    early: [u8; 8],
     directive: Directive,
     /// Of the note and the borders.
     hash: [u8; 16],
@@ -20,45 +60,77 @@ struct Receipt {
     gap: f32,
 }
 
-/// With the longest history that a directive can have.
-const RECEIPT_BYTES: usize = 64;
+/// A receipt is followed by this if the tile has had a lift. Its labels come next, and begin with Zstandard's own tag.
+const LIFT_TAG: &[u8] = b"L";
 
-/// The most bytes in the output of a tile.
+/// The labels are followed by this and a [`Statement`]. Choose another if that or an `End` gets a new layout.
+const STATEMENT_TAG: &[u8] = b"T";
+
+/// With the longest directive and a statement, but without advice or ends.
+const RECEIPT_BYTES: usize = 200;
+
+/// The most bytes in the output of a tile, besides its advice.
 pub(crate) fn bytes_max(pixels: usize) -> usize {
     codec::compressed_max(pixels) + RECEIPT_BYTES
 }
 
-/// The record that a tile leaves in `round`.
+/// The record that a visit leaves.
 pub(crate) fn record<B: Serialize, N: Serialize>(
-    round: Round,
-    directive: &Directive,
+    history: History,
     borders: Vec<B>,
     note: N,
     gap: f32,
     labels: &[Label],
 ) -> Record<B, N> {
     let hash = blake3::hash(&codec::encode(&(&note, &borders)));
-    let receipt = Receipt {
-        round,
-        directive: directive.clone(),
-        hash: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes"),
-        gap,
-    };
-    Record { borders, note, output: [codec::encode(&receipt), codec::compress(labels)].concat().into() }
+    let History { round, directive, early, lift } = history;
+    let hash = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+    let receipt = codec::encode(&Receipt { round, early: early.to_le_bytes(), directive, hash, gap });
+    let lift = lift.map_or(Vec::new(), |lift| [LIFT_TAG, &codec::encode(&lift)].concat());
+    Record { borders, note, output: [&receipt, &lift[..], &codec::compress(labels)].concat().into() }
 }
 
-/// The round that made an output, and its directive.
-pub(crate) fn origin(output: &[u8]) -> Option<(Round, Directive)> {
-    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| (receipt.round, receipt.directive))
+/// The history in an output, its gap, and the code of its labels.
+fn parts(output: &[u8]) -> Option<(History, f32, &[u8])> {
+    let (Receipt { round, early, directive, gap, .. }, rest) = postcard::take_from_bytes(output).ok()?;
+    let (lift, labels) = match rest.strip_prefix(LIFT_TAG) {
+        Some(rest) => postcard::take_from_bytes(rest).map(|(lift, labels)| (Some(lift), labels)).ok()?,
+        None => (None, rest),
+    };
+    let labels = labels.get(..zstd::zstd_safe::find_frame_compressed_size(labels).ok()?)?;
+    Some((History { round, directive, early: u64::from_le_bytes(early), lift }, gap, labels))
+}
+
+/// An output up to the end of its labels.
+pub(crate) fn without_statement(output: &[u8]) -> &[u8] {
+    parts(output).map_or(output, |(.., labels)| &output[..labels.as_ptr_range().end.addr() - output.as_ptr().addr()])
+}
+
+/// The same output with this statement.
+pub(crate) fn with_statement(output: &[u8], statement: &Statement) -> Bytes {
+    [without_statement(output), STATEMENT_TAG, &codec::encode(statement)].concat().into()
+}
+
+pub(crate) fn statement(output: &[u8]) -> Option<Statement> {
+    postcard::from_bytes(output[without_statement(output).len()..].strip_prefix(STATEMENT_TAG)?).ok()
+}
+
+/// A tile's part of the digest of a labeling. A pixel without data has the label 0.
+pub fn digest_of(tile: Rect, labels: &[Label]) -> Digest {
+    Digest::of(&codec::encode(&tile), labels)
+}
+
+/// That of the tile whose output this is.
+pub(crate) fn history(output: &[u8]) -> Option<History> {
+    parts(output).map(|(history, ..)| history)
 }
 
 /// The gap inside a tile, without its seams, from the output of its record.
 pub fn decode_gap(output: &[u8]) -> Option<f32> {
-    postcard::take_from_bytes::<Receipt>(output).ok().map(|(receipt, _)| receipt.gap)
+    parts(output).map(|(_, gap, _)| gap)
 }
 
 /// A tile's labels, row by row, from the output of its record. `None` if that is not the output of such a tile.
 pub fn decode_labels(output: &[u8], rect: Rect) -> Option<Vec<Label>> {
-    let (_, labels) = postcard::take_from_bytes::<Receipt>(output).ok()?;
-    codec::inflate(labels, rect.area()).filter(|labels| labels.len() == rect.area())
+    codec::inflate(parts(output)?.2, rect.area()).filter(|labels| labels.len() == rect.area())
 }

@@ -4,8 +4,8 @@
 //! [`PartialSums`]. The policy keeps the best labeling and the best bound so far, which may come from different rounds.
 //! What it tells the tiles is a [`Directive`], which reaches them [`LAG`] rounds later.
 //!
-//! A job has *converged* when its gap is within the tolerance and no flat area is still owed its attempt from coarse to
-//! fine. It has *stalled* when no tile has any work left to do or, if the user has set a patience, when the gap has not
+//! A job has *converged* when its gap is within the tolerance and no flat area is still owed its solution on
+//! cells. It has *stalled* when no tile has any work left to do or, if the user has set a patience, when the gap has not
 //! fallen by a twenty-fifth in that many rounds.
 
 use seamline_model::controller::{Assessment, Policy, Standing, Sum};
@@ -19,6 +19,9 @@ use crate::wake::Surroundings;
 
 /// Tiles work by turns, so none has work left once this many rounds have passed without any.
 const IDLE_ROUNDS: Round = 2;
+
+/// For so many rounds a job waits for labels as good as its best, whose own round's bound meets the tolerance.
+const PROVING_ROUNDS: Round = 4;
 
 /// The tolerance of the tiles is halved at most this many times.
 const HALVINGS_MAX: usize = 3;
@@ -42,15 +45,11 @@ pub struct PartialSums {
     /// The tiles that have stopped making progress, and their part of the gap.
     pub retired_tiles: u64,
     pub retired_gap: i128,
-    /// Whether a flat area is still owed its attempt from coarse to fine.
-    pub is_attempt_owed: bool,
-    /// The pixels of the tiles that have a flat area.
-    pub flat_pixels: u64,
-    /// How much more gap the tolerance would allow, in the tiles that have no flat area in or beside them.
-    pub surplus: i128,
+    /// Whether a flat area is still owed its solution on cells.
+    pub is_lift_owed: bool,
     /// The tile with the largest gap relative to its bound. In one tile's sums, that tile.
     pub worst: TileGap,
-    /// This and the next two are sums over all rounds so far. A step is a visit, or a round on cells.
+    /// This and the next two are sums over all rounds so far. A step is a visit, or the work of a node of the tree.
     pub steps: u64,
     pub border_bytes: u64,
     pub pixel_sweeps: u64,
@@ -84,9 +83,7 @@ impl Sum for PartialSums {
             remainder: self.remainder + other.remainder,
             retired_tiles: self.retired_tiles + other.retired_tiles,
             retired_gap: self.retired_gap + other.retired_gap,
-            is_attempt_owed: self.is_attempt_owed || other.is_attempt_owed,
-            flat_pixels: self.flat_pixels + other.flat_pixels,
-            surplus: self.surplus + other.surplus,
+            is_lift_owed: self.is_lift_owed || other.is_lift_owed,
             steps: self.steps + other.steps,
             worst: if rank(self.worst) < rank(other.worst) { other.worst } else { self.worst },
             border_bytes: self.border_bytes + other.border_bytes,
@@ -116,16 +113,10 @@ pub struct State {
 }
 
 impl State {
-    /// Updates the directive in two ways.
-    ///
-    /// After round 1, the gap that the other tiles were allowed and did not use is granted to those with flat areas.
-    /// Later, if all tiles have gone to sleep, each tile's allowance is halved. That wakes tiles that can still
+    /// If all tiles have gone to sleep, each tile's tolerance is halved. That wakes tiles that can still
     /// improve, to make up for those that retired in debt. It is not tried if the retired tiles' gap alone breaks the
     /// tolerance, or the rounding of the model does.
     fn direct(&mut self, round: Round, sums: &PartialSums, tolerance: f64) {
-        if round == 1 && sums.flat_pixels > 0 {
-            self.directive.gap_for_flat_pixel = sums.surplus.max(0) as f64 / sums.flat_pixels as f64;
-        }
         let is_idle = round >= self.busy_round + IDLE_ROUNDS;
         let can_make_up = (sums.retired_gap.max(sums.remainder) as f64) < tolerance * sums.bound as f64;
         if is_idle && can_make_up && self.directive.halvings.len() < HALVINGS_MAX {
@@ -135,10 +126,17 @@ impl State {
     }
 }
 
+/// From a controller's state: how far the bound lies below the ceiling, in the grid's units. A gap is a share of that.
+pub fn depth(controller_state: &[u8]) -> i128 {
+    seamline_model::codec::decode::<State>(controller_state).bound
+}
+
 pub struct LabelPolicy {
     pub config: LabelConfig,
     pub tiling: Tiling,
     pub shift: u32,
+    /// See [`Schedule::lenient_rounds`](crate::schedule::Schedule::lenient_rounds).
+    pub lenient_rounds: Round,
     /// An offset is in `2^-offset_shift` of the grid's units.
     pub offset_shift: u32,
     /// See [`Remainders::unseen`](seamline_model::Remainders::unseen).
@@ -178,7 +176,10 @@ impl Policy for LabelPolicy {
         let is_within = self.gap(state).is_some_and(|gap| gap <= self.config.tolerance);
 
         if std::mem::replace(&mut state.steps, sums.steps) != sums.steps {
-            state.busy_round = state.busy_round.max(round);
+            state.busy_round = state
+                .busy_round
+                .max(round)
+                .max(self.lenient_rounds + if self.lenient_rounds > 0 { IDLE_ROUNDS } else { 0 });
         }
         if round == 1 || 25 * excess <= 24 * state.gap_mark {
             (state.gap_mark, state.progress_round) = (excess, round);
@@ -191,7 +192,10 @@ impl Policy for LabelPolicy {
             None => state.busy_round + IDLE_ROUNDS,
         };
         let standing = match is_within {
-            true if excess > 0 && sums.is_attempt_owed => Standing::Provisional,
+            true if excess > 0 && sums.is_lift_owed => Standing::Provisional,
+            true if round < state.best_round + PROVING_ROUNDS && !self.is_proved_by_its_own_round(state) => {
+                Standing::Provisional
+            }
             true => Standing::Converged,
             false => Standing::Open,
         };
@@ -238,6 +242,17 @@ impl LabelPolicy {
     /// `(bound - score) / (ceiling - bound)` for the best labeling against the best bound.
     fn gap(&self, state: &State) -> Option<f64> {
         report::gap(self.energy(state) - state.bound, state.bound)
+    }
+
+    /// Whether the best labeling's own round has a bound within the tolerance. That is the proof which its map keeps.
+    pub(crate) fn is_proved_by_its_own_round(&self, state: &State) -> bool {
+        let bound = -(-state.best.bound >> self.shift);
+        report::gap(self.energy(state) - bound, bound).is_some_and(|gap| gap <= self.config.tolerance)
+    }
+
+    /// By how much the gap of a round's own sums exceeds that of the best labeling and the best bound.
+    pub(crate) fn setback(&self, sums: &PartialSums, state: &State) -> i128 {
+        sums.energy - state.best.energy + (state.bound << self.shift) - sums.bound
     }
 
     /// The most that the best labeling's energy can be in the model as it was given, in whole units of the grid.

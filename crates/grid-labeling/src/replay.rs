@@ -1,19 +1,31 @@
 //! Runs a job again to get its [`Certificate`].
 
-use seamline_model::{InputError, Lockstep, Program, Rect, Round, Step, Turn, Wrapped};
+use seamline_model::{InputError, Lockstep, Program, Rect, Round, Step, Turn, Wrapped, algorithm};
 
-use crate::labeling::tile;
 use crate::{Certificate, Labeling};
 
 /// Runs the job again in this thread, up to the `bound_round` of its `done` event.
 pub fn certify(labeling: &Labeling, bound_round: Round) -> Result<Certificate, InputError> {
+    Ok(certify_until(labeling, |round, _| round == bound_round)?.expect("the job has got so far"))
+}
+
+/// Runs a job in this thread until a round's event `is_enough`, and proves the bound of that round. `None` if it ends first.
+pub fn certify_until(
+    labeling: &Labeling,
+    mut is_enough: impl FnMut(Round, &str) -> bool,
+) -> Result<Option<Certificate>, InputError> {
     let certificate = labeling.empty_certificate(labeling.tiling().shape().rect());
     let recorder = Wrapped(Recorder { labeling, certificate: certificate.into() });
     let mut job = Lockstep::new(&recorder);
-    for _ in 0..=bound_round {
-        job.step()?;
+    for round in 0.. {
+        let decision = job.step()?;
+        if decision.report.as_ref().is_some_and(|report| is_enough(round, report)) {
+            break;
+        } else if decision.ending.is_some() {
+            return Ok(None);
+        }
     }
-    Ok(recorder.0.certificate.into_inner().expect("no round panicked"))
+    Ok(Some(recorder.0.certificate.into_inner().expect("no round panicked")))
 }
 
 struct Recorder<'a> {
@@ -37,7 +49,7 @@ impl Labeling {
     }
 
     /// Runs a round of a tile, and writes the multipliers that it finds into a certificate.
-    pub(crate) fn replay(&self, turn: Turn<'_>, certificate: &mut Certificate) -> Result<Option<Step>, InputError> {
-        Ok(self.solver.advance(tile::Turn::decode(turn), Some(certificate))?.map(tile::Step::encode))
+    fn replay(&self, turn: Turn<'_>, certificate: &mut Certificate) -> Result<Option<Step>, InputError> {
+        Ok(self.step(algorithm::Turn::decode(turn), Some(certificate))?.map(algorithm::Step::<Labeling>::encode))
     }
 }

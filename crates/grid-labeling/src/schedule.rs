@@ -4,16 +4,16 @@
 //! and a backward pass of TRW-S. A *block* is 16 x 16 pixels of a tile. A tile's *debt* is the amount by which the gap
 //! in and around it exceeds what the tolerance allows there.
 
-use seamline_model::{Round, Side};
+use seamline_model::{Round, Side, Tiling};
 
 use crate::LabelConfig;
-use crate::pyramid::CELLS;
+use crate::tree::Tree;
 use crate::trust::Trust;
 
-/// Every parameter of the schedule. None of them can make a bound untrue, and none depends on the model's size.
+/// Every parameter of the schedule. None of them can make a bound untrue.
 ///
-/// A *visit* is a round in which a tile works on its pixels. An *attempt* is the run of rounds in which a flat area is
-/// solved on ever smaller cells, and it ends with a visit, the *lift*.
+/// A *visit* is a round in which a tile works on its pixels. The one that follows the solution of a flat area on cells
+/// is its *lift*.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Schedule {
     /// The effort of round 1, which is all that most tiles need.
@@ -28,13 +28,22 @@ pub(crate) struct Schedule {
     pub is_tight: bool,
     /// How many times the gap on its seams counts in a tile's debt.
     pub seam_weight: i64,
-    /// The effort of the visit that ends an attempt.
+    /// The effort of round 1 in a tile with a wide flat area, which needs only the labels of its shores, and of its lift.
+    pub glance: Effort,
     pub lift: Effort,
+    /// Whether a lift keeps its messages. In a large grid most lifts are their tile's last visit, so those would be wasted.
+    pub keeps_lifts: bool,
     /// The effort of any other visit, while the tile makes progress.
     pub later_visit: Effort,
     /// The effort of a visit after the tile has made no progress. The gap that is left is then mostly the fault of the
     /// labels and not of the bound, so the visit sweeps less and spends more on improving the labels.
     pub stuck_visit: Effort,
+
+    /// The rounds until the last lift is due. Most jobs end with those, since good tiles make up for poor ones. So until
+    /// then a tile puts off another visit, unless its gap is `leniency` times the tolerance or more. After its lift it
+    /// is the square of that, and then `leniency` for one more turn.
+    pub lenient_rounds: Round,
+    pub leniency: f64,
 
     /// A tile makes progress when its debt falls by the fraction `progress_factor * gap / energy`, clamped to
     /// `progress_limits`. So a larger gap has to fall faster: one of several percent that does not is taken to be one
@@ -46,22 +55,14 @@ pub(crate) struct Schedule {
     /// Each phase of [rounding across tiles](Self::trust) ends with so many rounds of plain descent.
     pub descent_rounds: Round,
 
-    /// A flat area starts an attempt if it has this many blocks in one tile, or as many as a band across the tile.
+    /// A flat area is *wide*, and is solved on cells, if it has this many blocks, or as many as a band across a tile.
     pub wide_blocks: usize,
-    /// A tile can join its neighbours' attempt if this many edges of its seams are flat.
-    pub flat_edges: usize,
-    /// How an attempt works on each size of cell in [`CELLS`], coarsest first.
-    pub levels: [Level; CELLS.len()],
-    /// A tile on the coarsest level has *news* if its gap has fallen by this fraction, or has doubled. News is a sign
-    /// that messages are still crossing the area, so it prolongs that level.
-    pub coarse_progress: f64,
-    /// A tile has no news if its gap is within this many times the tolerance, since cells are too coarse for so small a
-    /// gap to say much.
-    pub coarse_leeway: f64,
-    /// After news it stays on that level for so many rounds, and so do the tiles that hear of it in time.
-    pub news_rounds: u32,
-    /// On the finer levels, in the lift and for `held_visits` after it, a tile gives its neighbours' labels this weight
-    /// when it chooses its own. That keeps the tiles of one area from changing their label one by one.
+    /// In its lift, a tile aims as if each flat pixel had so much more energy, as a part of what the strongest edge can charge.
+    pub lent_energy: f64,
+    /// Sweeps on cells end once they gain less than this for each pixel, as a part of what the strongest edge can charge.
+    pub cell_precision: f64,
+    /// In the lift and for `held_visits` after it, a tile gives its neighbours' labels this weight when it chooses its
+    /// own. That keeps the tiles of one area from changing their label one by one.
     pub held_trust: Trust,
     pub held_visits: u32,
 }
@@ -101,20 +102,13 @@ pub(crate) enum Moves {
     Expansions,
 }
 
-/// The part of an attempt that is spent on one size of cell.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Level {
-    pub rounds: u32,
-    /// The sweeps in each of those rounds.
-    pub sweeps: u32,
-    /// The part of its last move that a seam's multiplier makes again.
-    pub momentum: f64,
-}
-
 impl Schedule {
-    pub fn new(config: &LabelConfig) -> Schedule {
+    pub fn new(config: &LabelConfig, tiling: Tiling) -> Schedule {
         // A quick guess leaves a gap of about 0.01% in tiles of 256 pixels, and more in proportion in smaller ones.
         let is_tight = config.tolerance * (config.tile as f64) < 0.05;
+        // A small grid has little to save, and a user who counts rounds must not lose any.
+        let depth = Round::from(Tree::new(tiling).depth);
+        let is_lenient = depth > 1 && !is_tight && config.patience.is_none();
         Schedule {
             first_visit: Effort {
                 aim: 0.7,
@@ -124,19 +118,28 @@ impl Schedule {
                 moves: Moves::Quick,
                 band_rows: Some(3),
             },
-            guess_sweeps: if is_tight { 30 } else { 12 },
+            guess_sweeps: if is_tight { 30 } else { 8 },
             narrow_guess_sweeps: if is_tight { 18 } else { 6 },
             guess_bits: if is_tight { 9 } else { 6 },
             is_tight,
             seam_weight: if is_tight { 3 } else { 1 },
+            glance: Effort {
+                aim: 0.7,
+                opening_sweeps: 2,
+                sweeps: 2,
+                is_thorough: false,
+                moves: Moves::Quick,
+                band_rows: Some(3),
+            },
             lift: Effort {
                 aim: 0.5,
                 opening_sweeps: 6,
-                sweeps: 12,
+                sweeps: 24,
                 is_thorough: true,
                 moves: Moves::Expansions,
                 band_rows: None,
             },
+            keeps_lifts: is_tight || depth <= 1,
             later_visit: Effort {
                 aim: 0.6,
                 opening_sweeps: 4,
@@ -153,6 +156,8 @@ impl Schedule {
                 moves: Moves::Lines,
                 band_rows: None,
             },
+            lenient_rounds: if is_lenient { 2 * depth + 2 } else { 0 },
+            leniency: 4.0,
             progress_factor: 20.0,
             // A tolerance of 0 asks for all that can be had.
             progress_limits: [0.05, if config.tolerance > 0.0 { 0.7 } else { 0.05 }],
@@ -160,35 +165,11 @@ impl Schedule {
             patience: config.patience.unwrap_or(20.max(160 / config.tile.isqrt()).max(320 / config.tile) as Round),
             descent_rounds: 4,
             wide_blocks: 16,
-            flat_edges: 32,
-            levels: [
-                Level { rounds: 11, sweeps: 24, momentum: 0.85 },
-                Level { rounds: 4, sweeps: 16, momentum: 0.7 },
-                Level { rounds: 3, sweeps: 10, momentum: 0.5 },
-            ],
-            coarse_progress: 0.3,
-            coarse_leeway: 32.0,
-            news_rounds: 6,
+            lent_energy: if is_lenient { 0.015 } else { 0.0 },
+            cell_precision: config.tolerance * if is_lenient { 0.004 } else { 0.0005 },
             held_trust: Trust::eighths(7),
             held_visits: 3,
         }
-    }
-
-    /// The rounds on cells in an attempt that has no news.
-    pub fn attempt_rounds(&self) -> u32 {
-        self.levels.iter().map(|level| level.rounds).sum()
-    }
-
-    /// The countdown of a tile that has had news. A tile's *countdown* is the number of rounds on cells that are left
-    /// in its attempt.
-    pub fn countdown_after_news(&self) -> u32 {
-        self.attempt_rounds() - self.levels[0].rounds + self.news_rounds
-    }
-
-    /// The level of a round after which `countdown` are left, as an index into [`CELLS`].
-    pub fn level(&self, countdown: u32) -> usize {
-        let finer_rounds = |index: usize| self.levels[index + 1..].iter().map(|level| level.rounds).sum();
-        (0..CELLS.len()).find(|&index| countdown >= finer_rounds(index)).unwrap_or(0)
     }
 
     /// How much weight a visit gives to the neighbour's labels beyond one side, and not to its messages, when it

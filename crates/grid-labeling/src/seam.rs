@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec;
 use crate::penalty::level;
-use crate::resolution::Resolution;
 use crate::seam_messages::SeamMessages;
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least, vectorised};
 use crate::subproblem::{Beyond, way_out};
@@ -14,7 +13,7 @@ pub(crate) use crate::trust::Trust;
 use crate::units::Units;
 use crate::wake::Balance;
 
-/// All that a tile tells one neighbour.
+/// All that a tile tells the neighbour across a seam.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Border {
     /// A compressed [`End`]. Only this counts towards the score and the bound.
@@ -23,24 +22,8 @@ pub struct Border {
     pub balance: Balance,
     /// See [`Standing::progress_round`](crate::wake::Standing::progress_round).
     pub progress_round: Round,
-    /// Whether a flat area of the tile reaches this seam.
-    pub is_flat: bool,
-    /// Present while the tile is in an attempt.
-    pub coarse: Option<CoarseBorder>,
-}
-
-impl Border {
-    pub fn cells(&self) -> Option<&(usize, Bytes)> {
-        self.coarse.as_ref()?.cells.as_ref()
-    }
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct CoarseBorder {
-    /// The rounds until the tile returns to its pixels, or 0 if its flat area does not reach this seam.
-    pub countdown: u32,
-    /// The size of its cells and a compressed [`End`], for a neighbour that works on cells too.
-    pub cells: Option<(usize, Bytes)>,
+    /// Whether the tile waits for advice on a flat area.
+    pub is_waiting: bool,
 }
 
 /// One tile's end of the edges across a seam.
@@ -54,8 +37,8 @@ pub(crate) struct End {
     pub labels: Vec<Label>,
     /// Before round 1, a guess at the labels of each edge's first and second pixel, except in a flat area.
     pub hints: Vec<Option<[Label; 2]>>,
-    /// Whether each edge lies in or beside a flat area. Empty if none does.
-    pub is_flat: Vec<bool>,
+    /// Whether a flat area goes on across each edge. Empty if none does, and once the tile has had its lift.
+    pub is_open: Vec<bool>,
 }
 
 impl End {
@@ -97,42 +80,6 @@ impl<W: Word> Unpacked<W> {
         let words = messages.zip(&self.labels).map(|(message, &label)| message.as_flattened()[label as usize].wide());
         self.floor + words.sum::<i64>()
     }
-
-    /// The same end, `pixels` long, for edges of these `strengths` at another resolution.
-    ///
-    /// A message is a flow of energy through a face, so it is added up over small faces and spread evenly over a large one.
-    pub fn resample<V: Word>(
-        &self,
-        [from, to]: [Resolution; 2],
-        pixels: usize,
-        units: &Units<V>,
-        strengths: &[u32],
-    ) -> Unpacked<V> {
-        let n = units.vectors();
-        let mut messages = vec![[V::ZERO; LANES]; strengths.len() * n];
-        let mut sums = vec![0u64; n * LANES];
-        vectorised!(units.isa, _S => for (edge, message) in messages.chunks_exact_mut(n).enumerate() {
-            let face = to.span(edge, pixels);
-            sums.fill(0);
-            for source in face.start / from.cell..face.end.div_ceil(from.cell) {
-                let length = from.span(source, pixels).len();
-                let weight = Resolution::weight([from, to], face.len().min(length), length);
-                for (sum, word) in sums.iter_mut().zip(self.messages[source * n..][..n].as_flattened()) {
-                    *sum += u64::from(word.get()) * weight;
-                }
-            }
-            let lowest = sums[..units.labels].iter().copied().min().unwrap_or(0);
-            let cap = u64::from(units.penalty.cap(V::of(strengths[edge])).get());
-            let message = message.as_flattened_mut();
-            for (word, sum) in message.iter_mut().zip(&sums) {
-                *word = V::of((sum.saturating_sub(lowest) >> Resolution::WEIGHT_BITS).min(cap) as u32);
-            }
-            message[units.labels..].fill(V::of(cap as u32));
-        });
-        let middle = |edge| to.span(edge, pixels).start + to.span(edge, pixels).len() / 2;
-        let labels = (0..strengths.len()).map(|edge| self.labels[middle(edge) / from.cell]).collect();
-        Unpacked { messages, floor: 0, labels }
-    }
 }
 
 /// A seam's sums for one round, in the job's units.
@@ -150,39 +97,7 @@ pub(crate) struct SeamSums {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Share {
     All,
-    Half,
     Nothing,
-}
-
-/// Carries the `multipliers` of a seam further the way that they have moved since the `last` round, by the part
-/// `momentum` of that move. `last` becomes what they were before this.
-///
-/// Plain updates diffuse across `n` tiles in about `n^2` rounds, and these in about `n` (the second-order scheme of
-/// Muthukrishnan, Ghosh and Schultz 1998). They can lower the bound for a while, so they are used only on cells.
-pub(crate) fn extrapolate(
-    units: &Units<u32>,
-    strengths: &[u32],
-    multipliers: &mut [Lanes<u32>],
-    last: &mut Vec<u32>,
-    momentum: f64,
-) {
-    let (labels, lanes) = (units.labels, units.vectors() * LANES);
-    let before = std::mem::replace(last, multipliers.as_flattened().to_vec());
-    let weight = (momentum * 256.0) as i64;
-    let mut moved = vec![0; labels];
-    let edges = multipliers.as_flattened_mut().chunks_exact_mut(lanes).zip(before.chunks_exact(lanes)).zip(strengths);
-    vectorised!(units.isa, _S => for ((multiplier, before), &strength) in edges {
-        for (moved, (&now, &before)) in moved.iter_mut().zip(multiplier.iter().zip(before)) {
-            *moved = i64::from(now) + (((i64::from(now) - i64::from(before)) * weight) >> 8);
-        }
-        // Both tiles must cut off the same, so the range that an edge can carry is centred.
-        let cap = i64::from(units.penalty.cap(strength));
-        let (least, most) = moved.iter().fold((i64::MAX, i64::MIN), |(least, most), &word| (least.min(word), most.max(word)));
-        let floor = least.max((least + most - cap) / 2);
-        for (word, moved) in multiplier.iter_mut().zip(&moved) {
-            *word = (moved - floor).clamp(0, cap) as u32;
-        }
-    });
 }
 
 /// Both ends of a seam, seen from the tile that has it on `side`.
@@ -211,6 +126,9 @@ impl<'a, W: Word> Seam<'a, W> {
             let (own, other) = (self.own.labels[edge], self.other.labels[edge]);
             let (first, second) = if self.side.is_first() { (own, other) } else { (other, own) };
             sums.energy += units.penalty.charge(W::of(strength), first, second);
+            if agree::<S, W>(units, &self.own.messages[edge * n..][..n], &self.other.messages[edge * n..][..n]) {
+                continue;
+            }
             belief.copy_from_slice(&self.other.messages[edge * n..][..n]);
             sums.bound += send::<S, W>(units, self.side.opposite(), W::of(strength), &mut belief);
             for (belief, own) in belief.iter_mut().zip(&self.own.messages[edge * n..]) {
@@ -248,11 +166,6 @@ impl<'a, W: Word> Seam<'a, W> {
                 send::<S, W>(units, side, strength, multiplier);
                 penalty.complement::<S>(way_in, strength, multiplier);
             }
-            if share == Share::Half {
-                for (multiplier, all) in multiplier.iter_mut().zip(&*steering) {
-                    *multiplier = W::In::<S>::load(multiplier).mean(Vector::load(all)).lanes();
-                }
-            }
             match (other.labels.get(edge), hints.get(edge)) {
                 (Some(&label), _) => {
                     let nearby = &other.labels[edge.saturating_sub(blur)..strengths.len().min(edge + blur + 1)];
@@ -275,8 +188,18 @@ impl<'a, W: Word> Seam<'a, W> {
     }
 }
 
+/// Whether some label costs nothing in both messages to an edge, nor on the edge. Its term of the bound is then 0.
+#[inline(always)]
+pub(crate) fn agree<S: Simd, W: Word>(units: &Units<W>, one: &[Lanes<W>], other: &[Lanes<W>]) -> bool {
+    let mut least = W::In::<S>::splat(W::MAX);
+    for (one, other) in one.iter().zip(other) {
+        least = least.min(W::In::<S>::load(one).or(Vector::load(other)));
+    }
+    least.equal(Vector::splat(W::ZERO)) != 0 && units.penalty.has_zero_diagonal()
+}
+
 /// Turns a message to the edge on `side` into the one from it. Returns the constant taken off.
 #[inline(always)]
-fn send<S: Simd, W: Word>(units: &Units<W>, side: Side, strength: W, message: &mut [Lanes<W>]) -> i64 {
+pub(crate) fn send<S: Simd, W: Word>(units: &Units<W>, side: Side, strength: W, message: &mut [Lanes<W>]) -> i64 {
     level::<S, W>(message, W::MAX).wide() + units.penalty.send::<S>(way_out(side), strength, message).wide()
 }

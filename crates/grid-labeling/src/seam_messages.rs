@@ -17,6 +17,8 @@ use crate::units::Units;
 
 /// The bits of the messages of a tile that expects no other visit. Fewer show in the gap.
 pub(crate) const COARSE_BITS: u32 = 9;
+/// The same for messages that are not lowered. The search that found them has no more.
+pub(crate) const FINE_BITS: u32 = 12;
 /// From kept state the bound must not fall, so nothing is rounded.
 pub(crate) const EXACT_BITS: u32 = u32::BITS;
 
@@ -36,7 +38,7 @@ pub(crate) struct Detail<'a, W> {
 pub(crate) struct SeamMessages {
     /// The sum of the seam messages' least values. They are taken off, so that no rounding touches the best label.
     pub floor: i64,
-    /// Depths are in units of `2^grain`.
+    /// Depths are in units of `2^grain`, and [folded].
     grain: u32,
     /// For each edge, the depth of the labels that are not listed, and the number that are.
     commons: Vec<u32>,
@@ -82,12 +84,12 @@ impl SeamMessages {
                 simplify::<S, W>(depths, deepest, units.labels, cap(strength).get() >> grain);
             }
             let (common, _) = sparse::common::<S, W>(depths, units.labels);
-            let (before, mut last) = (code.steps.len(), 0);
+            let (before, mut last, full) = (code.steps.len(), 0, top.get() >> grain);
             sparse::each_exception::<S, W>(depths, units.labels, common, |label, depth| {
                 code.steps.push(label - std::mem::replace(&mut last, label));
-                code.depths.push(depth.get());
+                code.depths.push(folded(depth.get(), full));
             });
-            code.commons.push(common.get());
+            code.commons.push(folded(common.get(), full));
             code.counts.push((code.steps.len() - before) as u8);
         });
         code
@@ -104,8 +106,8 @@ impl SeamMessages {
         #[inline(always)]
         move |cap, outgoing| {
             let Some((&common, &count)) = edges.next() else { return };
-            let (outgoing, word) =
-                (outgoing.as_flattened_mut(), |depth: u32| W::of(cap.get().saturating_sub(depth << self.grain)));
+            let (outgoing, full) = (outgoing.as_flattened_mut(), (cap.get() + (1 << self.grain) - 1) >> self.grain);
+            let word = |code: u32| W::of(cap.get().saturating_sub(unfolded(code, full) << self.grain));
             outgoing[..labels].fill(word(common));
             outgoing[labels..].fill(cap);
             let mut label = 0;
@@ -115,6 +117,21 @@ impl SeamMessages {
             }
         }
     }
+}
+
+/// Most depths are none, half or all of their edge's `full` one, or nearly so. This gives those the same small numbers on
+/// every edge: four times the distance from the nearest, and two bits that say which and on what side.
+#[inline(always)]
+fn folded(depth: u32, full: u32) -> u32 {
+    let middle = if depth >= full / 2 { 4 * (depth - full / 2) + 2 } else { 4 * (full / 2 - depth) - 1 };
+    (4 * depth).min(4 * (full - depth) + 1).min(middle)
+}
+
+#[inline(always)]
+fn unfolded(code: u32, full: u32) -> u32 {
+    let distance = code / 4;
+    [distance, full.wrapping_sub(distance), full / 2 + distance, (full / 2).wrapping_sub(distance + 1)]
+        [code as usize % 4]
 }
 
 /// Gives one depth to as many labels as can have it, and to each of the others the roundest that it can have.

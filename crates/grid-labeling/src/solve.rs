@@ -33,6 +33,21 @@ const STALLED_EVALUATIONS: usize = 3;
 const BAND_SWEEPS_MAX: u32 = 6;
 const SWEEPS_MAX: u64 = 32;
 
+/// The gap at which a solve may end.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Aim {
+    /// As a part of the energy, before [`Effort::aim`] has been applied.
+    pub tolerance: f64,
+    /// What is allowed besides, in the job's units.
+    pub leeway: i64,
+}
+
+impl Aim {
+    pub fn within(tolerance: f64) -> Self {
+        Aim { tolerance, ..Aim::default() }
+    }
+}
+
 pub(crate) struct Solved {
     pub labels: Vec<Label>,
     pub local_gap: LocalGaps,
@@ -49,10 +64,10 @@ pub(crate) fn solve<'a, W: Word>(
     subproblem: &mut Subproblem<'a, W>,
     loader: &mut Loader<'a, W>,
     mut labels: Vec<Label>,
-    tolerance: f64,
+    goal: Aim,
     effort: Effort,
 ) -> Result<Solved, InputError> {
-    let aim = |local_gap: &LocalGaps| share(effort.aim * tolerance, local_gap.energy());
+    let aim = |local_gap: &LocalGaps| share(effort.aim * goal.tolerance, local_gap.energy()) + goal.leeway;
     let budget = u64::from(effort.sweeps) * subproblem.rect.area() as u64;
     let mut local_gap = LocalGaps::new(subproblem.blocks.len());
     if subproblem.blocks.iter().any(|block| !block.is_awake) {
@@ -116,17 +131,6 @@ pub(crate) fn solve<'a, W: Word>(
     }
     let has_met_aim = local_gap.total() <= aim(&local_gap);
     Ok(Solved { labels, local_gap, pixel_sweeps, has_met_aim })
-}
-
-/// Sweeps without touching the labels.
-pub(crate) fn sweep_only<W: Word>(subproblem: &mut Subproblem<'_, W>, labels: Vec<Label>, sweeps: u32) -> Solved {
-    for _ in 1..sweeps {
-        subproblem.sweep(Seams::Closed);
-    }
-    subproblem.sweep(Seams::Open);
-    let mut local_gap = LocalGaps::new(subproblem.blocks.len());
-    subproblem.measure(&labels, &mut local_gap);
-    Solved { labels, local_gap, pixel_sweeps: u64::from(sweeps) * subproblem.rect.area() as u64, has_met_aim: false }
 }
 
 /// Returns `labels` with the blocks that are awake rounded anew, and each block's [regret](Subproblem::round).

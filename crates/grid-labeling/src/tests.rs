@@ -11,11 +11,11 @@ use seamline_model::{
 };
 
 use crate::directive::Directive;
-use crate::flats::Flats;
-use crate::labeling::tile::attempt::Coarse;
+use crate::flats::FlatBlocks;
+use crate::labeling::Border;
 use crate::penalty::Way;
 use crate::policy::PartialSums;
-use crate::seam::{Border, End, Seam, Share, Trust};
+use crate::seam::{End, Seam, Share, Trust};
 use crate::seam_messages::{Detail, EXACT_BITS, SeamMessages};
 use crate::simd::{LANES, Word};
 use crate::subproblem::{Loader, LocalGaps, Seams, Subproblem};
@@ -67,6 +67,10 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), T
     Ok(())
 }
 
+fn flat_blocks<W: Word>(subproblem: &Subproblem<'_, W>) -> Vec<bool> {
+    FlatBlocks::new(subproblem.rect, subproblem.blocks.iter().map(|block| block.input.is_flat).collect()).near()
+}
+
 /// Keeps what fits in `bytes` a pixel, and loads that. The blocks that then wake are swept twice.
 ///
 /// Under good labels, a block whose term of the bound claimed too much would have a local gap below 0.
@@ -78,7 +82,7 @@ fn check_unread<W: Word>(grid: &DenseGrid, bytes: usize, woken: u32) -> Result<(
     first.round(Way::Forward, &mut labels);
     let [mut before, mut after] = [LocalGaps::new(blocks), LocalGaps::new(blocks)];
     first.measure(&labels, &mut before);
-    let state = first.keep(&labels, &Flats::find(&first, &[]).is_near, &before, bytes * rect.area()).join();
+    let state = first.keep(&labels, &flat_blocks(&first), &before, bytes * rect.area()).join();
 
     let mut loader = Loader::new(grid, &units, rect, &nothing);
     let mut subproblem = loader.load(&state, Some(&labels))?;
@@ -148,7 +152,7 @@ fn check_seam_update<W: Word>(grid: &DenseGrid, words: &[u32], first_takes: bool
     Ok(())
 }
 
-/// Noise around a blank, so that attempts run through blocks of different palettes, and across seams.
+/// Noise around a blank, so that lifts run through blocks of different palettes, and across seams.
 fn blanks() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
     let parts = (prop::sample::select(vec![2, 5, 40]), prop::sample::select(vec![9u32, 400, 1 << 20]), 17..50u64);
     parts.prop_perturb(|(labels, strength, tile), mut rng| {
@@ -179,7 +183,7 @@ fn blanks() -> impl Strategy<Value = (DenseGrid, LabelConfig)> {
 /// What went into a tile's round, and what came of it.
 struct Trace {
     inbox: Vec<Bytes>,
-    /// Whether it had kept the messages of its pixels.
+    /// Whether it started from the kept messages of its pixels, which a lift does not.
     had_state: bool,
     step: Option<Step>,
 }
@@ -193,7 +197,9 @@ fn trace(job: &Labeling, rounds: Round) -> Vec<(Vec<Trace>, i128)> {
             let step = job
                 .advance(Turn { tile, round, directive: &[], record, state, inbox, partial_sums: sums })
                 .expect("a valid model");
-            Trace { inbox: inbox.clone(), had_state: !codec::decode_front::<Coarse>(state).1.is_empty(), step }
+            let history = step.as_ref().and_then(|step| crate::output::history(&step.record.output));
+            let is_lift = history.is_some_and(|history| history.advice(round).is_some());
+            Trace { inbox: inbox.clone(), had_state: !state.is_empty() && !is_lift, step }
         };
         let traces: Vec<Trace> = tiles().zip(&last).map(advance).collect();
         for (last, step) in last.iter_mut().zip(&traces).filter_map(|(last, trace)| Some((last, trace.step.clone()?))) {
@@ -294,7 +300,7 @@ fn a_sketch_keeps_the_flow_of_a_blank() -> Result<(), InputError> {
             subproblem
                 .keep(
                     &vec![7; side * side],
-                    &Flats::find(&subproblem, &[]).is_near,
+                    &flat_blocks(&subproblem),
                     &LocalGaps::new(subproblem.blocks.len()),
                     bytes * side * side,
                 )
@@ -376,7 +382,7 @@ fn a_blank_gets_the_label_that_wins_by_a_fifth() -> Result<(), InputError> {
     Ok(())
 }
 
-/// The larger grid has 1,600 tiles.
+/// The larger grid has 1,600 tiles, and its tree one more level.
 #[test]
 fn an_area_is_solved_alike_in_a_grid_of_any_size() -> Result<(), InputError> {
     let corner = |side| {
@@ -397,7 +403,8 @@ fn the_level_of_compression_changes_no_answer() -> Result<(), InputError> {
         let job = Lockstep::run(&labeling)?;
         let reports: Vec<_> = job.decisions().iter().map(|decision| decision.report.clone()).collect();
         let borders = job.records().iter().flat_map(|record| &record.borders);
-        let ends: Vec<_> = borders.map(|border| codec::decompress(&codec::decode::<Border>(border).pixels)).collect();
+        let ends: Vec<_> =
+            borders.map(|border| codec::decompress(&codec::decode::<Border>(border).seam.pixels)).collect();
         Ok::<_, InputError>((reports, ends))
     };
     assert!(answer_at(-1000)? == answer_at(19)?);
@@ -414,7 +421,7 @@ fn an_output_that_does_not_decode_is_an_error() -> Result<(), InputError> {
     let lift = (2..rounds.len()).find(|&round| output(round).is_some_and(|now| Some(now) != output(1)));
     let lift = lift.expect("the bay is lifted");
 
-    let Step { record, state, .. } = step(lift - 1).expect("it was awake in its attempt");
+    let Step { record, state, .. } = (1..lift).rev().find_map(step).expect("it has had a visit");
     let inbox = &rounds[lift].0[tile.0 as usize].inbox;
     let partial_sums = &job.partial_sums(tile, record, inbox);
     let record = &Record { output: record.output.iter().map(|byte| !byte).collect(), ..record.clone() };
@@ -427,7 +434,7 @@ fn an_output_that_does_not_decode_is_an_error() -> Result<(), InputError> {
 #[test]
 fn a_late_directive_tells_all_the_earlier_ones() -> Result<(), InputError> {
     // The same sums in every round are those of tiles that all sleep with the gap open.
-    let sums = PartialSums { energy: 2 << 30, bound: 1 << 30, flat_pixels: 9, surplus: 50, ..PartialSums::default() };
+    let sums = PartialSums { energy: 2 << 30, bound: 1 << 30, ..PartialSums::default() };
     let job = Bay::labeling(0, 83)?;
     let mut decision = Decision::default();
     let mut told = vec![Directive::default(); job.lag() as usize];
@@ -436,7 +443,7 @@ fn a_late_directive_tells_all_the_earlier_ones() -> Result<(), InputError> {
         told.push(codec::decode(&decision.directive));
     }
     let last = &told[told.len() - 1];
-    assert!(last.halvings.len() == 3 && last.gap_for_flat_pixel > 0.0);
+    assert!(last.halvings.len() == 3);
     for (round, directive) in (0..).zip(&told) {
         assert_eq!(&last.as_of(round), directive, "in round {round}");
     }

@@ -8,7 +8,9 @@
 //! its neighbours say, so costs are clipped a little above that, and no sum in a kernel passes `9 C + 5`.
 
 use seamline_model::{Grid, curve};
+use seamline_wavefront::Model;
 
+use crate::config::LabelConfig;
 use crate::penalty::{self, Penalty};
 use crate::simd::{Isa, LANES, Lanes, Simd, Vector, Word};
 
@@ -17,6 +19,41 @@ const SHIFT_MAX: u32 = 12;
 
 /// Narrow words are used only if they leave this many fractional bits.
 const NARROW_SHIFT_MIN: u32 = 2;
+
+/// Below this tolerance, 16 bits would often have to be given up.
+const TOLERANCE_MIN: f64 = 2e-4;
+
+/// In a tile with a shorter side than this, most lanes of a diagonal would be empty.
+const SIDE_MIN: u64 = 24;
+
+/// With more labels in play than this, the other kernel is as fast if its words are narrow.
+const NARROW_LABELS_MAX: usize = 26;
+
+/// The kernel with pixels in its lanes, for a job that it suits.
+pub(crate) struct Wavefront {
+    pub model: Model,
+    pub tolerance: f64,
+}
+
+impl Wavefront {
+    pub fn choose<W: Word>(grid: &dyn Grid, units: &Units<W>, config: &LabelConfig) -> Option<Wavefront> {
+        let shape = grid.shape();
+        // Small whole numbers for many labels are a classifier's noise, and narrow words serve those already.
+        let is_noise = fits_narrow(grid) && shape.labels > NARROW_LABELS_MAX;
+        // Whole numbers that need more than its 13 bits for an edge have strengths of very different sizes.
+        let is_uneven = grid.score_shift() == 0 && cap_max(grid.penalty(), grid.strength_max()) >= 1 << 13;
+        let suits = config.tolerance >= TOLERANCE_MIN
+            && config.tile.min(shape.height).min(shape.width) >= SIDE_MIN
+            && grid.remainders().in_penalties == [false; 2]
+            && !is_noise
+            && !is_uneven;
+        let mut model = Model::recognise(grid, units.shift, units.isa).filter(|_| suits)?;
+        // With half the labels it needs about as much memory as the other kernel does with all.
+        model.planes_max = (shape.labels / 2).max(8);
+        model.tolerance = config.tolerance;
+        Some(Wavefront { model, tolerance: config.tolerance })
+    }
+}
 
 /// What every tile of a job shares.
 pub(crate) struct Units<W> {
@@ -35,6 +72,8 @@ pub(crate) struct Units<W> {
     /// is above 0 only under edges so strong that 16 bits of cost are too few, and so only in wide words.
     pub padding: W,
     pub isa: Isa,
+    /// The kernel that tiles try first, if any.
+    pub wavefront: Option<Wavefront>,
 }
 
 fn cap_max(table: Option<&[u32]>, strength_max: u32) -> u64 {
@@ -87,6 +126,7 @@ impl<W: Word> Units<W> {
             padding: W::of(((4 * cap + 1).saturating_sub(clip << score_shift) << shift) as u32),
             cap_max: (cap << shift) as u32,
             isa,
+            wavefront: None,
         }
     }
 

@@ -20,40 +20,17 @@ use crate::schedule::{Schedule, share};
 pub struct Balance {
     pub gap: i64,
     pub energy: i64,
-    /// The pixels of its tiles that have a flat area.
-    pub flat_pixels: i64,
-}
-
-/// How much gap an area may keep.
-#[derive(Clone, Copy)]
-pub(crate) struct Allowance {
-    /// As a part of its bound.
-    pub tolerance: f64,
-    /// The further gap that is allowed for each pixel of a tile with a flat area. See
-    /// [`Directive`](crate::directive::Directive).
-    pub for_flat_pixel: f64,
-}
-
-impl Allowance {
-    pub fn plain(tolerance: f64) -> Allowance {
-        Allowance { tolerance, for_flat_pixel: 0.0 }
-    }
 }
 
 impl Balance {
     /// The gap beyond what is allowed. Below 0, it is a surplus.
-    pub(crate) fn debt(self, allowance: Allowance) -> i64 {
-        let bound = self.energy - self.gap;
-        self.gap - share(allowance.tolerance, bound) - share(allowance.for_flat_pixel, self.flat_pixels)
+    pub(crate) fn debt(self, tolerance: f64) -> i64 {
+        self.gap - share(tolerance, self.energy - self.gap)
     }
 
     /// One of so many equal parts. The gap is rounded up, so that no debt is lost.
     pub fn part(self, parts: i64) -> Balance {
-        Balance {
-            gap: (self.gap + parts - 1).div_euclid(parts),
-            energy: self.energy / parts,
-            flat_pixels: self.flat_pixels / parts,
-        }
+        Balance { gap: (self.gap + parts - 1).div_euclid(parts), energy: self.energy / parts }
     }
 }
 
@@ -61,11 +38,7 @@ impl Add for Balance {
     type Output = Balance;
 
     fn add(self, other: Balance) -> Balance {
-        Balance {
-            gap: self.gap + other.gap,
-            energy: self.energy + other.energy,
-            flat_pixels: self.flat_pixels + other.flat_pixels,
-        }
+        Balance { gap: self.gap + other.gap, energy: self.energy + other.energy }
     }
 }
 
@@ -102,17 +75,22 @@ pub(crate) struct Standing {
     pub progress: Progress,
     /// The last round in which its area made progress, as far as it has heard.
     pub progress_round: Round,
-    /// Whether it keeps a *pyramid*, which is its model on each size of cell, and so can join an attempt.
-    pub has_pyramid: bool,
-    /// Whether it has a flat area that is wide enough to start one.
-    pub is_wide: bool,
-    /// During an attempt, the rounds on cells that are left.
-    pub countdown: Option<u32>,
-    /// Its rounds on cells so far, and the progress of those on the coarsest level.
-    pub coarse_rounds: u32,
-    pub coarse_progress: Progress,
-    /// Which of its visits ended its last attempt.
+    pub flat: Flat,
+    /// Which of its visits was its lift.
     pub lifted_at: Option<u32>,
+}
+
+/// What a tile has of flat areas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Flat {
+    #[default]
+    None,
+    Some,
+    /// A wide one goes on across a seam, and the tile does nothing until it has advice. It is *owed* that if its first
+    /// visit missed its aim.
+    Waiting {
+        is_owed: bool,
+    },
 }
 
 /// What follows from a tile's record and its neighbours' borders.
@@ -124,19 +102,18 @@ pub struct Surroundings {
     pub shared: Balance,
     /// The latest [`Standing::progress_round`] of a neighbour.
     pub progress_round: Round,
-    /// The highest countdown that a neighbour has told, if any is in an attempt.
-    pub countdown: Option<u32>,
+    /// Whether a neighbour waits for advice.
+    pub has_waiting_neighbour: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Action {
     Sleep,
-    /// It has a visit to make in the next round. A tile that slept might not be asked again.
+    /// It has a visit to make in a later round. A tile that slept might not be asked again.
     Wait,
-    /// A round on cells, after which so many are left.
-    SolveCells {
-        countdown: u32,
-    },
     Visit,
+    /// The visit that follows advice.
+    Lift,
 }
 
 /// What a tile knows when a round begins.
@@ -149,12 +126,11 @@ pub(crate) struct Situation<'a> {
 }
 
 impl Situation<'_> {
-    /// Whether the job must go on for this tile's first attempt, even if its gap is met. A label that wins a flat area
-    /// by a little changes the energy by that little, however many pixels it covers.
-    pub fn is_owed_attempt(&self) -> bool {
-        let Standing { is_wide, countdown, lifted_at, .. } = self.standing;
-        lifted_at.is_none()
-            && (countdown.is_some() || (is_wide && self.surroundings.own.debt(Allowance::plain(self.tolerance)) > 0))
+    /// Whether the job must go on for this tile's lift, even if its gap is met. A label that wins a flat area by a
+    /// little changes the energy by that little, however many pixels it covers.
+    pub fn is_owed_lift(&self) -> bool {
+        let is_in_debt = self.surroundings.own.debt(self.tolerance) > 0;
+        matches!(self.standing.flat, Flat::Waiting { is_owed } if is_owed || is_in_debt)
     }
 
     /// The progress that a visit would begin with.
@@ -163,7 +139,7 @@ impl Situation<'_> {
     /// tile that hovers about its aim must not keep a whole area at work, so a quarter of its gap always counts.
     pub fn progress(&self) -> Progress {
         let Situation { schedule, standing, surroundings: Surroundings { shared, .. }, .. } = self;
-        let above_aim = shared.debt(Allowance::plain(schedule.later_visit.aim * self.tolerance));
+        let above_aim = shared.debt(schedule.later_visit.aim * self.tolerance);
         let [least, most] = schedule.progress_limits;
         let fall = (schedule.progress_factor * shared.gap as f64 / shared.energy.max(1) as f64).clamp(least, most);
         standing.progress.observe(above_aim.max(shared.gap / 4), fall)
@@ -183,32 +159,34 @@ impl Situation<'_> {
         last.saturating_sub(self.progress_round(last)) >= self.schedule.patience
     }
 
-    pub fn action(&self, allowance: Allowance, is_its_turn: bool) -> Action {
-        let Situation { schedule, standing, surroundings, .. } = self;
-        if standing.visits == 0 {
+    /// See [`Schedule::lenient_rounds`].
+    fn leniency(&self, round: Round) -> f64 {
+        let Schedule { lenient_rounds, leniency, .. } = *self.schedule;
+        let is_lifted = self.standing.lifted_at.is_some() && lenient_rounds > 0;
+        match round.saturating_sub(lenient_rounds) {
+            0 if is_lifted => leniency * leniency,
+            0 => leniency,
+            1..=2 if is_lifted => leniency,
+            _ => 1.0,
+        }
+    }
+
+    /// `tolerance` is the one that the tiles have been told.
+    pub fn action(&self, round: Round, tolerance: f64, has_advice: bool, is_its_turn: bool) -> Action {
+        let Situation { standing, surroundings, .. } = self;
+        // A tile that waits for advice is about to replace all that it has told.
+        let is_waiting = matches!(standing.flat, Flat::Waiting { .. }) || surroundings.has_waiting_neighbour;
+        let action = if standing.visits == 0 {
             return Action::Visit;
-        }
-
-        // Tiles join an attempt only on its coarsest level, and from then on they count down together.
-        let is_open = |&countdown: &u32| countdown > 0 && schedule.level(countdown - 1) == 0;
-        let invitation = surroundings.countdown.filter(is_open).filter(|_| standing.has_pyramid);
-        match standing.countdown.max(invitation) {
-            Some(0) if is_its_turn => return Action::Visit,
-            Some(0) => return Action::Wait,
-            Some(countdown) => return Action::SolveCells { countdown: countdown - 1 },
-            None if self.is_owed_attempt() => return Action::SolveCells { countdown: schedule.attempt_rounds() - 1 },
-            None => {}
-        }
-
-        // A neighbour that is in an attempt is about to replace all that it has told.
-        let is_waiting = surroundings.countdown.is_some();
-        let is_in_debt = surroundings.shared.debt(allowance) > 0;
-        if is_waiting || !is_in_debt || self.has_retired() {
-            Action::Sleep
-        } else if is_its_turn {
-            Action::Visit
-        } else {
+        } else if has_advice && standing.lifted_at.is_none() {
+            Action::Lift
+        } else if is_waiting || surroundings.shared.debt(tolerance) <= 0 || self.has_retired() {
+            return Action::Sleep;
+        } else if surroundings.shared.debt(self.leniency(round) * tolerance) <= 0 {
             Action::Wait
-        }
+        } else {
+            Action::Visit
+        };
+        if is_its_turn { action } else { Action::Wait }
     }
 }

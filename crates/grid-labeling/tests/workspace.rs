@@ -19,7 +19,7 @@ static HEAP: PeakAlloc = PeakAlloc;
 const UNSEEN_BYTES: usize = 600 << 10;
 
 /// Noise that puts every label in play everywhere, so that no palette is narrow and little compresses. It is faint enough
-/// for every block to count as flat, so a tile has a pyramid, an attempt, a lift and then later visits with their moves.
+/// for every block to count as flat, so a tile has cells, a lift and then later visits with their moves.
 struct Fog {
     shape: Shape,
     strength: u32,

@@ -29,8 +29,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
 
     let program = Marginals::new(Arc::new(grid), serde_json::from_str(config)?, seamline_io::chosen_isa()?)?;
-    let start = Instant::now();
-    let job = Lockstep::run(&program)?;
+    let (program, start) = (program.into_program(), Instant::now());
+    let job = Lockstep::run(&*program)?;
     let seconds = start.elapsed().as_secs_f64();
     let done: Value = job.decisions().last().and_then(|last| last.ending.as_deref()).unwrap_or("null").parse()?;
     let stat = |name: &str| done["stats"][name].as_f64().unwrap_or(0.0);

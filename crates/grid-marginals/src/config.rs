@@ -1,7 +1,7 @@
 //! What a user may say about a marginals job.
 
 use seamline_model::controller::check_limits;
-use seamline_model::{InputError, Shape};
+use seamline_model::{InputError, LABELS_MAX, Shape};
 use serde::{Deserialize, Serialize};
 
 const TEMPERATURE_MAX: f64 = 1e100;
@@ -22,23 +22,28 @@ pub struct MarginalsConfig {
     // the edges are much stronger in one direction. See journal/counting-numbers-on-grids.md.
     /// The counting number of the edges within rows, if not 1/2. Those within columns have the rest of 1.
     pub row_share: Option<f64>,
+    // Unset by default, since most users of marginals want every class. With 180 classes, 4 make the result 22 times
+    // smaller. Set it for a large map. See journal/marginals-with-a-margin.md.
+    /// How many of each pixel's likeliest labels the result holds, if not all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub top: Option<usize>,
 }
 
 impl Default for MarginalsConfig {
     fn default() -> Self {
-        MarginalsConfig { temperature: 1.0, tolerance: 0.001, max_rounds: 1000, tile: 0, row_share: None }
+        MarginalsConfig { temperature: 1.0, tolerance: 0.001, max_rounds: 1000, tile: 0, row_share: None, top: None }
     }
 }
 
 impl MarginalsConfig {
-    /// With the tile size filled in: unless one was chosen, a tile has at most about a million scores.
+    /// With the tile size filled in: unless one was chosen, a tile has at most about two million scores.
     pub fn fitted(self, shape: Shape) -> MarginalsConfig {
         let tile = match shape.labels {
             _ if self.tile > 0 => self.tile,
             _ if is_chain(shape) => 4096,
             ..=8 => 256,
             9..=48 => 128,
-            _ => 64,
+            _ => 96,
         };
         MarginalsConfig { tile, ..self }
     }
@@ -49,6 +54,20 @@ impl MarginalsConfig {
         self.check()?;
         let factor = (1u64 << fraction_bits.unwrap_or(0).min(63)) as f64;
         Ok(MarginalsConfig { temperature: (self.temperature * factor).min(TEMPERATURE_MAX), ..self })
+    }
+
+    /// How many numbers the result has for each pixel: a belief for every label, or the [top](Self::top) labels and
+    /// then their beliefs.
+    pub fn depth(&self, labels: usize) -> usize {
+        self.top.map_or(labels, |top| 2 * top)
+    }
+
+    pub(crate) fn check_top(&self, labels: usize) -> Result<(), InputError> {
+        let most = labels.min(LABELS_MAX / 2);
+        match self.top.filter(|top| !(1..=most).contains(top)) {
+            Some(top) => Err(InputError::Invalid(format!("--top is {top}; give 1 to {most} classes"))),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), InputError> {

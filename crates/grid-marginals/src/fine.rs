@@ -38,10 +38,9 @@ pub fn fine_costs(grid: &dyn Grid, rect: Rect) -> Result<Vec<f32>, InputError> {
     Ok(grid.costs(rect)?.iter().map(down).collect())
 }
 
-/// Makes the fine `costs` agree with the rounded `scores`, and returns the sum of the best scores that they count from.
-pub(crate) fn reconcile(grid: &dyn Grid, scores: &[i16], costs: &mut [f32]) -> i128 {
-    let (labels, has_marks) = (grid.shape().labels, grid.remainders().has_marks);
-    let mut sum = 0;
+/// Makes the fine `costs` agree with the rounded `scores`.
+pub(crate) fn reconcile(grid: &dyn Grid, scores: &[i16], costs: &mut [f32]) {
+    let labels = grid.shape().labels;
     for (scores, costs) in scores.chunks_exact(labels).zip(costs.chunks_exact_mut(labels)) {
         let best = scores.iter().copied().fold(i16::MIN, i16::max);
         // If not, a pin has put another label first, and the grid's offset has that label's cost.
@@ -52,7 +51,12 @@ pub(crate) fn reconcile(grid: &dyn Grid, scores: &[i16], costs: &mut [f32]) -> i
                 *cost = rounded;
             }
         }
-        sum += i128::from(if has_marks && best == MARKED { TOP } else { best });
     }
-    sum
+}
+
+/// The sum of the best scores, which the fine costs count from.
+pub(crate) fn best_scores(grid: &dyn Grid, scores: &[i16]) -> i128 {
+    let has_marks = grid.remainders().has_marks;
+    let bests = scores.chunks_exact(grid.shape().labels).map(|scores| scores.iter().copied().fold(i16::MIN, i16::max));
+    bests.map(|best| i128::from(if has_marks && best == MARKED { TOP } else { best })).sum()
 }

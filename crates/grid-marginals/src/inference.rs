@@ -1,15 +1,17 @@
 //! One round of one tile, for whoever brings the scores: [`Marginals`](crate::Marginals), or a learner.
 
 use bytes::Bytes;
-use seamline_model::{Isa, Level, Needs, Side, math, vectorised};
+use seamline_model::{Isa, Level, Needs, Rect, Side, math, vectorised};
 
 use crate::domain::{Domain, Logs, Odds};
 use crate::edge::KERNELS_MAX;
 use crate::plan::{FAST_NATS_MAX, PARTS, Plan, STRIP, Settings};
+use crate::propagation::{Estimate, Propagation};
+use crate::reading::Reading;
 use crate::seam::{self, Seam};
 use crate::state::{self, Kept};
 use crate::subproblem::{BALANCE, READ, SEND, Subproblem};
-use crate::tile::{ReadRow, TakeRow, Tile};
+use crate::tile::{ReadRow, Rim, TakeRow, Tile};
 use crate::vector::{Eight, F32x8, F32x16, F64x8, Pair, Plain, Real, Simd, Vector, apart};
 
 /// The part of the way to its new level that a border goes. All tiles balance at once against the same stale cavities,
@@ -27,6 +29,55 @@ pub struct Visit<'a> {
     pub passes: u32,
     /// Whether to find the mean penalties and the pairs.
     pub statistics: bool,
+}
+
+/// The same for a round whose caller looks after the seams. It needs the fast kernel, and Potts edges.
+#[derive(Clone, Copy, Debug)]
+pub struct Given<'a> {
+    /// The cavities that come in. Where there are none, all labels are alike.
+    pub incoming: &'a Rim,
+    /// Those that the dual's chains start from, if not the same.
+    pub bounding: Option<&'a Rim>,
+    /// The tile's own cavities as its neighbours know them, if the disagreement is to count the seams.
+    pub published: Option<&'a Rim>,
+    /// The first multipliers.
+    pub start: Start<'a>,
+    /// As in a [`Visit`].
+    pub passes: u32,
+    /// As in a [`Visit`].
+    pub statistics: bool,
+    /// The outcome has a state only if its disagreement is greater.
+    pub keeps_state_above: f64,
+}
+
+/// Where the multipliers of a [`Given`] round come from.
+#[derive(Clone, Copy, Debug)]
+pub enum Start<'a> {
+    /// The state of the last such round. If it is empty, they are all 1.
+    State(&'a [u8]),
+    /// As `[pixel][lane]`.
+    Multipliers(&'a [f32]),
+}
+
+/// Evaluates an expression with `$V` standing for the fast kernel's vector, and `$T` for its instruction set.
+macro_rules! with_odds {
+    ($inference:expr, $T:ident, $V:ident => $body:expr) => {
+        vectorised!($inference.isa, S => if const { matches!(S::LEVEL, Level::Avx2 | Level::Avx512) } {
+            with_odds!(@lanes $inference, $T = S, $V = F32x8<S>, F32x16<S> => $body)
+        } else {
+            with_odds!(@lanes $inference, $T = Plain, $V = Eight<f32>, Pair<Eight<f32>> => $body)
+        })
+    };
+    (@lanes $inference:expr, $T:ident = $set:ty, $V:ident = $few:ty, $many:ty => $body:expr) => {{
+        type $T = $set;
+        if $inference.plan.lanes() == 8 {
+            type $V = $few;
+            $body
+        } else {
+            type $V = $many;
+            $body
+        }
+    }};
 }
 
 /// What a round of a tile gives, besides beliefs.
@@ -103,6 +154,33 @@ impl Inference {
         }
     }
 
+    /// Whether it has the fast kernel.
+    pub fn is_fast(&self) -> bool {
+        self.plan.is_fast
+    }
+
+    pub(crate) fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// See [`Propagation::estimate`].
+    pub(crate) fn estimate(&self, window: Tile<'_>, core: Rect, limit: f32, scores: ReadRow<'_>) -> Estimate {
+        with_odds!(self, T, V => Propagation::<T, V>::estimate(&self.plan, window, core, limit, scores))
+    }
+
+    /// Runs a round of a tile, and also gives the cavities that leave it on each side where some come in. The dual is
+    /// that of its chains from their first cavities on, and the outcome has no borders.
+    pub fn run_given(
+        &self,
+        tile: Tile<'_>,
+        given: Given<'_>,
+        scores: ReadRow<'_>,
+        beliefs: TakeRow<'_>,
+    ) -> (Outcome, Rim) {
+        assert!(self.plan.is_fast && tile.penalty.is_none(), "given seams are for the fast kernel and Potts");
+        with_odds!(self, T, V => run_given::<Odds<T, V>>(&self.plan, tile, given, scores, beliefs))
+    }
+
     /// Runs a round of a tile.
     pub fn run(&self, tile: Tile<'_>, visit: Visit<'_>, scores: ReadRow<'_>, beliefs: TakeRow<'_>) -> Outcome {
         let call = Call { plan: &self.plan, stride: self.stride, tile, visit, scores, beliefs };
@@ -139,13 +217,8 @@ impl Call<'_> {
 
     fn run<D: Domain>(self) -> Outcome {
         let Call { plan, stride, tile, visit, scores, beliefs } = self;
-        let reach = tile.reach(plan);
-        assert!(!plan.is_fast || reach <= 2.02 * FAST_NATS_MAX, "an edge costs more than the settings allow");
-        // Its four edges cannot make up for a score further down than this.
-        let depth = 2.0 * reach + D::NEGLIGIBLE + math::ln(plan.settings.labels as f64);
-        let mut subproblem = apart!(D::Target, Subproblem::<D>::new(plan, tile, visit.statistics));
+        let (mut subproblem, reach, depth) = load::<D>(plan, tile, visit.statistics, scores);
         let mut seams = Side::ALL.map(|side| visit.inbox[side as usize].map(|_| Seam::new(&subproblem, side)));
-        apart!(D::Target, subproblem.load(depth, scores));
         let kept = apart!(D::Target, Kept::restore(visit.state, &mut subproblem, &mut seams, visit.passes));
         for (seam, border) in seams.iter_mut().flatten().zip(visit.inbox.into_iter().flatten()) {
             apart!(D::Target, seam.receive(&subproblem, border));
@@ -161,17 +234,76 @@ impl Call<'_> {
         }
         let kept_reach = if visit.passes == 0 { kept.reach } else { reach as f32 };
         outcome.state = apart!(D::Target, kept.next(&mut subproblem, &seams, kept_reach));
-        outcome.slack += rounding(&subproblem, depth + 3.0 * reach.max(kept_reach.into()) + plan.knee_depth);
-        if visit.statistics {
-            outcome.pairs = subproblem.penalty.pair_counts().to_vec();
-        }
-        outcome.total_disagreement = subproblem.reading.differences.sum().first().wide() / 2.0;
-        [outcome.across, outcome.along] = std::mem::take(&mut subproblem.reading.penalties);
-        Outcome {
-            dual: subproblem.reading.dual,
-            disagreement: subproblem.reading.disagreement.top().first().wide(),
-            ..outcome
-        }
+        complete(outcome, subproblem, depth + 3.0 * reach.max(kept_reach.into()))
+    }
+}
+
+fn run_given<D: Domain<Float = f32>>(
+    plan: &Plan,
+    tile: Tile<'_>,
+    given: Given<'_>,
+    scores: ReadRow<'_>,
+    beliefs: TakeRow<'_>,
+) -> (Outcome, Rim) {
+    let (mut subproblem, reach, depth) = load::<D>(plan, tile, given.statistics, scores);
+    let seams_of = |subproblem: &Subproblem<'_, D>, rim: &Rim| {
+        Side::ALL.map(|side| {
+            Some(&rim[side as usize]).filter(|it| !it.is_empty()).map(|it| Seam::given(subproblem, side, it))
+        })
+    };
+    let mut seams = seams_of(&subproblem, given.incoming);
+    let kept = match given.start {
+        Start::State(state) => apart!(D::Target, Kept::restore(state, &mut subproblem, &mut [], given.passes)),
+        Start::Multipliers(multipliers) => apart!(D::Target, Kept::given(multipliers, &mut subproblem)),
+    };
+    pass_to_and_fro(&mut subproblem, &mut seams, given.passes, beliefs);
+    for (seam, published) in seams.iter().zip(given.published.into_iter().flatten()) {
+        seam.iter().for_each(|seam| apart!(D::Target, seam.compare(&mut subproblem, published)));
+    }
+    if let Some(bounding) = given.bounding.filter(|rim| !rim[..2].iter().all(Vec::is_empty)) {
+        let mut others = seams_of(&subproblem, bounding);
+        let mut reading = std::mem::replace(&mut subproblem.reading, Reading::new(tile, plan.settings.labels, false));
+        pass(&mut subproblem, &mut others, 0, 0, &mut |_, _| {});
+        let (tops, magnitude) = subproblem.tops;
+        (reading.dual, reading.magnitude) = (tops + subproblem.reading.dual, magnitude + subproblem.reading.magnitude);
+        subproblem.reading = reading;
+        seams[2..].swap_with_slice(&mut others[2..]);
+    }
+    let outgoing = seams.map(|seam| seam.map_or(Vec::new(), |seam| seam.outgoing(&subproblem)));
+    let mut outcome = Outcome::default();
+    if f64::from(subproblem.reading.disagreement.top().first()) > given.keeps_state_above {
+        outcome.state = apart!(D::Target, kept.next(&mut subproblem, &[], reach as f32));
+    }
+    (complete(outcome, subproblem, depth + 3.0 * reach), outgoing)
+}
+
+/// A tile with its scores, its [reach](Tile::reach), and the depth at which the scores were cut off.
+fn load<'a, D: Domain>(
+    plan: &'a Plan,
+    tile: Tile<'a>,
+    statistics: bool,
+    scores: ReadRow<'_>,
+) -> (Subproblem<'a, D>, f64, f64) {
+    let reach = tile.reach(plan);
+    assert!(!plan.is_fast || reach <= 2.02 * FAST_NATS_MAX, "an edge costs more than the settings allow");
+    let depth = plan.depth(reach, D::NEGLIGIBLE);
+    let mut subproblem = apart!(D::Target, Subproblem::<D>::new(plan, tile, statistics));
+    apart!(D::Target, subproblem.load(depth, scores));
+    (subproblem, reach, depth)
+}
+
+/// Adds what the last pass has found, and the rounding of weights within `range` nats of the seams' knee.
+fn complete<D: Domain>(mut outcome: Outcome, mut subproblem: Subproblem<'_, D>, range: f64) -> Outcome {
+    outcome.slack += rounding(&subproblem, range + subproblem.plan.knee_depth);
+    if !subproblem.reading.penalties[0].is_empty() {
+        outcome.pairs = subproblem.penalty.pair_counts().to_vec();
+    }
+    outcome.total_disagreement = subproblem.reading.differences.sum().first().wide() / 2.0;
+    [outcome.across, outcome.along] = std::mem::take(&mut subproblem.reading.penalties);
+    Outcome {
+        dual: subproblem.reading.dual,
+        disagreement: subproblem.reading.disagreement.top().first().wide(),
+        ..outcome
     }
 }
 
@@ -182,23 +314,32 @@ fn pass_to_and_fro<D: Domain>(
     passes: u32,
     beliefs: TakeRow<'_>,
 ) {
-    for to_go in (0..passes + 2).rev() {
-        let is_forward = to_go % 2 == 0;
-        let sides = if is_forward { [Side::Left, Side::Top] } else { [Side::Right, Side::Bottom] };
-        for side in sides {
-            match &seams[side as usize] {
-                Some(seam) => seam.enter(subproblem),
-                None => subproblem.enter_evenly(seam::axis(side)),
-            }
+    (0..passes + 2).rev().for_each(|to_go| pass(subproblem, seams, passes, to_go, beliefs));
+}
+
+/// The one of those after which so many are left.
+fn pass<D: Domain>(
+    subproblem: &mut Subproblem<'_, D>,
+    seams: &mut [Option<Seam<D>>; 4],
+    passes: u32,
+    to_go: u32,
+    beliefs: TakeRow<'_>,
+) {
+    let is_forward = to_go.is_multiple_of(2);
+    let sides = if is_forward { [Side::Left, Side::Top] } else { [Side::Right, Side::Bottom] };
+    for side in sides {
+        match &seams[side as usize] {
+            Some(seam) => seam.enter(subproblem),
+            None => subproblem.enter_evenly(seam::axis(side)),
         }
-        match to_go {
-            0 => apart!(D::Target, subproblem.pass::<READ>(true, beliefs)),
-            _ if to_go > passes => apart!(D::Target, subproblem.pass::<SEND>(is_forward, beliefs)),
-            _ => apart!(D::Target, subproblem.pass::<BALANCE>(is_forward, beliefs)),
-        }
-        for side in sides {
-            seams[side.opposite() as usize].iter_mut().for_each(|seam| seam.leave(subproblem));
-        }
+    }
+    match to_go {
+        0 => apart!(D::Target, subproblem.pass::<READ>(true, beliefs)),
+        _ if to_go > passes => apart!(D::Target, subproblem.pass::<SEND>(is_forward, beliefs)),
+        _ => apart!(D::Target, subproblem.pass::<BALANCE>(is_forward, beliefs)),
+    }
+    for side in sides {
+        seams[side.opposite() as usize].iter_mut().for_each(|seam| seam.leave(subproblem));
     }
 }
 

@@ -14,10 +14,12 @@
 //! | Module | What it holds |
 //! |---|---|
 //! | `marginals`, `config`, `policy`, `output` | The [`Marginals`] job: when tiles sleep, when it ends, what it gives |
+//! | `overlap`, `propagation` | The same job for warm Potts models: each tile once, with a margin, and pixels that sleep |
+//! | `part`, `fine` | What is read of the grid |
 //! | `inference` | [`Inference`]: one round of one tile, from scores to beliefs, borders and its part of the bound |
 //! | `tile`, `plan` | A tile's edges; what follows from the settings: kind of number and precision |
 //! | `subproblem`, `edge`, `reading` | The passes over a tile's pixels; the messages across one edge; what the last pass finds |
-//! | `seam`, `border` | What tiles publish and why the bound survives it; its bytes |
+//! | `seam`, `border`, `shortlist` | What tiles publish and why the bound survives it; its bytes as changes, and whole |
 //! | `state` | What a tile keeps |
 //! | `domain`, `vector` | Weights as fast `f32` odds or as `f64` logarithms; vectors; instruction sets |
 
@@ -32,10 +34,14 @@ mod fine;
 mod inference;
 mod marginals;
 mod output;
+mod overlap;
+mod part;
 mod plan;
 mod policy;
+mod propagation;
 mod reading;
 mod seam;
+mod shortlist;
 mod state;
 mod subproblem;
 #[cfg(test)]
@@ -45,8 +51,9 @@ mod vector;
 
 pub use config::MarginalsConfig;
 pub use fine::{fine_costs, needs_fine_costs};
-pub use inference::{Inference, Outcome, Visit};
+pub use inference::{Given, Inference, Outcome, Start, Visit};
 pub use marginals::Marginals;
 pub use output::decode_beliefs;
 pub use plan::Settings;
-pub use tile::{ReadRow, TakeRow, Tile};
+pub use shortlist::Shortlist;
+pub use tile::{BLOCK, Palette, ReadRow, Rim, TakeRow, Tile};

@@ -2,21 +2,18 @@
 
 use std::sync::Arc;
 
-use bytemuck::cast_slice;
 use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
-use seamline_model::{
-    Grid, InputError, Isa, Needs, OFFSET_BITS, Patch, Record, Rect, Round, TileId, Tiling, power_of_two,
-};
-use twox_hash::XxHash3_64;
+use seamline_model::{Grid, InputError, Isa, Needs, OFFSET_BITS, Record, Rect, Round, TileId, Tiling, power_of_two};
 
 use crate::config::{MarginalsConfig, is_chain};
 use crate::output::{self, Planes};
+use crate::part::Part;
 use crate::policy::{LAG, MarginalsPolicy, PartialSums};
-use crate::{Inference, Outcome, Settings, Tile, Visit, fine};
+use crate::{Inference, ReadRow, Settings, Tile, Visit, fine};
 
 /// The passes that a tile makes between two looks at its neighbours.
-const PASSES: u32 = 6;
+pub(crate) const PASSES: u32 = 6;
 
 /// An `f64` cannot tell two beliefs apart beside more nats than this. A job that is colder still runs at the
 /// temperature that gives so many, where one unit of score is already tens of thousands of nats.
@@ -27,30 +24,22 @@ const RULED_OUT: f32 = f32::MIN / 2.0;
 
 /// A grid and the config to find its marginals with.
 pub struct Marginals {
-    grid: Arc<dyn Grid>,
-    penalty: Option<Vec<f32>>,
+    pub(crate) grid: Arc<dyn Grid>,
+    pub(crate) penalty: Option<Vec<f32>>,
     /// The grid's units in a step of its scores.
     step: f32,
     has_holes: bool,
     /// Whether it reads the [fine] costs.
     is_fine: bool,
-    inference: Inference,
-    policy: MarginalsPolicy,
-}
-
-/// A tile's part of the model.
-#[derive(Default)]
-struct Part {
-    patch: Patch,
-    /// If the job reads [fine] costs: those, and the sum of the best scores that they count from.
-    costs: Vec<f32>,
-    best_scores: i128,
+    pub(crate) inference: Inference,
+    pub(crate) policy: MarginalsPolicy,
 }
 
 impl Marginals {
     /// Checks the config against the model, without reading any scores.
     pub fn new(grid: Arc<dyn Grid>, config: MarginalsConfig, isa: Isa) -> Result<Marginals, InputError> {
         config.check()?;
+        config.check_top(grid.shape().labels)?;
         if grid.remainders().is_curved {
             return Err(InputError::Invalid(format!("{} was not read for marginals; submit it again", grid.name())));
         }
@@ -87,41 +76,60 @@ impl Marginals {
         self.policy.tiling
     }
 
-    /// Reads a tile's part of the model, and gives its hash, which must be that of the round before, if any.
-    fn read(&self, rect: Rect, before: Option<u64>) -> Result<(Part, u64), InputError> {
-        let mut part = Part::default();
+    pub(crate) fn read(&self, rect: Rect) -> Result<Part, InputError> {
+        let mut part = Part { rect, ..Part::default() };
         self.grid.read(rect, &mut part.patch)?;
         if self.is_fine {
             part.costs = fine::fine_costs(&*self.grid, rect)?;
-            part.best_scores = fine::reconcile(&*self.grid, &part.patch.scores, &mut part.costs);
+            fine::reconcile(&*self.grid, &part.patch.scores, &mut part.costs);
         }
-        let Patch { scores, across, along } = &part.patch;
-        let arrays = [cast_slice(scores), cast_slice(across), cast_slice(along), cast_slice(&part.costs)];
-        let hash_on = |hash, array: &&[u8]| XxHash3_64::oneshot_with_seed(hash, array);
-        let hash =
-            if self.grid.can_change() { arrays[..3 + usize::from(self.is_fine)].iter().fold(0, hash_on) } else { 0 };
-        if before.is_some_and(|before| before != hash) {
-            return Err(InputError::changed_near(&*self.grid, rect));
-        }
-        Ok((part, hash))
+        Ok(part)
     }
 
-    /// Runs a tile, and puts its beliefs in `planes` if there are any.
-    fn infer(&self, rect: Rect, part: &Part, visit: Visit<'_>, planes: &mut Option<Planes>) -> Outcome {
-        let Part { patch, costs, .. } = part;
+    /// The memory that reading a rectangle takes.
+    pub(crate) fn part_bytes(&self, rect: Rect) -> u64 {
+        let each = 2 + if self.is_fine { fine::BYTES_PER_SCORE } else { 0 };
+        each * (rect.area() * self.tiling().shape().labels) as u64
+            + 16 * (rect.area() + rect.height + rect.width) as u64
+    }
+
+    /// Gives a tile's hash, which must be that of the round before, if any.
+    pub(crate) fn check_unchanged(&self, part: &Part, before: Option<u64>) -> Result<u64, InputError> {
+        let hash = if self.grid.can_change() { part.hash() } else { 0 };
+        if before.is_some_and(|before| before != hash) {
+            return Err(InputError::changed_near(&*self.grid, part.rect));
+        }
+        Ok(hash)
+    }
+
+    /// What the scores that inference sees of a part lack. See [`Grid::offset`].
+    pub(crate) fn offset(&self, part: &Part) -> Result<i128, InputError> {
+        let best_scores = if self.is_fine { fine::best_scores(&*self.grid, &part.patch.scores) } else { 0 };
+        Ok(self.grid.offset(part.rect)? + (best_scores << OFFSET_BITS))
+    }
+
+    /// Gives `work` a part's edges and its scores, as inference takes them.
+    pub(crate) fn with_tile<T>(&self, part: &Part, work: impl FnOnce(Tile<'_>, ReadRow<'_>) -> T) -> T {
+        let Part { rect, patch, costs } = part;
         let [across, along]: [Vec<f32>; 2] =
             [&patch.across, &patch.along].map(|strengths| strengths.iter().map(|&strength| strength as f32).collect());
         let (height, width, penalty) = (rect.height, rect.width, self.penalty.as_deref());
-        let tile = Tile { height, width, across: &across, along: &along, penalty, skip: None };
-        let mut read = |y: usize, row: &mut [f32]| {
+        let tile = Tile { height, width, across: &across, along: &along, penalty, skip: None, palettes: &[] };
+        let (step, has_holes) = (self.step, self.has_holes);
+        let value = |score: i16, steps: f32| if has_holes && score == i16::MIN { RULED_OUT } else { steps * step };
+        work(tile, &mut |y, row| {
             let first = y * row.len();
-            for (i, (slot, &score)) in row.iter_mut().zip(&patch.scores[first..]).enumerate() {
-                let steps = if self.is_fine { -costs[first + i] } else { f32::from(score) };
-                *slot = if self.has_holes && score == i16::MIN { RULED_OUT } else { steps * self.step };
+            let slots = row.iter_mut().zip(&patch.scores[first..]);
+            match self.is_fine {
+                true => slots.zip(&costs[first..]).for_each(|((slot, &score), cost)| *slot = value(score, -cost)),
+                false => slots.for_each(|(slot, &score)| *slot = value(score, score.into())),
             }
-        };
-        let mut take = |y, row: &[f32]| planes.iter_mut().for_each(|planes| planes.put(y, row));
-        self.inference.run(tile, visit, &mut read, &mut take)
+        })
+    }
+
+    /// Whether the records of a round must carry beliefs.
+    pub(crate) fn is_wanted(&self, round: Round, directive: Round) -> bool {
+        round > 0 && [directive, self.policy.config.max_rounds].contains(&round)
     }
 
     /// How many passes should improve a tile's multipliers, given its last round.
@@ -166,12 +174,11 @@ impl Algorithm for Marginals {
     fn needs(&self) -> Needs {
         let (rect, labels) = (self.tiling().rect(TileId(0)), self.tiling().shape().labels as u64);
         let (needs, scores) = (self.inference.needs(rect.height, rect.width), rect.area() as u64 * labels);
-        let output = output::bytes_max(scores as usize) as u64;
-        // The patch and its strengths, and the beliefs before and after compression.
-        let own = 2 * scores + 16 * (rect.area() + rect.height + rect.width) as u64 + 2 * output;
-        let own = own + if self.is_fine { fine::BYTES_PER_SCORE * scores } else { 0 };
+        let output = output::bytes_max(rect.area() * self.policy.config.depth(labels as usize)) as u64;
+        // The beliefs are compressed once the passes have freed their weights.
+        let own = self.part_bytes(rect) + output;
         Needs {
-            workspace_bytes: needs.workspace_bytes + own,
+            workspace_bytes: needs.workspace_bytes.max(needs.state_bytes + output) + own,
             output_bytes: output + size_of::<PartialSums>() as u64 * 2,
             tile_micros: scores / 2,
             ..needs
@@ -180,7 +187,7 @@ impl Algorithm for Marginals {
 
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
         let last = turn.record.note;
-        let is_wanted = turn.round > 0 && [turn.directive, self.policy.config.max_rounds].contains(&turn.round);
+        let is_wanted = self.is_wanted(turn.round, turn.directive);
         let passes = self.passes(turn.round, &last);
         if self.is_at_rest(&turn, passes) && !(is_wanted && turn.record.output.is_empty()) {
             return Ok(None);
@@ -190,10 +197,12 @@ impl Algorithm for Marginals {
         for (place, side) in sides().enumerate() {
             inbox[side] = Some(turn.inbox.get(place).map_or(&[][..], |border| &border.0));
         }
-        let (part, input) = self.read(rect, (turn.round > 0).then_some(last.input))?;
+        let part = self.read(rect)?;
+        let input = self.check_unchanged(&part, (turn.round > 0).then_some(last.input))?;
         let visit = Visit { state: turn.packed_state, inbox, passes, statistics: false };
-        let mut planes = is_wanted.then(|| Planes::new(part.patch.scores.len()));
-        let outcome = self.infer(rect, &part, visit, &mut planes);
+        let mut planes = is_wanted.then(|| Planes::new(rect, self.tiling().shape().labels, self.policy.config.top));
+        let mut take = |y, row: &[f32]| planes.iter_mut().for_each(|planes| planes.put(y, row));
+        let outcome = self.with_tile(&part, |tile, scores| self.inference.run(tile, visit, scores, &mut take));
 
         let is_sending = outcome.borders.iter().any(|border| !border.is_empty());
         // Nobody would read those of the last round.
@@ -203,12 +212,9 @@ impl Algorithm for Marginals {
         let (output, digest) = planes.map(|planes| planes.finish(turn.tile)).unwrap_or_default();
         let note = PartialSums {
             bound: PartialSums::bound_of(outcome.dual, outcome.slack),
-            offset: if turn.round == 0 {
-                self.grid.offset(rect)? + (part.best_scores << OFFSET_BITS)
-            } else {
-                last.offset
-            },
+            offset: if turn.round == 0 { self.offset(&part)? } else { last.offset },
             disagreement: outcome.disagreement,
+            overlap: 0.0,
             is_balancing: passes > 0,
             is_sending,
             lacks_beliefs: !is_wanted,
@@ -227,7 +233,7 @@ impl Algorithm for Marginals {
     /// Until the first directive no tile rests.
     fn expect(&self, tile: TileId, round: Round) {
         if round <= LAG {
-            self.grid.expect(self.tiling().rect(tile));
+            self.grid.expect(self.tiling().rect(tile).grown(1, self.grid.shape().rect()));
         }
     }
 

@@ -75,6 +75,12 @@ impl Plan {
         }
     }
 
+    /// The nats below its pixel's best at which a score is cut off. Four edges of this reach cannot bring it within
+    /// `negligible` nats of mattering.
+    pub fn depth(&self, reach: f64, negligible: f64) -> f64 {
+        2.0 * reach + negligible + math::ln(self.settings.labels as f64)
+    }
+
     pub fn lanes(&self) -> usize {
         if self.is_fast && self.settings.labels > 8 { 16 } else { 8 }
     }

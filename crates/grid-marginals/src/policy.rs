@@ -19,6 +19,10 @@ const CHECKPOINTS: [Round; 5] = [16, 64, 256, 1024, 4096];
 /// A job has stalled after this many rounds without progress.
 const PATIENCE: Round = 100;
 
+/// Two tiles that [overlap](crate::overlap) have solved their seam independently, so their difference is that of two
+/// whole errors, and not of one step. It may be so many tolerances.
+pub(crate) const OVERLAP_ALLOWANCE: f64 = 5.0;
+
 /// The nats in a unit of the partial sums' bounds.
 const UNIT: f64 = 1.0 / (1u64 << 40) as f64;
 
@@ -30,6 +34,8 @@ pub struct PartialSums {
     /// See [`Grid::offset`](seamline_model::Grid::offset).
     pub offset: i128,
     pub disagreement: f64,
+    /// The same on the seams of tiles that have solved themselves with a margin.
+    pub overlap: f64,
     /// Whether some tile is still improving its multipliers.
     pub is_balancing: bool,
     /// Whether some border is not empty.
@@ -58,6 +64,7 @@ impl Sum for PartialSums {
             bound: self.bound + other.bound,
             offset: self.offset + other.offset,
             disagreement: self.disagreement.max(other.disagreement),
+            overlap: self.overlap.max(other.overlap),
             is_balancing: self.is_balancing || other.is_balancing,
             is_sending: self.is_sending || other.is_sending,
             lacks_beliefs: self.lacks_beliefs || other.lacks_beliefs,
@@ -120,8 +127,9 @@ impl Policy for MarginalsPolicy {
             state.bound_mark = state.bound;
             state.progress_round = round;
         }
-        if sums.disagreement < 0.96 * state.disagreement_mark {
-            state.disagreement_mark = sums.disagreement;
+        let disagreement = sums.disagreement.max(sums.overlap / OVERLAP_ALLOWANCE);
+        if disagreement < 0.96 * state.disagreement_mark {
+            state.disagreement_mark = disagreement;
             state.progress_round = round;
         }
         let is_propagating = self.is_exact && sums.is_sending;
@@ -131,12 +139,12 @@ impl Policy for MarginalsPolicy {
         if !sums.lacks_beliefs {
             state.best_round = round;
         }
-        let agrees = sums.disagreement <= self.config.tolerance && !is_propagating;
+        let agrees = disagreement <= self.config.tolerance && !is_propagating;
         Assessment {
             standing: if agrees { Standing::Converged } else { Standing::Open },
             stalls_at: Some(state.progress_round + PATIENCE),
             best_round: state.best_round,
-            lacks_outputs: sums.lacks_beliefs,
+            lacks_outputs: sums.lacks_beliefs || round == 0,
         }
     }
 
@@ -155,6 +163,8 @@ impl Policy for MarginalsPolicy {
         Report {
             log_z_bound: bound + offset + (bound.abs() + offset.abs()) * 4.0 * f64::EPSILON,
             disagreement: sums.disagreement,
+            top: self.config.top,
+            overlap: (sums.overlap > 0.0).then_some(sums.overlap),
             digest: (!sums.lacks_beliefs).then_some(sums.digest),
         }
     }
@@ -170,6 +180,10 @@ impl Policy for MarginalsPolicy {
 pub struct Report {
     log_z_bound: f64,
     disagreement: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overlap: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    top: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     digest: Option<Digest>,
 }

@@ -19,7 +19,7 @@ use crate::border;
 use crate::domain::Domain;
 use crate::reading::Belief;
 use crate::subproblem::Subproblem;
-use crate::vector::{Floats, Vector, apart, flat, flat_mut};
+use crate::vector::{Floats, Real, Vector, apart, flat, flat_mut};
 
 pub(crate) struct Seam<D: Domain> {
     side: Side,
@@ -41,6 +41,32 @@ impl<D: Domain> Seam<D> {
     pub fn new(subproblem: &Subproblem<'_, D>, side: Side) -> Self {
         let zeros = vec![D::all(0.0); subproblem.cavities[axis(side)].len()];
         Seam { side, ours: zeros.clone(), theirs: zeros.clone(), incoming: zeros.clone(), outgoing: zeros }
+    }
+
+    /// A seam without levels, over which these cavities come in.
+    pub fn given(subproblem: &Subproblem<'_, D>, side: Side, incoming: &[f32]) -> Self {
+        let incoming = padded(subproblem, incoming);
+        Seam { side, ours: Vec::new(), theirs: Vec::new(), outgoing: incoming.clone(), incoming }
+    }
+
+    /// The tile's own cavities there, as `[chain][labels]`.
+    pub fn outgoing(&self, subproblem: &Subproblem<'_, D>) -> Vec<f32> {
+        let cavities = self.outgoing.chunks_exact(subproblem.vectors);
+        cavities.flat_map(|it| &flat(it)[..subproblem.plan.settings.labels]).map(|it| it.wide() as f32).collect()
+    }
+
+    /// Notes how far the beliefs there are from those that the cavities which it has `published` give.
+    #[inline(always)]
+    pub fn compare(&self, subproblem: &mut Subproblem<'_, D>, published: &[f32]) {
+        let (published, vectors, mut message) =
+            (padded(subproblem, published), subproblem.vectors, subproblem.live.clone());
+        let cavities = self.outgoing.chunks_exact(vectors).zip(self.incoming.chunks_exact(vectors));
+        for (chain, ((outgoing, incoming), published)) in cavities.zip(published.chunks_exact(vectors)).enumerate() {
+            let (pixel, place) = subproblem.tile.cut_edge(self.side, chain);
+            if !subproblem.tile.skips(pixel) {
+                Cut { side: self.side, place, outgoing, published, incoming }.compare(subproblem, &mut message);
+            }
+        }
     }
 
     /// Takes the neighbour's border.
@@ -97,6 +123,16 @@ impl<D: Domain> Seam<D> {
         border::apply(&border, flat_mut(&mut self.ours));
         (border, slack)
     }
+}
+
+/// Cavities of odds, `[chain][labels]`, in whole vectors. No label's weight is so small that a product would vanish.
+fn padded<D: Domain>(subproblem: &Subproblem<'_, D>, cavities: &[f32]) -> Vec<D::Weights> {
+    let (labels, vectors) = (subproblem.plan.settings.labels, subproblem.vectors);
+    let mut padded = vec![bytemuck::Zeroable::zeroed(); cavities.len() / labels * vectors];
+    for (into, cavity) in padded.chunks_exact_mut(vectors).zip(cavities.chunks_exact(labels)) {
+        flat_mut(into).iter_mut().zip(cavity).for_each(|(into, weight)| *into = Real::of(weight.max(1e-15).into()));
+    }
+    padded
 }
 
 /// The cavity that some levels stand for.

@@ -43,6 +43,8 @@ pub(crate) struct Kept<'a> {
     pub reach: f32,
     multipliers: &'a [u8],
     speeds: &'a [Speed],
+    /// Whether the multipliers came from elsewhere, so that how far they are from 1 is no speed.
+    is_given: bool,
 }
 
 impl<'a> Kept<'a> {
@@ -67,7 +69,8 @@ impl<'a> Kept<'a> {
         }
         let (plan, labels) = (subproblem.plan, subproblem.plan.settings.labels);
         let (multipliers, speeds) = rest.split_at(subproblem.tile.pixels() * labels * multiplier_bytes(plan));
-        let kept = Kept { reach: f32::from_le_bytes(*reach), multipliers, speeds: speeds.as_chunks().0 };
+        let kept =
+            Kept { reach: f32::from_le_bytes(*reach), multipliers, speeds: speeds.as_chunks().0, is_given: false };
         for (pixel, multipliers) in subproblem.multipliers().enumerate() {
             multipliers[multipliers.len() - 1] = D::all(D::ONE);
             let multipliers = &mut flat_mut(multipliers)[..labels];
@@ -80,6 +83,14 @@ impl<'a> Kept<'a> {
             }
         }
         kept
+    }
+
+    /// Puts multipliers of odds, `[pixel][lane]`, into the subproblem.
+    #[inline(always)]
+    pub fn given<D: Domain<Float = f32>>(multipliers: &[f32], subproblem: &mut Subproblem<'_, D>) -> Self {
+        let given = multipliers.chunks_exact(subproblem.vectors * D::LANES);
+        subproblem.multipliers().zip(given).for_each(|(into, given)| flat_mut(into).copy_from_slice(given));
+        Kept { is_given: true, ..Kept::default() }
     }
 
     /// The state for the next round.
@@ -105,6 +116,8 @@ impl<'a> Kept<'a> {
         for (pixel, multipliers) in subproblem.multipliers().enumerate().take_while(|_| plan.has_momentum) {
             if !self.multipliers.is_empty() {
                 self.read::<D>(plan, pixel, &mut before);
+            } else if self.is_given {
+                before.copy_from_slice(&flat(multipliers)[..labels]);
             }
             for ((speed, &now), &before) in speeds.iter_mut().zip(flat(multipliers)).zip(&before) {
                 let moved = D::moved(before, now).clamp(-SPEED_MAX, SPEED_MAX);

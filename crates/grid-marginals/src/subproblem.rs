@@ -11,7 +11,7 @@ use crate::domain::Domain;
 use crate::edge::{Edge, Penalty, Table};
 use crate::plan::{PARTS, Plan, STRIP};
 use crate::reading::{Belief, Reading};
-use crate::tile::{ReadRow, TakeRow, Tile};
+use crate::tile::{BLOCK, Palette, ReadRow, TakeRow, Tile};
 use crate::vector::{Floats, Real, Vector, flat_mut};
 
 /// What a pass does besides sending messages.
@@ -33,6 +33,10 @@ pub(crate) struct Subproblem<'a, D: Domain> {
     /// A cavity for each chain: before a pass those that come in, and after it those that go out.
     pub cavities: [Vec<D::Weights>; 2],
     pub reading: Reading<D>,
+    /// What the pixels' greatest scores add to its dual and its magnitude.
+    pub tops: (f64, f64),
+    /// See [`Tile::crossings`].
+    crossings: Vec<[Palette; 4]>,
     cells: Vec<D::Weights>,
     fresh: [Vec<D::Weights>; 2],
 }
@@ -53,6 +57,8 @@ impl<'a, D: Domain> Subproblem<'a, D> {
             edges: [Edge::all::<D>(tile.across, plan.scales[0]), Edge::all::<D>(tile.along, plan.scales[1])],
             cavities: [tile.height, tile.width].map(|chains| vec![one; chains * vectors]),
             reading: Reading::new(tile, labels, statistics),
+            tops: (0.0, 0.0),
+            crossings: tile.crossings(),
             cells: Vec::with_capacity(tile.height * tile.width * PARTS * vectors),
             fresh: [0, 1].map(|_| vec![one; vectors]),
         }
@@ -92,6 +98,7 @@ impl<'a, D: Domain> Subproblem<'a, D> {
             }
             self.reading.add(tops * coldness, magnitude * coldness);
         }
+        self.tops = (self.reading.dual, self.reading.magnitude);
     }
 
     /// The multipliers of each pixel that is not skipped.
@@ -124,6 +131,9 @@ impl<'a, D: Domain> Subproblem<'a, D> {
                         continue;
                     }
                     let (y, x) = if is_forward { (y, x) } else { (height - 1 - y, width - 1 - x) };
+                    if !self.crossings.is_empty() {
+                        self.cross(y, x, is_forward);
+                    }
                     // The same code twice: up to eight labels need no loops.
                     match self.vectors {
                         _ if self.tile.skips(y * width + x) => {}
@@ -135,6 +145,26 @@ impl<'a, D: Domain> Subproblem<'a, D> {
             if MODE == READ {
                 self.reading.hand_over(self.plan, self.tile, top, take);
                 self.penalty.pair_counts();
+            }
+        }
+    }
+
+    /// Brings the cavities that enter a block at this pixel into its lanes. A label that it lacks is dropped, which is
+    /// exact: under Potts it adds only to the floor of a message.
+    #[inline(always)]
+    fn cross(&mut self, y: usize, x: usize, is_forward: bool) {
+        for (axis, (chain, at, length)) in [(y, x, self.tile.width), (x, y, self.tile.height)].into_iter().enumerate() {
+            let boundary = at + usize::from(!is_forward);
+            if boundary.is_multiple_of(BLOCK) && (1..length).contains(&boundary) {
+                let block = y / BLOCK * self.tile.width.div_ceil(BLOCK) + x / BLOCK;
+                let cavity = flat_mut(&mut self.cavities[axis][chain * self.vectors..][..self.vectors]);
+                let mut before = [Real::of(D::ZERO); 2 * size_of::<Palette>()];
+                before[..size_of::<Palette>()].copy_from_slice(cavity);
+                for (weight, &lane) in
+                    cavity.iter_mut().zip(&self.crossings[block][axis + 2 * usize::from(!is_forward)])
+                {
+                    *weight = before[usize::from(lane) % before.len()];
+                }
             }
         }
     }

@@ -38,14 +38,25 @@ struct Answer {
     bounds: Vec<f64>,
     done: Value,
     beliefs: Vec<f32>,
+    /// The most tiles that had a state.
+    stateful: usize,
 }
 
 fn solve(grid: &DenseGrid, config: MarginalsConfig, isa: Isa) -> Answer {
     let program = Marginals::new(Arc::new(grid.clone()), config, isa).unwrap();
-    let (mut job, mut bounds, needs) = (Lockstep::new(&program), Vec::new(), program.needs());
+    let (tiling, program) = (program.tiling(), program.into_program());
+    let (mut job, mut bounds, needs) = (Lockstep::new(&*program), Vec::new(), program.needs());
+    let mut stateful = 0;
     let ending = loop {
         let ending = job.step().unwrap().ending.clone();
-        let partial_sums = job.records().iter().fold(Bytes::new(), |sum, record| program.merge(&sum, &record.note));
+        let of_tile = |tile: TileId| {
+            let inbox = seamline_model::inbox(&*program, tile, |other| &job.records()[other.0 as usize]);
+            program.partial_sums(tile, &job.records()[tile.0 as usize], &inbox)
+        };
+        let all = (0..tiling.tiles()).map(TileId).map(of_tile);
+        let partial_sums = all.fold(Bytes::new(), |sum, part| program.merge(&sum, &part));
+        stateful = job.states().iter().filter(|state| !state.is_empty()).count().max(stateful);
+        assert!(job.states().iter().all(|state| state.len() as u64 <= needs.state_bytes));
         let first = program.decide(0, &[], &partial_sums).controller_state;
         let report: Value = program.decide(1, &first, &partial_sums).report.unwrap().parse().unwrap();
         bounds.push(report["log_z_bound"].as_f64().unwrap());
@@ -57,9 +68,9 @@ fn solve(grid: &DenseGrid, config: MarginalsConfig, isa: Isa) -> Answer {
             break ending;
         }
     };
-    let labels = program.tiling().shape().labels;
+    let labels = tiling.shape().labels;
     let of_tile = |tile: TileId, rect| decode_beliefs(&job.best_outputs()[tile.0 as usize], rect, labels).unwrap();
-    Answer { bounds, done: ending.parse().unwrap(), beliefs: program.tiling().assemble(labels, of_tile) }
+    Answer { bounds, done: ending.parse().unwrap(), beliefs: tiling.assemble(labels, of_tile), stateful }
 }
 
 fn config(temperature: f64, tile: u64) -> MarginalsConfig {
@@ -177,6 +188,90 @@ fn a_tolerance_that_rounding_forbids_ends_as_stalled() {
     assert!(done["status"] == "stalled" && done["disagreement"].as_f64().unwrap() < 1e-11, "{done}");
 }
 
+/// The answer of passes alone, to a tolerance that rules the margins out.
+fn tight(grid: &DenseGrid, temperature: f64) -> Answer {
+    let answer = solve(grid, MarginalsConfig { tolerance: 3e-5, ..config(temperature, 999) }, Isa::best());
+    assert_eq!(answer.done["status"], "converged");
+    answer
+}
+
+/// Checks the answer of tiles that overlap. Every bound of the same relaxation is above its optimum.
+fn overlapping(grid: &DenseGrid, temperature: f64) -> Answer {
+    let (best, split) = (tight(grid, temperature), solve(grid, config(temperature, 64), Isa::best()));
+    let (optimum, pixels) = (best.done["log_z_bound"].as_f64().unwrap(), grid.shape.pixels() as f64);
+    assert_eq!(split.done["status"], "converged");
+    assert!(split.bounds.iter().all(|&bound| bound > optimum - 1e-5 * pixels), "{:?} for {optimum}", split.bounds);
+    assert!(split.bounds[split.bounds.len() - 1] < optimum + 2e-3 * pixels, "{:?} for {optimum}", split.bounds);
+    let distance = distance(&split.beliefs, best.beliefs.iter().map(|&belief| belief.into()));
+    assert!(distance < 0.01, "{distance}");
+    split
+}
+
+#[test]
+fn tiles_with_a_margin_agree_at_once_keep_no_state_and_give_the_same_bits_anywhere() {
+    for (seed, shape) in (0..).zip([[70, 130, 2], [129, 65, 11], [66, 67, 40], [2, 140, 19]]) {
+        let grid = DenseGrid { penalty: None, ..grid(&mut Rng::with_seed(seed), shape, 150, 60) };
+        let answer = overlapping(&grid, 50.0);
+        assert_eq!((answer.done["round"].as_u64(), answer.stateful), (Some(1), 0), "seed {seed}");
+        assert!(Isa::available().into_iter().all(|isa| solve(&grid, config(50.0, 64), isa).done == answer.done));
+    }
+}
+
+#[test]
+fn only_the_tiles_that_evidence_crosses_from_afar_iterate() {
+    for labels in [3, 24] {
+        let mut grid = DenseGrid { penalty: None, ..grid(&mut Rng::with_seed(3), [4, 400, labels], 150, 60) };
+        for y in 0..4 {
+            grid.scores[(y * 400 + 10) * labels..(y * 400 + 150) * labels].fill(0);
+            grid.right[y * 399 + 9..y * 399 + 150].fill(250);
+        }
+        let answer = overlapping(&grid, 50.0);
+        assert!(answer.done["round"].as_u64() > Some(1) && (1..=4).contains(&answer.stateful), "{}", answer.done);
+        for max_rounds in 1..8 {
+            let done = solve(&grid, MarginalsConfig { max_rounds, ..config(50.0, 64) }, Isa::best()).done;
+            assert!(done["round"].as_u64() <= Some(max_rounds.into()));
+        }
+    }
+}
+
+#[test]
+fn palettes_give_the_model_in_which_no_other_label_is_allowed() {
+    let (mut random, [height, width, labels]) = (Rng::with_seed(5), [21, 37, 24]);
+    let palette = |_| {
+        let mut all: Vec<u8> = (0..labels as u8).collect();
+        random.shuffle(&mut all);
+        crate::Palette::try_from(&all[..16]).unwrap()
+    };
+    let palettes: Vec<_> = (0..6).map(palette).collect();
+    let of_pixel = |y: usize, x: usize| palettes[y / 16 * 3 + x / 16].map(usize::from);
+    let scores: Vec<f32> = (0..height * width * 16).map(|_| 3.0 * random.f32()).collect();
+    let across: Vec<f32> = (0..height * 38).map(|at| f32::from(at % 38 % 37 > 0) * 2.0 * random.f32()).collect();
+    let along: Vec<f32> = (0..22 * width).map(|at| f32::from(at / width % 21 > 0) * 2.0 * random.f32()).collect();
+    let run = |lanes: usize, palettes| {
+        let settings = Settings { labels: lanes, temperature: 1.0, cost_max: 2.0, tolerance: 1e-3, row_share: 0.5 };
+        let tile = Tile { height, width, across: &across, along: &along, penalty: None, skip: None, palettes };
+        let place = |y, x, lane: usize| x * lanes + if lanes == 16 { lane } else { of_pixel(y, x)[lane] };
+        let lanes_of_row = || (0..width).flat_map(|x| (0..16).map(move |lane| (x, lane)));
+        let mut beliefs = Vec::new();
+        let outcome = Inference::new(settings, Isa::best()).run(
+            tile,
+            Visit { state: &[], inbox: [None; 4], passes: 4, statistics: true },
+            &mut |y, row| {
+                row.fill(-1e6);
+                lanes_of_row().for_each(|(x, lane)| row[place(y, x, lane)] = scores[(y * width + x) * 16 + lane]);
+            },
+            &mut |y, row| beliefs.extend(lanes_of_row().map(|(x, lane)| row[place(y, x, lane)])),
+        );
+        (outcome, beliefs)
+    };
+    let (sparse, dense) = (run(16, &palettes), run(labels, &[]));
+    assert!((sparse.0.dual - dense.0.dual).abs() < 1e-2);
+    assert!(distance(&sparse.1, dense.1.iter().map(|&belief| belief.into())) < 1e-4);
+    for (at, _) in across.iter().enumerate().filter(|(_, strength)| **strength > 0.0) {
+        assert!((sparse.0.across[at] - dense.0.across[at]).abs() < 1e-4, "edge {at}");
+    }
+}
+
 /// A model in floats, as a learner has it: scores, strengths across and along, and perhaps a table.
 type Parameters = [Vec<f32>; 4];
 
@@ -198,7 +293,15 @@ fn round(inference: &Inference, model: &Parameters, last: &[Outcome], passes: u3
         let strengths =
             [(1, &across), (2, &along)].map(|(part, at)| at.iter().map(|&i| model[part][i]).collect::<Vec<_>>());
         let penalty = Some(&model[3][..]).filter(|table| !table.is_empty());
-        let tile = Tile { height: 2, width: 2, across: &strengths[0], along: &strengths[1], penalty, skip: None };
+        let tile = Tile {
+            height: 2,
+            width: 2,
+            across: &strengths[0],
+            along: &strengths[1],
+            penalty,
+            skip: None,
+            palettes: &[],
+        };
         let row = |y| ((top + y) * SIZE + left) * labels..((top + y) * SIZE + left + 2) * labels;
         let outcome = inference.run(
             tile,
@@ -254,7 +357,8 @@ fn skipped_pixels_are_as_if_they_were_not_there() {
     let settings = Settings { labels, temperature: 1.0, cost_max: 2.0, tolerance: 1e-3, row_share: 0.5 };
     let skip = [true, false, false].repeat(3);
     let run = |width: usize, across: &[f32], along: &[f32], skip| {
-        let (tile, mut beliefs) = (Tile { height: 3, width, across, along, penalty: None, skip }, Vec::new());
+        let (tile, mut beliefs) =
+            (Tile { height: 3, width, across, along, penalty: None, skip, palettes: &[] }, Vec::new());
         let outcome = Inference::new(settings, Isa::best()).run(
             tile,
             Visit { state: &[], inbox: [None; 4], passes: 3, statistics: false },

@@ -1,38 +1,52 @@
-//! A few threads that wait for disks and stores, so that the solver's threads need not. They only fetch, and never
+//! Threads that wait for disks and stores, so that the solver's threads need not. They only fetch, and never
 //! decode.
 //!
-//! A thread ends as soon as there is nothing to fetch, so that none outlives a job in a host such as Python.
+//! A thread ends soon after there is nothing to fetch, so that none outlives a job in a host such as Python.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex};
+use std::time::Duration;
 
-const THREADS_MAX: usize = 8;
+/// There is a thread for so many bytes of the process's [allowance](crate::memory::allowance), within these limits.
+const BYTES_PER_THREAD: u64 = 2 << 20;
+const THREADS_MIN: u64 = 8;
+const THREADS_MAX: u64 = 128;
 
 /// More than this many waiting fetches would come too late, and are dropped.
-const WAITING_MAX: usize = 32;
+const WAITING_MAX: usize = 1024;
 
-static FETCHES: Mutex<Fetches> = Mutex::new(Fetches { process: 0, waiting: VecDeque::new(), threads: 0 });
+/// To start a thread costs more than a fetch, so one waits so long for the next.
+const IDLE_MAX: Duration = Duration::from_millis(500);
+
+static WANTED: Condvar = Condvar::new();
+static FETCHES: Mutex<Fetches> = Mutex::new(Fetches { process: 0, waiting: VecDeque::new(), threads: 0, idle: 0 });
 
 struct Fetches {
     /// Whose they are. A forked worker has none of its parent's threads, and must not use its parent's open files.
     process: u32,
     waiting: VecDeque<Box<dyn FnOnce() + Send>>,
     threads: usize,
+    idle: usize,
 }
 
 /// Runs `fetch` on another thread, or not at all. Whoever needs the bytes must be able to fetch them too.
 pub fn soon(fetch: impl FnOnce() + Send + 'static) {
+    let threads_max = (crate::memory::allowance() / BYTES_PER_THREAD).clamp(THREADS_MIN, THREADS_MAX) as usize;
     let mut fetches = FETCHES.lock().unwrap();
     let process = std::process::id();
     if fetches.process != process {
-        let inherited = std::mem::replace(&mut *fetches, Fetches { process, waiting: VecDeque::new(), threads: 0 });
+        let inherited =
+            std::mem::replace(&mut *fetches, Fetches { process, waiting: VecDeque::new(), threads: 0, idle: 0 });
         std::mem::forget(inherited);
     }
     if fetches.waiting.len() >= WAITING_MAX {
         return;
     }
     fetches.waiting.push_back(Box::new(fetch));
-    if fetches.threads < THREADS_MAX && std::thread::Builder::new().name("read-ahead".into()).spawn(work).is_ok() {
+    if fetches.waiting.len() <= fetches.idle {
+        WANTED.notify_one();
+    } else if fetches.threads < threads_max && std::thread::Builder::new().name("read-ahead".into()).spawn(work).is_ok()
+    {
         fetches.threads += 1;
     }
 }
@@ -40,6 +54,9 @@ pub fn soon(fetch: impl FnOnce() + Send + 'static) {
 fn work() {
     loop {
         let mut fetches = FETCHES.lock().unwrap();
+        fetches.idle += 1;
+        (fetches, _) = WANTED.wait_timeout_while(fetches, IDLE_MAX, |fetches| fetches.waiting.is_empty()).unwrap();
+        fetches.idle -= 1;
         let Some(fetch) = fetches.waiting.pop_front() else {
             fetches.threads -= 1;
             return;

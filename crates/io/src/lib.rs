@@ -20,6 +20,7 @@ mod output;
 pub mod pulse;
 mod scenes;
 mod size;
+pub mod spare_disk;
 pub mod text;
 
 use std::sync::Arc;

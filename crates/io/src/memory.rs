@@ -55,6 +55,21 @@ pub struct Reservation {
 /// So many reserved bytes count as a job's, and not against the allowance, until this is dropped.
 pub struct Admitted(u64);
 
+/// What a thread that has helped with some work has reserved for it.
+pub struct Balance(i128);
+
+impl Balance {
+    /// For a thread that is about to end.
+    pub fn of_this_thread() -> Balance {
+        Balance(BALANCE.get())
+    }
+
+    /// Counts it as this thread's.
+    pub fn take_over(self) {
+        BALANCE.set(BALANCE.get() + self.0);
+    }
+}
+
 impl Pool {
     fn allowance(&self) -> u64 {
         if self.allowed > 0 {
@@ -120,11 +135,10 @@ pub fn allowance() -> u64 {
     POOL.lock().unwrap().allowance()
 }
 
-/// Whether the work on this thread, which has ended, failed with this complaint for want of memory that others hold, or
-/// held at the time.
-pub fn is_taken_by_others(complaint: &str) -> bool {
-    let was_kept_out = pulse::account().is_some_and(|account| account.was_kept_out.load(Relaxed));
-    complaint.contains(TAKEN) && (was_kept_out || POOL.lock().unwrap().has_much_beside(0))
+/// Whether the work on this thread, which has failed, was refused memory that others hold, or held at the time.
+pub fn is_taken_by_others() -> bool {
+    let Some(account) = pulse::account().filter(|account| account.was_refused.load(Relaxed)) else { return false };
+    account.was_kept_out.load(Relaxed) || POOL.lock().unwrap().has_much_beside(0)
 }
 
 /// Sets memory aside for reading the file called `name`, or refuses that file.
@@ -154,8 +168,9 @@ impl Reservation {
         if !pool.has_room_for(bytes) {
             // On a node, other users' files may be what fills it, and those come and go.
             if total <= pool.allowance() && crate::access::memory_bytes().is_some() {
-                if let Some(account) = pulse::account().filter(|it| pool.has_much_beside(it.reserved.load(Relaxed))) {
-                    account.was_kept_out.store(true, Relaxed);
+                if let Some(account) = pulse::account() {
+                    account.was_refused.store(true, Relaxed);
+                    account.was_kept_out.fetch_or(pool.has_much_beside(account.reserved.load(Relaxed)), Relaxed);
                 }
                 return Err(InputError::Unreadable(format!("{name} cannot be opened: {TAKEN}")));
             }

@@ -22,15 +22,20 @@ pub struct Pulse(Arc<Signs>);
 #[derive(Default)]
 struct Signs {
     has_beaten: AtomicBool,
+    has_advanced: AtomicBool,
+    steps_expected: AtomicUsize,
+    steps_done: AtomicUsize,
     excused_threads: AtomicUsize,
     account: Arc<Account>,
+    can_wait: bool,
 }
 
 /// What one piece of work has of the memory for opening files, on all its threads.
 #[derive(Debug, Default)]
 pub(crate) struct Account {
     pub reserved: AtomicU64,
-    /// Whether a reservation has failed while others held much.
+    /// Whether a reservation that would fit by itself has failed, and whether others held much then.
+    pub was_refused: AtomicBool,
     pub was_kept_out: AtomicBool,
 }
 
@@ -40,12 +45,35 @@ impl Pulse {
         CURRENT.with_borrow(Clone::clone).unwrap_or_default()
     }
 
+    /// That of work which nobody waits for yet, so that its requests may let others go first.
+    pub fn of_work_ahead() -> Pulse {
+        Pulse(Arc::new(Signs { can_wait: true, ..Signs::default() }))
+    }
+
+    /// Whether it is that [of work ahead](Pulse::of_work_ahead).
+    pub fn can_wait(&self) -> bool {
+        self.0.can_wait
+    }
+
+    /// Tells it from every other pulse that exists at the same time.
+    pub fn id(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
+    }
+
     /// Does some work whose [beats](beat) go to this pulse.
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
         let outer = CURRENT.replace(Some(self.clone()));
         let outcome = work();
         CURRENT.set(outer);
         outcome
+    }
+
+    /// The share of its [expected](expect) steps that are done, if it has [advanced](advance) since the last call.
+    pub fn take_advance(&self) -> Option<f32> {
+        self.0.has_advanced.swap(false, Ordering::Acquire).then(|| {
+            let done = self.0.steps_done.load(Ordering::Relaxed);
+            done as f32 / self.0.steps_expected.load(Ordering::Relaxed).max(done) as f32
+        })
     }
 
     /// Whether the work has shown a sign of life since the last call.
@@ -62,6 +90,18 @@ pub(crate) fn account() -> Option<Arc<Account>> {
 /// Says that this thread is about to ask a disk or a server for something, and so has had what it last asked for.
 pub fn beat() {
     CURRENT.with_borrow(|pulse| pulse.iter().for_each(|pulse| pulse.0.has_beaten.store(true, Ordering::Relaxed)));
+}
+
+/// Says that the work will [`advance`] so many more times.
+pub fn expect(steps: usize) {
+    Pulse::current().0.steps_expected.fetch_add(steps, Ordering::Relaxed);
+}
+
+/// Says that a part of the work is done. Unlike a [`beat`], that is never said of a try that has failed.
+pub fn advance() {
+    let Pulse(signs) = Pulse::current();
+    signs.steps_done.fetch_add(1, Ordering::Relaxed);
+    signs.has_advanced.store(true, Ordering::Release);
 }
 
 /// Waits for something that is watched elsewhere. Meanwhile the work counts as alive.

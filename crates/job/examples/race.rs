@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let config =
         LearnConfig { labels: labels.parse()?, tolerance: 0.0, max_rounds: u32::MAX, lag, ..LearnConfig::default() };
     let scenes = SceneSource::describe(scenes, &Default::default(), Default::default())?.open()?;
-    let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, Isa::best())?;
+    let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, &seamline_learn::OneThread, Isa::best())?;
     let program = Learning::new(scenes, &plan, &config, Isa::best())?;
     let tolerance = if is_blended { 0.0 } else { setting.parse()? };
     let nested = Wrapped(Nested { program: &program, tolerance, keeps_messages: method == "nested-warm" });

@@ -13,8 +13,12 @@ use seamline_raster::{ImageFile, Legend};
 const STRIP_ROWS: usize = 512;
 const WINDOW_COLUMNS: usize = 512;
 
+/// After so many pixels the files are opened anew, which frees their decoded blocks.
+const PIXELS_KEPT: usize = 1 << 24;
+
 /// A raster or an array of class codes.
 struct ClassMap<'a> {
+    file: &'a ImageFile,
     image: Arc<dyn Image>,
     classes: &'a Classes,
     /// Whether 255 is a code like any other, though no legend says so.
@@ -40,17 +44,25 @@ pub fn evaluate(
 ) -> Result<Scores, InputError> {
     let classes = Classes::new(legend.map(|name| Legend::read(name, None)).transpose()?);
     let (mut counts, mut with_bare_255) = (Counts::default(), None);
+    let mut names = classes.legend.as_ref().map(Legend::class_names).unwrap_or_default();
     for [map, truth] in pairs {
+        crate::model::refuse_vectors(truth)?;
         let (map, truth) = (ImageFile::named(map)?, ImageFile::named(truth)?);
+        [&map, &truth].into_iter().filter_map(ImageFile::raster).try_for_each(|it| it.check_codes(&mut names))?;
         let truth = truth.laid_on(&map)?;
         let mut map = ClassMap::open(&map, &classes)?;
-        let truth = ClassMap::open(&truth, &classes)?;
+        let mut truth = ClassMap::open(&truth, &classes)?;
         // A map that has data everywhere declares no nodata value.
         map.is_wide |= truth.is_wide;
-        count_map(&map, &truth, threads, &mut counts)?;
+        count_map(&mut map, &mut truth, threads, &mut counts)?;
         with_bare_255 = with_bare_255.or(truth.has_bare_255.into_inner().then(|| truth.image.name().to_owned()));
     }
     let scores = counts.scores(classes.listed());
+    if scores.annotated_pixels == 0 {
+        return Err(InputError::Invalid(
+            "no pixel is annotated with a class; give the map first, then its truth".into(),
+        ));
+    }
     let annotated: Vec<u16> = scores.classes.iter().filter(|class| class.pixels > 0).map(|class| class.value).collect();
     match with_bare_255.filter(|_| annotated == [0] && !is_trusted) {
         None => Ok(scores),
@@ -61,13 +73,16 @@ pub fn evaluate(
     }
 }
 
-fn count_map(map: &ClassMap, truth: &ClassMap, threads: usize, counts: &mut Counts) -> Result<(), InputError> {
+fn count_map(map: &mut ClassMap, truth: &mut ClassMap, threads: usize, counts: &mut Counts) -> Result<(), InputError> {
     let extent = map.image.extent();
     // A strip with its margins, and the runs of two rows.
     let column_bytes = 2 * STRIP_ROWS as u64 + 64;
     let _room = seamline_io::memory::reserve((extent.width as u64).saturating_mul(column_bytes), map.image.name())?;
     let mut patches = PatchCounter::default();
     for top in (0..extent.height).step_by(STRIP_ROWS) {
+        if top > 0 && (top / STRIP_ROWS).is_multiple_of(PIXELS_KEPT.div_ceil(STRIP_ROWS * extent.width).max(2)) {
+            (map.image, truth.image) = (map.file.open()?, truth.file.open()?);
+        }
         let height = STRIP_ROWS.min(extent.height - top);
         let part_at = |left: usize| {
             let width = WINDOW_COLUMNS.min(extent.width - left);
@@ -153,14 +168,14 @@ impl Classes {
 }
 
 impl<'a> ClassMap<'a> {
-    fn open(file: &ImageFile, classes: &'a Classes) -> Result<ClassMap<'a>, InputError> {
+    fn open(file: &'a ImageFile, classes: &'a Classes) -> Result<ClassMap<'a>, InputError> {
         let image = file.open()?;
         if image.bands() != 1 {
             let (name, bands) = (file.name(), image.bands());
             return Err(InputError::Invalid(format!("{name} has {bands} bands; give one band of class codes")));
         }
         let is_wide = file.raster().map(|raster| raster.has_nodata_value(CodeTable::WIDE_NODATA.into())).transpose()?;
-        Ok(ClassMap { image, classes, is_wide: is_wide.unwrap_or(false), has_bare_255: false.into() })
+        Ok(ClassMap { file, image, classes, is_wide: is_wide.unwrap_or(false), has_bare_255: false.into() })
     }
 
     fn read(&self, rect: Rect) -> Result<LabelWindow, InputError> {

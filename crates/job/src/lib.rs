@@ -19,7 +19,9 @@
 //! | `contained` | A panic that ends its job and not the node |
 //! | `untyped` | Limits on the parts of a request that may be any JSON |
 //! | `masked` | Outputs that say which pixels have no data |
+//! | `merging` | Further rounds, in which small patches join their neighbours |
 //! | `output` | From the tiles' outputs to a file |
+//! | `update`, `planning` | The job that labels a map again where its input has changed, and how that is found out |
 //! | `evaluate` | How well a finished map matches its annotations |
 //! | `sketch` | From some tiles' outputs to a small picture |
 //! | `backdrop` | The same of the guide image |
@@ -33,13 +35,16 @@ mod evaluate;
 mod goal;
 mod likeness;
 mod masked;
+mod merging;
 mod model;
 mod output;
+mod planning;
 mod sketch;
 mod sourced;
 mod spec;
 mod task;
 mod untyped;
+mod update;
 mod upload;
 
 pub use backdrop::{BACKDROP_STEP_MAX, Backdrop};
@@ -55,10 +60,13 @@ pub use output::{
     Beginning, Block, Canvas, Claims, Conditionals, Confidence, Destination, Draft, Inputs, Measure, Painter, Piece,
     PieceWriter, PlainFile, Positions, Prepared, Sink, claim_plain_file, is_url,
 };
+pub use planning::{Planned, plan_update};
 pub use seamline_publish::{Author, Rights, Standing, Writer};
 pub use seamline_raster::{FeatureReading, is_raster, may_have_a_recorded_owner, real_name, rects};
+pub use seamline_raster::{ServedTiff, Span};
 pub use sketch::{Layer, Sketch};
 pub use spec::{Source, Spec};
 pub use task::Task;
 pub use untyped::read_settings;
-pub use upload::{BLOB_BYTES_MAX, Blobs, Upload};
+pub use update::Update;
+pub use upload::{BLOB_BYTES_MAX, Blobs, NoBlobs, Upload};

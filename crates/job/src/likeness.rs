@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use seamline_model::graph::{Graph, Header, Piece};
-use seamline_model::{Grid, Image, InputError, Label, Patch, Pixels, Rect, Remainders, Scene, Shape, TileId};
+use seamline_model::{Grid, Image, InputError, Label, Patch, Pixels, Planes, Rect, Remainders, Scene, Shape, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Model, Opened};
@@ -33,6 +33,7 @@ struct EmptyGrid {
     score_shift: u32,
     can_change: bool,
     remainders: Remainders,
+    plane_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +90,7 @@ impl EmptyGrid {
             score_shift: grid.score_shift(),
             can_change: grid.can_change(),
             remainders: grid.remainders(),
+            plane_bytes: grid.plane_bytes(),
         }
     }
 }
@@ -119,6 +121,14 @@ impl Grid for EmptyGrid {
         Err(no_data(&self.name))
     }
 
+    fn has_pins(&self) -> bool {
+        false
+    }
+
+    fn pins(&self, _: Rect) -> Result<Vec<Option<seamline_model::Label>>, InputError> {
+        Err(no_data(&self.name))
+    }
+
     fn can_change(&self) -> bool {
         self.can_change
     }
@@ -131,6 +141,14 @@ impl Grid for EmptyGrid {
         Err(no_data(&self.name))
     }
 
+    fn planes(&self, _: Rect, _: &mut Planes) -> Result<(), InputError> {
+        Err(no_data(&self.name))
+    }
+
+    fn plane_bytes(&self) -> u64 {
+        self.plane_bytes
+    }
+
     fn costs(&self, _: Rect) -> Result<Vec<f64>, InputError> {
         Err(no_data(&self.name))
     }
@@ -140,6 +158,12 @@ impl Grid for EmptyGrid {
     }
 
     fn expect(&self, _: Rect) {}
+
+    fn is_void(&self, _: Rect) -> Result<bool, InputError> {
+        Ok(false)
+    }
+
+    fn expect_again(&self) {}
 
     fn may_have_holes(&self, _: Rect) -> bool {
         true
@@ -211,6 +235,10 @@ impl Image for EmptyScene {
     }
 
     fn expect(&self, _: Rect) {}
+
+    fn read_bands(&self, _: Rect, _: &mut Pixels) -> Result<(), InputError> {
+        Err(no_data(&self.name))
+    }
 
     fn read(&self, _: Rect, _: &mut Pixels) -> Result<(), InputError> {
         Err(no_data(&self.name))

@@ -2,11 +2,12 @@
 //!
 //! The solvers know nothing of holes, and whoever writes the result may not be able to read the input. So a tile's
 //! holes are found once, when it first has an output, and ride at the end of that from then on, followed by their
-//! length.
+//! length. In a job that [merges](crate::merging) small patches, the labels after that follow in the same way.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use seamline_grid_labeling::Merged;
 use seamline_model::{Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Step, TileId, Tiling, Turn};
 use seamline_raster::{Holes, NO_CLASS};
 
@@ -18,8 +19,27 @@ pub(crate) struct Masked {
     pub tiling: Tiling,
 }
 
-/// The solver's own output, and the holes.
-fn split(output: &[u8]) -> Option<(&[u8], &[u8])> {
+/// Some bytes, with others riding at their end.
+pub(crate) fn joined(own: &[u8], rider: &[u8]) -> Bytes {
+    [own, rider, &(rider.len() as u32).to_le_bytes()].concat().into()
+}
+
+/// An output with its holes, the labels that merging has put in the place of its own, if any, and its account of them.
+pub(crate) fn with_merged(output: &[u8], merged: Option<(&[Label], &Merged)>) -> Bytes {
+    let rider = |(labels, merged)| {
+        postcard::to_extend(merged, zstd::bulk::compress(labels, 1).expect("there is memory"))
+            .expect("it is plain data")
+    };
+    joined(output, &merged.map_or(Vec::new(), rider))
+}
+
+/// Those labels, still compressed, and that account.
+fn split_rider(rider: &[u8]) -> Option<(&[u8], &[u8])> {
+    rider.split_at_checked(zstd::zstd_safe::find_frame_compressed_size(rider).ok()?)
+}
+
+/// The inverse of [`joined`].
+pub(crate) fn split(output: &[u8]) -> Option<(&[u8], &[u8])> {
     let (both, length) = output.split_last_chunk()?;
     both.split_at_checked(both.len().checked_sub(u32::from_le_bytes(*length) as usize)?)
 }
@@ -32,7 +52,18 @@ fn unmasked(record: &Record) -> Record {
 impl Map {
     /// The solver's own part of a tile's output.
     pub fn unmask<'a>(&self, output: &'a [u8]) -> Option<&'a [u8]> {
+        let (output, _) = self.split_merged(output)?;
         if self.has_holes { split(output).map(|(own, _)| own) } else { Some(output) }
+    }
+
+    /// What merging has done to the tile whose output this is.
+    pub(crate) fn merged(&self, output: &[u8]) -> Merged {
+        let account = || postcard::from_bytes(split_rider(self.split_merged(output)?.1)?.1).ok();
+        account().unwrap_or_default()
+    }
+
+    fn split_merged<'a>(&self, output: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+        if self.min_pixels.is_empty() { Some((output, &[])) } else { split(output) }
     }
 
     /// The values of a tile's pixels, as `decode` finds them in the solver's output, and `blank` where there is no
@@ -51,12 +82,31 @@ impl Map {
 
     /// A tile's labels, with 255 where there is no data.
     pub fn decode_labels(&self, output: &[u8], tile: Rect) -> Option<Vec<Label>> {
+        let (output, merged) = self.split_merged(output)?;
+        if !merged.is_empty() {
+            let labels = zstd::bulk::decompress(split_rider(merged)?.0, tile.area());
+            return labels.ok().filter(|labels| labels.len() == tile.area());
+        }
         self.decode(output, tile, NO_CLASS, |own| seamline_grid_labeling::decode_labels(own, tile))
     }
 
-    /// A tile's marginals, with NaN where there is no data.
-    pub fn decode_beliefs(&self, output: &[u8], tile: Rect, labels: usize) -> Option<Vec<f32>> {
-        self.decode(output, tile, f32::NAN, |own| seamline_grid_marginals::decode_beliefs(own, tile, labels))
+    /// A tile's marginals, `depth` for each pixel, with NaN where there is no data.
+    pub fn decode_beliefs(&self, output: &[u8], tile: Rect, depth: usize) -> Option<Vec<f32>> {
+        self.decode(output, tile, f32::NAN, |own| seamline_grid_marginals::decode_beliefs(own, tile, depth))
+    }
+
+    /// The same as a file holds them: if they are the `top` classes and their beliefs, with those classes' codes.
+    pub(crate) fn beliefs_to_write(
+        &self,
+        output: &[u8],
+        tile: Rect,
+        depth: usize,
+        top: Option<usize>,
+    ) -> Option<Vec<f32>> {
+        let (mut values, codes) = (self.decode_beliefs(output, tile, depth)?, self.legend.code_table());
+        let labels = values.chunks_exact_mut(depth).flat_map(|pixel| &mut pixel[..top.unwrap_or(0)]);
+        labels.filter(|label| !label.is_nan()).for_each(|label| *label = codes.code(*label as Label).into());
+        Some(values)
     }
 }
 
@@ -85,10 +135,13 @@ impl seamline_model::Wrapper for Masked {
         if let Some(Record { output, .. }) = step.as_mut().map(|step| &mut step.record)
             && !output.is_empty()
         {
-            let holes = self.holes(turn)?;
-            *output = [output, &holes[..], &(holes.len() as u32).to_le_bytes()].concat().into();
+            *output = joined(output, &self.holes(turn)?);
         }
         Ok(step)
+    }
+
+    fn effort(&self, turn: Turn<'_>) -> seamline_model::Effort {
+        self.program.effort(Turn { record: &unmasked(turn.record), ..turn })
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

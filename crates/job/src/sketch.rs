@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use seamline_model::{Rect, TileId, Tiling};
-use seamline_raster::NO_CLASS;
+use seamline_model::{InputError, Rect, TileId, Tiling};
+use seamline_raster::{Content, NO_CLASS, Product, ServedTiff};
 use serde::Deserialize;
 
 use crate::backdrop::SIDE;
@@ -33,6 +33,9 @@ pub enum Layer {
 pub struct Sketch {
     model: About,
     is_labeling: bool,
+    /// The numbers that an output has for each pixel, and whether the first is its likeliest label.
+    depth: usize,
+    is_ranked: bool,
     tiling: Tiling,
     layer: Layer,
     /// The row of the grid that each row of dots shows, for as many as lie inside it; and likewise the columns.
@@ -45,13 +48,22 @@ impl Sketch {
     /// no such layer.
     pub fn new(task: &Task, model: About, layer: Layer, corner: [u64; 2], step: u32) -> Option<Sketch> {
         let (tiling, is_labeling) = (task.tiling(&model)?, matches!(task, Task::LabelGrid(_)));
-        if layer == Layer::Gap && !is_labeling {
+        if (layer == Layer::Gap && !is_labeling) || matches!(task, Task::UpdateGrid(_)) {
             return None;
         }
-        let mut sketch =
-            Sketch { model, is_labeling, tiling, layer, places: Default::default(), dots: vec![NO_CLASS; SIDE * SIDE] };
+        let (depth, is_ranked) = (task.depth(tiling.shape().labels), task.top().is_some());
+        let mut sketch = Sketch {
+            model,
+            is_labeling,
+            depth,
+            is_ranked,
+            tiling,
+            layer,
+            places: Default::default(),
+            dots: vec![NO_CLASS; SIDE * SIDE],
+        };
         let along = (VALUES_MAX / sketch.tile_values()).isqrt().clamp(1, TILES_ALONG_MAX);
-        let is_far = SIDE as u64 * u64::from(step) > along as u64 * tiling.edge();
+        let is_far = step > 1 && SIDE as u64 * u64::from(step) > along as u64 * tiling.edge();
         let square = if is_far { SIDE.div_ceil(along) as u64 } else { 1 };
         let ends = [tiling.shape().height, tiling.shape().width];
         sketch.places = [0, 1].map(|axis| {
@@ -62,9 +74,23 @@ impl Sketch {
         Some(sketch)
     }
 
+    /// The GeoTIFF of a window of a grid's labeling whose blocks are sketches. `report` is the event that it belongs to.
+    pub fn geotiff(model: &About, window: Rect, report: &serde_json::Value) -> Result<ServedTiff, InputError> {
+        let (map, Rect { top, left, height, width }) = (&model.map, window);
+        let content = Content::Labels(model.shape().map_or(0, |shape| shape.labels));
+        let (georef, legend) = (map.georef.window(top, left), map.legend.clone());
+        let quoted = report.as_object().into_iter().flatten().filter(|(key, _)| *key != "event" && *key != "stats");
+        let provenance = quoted.map(|(key, value)| (key.clone(), value.clone())).collect();
+        let product = Product { height, width, content, has_holes: map.has_holes, georef, legend };
+        let tiff = i32::try_from(height.max(width))
+            .ok()
+            .and_then(|_| ServedTiff::new(&product, &provenance, SIDE as u32).ok());
+        tiff.ok_or_else(|| InputError::Invalid("no GeoTIFF can hold that; ask for a smaller window".into()))
+    }
+
     /// The numbers in one tile's output.
     pub fn tile_values(&self) -> usize {
-        self.tiling.rect(TileId(0)).area() * if self.is_labeling { 1 } else { self.tiling.shape().labels }
+        self.tiling.rect(TileId(0)).area() * self.depth
     }
 
     /// The tiles whose outputs it needs.
@@ -99,12 +125,14 @@ impl Sketch {
     }
 
     fn values(&self, tile: Rect, output: &[u8]) -> Option<Vec<u8>> {
-        let (map, labels) = (&self.model.map, self.tiling.shape().labels);
+        let (map, depth) = (&self.model.map, self.depth);
         match self.layer {
             Layer::Gap => Some(vec![shade(seamline_grid_labeling::decode_gap(output)?); tile.area()]),
             Layer::Labels if self.is_labeling => map.decode_labels(output, tile),
             Layer::Labels => {
-                Some(map.decode_beliefs(output, tile, labels)?.chunks_exact(labels).map(likeliest).collect())
+                let first = |values: &[f32]| if values[0].is_nan() { NO_CLASS } else { values[0] as u8 };
+                let label = |values: &[f32]| if self.is_ranked { first(values) } else { likeliest(values) };
+                Some(map.decode_beliefs(output, tile, depth)?.chunks_exact(depth).map(label).collect())
             }
         }
     }

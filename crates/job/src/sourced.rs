@@ -2,7 +2,7 @@
 
 use seamline_io::memory::Admitted;
 use seamline_model::{Decision, Grid, InputError, Needs, Program, Round, Step, Turn, curve};
-use seamline_raster::cache::{self, Visit};
+use seamline_raster::{Visit, cache};
 use serde_json::{Map, Value};
 
 use crate::{About, Task};
@@ -53,7 +53,7 @@ impl Units {
     }
 
     fn restore(&self, event: &mut Value) {
-        for key in ["bound", "score"] {
+        for key in ["bound", "score", "written_score"] {
             if let Some(units) = event[key].as_f64() {
                 event[key] = (units * self.unit + self.score_offset).into();
             }
@@ -92,8 +92,8 @@ impl seamline_model::Wrapper for Sourced {
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         let visit = Visit::begin(self.reading_bytes);
         let step = self.program.advance(turn);
-        // A tile keeps a state only if it expects to run again.
-        visit.end(matches!(&step, Ok(Some(step)) if !step.state.is_empty()));
+        // A tile keeps a state only if it expects to run again. It may also have told its grid so.
+        visit.end(turn.round, matches!(&step, Ok(Some(step)) if !step.state.is_empty()));
         seamline_learn::forget_blocks();
         step
     }

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use seamline_io::memory::{self, Admitted};
 use seamline_model::{InputError, Program, Wrapped};
+use seamline_raster::{Inputs, Manifest};
 use serde::{Deserialize, Serialize};
 
 use crate::contained::{Contained, attempt};
 use crate::masked::Masked;
+use crate::merging::{MergedParent, Merging};
 use crate::sourced::{Sourced, Units};
-use crate::{About, Backdrop, Blobs, Form, Goal, Likeness, Model, Opened, Settings, Task, Upload, engine};
+use crate::update::{FetchBlob, Members};
+use crate::{About, Backdrop, Blobs, Form, Goal, Likeness, Model, NoBlobs, Opened, Settings, Task, Upload, engine};
 
 /// What [`Spec::open`] gives, and the memory that the model keeps.
 type Opening = ((Opened, u64), Admitted);
@@ -85,15 +88,26 @@ impl Source {
         self.shared().map(Model::stored_bytes)
     }
 
-    fn shared(&self) -> Option<&Model> {
+    pub(crate) fn shared(&self) -> Option<&Model> {
         if let Source::Shared(model) = self { Some(model) } else { None }
     }
 
     /// The names of the blobs that the cluster must keep for it.
-    pub fn blobs(&self) -> Vec<&str> {
+    pub fn blobs(&self) -> Vec<String> {
         match self {
-            Source::Shared(_) | Source::Foreign(..) => Vec::new(),
-            Source::Uploaded(upload) => upload.blobs().collect(),
+            Source::Shared(model) => {
+                model.about().inputs.manifests().iter().flat_map(Manifest::blobs).map(String::from).collect()
+            }
+            Source::Uploaded(upload) => upload.blobs().map(String::from).collect(),
+            Source::Foreign(..) => Vec::new(),
+        }
+    }
+
+    /// Has the parts of its manifests read from these blobs.
+    pub fn fetch_manifests_from(&self, blobs: &Arc<dyn Blobs>) {
+        for manifest in self.shared().map(|model| model.about().inputs).iter().flat_map(Inputs::manifests) {
+            let blobs = blobs.clone();
+            manifest.fetch_with(Arc::new(move |name| blobs.get(name)));
         }
     }
 }
@@ -136,15 +150,24 @@ impl Spec {
         Ok(Spec { engine, source, task })
     }
 
+    /// The names of the blobs that the cluster must keep for it.
+    pub fn blobs(&self) -> Vec<String> {
+        let mut names = self.source.blobs();
+        if let Task::UpdateGrid(update) = &self.task {
+            names.extend(update.blobs());
+        }
+        names
+    }
+
     /// Opens the model, from `blobs` if it was uploaded, and makes the program.
     pub fn program(&self, blobs: Arc<dyn Blobs>) -> Result<Arc<dyn Program>, InputError> {
-        self.contained(|| Admitted::open(|| self.open(blobs)))
+        self.contained(blobs.clone(), || Admitted::open(|| self.open(blobs)))
     }
 
     /// The same, with what another process needs for a [program without data](Spec::program_without_data).
     pub fn program_and_likeness(&self, blobs: Arc<dyn Blobs>) -> Result<(Arc<dyn Program>, Likeness), InputError> {
         let mut likeness = None;
-        let program = self.contained(|| {
+        let program = self.contained(blobs.clone(), || {
             let ((opened, reading_bytes), admitted) = Admitted::open(|| self.open(blobs))?;
             likeness = Some(Likeness::of(&opened, self.source.shared()));
             Ok(((opened, reading_bytes), admitted))
@@ -154,19 +177,24 @@ impl Spec {
 
     /// Opens nothing. The program can do all but advance a tile and state its needs.
     pub fn program_without_data(&self, likeness: Likeness) -> Result<Arc<dyn Program>, InputError> {
-        self.contained(|| Admitted::open(|| Ok((likeness.open(self.source.shared())?, 0))))
+        self.contained(Arc::new(NoBlobs), || Admitted::open(|| Ok((likeness.open(self.source.shared())?, 0))))
     }
 
-    fn contained(&self, open: impl FnOnce() -> Result<Opening, InputError>) -> Result<Arc<dyn Program>, InputError> {
+    fn contained(
+        &self,
+        blobs: Arc<dyn Blobs>,
+        open: impl FnOnce() -> Result<Opening, InputError>,
+    ) -> Result<Arc<dyn Program>, InputError> {
         // The runtime asks these on a thread whose panic would end the node, so they are tried here first.
         let outline = |program: &Arc<dyn Program>| _ = (program.tiles(), program.lag(), program.needs());
-        attempt(|| self.assemble(open()?).inspect(outline)).map_err(InputError::Invalid)?
+        attempt(|| self.assemble(open()?, blobs).inspect(outline)).map_err(InputError::Invalid)?
     }
 
     /// The model, and the memory that reading it takes on each thread.
     ///
     /// Another engine's job is as unreadable here as a file that is missing, so the cluster gives it to other nodes.
     pub(crate) fn open(&self, blobs: Arc<dyn Blobs>) -> Result<(Opened, u64), InputError> {
+        self.source.fetch_manifests_from(&blobs);
         let (opened, reading_bytes): (Opened, u64) = match (&self.source, self.engine == engine()) {
             (Source::Shared(model), true) => (model.open()?, model.reading_bytes()),
             (Source::Uploaded(upload), true) => upload.open(blobs)?,
@@ -184,10 +212,18 @@ impl Spec {
         if opened.grid().is_some_and(|grid| Some(grid.shape()) != about.shape()) {
             return Err(InputError::Invalid(format!("{} is not of the size that its description says", about.name)));
         }
-        Ok((opened, reading_bytes))
+        Ok(match opened {
+            // A grid that needs no memory to be read is a formula, or a folder that is read where it lies.
+            Opened::Grid(grid) if reading_bytes > 0 => (Opened::Grid(seamline_raster::kept(grid)), reading_bytes),
+            other => (other, reading_bytes),
+        })
     }
 
-    fn assemble(&self, ((opened, reading_bytes), admitted): Opening) -> Result<Arc<dyn Program>, InputError> {
+    fn assemble(
+        &self,
+        ((opened, reading_bytes), admitted): Opening,
+        blobs: Arc<dyn Blobs>,
+    ) -> Result<Arc<dyn Program>, InputError> {
         let graph_bytes =
             opened.graph().map_or(0, |it| it.header().piece_bytes().saturating_mul(it.header().tiles.into()));
         let is_held = matches!(&self.source, Source::Shared(model) if model.is_held());
@@ -204,10 +240,20 @@ impl Spec {
         };
         let held_bytes = weights_bytes.saturating_add(if is_held { graph_bytes } else { 0 });
         let holed = opened.grid().cloned().filter(|_| about.map.has_holes);
+        let merged = opened.grid().cloned().filter(|_| !about.map.min_pixels.is_empty());
         let units = opened.grid().and_then(|grid| Units::of(&about, &**grid, &self.task));
-        let mut program = self.task.program(opened, &about)?;
+        let fetch = |blobs: Arc<dyn Blobs>| -> FetchBlob { Box::new(move |name| blobs.get(name)) };
+        let update = if let Task::UpdateGrid(update) = &self.task { Some(update) } else { None };
+        let mut program = self.task.program(opened, &about, fetch(blobs.clone()))?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
             program = Box::new(Wrapped(Masked { program, grid, tiling }));
+        }
+        if let Some((grid, tiling)) = merged.zip(self.task.tiling(&about)) {
+            let parent = update.map(|update| MergedParent::new(update, fetch(blobs)));
+            program = Box::new(Wrapped(Merging { program, grid, tiling, map: about.map.clone(), parent }));
+        }
+        if let Some(update) = update {
+            program = Box::new(Members { program, members: update.members().clone() });
         }
         let is_read_as_float32 = about.is_read_as_float32;
         let program = Wrapped(Sourced {

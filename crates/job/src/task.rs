@@ -8,6 +8,7 @@ use seamline_region_graphs as regions;
 use serde::{Deserialize, Serialize};
 
 use crate::goal::{Goal, Settings, complete};
+use crate::update::{FetchBlob, UPDATE, Update};
 use crate::{About, Form, Model, Opened};
 
 /// A goal for one form of model, with every setting. With the model, it is all that decides the answer.
@@ -26,13 +27,26 @@ pub enum Task {
     GraphMarginals(regions::MarginalsConfig),
     /// Learn from a region graph.
     LearnGraph(LearnConfig),
+    /// Label a grid again where it differs from that of an earlier map.
+    UpdateGrid(Update),
 }
 
 impl Task {
     /// Completes the settings with their defaults.
     pub fn new(goal: Goal, settings: &Settings, model: &About) -> Result<Task, InputError> {
         match (goal, &model.form) {
-            (Goal::Label, Form::Grid(_)) => complete(settings, "label a grid").map(Task::LabelGrid),
+            _ if goal != Goal::Label && !model.map.min_pixels.is_empty() => {
+                Err(InputError::Invalid("--min-area is for a labeling; leave it out".into()))
+            }
+            (Goal::Label, &Form::Grid(shape)) => {
+                let (mut config, has_fractions) = (settings.clone(), model.fraction_bits.is_some_and(|bits| bits > 0));
+                config.entry("tile").or_insert(LabelConfig::tile_for(shape, has_fractions).into());
+                let Some(plan) = config.remove(UPDATE) else {
+                    return complete(&config, "label a grid").map(Task::LabelGrid);
+                };
+                let parts = Settings::from_iter([("config".into(), config.into()), ("plan".into(), plan)]);
+                complete(&parts, "update a map").map(Task::UpdateGrid)
+            }
             (Goal::Learn, Form::Scenes(survey)) => {
                 let mut settings = settings.clone();
                 settings.entry("labels").or_insert(survey.plan().labels().into());
@@ -53,14 +67,14 @@ impl Task {
     pub fn checked(goal: Goal, settings: &Settings, model: &Model) -> Result<Task, InputError> {
         let about = model.about();
         let task = Task::new(goal, settings, &about)?;
-        task.program(model.open()?, &about)?;
+        task.program(model.open()?, &about, Box::new(|_| unreachable!("no tile is run")))?;
         Ok(task)
     }
 
     /// Its goal.
     pub fn goal(&self) -> Goal {
         match self {
-            Task::LabelGrid(_) | Task::LabelGraph(_) => Goal::Label,
+            Task::LabelGrid(_) | Task::UpdateGrid(_) | Task::LabelGraph(_) => Goal::Label,
             Task::LearnScenes(_) | Task::LearnGraph(_) => Goal::Learn,
             Task::GridMarginals(_) | Task::GraphMarginals(_) => Goal::Marginals,
         }
@@ -69,16 +83,31 @@ impl Task {
     /// The pixels along a tile's edge. 0 for a region graph, whose tiles are part of the model.
     pub(crate) fn tile(&self) -> u64 {
         match self {
-            Task::LabelGrid(config) => config.tile,
+            Task::LabelGrid(config) | Task::UpdateGrid(Update { config, .. }) => config.tile,
             Task::LearnScenes(config) => config.tile(),
             Task::GridMarginals(config) => config.tile,
             Task::LabelGraph(_) | Task::GraphMarginals(_) | Task::LearnGraph(_) => 0,
         }
     }
 
+    /// Its config, if it labels a grid.
+    pub fn label_config(&self) -> Option<LabelConfig> {
+        if let Task::LabelGrid(config) | Task::UpdateGrid(Update { config, .. }) = self { Some(*config) } else { None }
+    }
+
     /// What a grid's scores are divided by in the bound that it reports.
     pub(crate) fn temperature(&self) -> f64 {
         if let Task::GridMarginals(config) = self { config.temperature } else { 1.0 }
+    }
+
+    /// How many of each pixel's likeliest classes its marginals hold, if not all.
+    pub(crate) fn top(&self) -> Option<usize> {
+        if let Task::GridMarginals(config) = self { config.top } else { None }
+    }
+
+    /// How many numbers the result has for each pixel of a grid with so many labels.
+    pub(crate) fn depth(&self, labels: usize) -> usize {
+        if let Task::GridMarginals(config) = self { config.depth(labels) } else { 1 }
     }
 
     /// Its tiles, if the model is a grid.
@@ -94,21 +123,29 @@ impl Task {
     }
 
     /// Checks the settings against the model, and reads next to none of it.
-    pub(crate) fn program(&self, model: Opened, about: &About) -> Result<Box<dyn Program>, InputError> {
+    pub(crate) fn program(
+        &self,
+        model: Opened,
+        about: &About,
+        fetch: FetchBlob,
+    ) -> Result<Box<dyn Program>, InputError> {
         let isa = seamline_io::chosen_isa()?;
         let misfit = || InputError::Invalid(format!("{} is not a model that this task takes", about.name));
         Ok(match (self, model) {
             (Task::LabelGrid(config), Opened::Grid(grid)) => Box::new(Labeling::new(grid, *config)?.with_isa(isa)),
+            (Task::UpdateGrid(update), Opened::Grid(grid)) => {
+                Box::new(update.program(Labeling::new(grid, update.config)?.with_isa(isa), fetch)?)
+            }
             (Task::LearnScenes(config), Opened::Scenes(scenes)) => {
-                Box::new(Learning::new(scenes, about.survey()?.plan(), config, isa)?)
+                Learning::new(scenes, about.survey()?.plan(), config, isa)?.into_program()
             }
             (Task::GridMarginals(config), Opened::Grid(grid)) => {
                 let in_units = config.in_units(about.fraction_bits)?;
                 about.check_temperature(&*grid, config.temperature)?;
-                Box::new(Marginals::new(grid, in_units, isa)?.with_holes(about.map.has_holes))
+                Marginals::new(grid, in_units, isa)?.with_holes(about.map.has_holes).into_program()
             }
             (Task::LabelGraph(config), Opened::Graph(graph)) => {
-                Box::new(regions::Labeling::new(graph, *config)?.excusing(|wait| seamline_io::pulse::excused(wait)))
+                regions::labeling(graph, *config, |wait| seamline_io::pulse::excused(wait))?
             }
             (Task::GraphMarginals(config), Opened::Graph(graph)) => Box::new(regions::Marginals::new(graph, *config)?),
             (Task::LearnGraph(config), Opened::Graph(graph)) => match &about.form {

@@ -5,7 +5,7 @@ use seamline_model::{InputError, LABELS_MAX, Round};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::training::Schedule;
+use crate::training::{Schedule, TURNS_MAX};
 
 /// With no more classes than this, a pixel's scores are cheap enough for many features.
 pub const FEW_LABELS: usize = 32;
@@ -22,6 +22,15 @@ const MANY_SCORES: u64 = 1 << 28;
 const SCORES_IN_FLIGHT: u64 = 1 << 35;
 /// A longer lag would hide no more, since a tile waits for its neighbours too.
 const LONG_LAG: Round = 12;
+
+/// Tiles take turns so that a round has about so many annotated pixels.
+const PIXELS_IN_A_TURN: u64 = 200_000;
+/// With few labels, and with many, that pays from so many turns on.
+const TURNS_MIN: [u32; 2] = [8, 2];
+/// No step from a sample of the tiles reaches a tighter tolerance.
+const TURNS_TOLERANCE_MIN: f64 = 0.002;
+/// From so many annotated pixels on, a round has enough tiles even if they are large.
+const PIXELS_FOR_LARGE_TILES: u64 = 1 << 26;
 
 /// What training makes as small as it can.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +61,9 @@ pub struct LearnConfig {
     pub tile: Option<u64>,
     /// The rounds from a gradient to the weights that follow from it, if not what suits the data.
     pub lag: Option<Round>,
+    /// Each tile of a scene is awake in one of so many rounds, if not as many as suit the data.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub turns: Option<u32>,
     /// The sweeps of inference in each round. A sweep is a pass forward and one back.
     pub sweeps: u32,
     /// How many windows features are taken over, if not as many as suit the bands and the classes.
@@ -78,6 +90,7 @@ impl Default for LearnConfig {
             max_rounds: 200,
             tile: None,
             lag: None,
+            turns: None,
             sweeps: 1,
             windows: None,
             regularisation: 1.0,
@@ -116,7 +129,7 @@ impl LearnConfig {
     /// must outlast it. But each step in the weights takes a lag of rounds. So the lag is long only where many machines
     /// and short rounds are to be expected, and where the messages need those rounds anyway. It changes the weights, so
     /// it may follow from nothing but the data.
-    pub(crate) fn lag_for(&self, pixels: u64) -> Round {
+    fn lag_for(&self, pixels: u64) -> Round {
         self.lag.unwrap_or(match pixels.saturating_mul(self.labels as u64) {
             ..FEW_SCORES => 2,
             scores @ MANY_SCORES.. if self.labels > FEW_LABELS => {
@@ -124,6 +137,19 @@ impl LearnConfig {
             }
             _ => LAG,
         })
+    }
+
+    /// The same with the objective, the turns, the tile size and the lag that suit scenes with so many annotated pixels.
+    pub(crate) fn settled_for(&self, pixels: u64) -> LearnConfig {
+        let needs_all = self.learn_penalty || (self.tolerance > 0.0 && self.tolerance < TURNS_TOLERANCE_MIN);
+        let suitable = (pixels / PIXELS_IN_A_TURN).min(TURNS_MAX.into()) as u32;
+        let pays = !needs_all && suitable >= TURNS_MIN[usize::from(self.labels > FEW_LABELS)];
+        let turns = self.turns.or(pays.then_some(suitable));
+        let (tile, lag) = match turns {
+            None | Some(1) => (self.tile(), self.lag_for(pixels)),
+            _ => (self.tile.unwrap_or(if pixels < PIXELS_FOR_LARGE_TILES { 64 } else { 128 }), self.schedule().lag),
+        };
+        LearnConfig { objective: Some(self.objective()), tile: Some(tile), lag: Some(lag), turns, ..self.clone() }
     }
 
     /// The schedule, with the ordinary lag unless one was chosen.
@@ -139,6 +165,11 @@ impl LearnConfig {
             ((2..=LABELS_MAX).contains(&labels), format!("--labels is {labels}; give 2 to {LABELS_MAX} classes")),
             (self.tile() > 0, "the tile size must be at least 1".into()),
             ((1..=10_000).contains(&self.sweeps), "give 1 to 10000 sweeps".into()),
+            ((1..=TURNS_MAX).contains(&self.turns.unwrap_or(1)), format!("give 1 to {TURNS_MAX} turns")),
+            (
+                self.turns <= Some(1) || !self.learn_penalty,
+                "--learn-penalty needs all tiles awake; leave out --turns".into(),
+            ),
             (self.windows <= Some(WINDOWS_MAX), format!("give 0 to {WINDOWS_MAX} windows")),
             ((1e-6..=1e6).contains(&self.regularisation), "give a regularisation from 1e-6 to 1e6".into()),
             (

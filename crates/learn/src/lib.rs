@@ -18,6 +18,7 @@
 //! | `graphs` | The same for region graphs: [`GraphWeights`], [`GraphPlan`] and [`GraphLearning`] |
 //! | `confusion` | Accuracy and IoU on held-out scenes |
 //! | `evaluation` | Those and the quality of borders, for a map of any size |
+//! | `workers` | The threads that a survey is lent |
 //! | `matrix` | Products and eigenvectors, with the same bits on every processor |
 
 #![forbid(unsafe_code)]
@@ -41,16 +42,18 @@ mod training;
 mod units;
 mod weighted;
 mod weights;
+mod workers;
 
 pub use classes::Linear;
 pub use config::{LearnConfig, Objective};
 pub use confusion::Confusion;
 pub use evaluation::{ClassScores, Counts, LabelWindow, PatchCounter, Scores};
 pub use features::{Band, Contrast, Recipe};
-pub use gate::{Familiarity, Gate};
+pub use gate::{Familiarity, Gate, WrongTones};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use problem::{Problem, Warm};
 pub use scenes::{Learning, Plan};
 pub use training::Nested;
 pub use weighted::{WeightScale, forget_blocks};
 pub use weights::Weights;
+pub use workers::{OneThread, Workers};

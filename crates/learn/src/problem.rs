@@ -5,6 +5,7 @@
 //! weights that were learned for the very same problem.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use seamline_model::report::Digest;
@@ -14,6 +15,10 @@ use crate::LearnConfig;
 use crate::annotations::checked;
 use crate::evidence::AllowedClasses;
 use crate::sample::{EDGE, count_row};
+use crate::workers::{self, Workers};
+
+/// So many rows of pixels are one task.
+const BAND: usize = 8 * EDGE;
 
 /// Earlier weights that were learned for the same problem.
 pub struct Warm<W> {
@@ -34,14 +39,22 @@ pub struct Problem {
 
 impl Problem {
     /// Reads all annotations, and the pixels around them.
-    pub fn of(scenes: &[Arc<dyn Scene>], config: &LearnConfig, groups: &[Vec<Label>]) -> Result<Problem, InputError> {
+    pub fn of(
+        scenes: &[Arc<dyn Scene>],
+        config: &LearnConfig,
+        groups: &[Vec<Label>],
+        workers: &dyn Workers,
+    ) -> Result<Problem, InputError> {
         config.check()?;
         let allowed_classes = AllowedClasses::new(config.labels, groups);
         let mut shared = config.objective_digest();
         let mut annotations = vec![Digest::default(); allowed_classes.len()];
-        let mut pixels = Pixels::default();
-        for (index, scene) in scenes.iter().enumerate() {
-            near_annotations(&**scene, &allowed_classes, |rect| {
+        let tops = |index: usize| (0..scenes[index].extent().height).step_by(BAND).map(move |top| (index, top));
+        let bands: Vec<(usize, usize)> = (0..scenes.len()).flat_map(tops).collect();
+        let digests = |&(index, top): &(usize, usize)| {
+            let (scene, mut pixels) = (&scenes[index], Pixels::default());
+            let (mut shared, mut annotations) = (Digest::default(), vec![Digest::default(); allowed_classes.len()]);
+            near_annotations(&**scene, top..top + BAND, &allowed_classes, |rect| {
                 let place = [index as u64, scene.guide_bands() as u64, rect.top, rect.left, rect.width as u64];
                 let place: Vec<u8> = place.into_iter().flat_map(u64::to_le_bytes).collect();
                 scene.read(rect, &mut pixels)?;
@@ -58,7 +71,12 @@ impl Problem {
                 }
                 Ok(())
             })?;
-        }
+            Ok::<_, InputError>((shared, annotations))
+        };
+        workers::for_each(workers, &bands, digests, |_, (of_pixels, of_annotations)| {
+            shared = shared.merge(of_pixels);
+            annotations.iter_mut().zip(of_annotations).for_each(|(all, part)| *all = all.merge(part));
+        })?;
 
         // A group's annotations count for each of its members, so the order of the groups does not matter.
         let (of_classes, of_groups) = annotations.split_at(config.labels);
@@ -86,9 +104,10 @@ impl Problem {
     }
 }
 
-/// Gives `take` the windows that have annotations, and those that touch them. No annotated pixel's features reach further.
+/// Gives `take` the windows in some rows that have annotations or touch one that has. No annotated pixel's features reach further.
 fn near_annotations(
     scene: &dyn Scene,
+    rows: Range<usize>,
     allowed_classes: &AllowedClasses,
     mut take: impl FnMut(Rect) -> Result<(), InputError>,
 ) -> Result<(), InputError> {
@@ -104,9 +123,9 @@ fn near_annotations(
         }
         Ok::<_, InputError>(lefts)
     };
-    let mut above = BTreeSet::new();
-    let mut here = lefts_at(0)?;
-    for top in (0..extent.height).step_by(EDGE) {
+    let mut above = lefts_at(rows.start.wrapping_sub(EDGE))?;
+    let mut here = lefts_at(rows.start)?;
+    for top in (rows.start..rows.end.min(extent.height)).step_by(EDGE) {
         let below = lefts_at(top + EDGE)?;
         above.extend(here.iter().chain(&below));
         for &left in above.range(..extent.width) {
@@ -121,10 +140,16 @@ fn near_annotations(
 /// Which pixels have data, and the values of those.
 fn bytes_of(pixels: &Pixels) -> Vec<u8> {
     let mut bytes: Vec<u8> = pixels.valid.iter().map(|&is_valid| u8::from(is_valid)).collect();
-    let each = pixels.values.chunks_exact(pixels.values.len() / pixels.valid.len());
-    for (values, _) in each.zip(&pixels.valid).filter(|(_, is_valid)| **is_valid) {
-        // Adding 0 makes -0 into 0, as a file's offset would.
-        bytes.extend(values.iter().flat_map(|value| (value + 0.0).to_le_bytes()));
+    let mut values = Vec::with_capacity(pixels.values.len());
+    let row = pixels.values.len() / pixels.valid.len();
+    let mut rest = &pixels.values[..];
+    for run in pixels.valid.chunk_by(|a, b| a == b) {
+        let own = rest.split_off(..run.len() * row).expect("each pixel has its values");
+        if run[0] {
+            // Adding 0 makes -0 into 0, as a file's offset would.
+            values.extend(own.iter().map(|value| (value + 0.0).to_le_bytes()));
+        }
     }
+    bytes.extend_from_slice(values.as_flattened());
     bytes
 }

@@ -1,8 +1,8 @@
 //! The [`Grid`] that weights make of an image.
 //!
-//! A solver reads a few rows at a time. Without windows, their scores are made right into its patch. With them a feature
-//! looks up to 40 pixels around, so scores are made in square blocks, and a thread keeps those of its tile until it is
-//! told to [forget](forget_blocks) them.
+//! Scores are made as [planes](Planes), a square of pixels at a time, with pixels in the lanes. A feature looks up
+//! to 40 pixels around. So for a reader that wants only a few rows at a time, a thread keeps the squares of its tile
+//! until it is told to [forget](forget_blocks) them.
 //!
 //! Weights that correct a network are blended with its own scores, and their edges with weak ones, by the [trust](crate::gate):
 //!
@@ -14,13 +14,16 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Remainders, Steps, TOP, power_of_two};
-use seamline_model::{Grid, Image, InputError, Isa, Patch, Rect, Shape, TileId, Tiling};
+use seamline_model::planes::{
+    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Scores, Value, Values, blocks_of, flags_of, holes_of, raise, square,
+};
+use seamline_model::{EDGE_UNITS_MAX, OFFSET_BITS, Planes, Remainders, Steps, TOP, power_of_two, vectorised};
+use seamline_model::{Grid, Image, InputError, Isa, Label, Patch, Rect, Shape, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 
-use crate::features::Features;
+use crate::features::{Layer, Squares, forget_squares};
 use crate::gate::{Gate, Trust};
-use crate::matrix::{Strided, multiply, padded};
+use crate::matrix::padded;
 use crate::weights::Weights;
 
 /// The most that the largest penalty of a table usually becomes, and a strength without one. Both are exact in an `f32`.
@@ -37,8 +40,8 @@ const COARSE_EDGE_MAX: [f64; 2] = [1819.0, 1691.0];
 const COARSE_BITS_MAX: i32 = 9;
 /// No score is lower there.
 const SCORE_MIN: f32 = -(i16::MAX as f32);
-/// So many pixels' scores are made at once, and are rounded while they are still in the nearest cache.
-const BATCH: usize = 12;
+/// Adding this leaves a whole number in a float's low bits. Unlike a cast, that is vectorised.
+const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
 /// A thread keeps the blocks of a square this wide.
 const KEPT_EDGE: u64 = 256;
 
@@ -50,6 +53,7 @@ thread_local! {
 /// Frees what this thread keeps of any [grid](Weights::grid). That memory is counted only while a tile is at work.
 pub fn forget_blocks() {
     KEPT.take();
+    forget_squares();
 }
 
 /// How the numbers of a [grid](Weights::grid) are rounded.
@@ -63,7 +67,7 @@ pub enum WeightScale {
 
 impl WeightScale {
     /// The score that stands for 0, which is each pixel's best.
-    pub fn zero(self) -> i16 {
+    fn zero(self) -> i16 {
         if self == WeightScale::Coarse { 0 } else { TOP }
     }
 }
@@ -83,8 +87,10 @@ struct Weighted {
     steps: f64,
     score_shift: u32,
     remainders: Remainders,
-    /// `[feature][label]`.
-    matrix: Vec<f32>,
+    /// Whether pixels without data are holes.
+    has_holes: bool,
+    hidden: Layer,
+    classes: Layer,
     /// By kind, before they are rounded down: where the trust is 0, and where it is 1.
     strengths: [Vec<f64>; 2],
     trust: Option<Trust>,
@@ -161,6 +167,27 @@ impl Weights {
         scale: WeightScale,
         isa: Isa,
     ) -> Result<Arc<dyn Grid>, InputError> {
+        Ok(Arc::new(self.weighted(image, gate, scale, isa)?))
+    }
+
+    /// The same with a hole wherever the image has no data.
+    pub fn grid_with_holes(
+        &self,
+        image: Arc<dyn Image>,
+        gate: Option<&Gate>,
+        scale: WeightScale,
+        isa: Isa,
+    ) -> Result<Arc<dyn Grid>, InputError> {
+        Ok(Arc::new(Weighted { has_holes: true, ..self.weighted(image, gate, scale, isa)? }))
+    }
+
+    fn weighted(
+        &self,
+        image: Arc<dyn Image>,
+        gate: Option<&Gate>,
+        scale: WeightScale,
+        isa: Isa,
+    ) -> Result<Weighted, InputError> {
         let invalid = |why| InputError::Invalid(format!("{} {why}", image.name()));
         if !self.is_sound() || gate.is_some_and(|gate| !gate.fits(&self.recipe, self.classes.len())) {
             return Err(invalid("came with weights that do not fit each other; submit it again"));
@@ -192,12 +219,14 @@ impl Weights {
             },
             WeightScale::Coarse => Remainders::default(),
         };
-        Ok(Arc::new(Weighted {
+        Ok(Weighted {
             scale,
+            has_holes: false,
             steps: power_of_two(bits.scores),
             score_shift: (bits.edges - bits.scores) as u32,
             remainders,
-            matrix: self.layout().matrix(&self.vector()),
+            hidden: self.recipe.hidden_layer(),
+            classes: self.class_layer(),
             strengths: by_trust,
             trust: gate.map(|gate| gate.over(&image, isa)),
             gain: gate.and_then(|gate| gate.fallback.as_ref()).map(|fallback| fallback.gain),
@@ -207,13 +236,21 @@ impl Weights {
             image,
             blocks,
             isa,
-        }))
+        })
     }
 
     /// The memory that reading a [grid](Weights::grid) takes on each thread.
     pub fn reading_bytes(&self) -> u64 {
         let kept = if self.recipe.windows > 0 { KEPT_EDGE * KEPT_EDGE } else { 0 };
-        kept * (2 * self.classes.len() as u64 + 9) + self.recipe.bytes(self.block(), self.block())
+        let made = self.block() * (self.block() + 2 * SIDE as u64) * Planes::pixel_bytes_max::<f32>(self.classes.len());
+        kept * (2 * self.classes.len() as u64 + 9) + made + self.recipe.bytes(self.block(), self.block())
+    }
+
+    fn class_layer(&self) -> Layer {
+        let (matrix, labels, features) =
+            (self.layout().matrix(&self.vector()), self.classes.len(), self.recipe.features());
+        let weight = |label: usize, feature: usize| matrix[feature * padded(labels) + label];
+        Layer::new(features, weight, (0..labels).map(|label| weight(label, features)).collect(), f32::MIN)
     }
 
     fn block(&self) -> u64 {
@@ -246,18 +283,27 @@ struct Shares {
     rect: Rect,
 }
 
-/// Turns one pixel's learned scores into the model's. The weights only rearrange the classes that they have learned,
+/// Turns the learned scores of a square into the model's. The weights only rearrange the classes that they have learned,
 /// so one that was never annotated wins just where the network says so.
 #[inline(always)]
-fn blend(scores: &mut [f32], gain: f32, network: &[f32], is_learned: &[bool], trust: f32) {
-    let best = |scores: &[f32]| {
-        let learned = scores.iter().zip(is_learned);
-        learned.fold(f32::MIN, |best, (&score, &is_learned)| if is_learned && score > best { score } else { best })
-    };
-    let (our_best, its_best) = (best(scores), best(network));
-    for ((score, &given), &is_learned) in scores.iter_mut().zip(network).zip(is_learned) {
-        let corrected = if is_learned { its_best + gain * (*score - our_best) } else { given };
-        *score = given + trust * (corrected - given);
+fn blend(
+    scores: &mut [Plane<f32>],
+    gain: f32,
+    network: &[Plane<f32>],
+    is_learned: &[bool],
+    (trust, valid): (&Plane<u8>, &Plane<bool>),
+) {
+    let (mut our_best, mut its_best) = ([f32::MIN; AREA], [f32::MIN; AREA]);
+    for label in (0..is_learned.len()).filter(|&label| is_learned[label]) {
+        raise(&mut our_best, &scores[label]);
+        raise(&mut its_best, &network[label]);
+    }
+    for ((scores, given), &is_learned) in scores.iter_mut().zip(network).zip(is_learned) {
+        for i in 0..AREA {
+            let corrected = if is_learned { its_best[i] + gain * (scores[i] - our_best[i]) } else { given[i] };
+            let blended = finite(given[i] + f32::from(trust[i]) / 255.0 * (corrected - given[i]));
+            scores[i] = if valid[i] { blended } else { scores[i] };
+        }
     }
 }
 
@@ -282,68 +328,124 @@ impl Weighted {
         if self.gain.is_none() {
             return kinds.iter().map(|&kind| learned.get(usize::from(kind)).map_or(0, |&units| units as u32)).collect();
         }
-        let mut strengths = Vec::with_capacity(kinds.len());
-        for (y, row) in (part.top..).zip(kinds.chunks_exact(part.width + right as usize)) {
-            strengths.extend((part.left..).zip(row).map(|(x, &kind)| {
-                let Some(&weak) = weak.get(usize::from(kind)) else { return 0 };
-                let trust =
-                    shares.trust[index(shares.rect, y, x)].min(shares.trust[index(shares.rect, y - down, x - right)]);
-                let learned = learned[usize::from(kind)];
-                (weak + f64::from(trust) / 255.0 * (learned - weak)).min(weak.max(learned)) as u32
-            }));
-        }
+        let by_kind = |units: &[f64]| std::array::from_fn::<_, 256, _>(|kind| units.get(kind).copied().unwrap_or(0.0));
+        let (weak, learned, width) = (by_kind(weak), by_kind(learned), part.width + right as usize);
+        let (mut strengths, mut trusts) = (vec![0; kinds.len()], vec![0; width]);
+        let (mut weaks, mut learneds) = (vec![0.0; width], vec![0.0; width]);
+        // An edge that leaves the image has no kind.
+        let (first, end) =
+            (part.left.max(shares.rect.left + right), (part.left + width as u64).min(shares.rect.right()));
+        let rows = (part.top..).zip(kinds.chunks_exact(width).zip(strengths.chunks_exact_mut(width)));
+        vectorised!(self.isa, _S => for (y, (kinds, strengths)) in rows {
+            if y < shares.rect.top + down || y >= shares.rect.bottom() || first >= end {
+                continue;
+            }
+            let ends = |y: u64, x: u64| &shares.trust[index(shares.rect, y, x)..][..(end - first) as usize];
+            let pairs = ends(y, first).iter().zip(ends(y - down, first - right));
+            trusts[(first - part.left) as usize..].iter_mut().zip(pairs).for_each(|(least, (&a, &b))| *least = a.min(b));
+            for ((&kind, own_weak), own_learned) in kinds.iter().zip(&mut weaks).zip(&mut learneds) {
+                (*own_weak, *own_learned) = (weak[usize::from(kind)], learned[usize::from(kind)]);
+            }
+            for (((strength, &trust), &weak), &learned) in strengths.iter_mut().zip(&trusts).zip(&weaks).zip(&learneds) {
+                let (mixed, most) = (weak + f64::from(trust) / 255.0 * (learned - weak), if weak > learned { weak } else { learned });
+                *strength = (if mixed < most { mixed } else { most }.floor() + NO_ROOM_FOR_FRACTIONS).to_bits() as u32;
+            }
+        });
         strengths
     }
 
-    /// Gives `take` the scores in nats of a few pixels at a time, with the row and the column of the first in `part`.
-    /// Each pixel's are padded.
-    fn multiply(&self, features: &Features, shares: &Shares, part: Rect, mut take: impl FnMut(usize, usize, &[f32])) {
-        let (lanes, bands) = (padded(self.shape().labels), self.image.bands());
-        let is_learned: Vec<bool> = self.weights.classes.iter().map(|class| !class.is_absent()).collect();
-        let mut product = vec![0.0; BATCH * lanes];
-        for y in 0..part.height {
-            let row = features.by_pixel(y);
-            for x in (0..part.width).step_by(BATCH) {
-                let product = &mut product[..BATCH.min(part.width - x) * lanes];
-                multiply(self.isa, Strided { values: &row.values[x..], ..row }, &self.matrix, lanes, product);
-                if let Some(gain) = self.gain {
-                    let ((given, around), (y, x)) = (&features.given, (part.top + y as u64, part.left + x as u64));
-                    let pixels = (index(*around, y, x)..).zip(&shares.trust[index(shares.rect, y, x)..]);
-                    for (scores, (at, &trust)) in product.chunks_exact_mut(lanes).zip(pixels) {
-                        if given.valid[at] {
-                            blend(scores, gain, &given.values[at * bands..], &is_learned, f32::from(trust) / 255.0);
-                        }
-                    }
-                }
-                take(y, x, product);
+    /// Gives `take` the features of each square of `part`, with its place there and the pixels without data.
+    fn each_input(&self, squares: &Squares, part: Rect, mut take: impl FnMut(Rect, &[&Plane<f32>], &Mask)) {
+        let mut units = vec![[0.0; AREA]; self.hidden.outputs()];
+        for (number, place) in blocks_of(part.height, part.width).enumerate() {
+            let mut inputs: Vec<_> = squares.inputs(number).collect();
+            if !units.is_empty() {
+                self.hidden.apply(&inputs, &mut units, self.isa);
             }
+            inputs.extend(&units);
+            let valid = &squares.valid[index(part, part.top + place.top, part.left + place.left)..];
+            take(place, &inputs, &holes_of(valid, part.width, (place.height, place.width)));
         }
     }
 
-    /// Fills the `part` of a patch that covers `rect`.
-    fn make(&self, part: Rect, patch: &mut Patch, rect: Rect) -> Result<(), InputError> {
-        let (features, labels) = (self.weights.recipe.read(&*self.image, part, self.isa)?, self.shape().labels);
-        let shares = self.shares(part)?;
-        self.multiply(&features, &shares, part, |y, x, product| {
-            let first = ((part.top - rect.top) as usize + y) * rect.width + (part.left - rect.left) as usize + x;
-            let pixels =
-                product.chunks_exact(padded(labels)).zip(patch.scores[first * labels..].chunks_exact_mut(labels));
-            self.isa.run(
-                #[inline(always)]
-                || {
-                    for (values, scores) in pixels {
-                        match self.scale {
-                            WeightScale::Fine(steps) => _ = steps.round(&values[..labels], scores),
-                            WeightScale::Coarse => round_coarsely(&values[..labels], self.steps as f32, scores),
-                        }
+    /// Gives `take` the scores in nats of each square of `part`, with its place there and its holes.
+    fn each_square(
+        &self,
+        squares: &Squares,
+        shares: &Shares,
+        part: Rect,
+        mut take: impl FnMut(Rect, &[Plane<f32>], &Mask),
+    ) {
+        let is_learned: Vec<bool> = self.weights.classes.iter().map(|class| !class.is_absent()).collect();
+        let (mut scores, mut network) = (vec![[0.0; AREA]; self.classes.outputs()], Vec::new());
+        self.each_input(squares, part, |place, inputs, holes| {
+            let (size, y, x) = ((place.height, place.width), part.top + place.top, part.left + place.left);
+            self.classes.apply(inputs, &mut scores, self.isa);
+            if let Some(gain) = self.gain {
+                let (given, around) = &squares.given;
+                vectorised!(self.isa, _S => {
+                    network.clear();
+                    for band in given.values.chunks_exact(around.area()).take(scores.len()) {
+                        network.push(square(&band[index(*around, y, x)..], around.width, size));
                     }
-                },
-            );
+                    let trust = square(&shares.trust[index(shares.rect, y, x)..], shares.rect.width, size);
+                    blend(&mut scores, gain, &network, &is_learned, (&trust, &flags_of(&holes.map(|row| !row))));
+                });
+            }
+            take(place, &scores, if self.has_holes { holes } else { &NO_PIXELS });
         });
-        let across = self.edges(&features.kinds[0], (0, 1), &shares, part);
-        let along = self.edges(&features.kinds[1], (1, 0), &shares, part);
-        copy_edges([&across, &along], part, patch, rect);
-        Ok(())
+    }
+
+    fn build(&self, squares: &Squares, shares: &Shares, part: Rect, builder: &mut Builder<f32>) {
+        if self.gain.is_none() {
+            return self.each_input(squares, part, |_, inputs, holes| {
+                vectorised!(self.isa, S => {
+                    self.classes.stream::<S>(inputs, #[inline(always)] |label, plane| builder.add(label as Label, plane));
+                    builder.end_block(if self.has_holes { holes } else { &NO_PIXELS });
+                });
+            });
+        }
+        self.each_square(squares, shares, part, |_, scores, holes| {
+            vectorised!(self.isa, _S => {
+                for (label, plane) in scores.iter().enumerate() {
+                    builder.add(label as Label, plane);
+                }
+                builder.end_block(holes);
+            });
+        });
+    }
+
+    /// The planes of a rectangle that is no larger than a block.
+    fn make(&self, part: Rect) -> Result<Planes, InputError> {
+        let (features, shares) = (self.weights.recipe.read_squares(&*self.image, part, self.isa)?, self.shares(part)?);
+        let labels = self.shape().labels;
+        let count = blocks_of(part.height, part.width).count() * labels;
+        let values = if let WeightScale::Fine(steps) = self.scale {
+            let mut builder = Builder::new(part.height, part.width, count);
+            self.build(&features, &shares, part, &mut builder);
+            Values::Floats(builder.finish(), steps)
+        } else {
+            let mut builder = Builder::new(part.height, part.width, count);
+            self.each_square(&features, &shares, part, |_, scores, holes| {
+                round_coarsely(scores, self.steps as f32, holes, &mut builder);
+            });
+            Values::Words(builder.finish(), self.remainders)
+        };
+        Ok(Planes {
+            rim: Default::default(),
+            scores: Scores { labels, score_shift: self.score_shift, values, isa: self.isa },
+            across: self.edges(&features.kinds[0], (0, 1), &shares, part),
+            along: self.edges(&features.kinds[1], (1, 0), &shares, part),
+        })
+    }
+
+    /// Cuts a rectangle into parts that are no larger than a block, from its own corner on.
+    fn parts(&self, rect: Rect) -> impl Iterator<Item = Rect> {
+        let side = self.weights.block() as usize;
+        let row = move |top| {
+            (rect.left..rect.right()).step_by(side).map(move |left| Rect { top, left, height: side, width: side })
+        };
+        (rect.top..rect.bottom()).step_by(side).flat_map(row).filter_map(move |part| part.intersection(rect))
     }
 
     /// Fills a patch from the blocks that this thread keeps, and makes those that it lacks.
@@ -356,8 +458,7 @@ impl Weighted {
                 if !kept.iter().any(|(_, other, _)| *other == id) {
                     kept.drain(..(kept.len() + 1).saturating_sub((KEPT_EDGE / self.weights.block()).pow(2) as usize));
                     let mut made = Patch::default();
-                    made.resize(block, labels);
-                    self.make(block, &mut made, block)?;
+                    self.make(block)?.into_patch(&mut made);
                     kept.push_back((identity.clone(), id, made));
                 }
                 let (.., made) = kept.iter().find(|(_, other, _)| *other == id).expect("it was just made");
@@ -369,12 +470,31 @@ impl Weighted {
     }
 }
 
-/// Takes a pixel's best score from all of its own, and rounds them up.
-fn round_coarsely(values: &[f32], steps: f32, scores: &mut [i16]) {
-    let best = values.iter().copied().fold(f32::MIN, f32::max);
-    for (score, value) in scores.iter_mut().zip(values) {
-        *score = ((value - best) * steps).max(SCORE_MIN).ceil() as i16;
+/// Takes each pixel's best score from all of its own, and rounds them up. A hole gets the scores that mark one.
+fn round_coarsely(scores: &[Plane<f32>], steps: f32, holes: &Mask, builder: &mut Builder<i16>) {
+    let (best, is_hole) = (bests(scores), flags_of(holes));
+    for (label, plane) in scores.iter().enumerate() {
+        let word = |i: usize| match (is_hole[i], label) {
+            (false, _) => ((plane[i] - best[i]) * steps).max(SCORE_MIN).ceil() as i16,
+            (true, 0) => 0,
+            (true, _) => i16::ABSENT,
+        };
+        builder.add(label as Label, &std::array::from_fn(word));
     }
+    builder.end_block(&NO_PIXELS);
+}
+
+fn bests(scores: &[Plane<f32>]) -> Plane<f32> {
+    let mut bests = [f32::MIN; AREA];
+    scores.iter().for_each(|plane| raise(&mut bests, plane));
+    bests
+}
+
+/// Not a number counts as the least.
+#[inline(always)]
+fn finite(score: f32) -> f32 {
+    let raised = if score > f32::MIN { score } else { f32::MIN };
+    if raised < f32::MAX { raised } else { f32::MAX }
 }
 
 impl Grid for Weighted {
@@ -409,17 +529,14 @@ impl Grid for Weighted {
     fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
         let labels = self.shape().labels;
         let mut costs = vec![0.0; rect.area() * labels];
-        // Only the features of one block are counted in `reading_bytes`.
-        for block in self.blocks.covering(rect).map(|id| self.blocks.rect(id)) {
-            let part = block.intersection(rect).expect("the block meets the rectangle");
-            let features = self.weights.recipe.read(&*self.image, part, self.isa)?;
-            self.multiply(&features, &self.shares(part)?, part, |y, x, product| {
-                let first = ((part.top - rect.top) as usize + y) * rect.width + (part.left - rect.left) as usize + x;
-                let pixels = product.chunks_exact(padded(labels)).map(|values| &values[..labels]);
-                for (values, costs) in pixels.zip(costs[first * labels..].chunks_exact_mut(labels)) {
-                    let best = f64::from(values.iter().copied().fold(f32::MIN, f32::max));
-                    for (cost, &value) in costs.iter_mut().zip(values) {
-                        *cost = (best - f64::from(value)) * self.steps;
+        for part in self.parts(rect) {
+            let features = self.weights.recipe.read_squares(&*self.image, part, self.isa)?;
+            self.each_square(&features, &self.shares(part)?, part, |place, scores, _| {
+                let best = bests(scores);
+                for (y, x) in (0..place.height).flat_map(|y| (0..place.width).map(move |x| (y, x))) {
+                    let pixel = index(rect, part.top + place.top + y as u64, part.left + place.left + x as u64);
+                    for (cost, plane) in costs[pixel * labels..].iter_mut().zip(scores) {
+                        *cost = (f64::from(best[y * SIDE + x]) - f64::from(plane[y * SIDE + x])) * self.steps;
                     }
                 }
             });
@@ -436,14 +553,29 @@ impl Grid for Weighted {
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        if self.weights.recipe.windows == 0 {
+            return Planes::read_patch(self, rect, patch);
+        }
         patch.resize(rect, self.shape().labels);
-        if self.weights.recipe.windows > 0 {
-            return self.copy_from_blocks(patch, rect);
-        }
-        for block in self.blocks.covering(rect).map(|id| self.blocks.rect(id)) {
-            self.make(block.intersection(rect).expect("the block meets the rectangle"), patch, rect)?;
-        }
+        self.copy_from_blocks(patch, rect)
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        planes.scores = Scores::default();
+        let parts =
+            self.parts(rect).map(|part| Ok((part, self.make(part)?))).collect::<Result<Vec<_>, InputError>>()?;
+        let sources: Vec<_> = parts.iter().map(|(part, planes)| (*part, planes)).collect();
+        planes.gather(rect, &sources).expect("all parts are of one kind");
         Ok(())
+    }
+
+    fn plane_bytes(&self) -> u64 {
+        // Each part has edges of its own until they are gathered.
+        Planes::pixel_bytes_max::<f32>(self.shape().labels + 2)
+    }
+
+    fn expect(&self, rect: Rect) {
+        self.image.expect(rect.grown(self.weights.recipe.margin() as u64, self.image.extent()));
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crate::InputError;
 use crate::codec::Codec;
 use crate::controller::{self, Policy, Sum};
-use crate::program::{self, Decision, Needs, Program, Record, Round, TileId};
+use crate::program::{self, Decision, Effort, Needs, Program, Record, Round, TileId};
 
 /// Whatever implements this is a [`Program`], whose documentation states the rules that these methods keep.
 ///
@@ -35,6 +35,16 @@ pub trait Algorithm: Send + Sync + Sized {
 
     /// See [`Program::advance`].
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError>;
+
+    /// See [`Program::effort`].
+    fn effort(&self, _turn: Turn<'_, Self>) -> Effort {
+        Effort::Unknown
+    }
+
+    /// See [`Program::likely_end`].
+    fn likely_end(&self) -> Option<Round> {
+        None
+    }
 
     /// See [`Program::expect`].
     fn expect(&self, _tile: TileId, _round: Round) {}
@@ -126,6 +136,14 @@ impl<A: Algorithm> Program for A {
 
     fn advance(&self, turn: program::Turn<'_>) -> Result<Option<program::Step>, InputError> {
         Ok(Algorithm::advance(self, Turn::decode(turn))?.map(Step::<A>::encode))
+    }
+
+    fn effort(&self, turn: program::Turn<'_>) -> Effort {
+        Algorithm::effort(self, Turn::decode(turn))
+    }
+
+    fn likely_end(&self) -> Option<Round> {
+        Algorithm::likely_end(self)
     }
 
     fn expect(&self, tile: TileId, round: Round) {

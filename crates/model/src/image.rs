@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use crate::{InputError, Label, Rect};
+use crate::planes::transpose;
+use crate::{InputError, Isa, Label, Rect, vectorised};
 
 /// The annotation of a pixel that nobody labeled.
 pub const UNLABELED: Label = 255;
@@ -23,6 +24,13 @@ impl Pixels {
     pub fn resize(&mut self, rect: Rect, bands: usize) {
         self.values.resize(rect.area() * bands, 0.0);
         self.valid.resize(rect.area(), true);
+    }
+
+    /// Fills others of the same size with them, in the order `[bands][height][width]`.
+    pub fn by_bands(self, bands: usize, others: &mut Pixels, isa: Isa) {
+        let (area, into) = (self.valid.len(), &mut others.values[..]);
+        vectorised!(isa, S => transpose::<S, f32>((&self.values, bands), (into, area), area, bands));
+        others.valid = self.valid;
     }
 }
 
@@ -52,6 +60,15 @@ pub trait Image: Send + Sync {
 
     /// Fills `pixels` with those of `rect`, which lies inside the image.
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;
+
+    /// The same with the values in the order `[bands][height][width]`.
+    fn read_bands(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        let (bands, mut together) = (self.bands(), Pixels::default());
+        self.read(rect, &mut together)?;
+        pixels.resize(rect, bands);
+        together.by_bands(bands, pixels, Isa::best());
+        Ok(())
+    }
 }
 
 /// An image with annotations, to learn from or to be scored against.

@@ -6,6 +6,7 @@
 //! | [`algorithm`], [`controller`] | The typed layer that solvers implement, and what ends and reports their jobs |
 //! | `lockstep` | The plainest way to run one |
 //! | `grid`, `dense`, `tiling` | The grid model, one that is held in memory, and its tiles |
+//! | [`planes`] | A grid's values as solvers get them, and the quantiser that makes words of them |
 //! | [`graph`] | The region graph, and its pieces |
 //! | `image` | Features and annotations, to learn from |
 //! | [`codec`], [`report`] | The bytes of records, and the events that clients see |
@@ -32,12 +33,12 @@ mod tiling;
 mod wrapper;
 
 pub use dense::DenseGrid;
-pub use grid::{EDGE_COST_MAX, EDGE_UNITS_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Rect, Shape};
-pub use grid::{KNEE, MARKED, OFFSET_BITS, Remainders, SCORE_SHIFT_MAX, STRETCHED_BITS, Steps, TOP};
-pub use grid::{curve, in_offset_units, out_of_reach, power_of_two};
+pub use grid::{EDGE_COST_MAX, EDGE_UNITS_MAX, Grid, InputError, LABELS_MAX, Label, Patch, Planes, Rect, Shape};
+pub use grid::{KNEE, MARKED, OFFSET_BITS, Remainders, SCORE_SHIFT_MAX, STRETCHED_BITS, Side, Steps, TOP};
+pub use grid::{curve, in_offset_units, out_of_reach, planes, power_of_two};
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use lockstep::{Lockstep, inbox};
-pub use program::{Decision, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
+pub use program::{Decision, Effort, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
 pub use simd::{Isa, Level};
-pub use tiling::{Side, Tiling};
+pub use tiling::Tiling;
 pub use wrapper::{Wrapped, Wrapper};

@@ -103,6 +103,24 @@ pub struct Step<Saved = Record, State = Bytes, Sums = Bytes> {
     pub transient_sums: Sums,
 }
 
+/// What a tile's round will take, as far as that can be told without its input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effort {
+    /// The program never says, of any tile.
+    Unknown,
+    /// The tile is sure to sleep, and need not be asked.
+    Asleep,
+    /// Its step is sure to change nothing, so it need not be asked before the next round.
+    Waiting,
+    /// It may be awake.
+    Awake {
+        /// A guess at one core's time. Only its proportion to other tiles' matters.
+        micros: u32,
+        /// Whether it will read the model, and so is to be [expected](Program::expect).
+        reads: bool,
+    },
+}
+
 /// What follows from a round's merged partial sums.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decision {
@@ -179,7 +197,24 @@ pub trait Program: Send + Sync {
     /// A sleeping tile goes on sleeping until its inbox or the directive changes, so it need not be asked till then.
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError>;
 
-    /// Says that a tile will probably be asked next, so that a disk can start on its input. It changes no result.
+    /// [Advances](Program::advance) the first few of some tiles that have little to do, if that is cheaper than one by one.
+    /// It stops before any that fails.
+    fn advance_some(&self, _turns: &[Turn<'_>]) -> Vec<Option<Step>> {
+        Vec::new()
+    }
+
+    /// The round with which most such jobs end, so that work beyond it would probably be wasted.
+    fn likely_end(&self) -> Option<Round> {
+        None
+    }
+
+    /// What [`Program::advance`] would take, by which work is shared out. It is quick, and does not read the model.
+    fn effort(&self, _turn: Turn<'_>) -> Effort {
+        Effort::Unknown
+    }
+
+    /// Says that a tile will probably be asked within a second or so, so that its input can be fetched. Tiles are
+    /// announced in the order of their turns. It does not block, and changes no result.
     fn expect(&self, _tile: TileId, _round: Round) {}
 
     /// Says how much the node spares for [decoded input](Needs::cache_bytes), over all its jobs. It changes no result.

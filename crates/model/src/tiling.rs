@@ -5,40 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Grid, InputError, LABELS_MAX, Rect, Shape, TileId};
-
-/// A side of a rectangle.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
-pub enum Side {
-    Left,
-    Top,
-    Right,
-    Bottom,
-}
-
-impl Side {
-    /// All four, in the order of their discriminants.
-    pub const ALL: [Side; 4] = [Side::Left, Side::Top, Side::Right, Side::Bottom];
-
-    /// The side of the neighbour that touches this one.
-    #[inline]
-    pub fn opposite(self) -> Side {
-        Side::ALL[(self as usize + 2) % 4]
-    }
-
-    /// Whether the rectangle's own pixel is the first end of each edge across this side.
-    #[inline]
-    pub fn is_first(self) -> bool {
-        matches!(self, Side::Right | Side::Bottom)
-    }
-
-    /// Whether this side runs from top to bottom.
-    #[inline]
-    pub fn is_upright(self) -> bool {
-        matches!(self, Side::Left | Side::Right)
-    }
-}
+use crate::{Grid, InputError, LABELS_MAX, Rect, Shape, Side, TileId};
 
 /// The tiles of a grid. Those of the last row and column may be smaller.
 ///

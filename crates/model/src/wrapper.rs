@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
+use crate::{Decision, Effort, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
 
 /// Whatever implements this becomes a [`Program`] in a [`Wrapped`], with the tiles of its [inner](Wrapper::inner) one.
 /// It writes only the methods that it changes, and the others are passed on.
@@ -18,6 +18,21 @@ pub trait Wrapper: Send + Sync {
     /// See [`Program::advance`].
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         self.inner().advance(turn)
+    }
+
+    /// See [`Program::advance_some`]. It is not passed on, which would pass by [`Wrapper::advance`].
+    fn advance_some(&self, _turns: &[Turn<'_>]) -> Vec<Option<Step>> {
+        Vec::new()
+    }
+
+    /// See [`Program::likely_end`].
+    fn likely_end(&self) -> Option<Round> {
+        self.inner().likely_end()
+    }
+
+    /// See [`Program::effort`].
+    fn effort(&self, turn: Turn<'_>) -> Effort {
+        self.inner().effort(turn)
     }
 
     /// See [`Program::expect`].
@@ -69,6 +84,18 @@ impl<W: Wrapper> Program for Wrapped<W> {
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
         self.0.advance(turn)
+    }
+
+    fn advance_some(&self, turns: &[Turn<'_>]) -> Vec<Option<Step>> {
+        self.0.advance_some(turns)
+    }
+
+    fn likely_end(&self) -> Option<Round> {
+        self.0.likely_end()
+    }
+
+    fn effort(&self, turn: Turn<'_>) -> Effort {
+        self.0.effort(turn)
     }
 
     fn expect(&self, tile: TileId, round: Round) {

@@ -37,7 +37,7 @@ async fn pair() -> (Arc<net::Links>, Address, UnboundedReceiver<Bytes>) {
     let routes = net::routes("bench", move |packet, _| deliver.send(packet).map_err(|error| error.to_string()));
     let identity = trust::Credentials::generate().identity(&[]).unwrap();
     tokio::spawn(net::serve(listener, identity.clone(), routes, Arc::default(), u64::MAX));
-    (net::Links::new("bench", identity.client, Arc::default()), address, arrivals)
+    (net::Links::new("bench", Default::default(), identity.client, Arc::default()), address, arrivals)
 }
 
 /// Microseconds a packet, one at a time, so that no two share a system call.

@@ -8,6 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use seamline_protocol::Role;
 use serde::{Deserialize, Serialize};
 
 /// etcd lets a voter go only while three are left.
@@ -22,6 +23,10 @@ pub struct NodeConfig {
     pub name: String,
     /// The failure domain. Replicas of a shard go to distinct machines.
     pub machine: String,
+    /// What the cluster may count on it for.
+    pub role: Role,
+    /// The URL of the cluster's object store, if it has one.
+    pub store: Option<String>,
     /// Where it listens. One port serves both peers (gRPC) and clients (HTTP).
     pub listen: SocketAddr,
     /// The `host:port` at which the others reach it.
@@ -85,4 +90,7 @@ pub struct Member {
     pub name: String,
     /// Its `host:port`.
     pub address: String,
+    /// What the cluster may count on it for.
+    #[serde(default)]
+    pub role: Role,
 }

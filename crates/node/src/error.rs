@@ -41,23 +41,11 @@ pub enum Error {
 }
 
 impl Error {
-    /// How a node begins to say that it cannot check a token until it has heard a leader.
-    pub(crate) const UNCHECKED_TOKEN: &str = "this node has not yet heard whether that token is good";
-
-    /// What a node says while a read has stalled.
-    pub(crate) const STALLED_INPUT: &str = "the input does not answer: a read of it hangs";
-
-    /// How a painter begins to say that it cannot read the model, though another node might, or this one later.
-    pub(crate) const MODEL_OUT_OF_REACH: &str = "a node cannot read the job's model";
-
-    /// What a node's child adds to a complaint that others' files have caused.
-    pub(crate) const BUSY: &str = "once other files have been opened";
-
     /// A file that could not be opened only because the node was busy must not be refused for good. Call this under the pulse
     /// of the attempt, once that has released its memory.
     pub(crate) fn unless_busy(self) -> Error {
         match self {
-            Error::Unreadable(why) if seamline_io::memory::is_taken_by_others(&why) => Error::Unavailable(why),
+            Error::Unreadable(why) if seamline_io::memory::is_taken_by_others() => Error::Unavailable(why),
             error => error,
         }
     }
@@ -79,8 +67,14 @@ impl Error {
 }
 
 /// What a user can do about each resource that may fall short.
-#[derive(Default)]
 pub(crate) struct Remedies(pub Vec<(Resource, String)>);
+
+/// Those on a cluster.
+impl Default for Remedies {
+    fn default() -> Remedies {
+        Remedies(vec![(Resource::Memory, "Use more or larger nodes, or a smaller --tile".into())])
+    }
+}
 
 impl Remedies {
     pub fn explain(&self, shortage: &Shortage) -> String {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{Address, ClusterIdentity, Config, EtcdOp, Input, JobId, Lane, Membership, Mode, Profile};
+use seamline_protocol::{
+    Address, Attestation, ClusterIdentity, Config, EtcdOp, Input, JobId, Lane, Membership, Mode, Profile,
+};
 use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, oneshot};
@@ -80,7 +82,7 @@ impl Node {
 
         let to_peers = identity.http().build().map_err(|error| format!("cannot call other nodes: {error}"))?;
         let traffic = Arc::new(Traffic::default());
-        let links = Links::new(&config.cluster, identity.client.clone(), traffic.clone());
+        let links = Links::new(&config.cluster, config.role, identity.client.clone(), traffic.clone());
         let surroundings = Cluster {
             links: links.clone(),
             etcd: etcd.clone(),
@@ -149,6 +151,14 @@ impl Node {
         outcome
     }
 
+    /// Finishes or gives up a worker's tasks, and tells the leader that it goes. Without a leader it returns at once.
+    pub async fn hand_back(&self) {
+        if self.membership().await.leader.is_some() {
+            self.driver.leave().await;
+            tracing::info!("this node has handed back its work");
+        }
+    }
+
     async fn hand_over(&self) -> Result<(), String> {
         // The vote goes first, so that a node which cannot be rid of it works on. A recovery may give it a new one meanwhile.
         self.etcd.leave(REMIND_EVERY).await;
@@ -210,9 +220,10 @@ fn protocol_config(config: &NodeConfig, disk_bytes: u64) -> Config {
         threads: config.threads.max(1) as u32,
         memory: machine::memory_for_jobs(config.memory_bytes, OWN_MEMORY_BYTES + child_bytes),
         disk: disk_bytes,
+        role: config.role,
     };
     let usual = Config::new(profile, Mode::Cluster { replicas: config.replicas }, machine::random());
-    Config { staying_machines_min: crate::config::VOTERS_LEFT_MIN, ..usual }
+    Config { store: config.store.clone(), staying_machines_min: crate::config::VOTERS_LEFT_MIN, ..usual }
 }
 
 /// A runtime for etcd's work alone, until this is dropped. A new leader's sockets are busy for seconds with a
@@ -249,6 +260,11 @@ impl Surroundings for Cluster {
     fn etcd(&mut self, number: u64, op: EtcdOp, driver: Driver) {
         let etcd = self.etcd.clone();
         self.runtime.spawn(async move { driver.input(Input::Etcd(number, etcd.apply(&op).await)) });
+    }
+
+    fn attest(&mut self, number: u64, attestation: Attestation, driver: Driver) {
+        let Some(arbiter) = self.etcd.arbiter.clone() else { return };
+        self.runtime.spawn_blocking(move || driver.input(Input::Ruling(number, arbiter.attest(&attestation))));
     }
 
     fn opening(&mut self, job: JobId, spec: Bytes, driver: Driver) -> Box<dyn FnOnce() + Send> {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_protocol::{JobId, JobStatus, Sharing};
+use seamline_protocol::{JobId, JobStatus, SharingChange};
 
 use crate::api::{EVERYBODY, Error, JobView, ShareRequest};
 use crate::service::Service;
@@ -43,13 +43,15 @@ impl Service {
         let status = self.status_as_saved(job).await?;
         self.check_is_own(job, &status.claim.user)?;
         let users = change.applied_to(&status.sharing.users)?;
-        if status.confirmed && users == status.sharing.users {
+        if status.confirmed && users == status.sharing.users && change.remove.is_empty() {
             return Ok(status.into());
         }
         self.check_users_exist(&change.add).await?;
-        let wanted = Sharing { revision: status.sharing.revision + 1, users };
+        let withdrawn = change.remove.iter().filter(|name| *name == EVERYBODY || check_user_name(name).is_ok());
+        let wanted =
+            SharingChange { revision: status.sharing.revision + 1, users, withdrawn: withdrawn.cloned().collect() };
         let status = self.set_sharing(job, wanted.clone()).await?;
-        if status.sharing.users != wanted.users {
+        if !status.sharing.reflects(&wanted) {
             return Err(Error::Unavailable(format!("the sharing of job {job} was changed meanwhile; ask again")));
         }
         tracing::info!(%job, user = self.user.name, with = ?wanted.users, "shared");
@@ -78,7 +80,7 @@ impl ShareRequest {
             let advice = "unshare it altogether, and then share it with those who may see it";
             return Err(Error::Invalid(format!("the job is shared with everybody; {advice}")));
         }
-        if users.len() > SHARED_WITH_MAX {
+        if users.len() > SHARED_WITH_MAX && !self.add.is_empty() {
             return Err(Error::Invalid(format!("a job can be shared with {SHARED_WITH_MAX} users, or with everybody")));
         }
         Ok(users)

@@ -2,25 +2,39 @@
 
 use std::sync::Arc;
 
-use seamline_job::Blobs;
-use seamline_protocol::{Claim, Outline, Submission};
+use bytes::Bytes;
+use seamline_job::{Blobs, Source, Spec};
+use seamline_protocol::{Claim, Outline, Submission, Voids};
+use serde_json::{Value, json};
 
-use crate::api::{Description, Error, JobRequest};
+use crate::api::{Description, Error, Input, JobId, JobRequest};
+
+const NAME_CHARACTERS_MAX: usize = 80;
+
+/// A longer setting, such as a weight for each class, is cut short, since every list of jobs carries it.
+const SETTING_CHARACTERS_MAX: usize = 200;
+
+/// A submission, and the blobs of its manifests if those have only now been made.
+pub(crate) type Checked = (Submission, Vec<Bytes>);
 
 /// Opens the request's model, which finds bad input and tells what the job needs.
-pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Submission, Error> {
+pub(crate) fn submission(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Checked, Error> {
     open(request, claim, blobs).map_err(Error::unless_busy)
 }
 
-fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Submission, Error> {
+fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Checked, Error> {
     let spec = request.spec()?;
     let title = seamline_protocol::shortened(&spec.source.about().name);
     let outline = Outline::of(&*spec.program(blobs)?);
-    let blobs = spec.source.blobs().into_iter().map(str::parse).collect::<Result<_, _>>().map_err(Error::Invalid)?;
+    let blobs = spec.blobs().iter().map(|name| name.parse()).collect::<Result<_, _>>().map_err(Error::Invalid)?;
     let (shards, window) = (request.shards.map(u32::from), request.rounds_ahead.map(u32::from));
     let output = request.output.as_ref().map(|to| serde_json::to_vec(to).expect("it came as JSON").into());
     let description = serde_json::to_vec(&Description::new(&request, &spec)?).expect("it is JSON").into();
-    Ok(Submission {
+    let made = match (&request.model, &spec.source) {
+        (Input::Named(_), Source::Shared(model)) => model.manifest_blobs(),
+        _ => Vec::new(),
+    };
+    let submission = Submission {
         key: key_of(&claim, &request),
         claim,
         title,
@@ -31,10 +45,58 @@ fn open(request: JobRequest, claim: Claim, blobs: Arc<dyn Blobs>) -> Result<Subm
         shards,
         window,
         output,
-    })
+        voids: voids(&spec, outline.tiles),
+    };
+    Ok((submission, made))
+}
+
+fn voids(spec: &Spec, tiles: u32) -> Voids {
+    let about = spec.source.about();
+    let tiling = spec.task.tiling(&about).filter(|tiling| tiling.tiles() == tiles && !about.map.coverage.is_full());
+    tiling.map(|it| Voids::sample(tiles, |tile| about.map.coverage.share(it.rect(tile)) == 0.0)).unwrap_or_default()
 }
 
 /// Hashed, so that nobody can work out a key of their own that would name another user's job.
 pub(crate) fn key_of(claim: &Claim, request: &JobRequest) -> String {
     blake3::hash(format!("{}/{}", claim.user, request.key).as_bytes()).to_string()
+}
+
+impl Description {
+    fn new(request: &JobRequest, spec: &Spec) -> Result<Description, Error> {
+        if let Some(name) = &request.name {
+            check_name(name)?;
+        }
+        // A task is written as {"label_grid": {its settings}}.
+        let task = json!(spec.task);
+        let config = task.as_object().and_then(|kinds| kinds.values().next());
+        let reading = json!(request.reading);
+        let all = [Some(&reading), config].into_iter().flatten().filter_map(Value::as_object).flatten();
+        let settings = all.filter(|(_, value)| !value.is_null()).map(|(key, value)| (key.clone(), shortened(value)));
+        Ok(Description {
+            name: request.name.clone(),
+            key: request.key.clone(),
+            forget_after_seconds: request.forget_after_seconds,
+            goal: request.goal,
+            settings: settings.collect(),
+            grid: spec.task.tiling(&spec.source.about()),
+        })
+    }
+}
+
+fn check_name(name: &str) -> Result<(), Error> {
+    if !(1..=NAME_CHARACTERS_MAX).contains(&name.chars().count()) || name.chars().any(char::is_control) {
+        return Err(Error::Invalid(format!("a job's name must have 1 to {NAME_CHARACTERS_MAX} printable characters")));
+    }
+    if name.parse::<JobId>().is_ok() {
+        return Err(Error::Invalid(format!("the name {name} would be taken for a job's id; choose another")));
+    }
+    Ok(())
+}
+
+fn shortened(value: &Value) -> Value {
+    let text = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    match text.char_indices().nth(SETTING_CHARACTERS_MAX) {
+        Some((end, _)) => format!("{}...", &text[..end]).into(),
+        None => value.clone(),
+    }
 }

@@ -10,24 +10,28 @@
 //!
 //! A job's tiles are divided into groups called *shards*. All that a shard makes in a round is determined by the job,
 //! the shard and the round's number, so any node may compute anything and a duplicate is harmless. Data is pushed once,
-//! and whoever lacks it asks until it comes.
+//! and whoever knows that it lacks some asks until it comes.
 //!
-//! Each shard has one *runner*, the node that computes it, and a few *replicas*, the nodes that keep its log. The log
-//! has an *entry* for each round in which anything changed. One node of the cluster is the *leader*, and it keeps each
-//! job's *ledger*, the list of its decided rounds, in etcd.
+//! Each shard has one *runner*, the node that computes it, and a log with an *entry* for each round in which anything
+//! changed. The log is in the cluster's object store if it has one, and else on a few core nodes, its *replicas*. One
+//! node of the cluster is the *leader*, and it keeps each job's *ledger*, the list of its decided rounds, in etcd.
 //!
 //! # The commit path
 //!
 //! 1. The runner *advances* the shard's tiles by a round, and sends the borders that changed to the runners of the
 //!    neighbouring shards (`worker::runner`).
 //! 2. Once their borders of that round have come, it *seals* the round: it makes the entry (`compute::shard::seal`),
-//!    and sends that to the replicas (`worker::runner::log`). It may now begin the next round.
-//! 3. Each replica writes the entry to its disk (`log::replica`). It then tells the leader, not the runner, how far its
-//!    log reaches without a hole, and gives it the entry's *mark*: two hashes, and the shard's partial sums.
-//! 4. Once a majority of every shard's replicas have the round, the leader checks the hashes, adds up the sums, and has
-//!    the program *decide* what to report and whether to go on (`control::leader::jobs::deciding`).
+//!    and leaves that to its node's *outbox* (`log::outbox`). It may now begin the next round.
+//! 3. The entry becomes *durable*, and the leader learns its *mark*: two hashes, and the shard's partial sums.
+//!    - With a store, the node writes it there with others in a *pack* (`log::packer`), and the leader adds it to the
+//!      job's *index* (`control::leader::store`).
+//!    - Without one, a majority of the replicas write it to their disks (`log::replica`). Each tells the leader how far
+//!      its log reaches without a hole. One loop keeps them at their number (`control::leader::keeping`).
+//! 4. Once every shard's entry is durable, the leader checks the hashes, adds up the sums, and has the program *decide*
+//!    what to report and whether to go on (`control::leader::jobs::deciding`).
 //! 5. The leader adds the decision to the ledger, by a compare-and-swap on the key of etcd that names the leader
-//!    (`control::leader::commit`). This is the commit point. The round is now *saved*, and clients may see it.
+//!    (`control::leader::commit`). This is the commit point. A cluster with a store notes it there too
+//!    (`job::attestation`). The round is now *saved*, and clients may see it.
 //!
 //! A large decision, such as new weights in learning, has one more step before the fifth. Its bulk goes to the nodes'
 //! disks instead of the ledger, and as many machines must have it as it takes to save a shard's round
@@ -55,7 +59,7 @@
 //! | `compute` | Advancing a shard by a round, as a pure function |
 //! | `transport` | Messages, and their packets |
 //! | `runtime` | A node's clock, its queue of outputs, its disk, and what it knows of the cluster |
-//! | `log` | The replicas that a node keeps, and uploaded input |
+//! | `log` | Saving and loading entries, the replicas that a node keeps, and uploaded input |
 //! | `worker` | The shards that a node runs: scheduling, spilling to disk, and lending tiles to idle nodes |
 //! | `control` | The election, each node's session, and the leader |
 //! | `gateway` | Clients' requests, at any node |
@@ -92,10 +96,11 @@ pub use control::audit::audit_etcd;
 pub use control::former::{FormerFiles, Records};
 pub use control::leader::RECORD_PREFIXES;
 pub use control::leadership::{EtcdHealth, IDENTITY_KEY, LEADER_KEY, inherited_log_bytes};
+pub use job::attestation::{ArbiterStep, Attestation, Attested, Ruling};
 pub use job::result::{REPORTS_PREFIX, RESCUED_SHARD, shards_with_reports};
-pub use log::audit::{Holding, audit, audit_decisions, audit_mirror};
+pub use log::audit::{Holding, audit, audit_decisions, audit_mirror, audit_store};
 pub use node::Node;
-pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtcd, Output};
+pub use runtime::driver::{DiskOp, DiskReply, EtcdOp, EtcdReply, Input, MemoryEtcd, Output, StoreOp, StoreReply};
 pub use runtime::storage::epoch_of;
 pub use transport::link::Packet;
 pub use transport::message::Lane;

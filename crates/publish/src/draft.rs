@@ -2,8 +2,8 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -15,8 +15,9 @@ use crate::files::{self, Files, Metadata};
 use crate::layout::{SHARED, STAGED, suffixed};
 use crate::log::{Claim, Event, Log, Standing};
 use crate::nonce;
+use crate::placing::Receipts;
 use crate::state::{Area, Author, DraftId, Folder, Position, State, Version};
-use crate::storage::{Detail, Obstacle, Plan, Staging, Step, both};
+use crate::storage::{Detail, MANY, Obstacle, Placed, Plan, Staging, Step, both};
 
 /// How long the machines that were in the middle of a request to a store are given to end it, once their claim has been
 /// withdrawn. One that takes longer clears up after itself.
@@ -63,6 +64,17 @@ pub enum Part {
     Inner(String),
     /// One that stays where it is written, at this path in the version's own [`Folder`].
     InPlace(Area, String),
+}
+
+impl Part {
+    fn inner_suffix(&self) -> Option<String> {
+        if let Part::Inner(path) = self { Some(format!("/{path}")) } else { None }
+    }
+
+    /// Its suffix at OUT, if it has been placed there.
+    fn name_among<'a>(&self, placed: &'a Placed) -> Option<&'a String> {
+        placed.own.get(&self.inner_suffix()?)
+    }
 }
 
 /// What a commit publishes.
@@ -117,6 +129,9 @@ pub struct Draft {
     /// Whether it may have written parts, and whether it may have appended its commit.
     has_begun: Arc<AtomicBool>,
     may_be_committed: Arc<AtomicBool>,
+    /// When the last look began that has found no reason to stop writing parts.
+    open_at: Arc<Mutex<Option<Instant>>>,
+    receipts: Arc<Mutex<Receipts>>,
 }
 
 impl Draft {
@@ -130,16 +145,22 @@ impl Draft {
             claim: Claim::default(),
             source,
             has_begun: Arc::default(),
+            open_at: Arc::default(),
+            receipts: Arc::default(),
             may_be_committed: Arc::default(),
         }
     }
 
     /// Refuses, before any work, what the commit of a version with this metadata would refuse as things stand.
     pub fn check(&self, metadata: &Metadata, objection: Objection) -> Result<(), OutputError> {
-        let Log { storage, layout, tail } = &self.log;
+        let log @ Log { storage, tail, .. } = &self.log;
         let probe = || storage.obstacles(&Files::new(), &Metadata::new());
-        let found = both(storage.width(), || storage.map(&layout.out, Detail::Sizes), probe);
-        self.check_replaceable(tail, &found.map_err(|cause| self.log.refused(cause))?.0, metadata, objection)
+        let found =
+            both(storage.width(), || log.shown(tail, Detail::Sizes), probe).map_err(|cause| log.refused(cause))?;
+        self.check_replaceable(tail, &found.0, metadata, objection).or_else(|refusal| match log.with_new_placers()? {
+            Some(log) => Draft { log, ..self.clone() }.check(metadata, objection),
+            None => Err(refusal),
+        })
     }
 
     fn check_replaceable(
@@ -307,6 +328,11 @@ impl Draft {
         }
     }
 
+    pub(crate) fn place_of(&self, part: &Part) -> Place {
+        let (folder, path) = self.locate(part);
+        suffixed(&folder, &path)
+    }
+
     /// Makes the folder for a part and its like. No other machine makes any, so none brings back one that was removed.
     pub fn make_room_for(&self, part: &Part) -> Result<(), OutputError> {
         self.has_begun.store(true, SeqCst);
@@ -315,22 +341,72 @@ impl Draft {
         self.log.storage.make_folder(&folder, within).map_err(|cause| self.explain(cause))
     }
 
-    /// Writes a part of this size. It does no harm if another try has done so.
-    pub fn put(&self, part: &Part, content: &mut dyn Read, size: u64) -> Result<(), OutputError> {
-        let ((folder, path), began) = (self.locate(part), Instant::now());
-        let stored = self.log.storage.put(self.id(), &suffixed(&folder, &path), content, size);
-        stored.map_err(|cause| self.explain(cause))?;
-        if matches!(folder, Place::Url(_)) && began.elapsed() >= LATE_WRITES {
-            let (standing, state) = self.trace()?;
-            self.judge(&standing).inspect_err(|_| self.discard(&state))?;
+    /// Has the chunks among these parts [placed](crate::placing) from now on, by all who get its [ticket](Draft::ticket), if
+    /// they are many and that is safe.
+    pub fn take_free_names(&mut self, parts: &[Part], metadata: impl FnOnce() -> Metadata) -> Result<(), OutputError> {
+        let chunk = parts.iter().filter_map(Part::inner_suffix).nth(MANY - 1);
+        if let Some(chunk) = chunk.filter(|_| self.log.storage.placing().is_some()) {
+            let names = self.log.grant_names(&self.claim, &chunk, &metadata());
+            self.claim.free_names = names.map_err(|cause| self.log.failed(cause))?;
         }
         Ok(())
     }
 
-    /// The same for a chunk of a Zarr that is compressed by gzip.
+    /// Writes a part of this size. It does no harm if another try has done so.
+    pub fn put(&self, part: &Part, content: &mut dyn Read, size: u64) -> Result<(), OutputError> {
+        self.write(|| self.log.storage.put(self.id(), &self.place_of(part), content, size))
+    }
+
+    /// Makes a write, and takes it back if it has come too late for whoever has cleared up after the claim.
+    fn write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> Result<T, OutputError> {
+        let began = Instant::now();
+        let written = write().map_err(|cause| self.explain(cause))?;
+        if matches!(self.log.place(), Place::Url(_)) && began.elapsed() >= LATE_WRITES {
+            // One look serves all writes that ended before it began. A slow store must not get more requests for being slow.
+            let (ended, mut open_at) = (Instant::now(), self.open_at.lock().unwrap());
+            if open_at.is_none_or(|looked| looked <= ended) {
+                let (looked, (standing, state)) = (Instant::now(), self.trace()?);
+                if matches!(standing, Standing::Overtaken(_)) || state.withdrawn.contains(&self.id().claim.number) {
+                    let own = std::mem::take(&mut *self.receipts.lock().unwrap());
+                    self.log.take_back(&self.claim, own);
+                }
+                self.judge(&standing).inspect_err(|_| self.discard(&state))?;
+                *open_at = Some(looked);
+            }
+        }
+        Ok(written)
+    }
+
+    /// [Puts](Draft::put) a chunk of a Zarr that is compressed by gzip.
     pub fn put_chunk(&self, path: String, content: Bytes) -> Result<(), OutputError> {
-        let content = self.log.storage.sign(self.id(), content);
+        let (storage, suffix) = (&self.log.storage, format!("/{path}"));
+        let content = storage.sign(self.id(), content);
+        if let Some((store, names)) = storage.placing().zip(self.claim.free_names.as_ref()) {
+            let note = |file| self.note(Receipts([(suffix.clone(), file)].into()));
+            if self.write(|| Ok(store.place(names, &suffix, content.clone())?.map(note)))?.is_some() {
+                return Ok(());
+            }
+        }
         self.put(&Part::Inner(path), &mut &*content, content.len() as u64)
+    }
+
+    /// Those that it has for some parts.
+    pub fn receipts_for(&self, parts: &[Part]) -> Receipts {
+        let Receipts(all) = &*self.receipts.lock().unwrap();
+        let with_tag = |suffix: String| all.get(&suffix).map(|file| (suffix, file.clone()));
+        Receipts(parts.iter().filter_map(Part::inner_suffix).filter_map(with_tag).collect())
+    }
+
+    /// Takes those of another process that writes under its claim.
+    pub fn note(&self, Receipts(more): Receipts) {
+        self.receipts.lock().unwrap().0.extend(more);
+    }
+
+    /// The files at OUT, and which of them have been placed.
+    fn look_at_out(&self, state: &State) -> io::Result<(Files, Placed)> {
+        let found = self.log.storage.map(self.log.place(), Detail::Sizes)?;
+        let receipts = self.receipts.lock().unwrap().clone();
+        self.log.placed(state, &found, Some((self.id(), &receipts))).map(|placed| (found, placed))
     }
 
     /// Takes a nameless file on OUT's disk as the version's only part. If the claim has ended, the commit will say how.
@@ -355,8 +431,13 @@ impl Draft {
 
     /// Says of each part whether it has been written, by any process.
     pub fn stored(&self, parts: &[Part]) -> Result<Vec<bool>, OutputError> {
-        let found = self.find(parts, Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
-        Ok(found.iter().map(Option::is_some).collect())
+        let placed = || match self.claim.free_names {
+            Some(_) => Ok(self.look_at_out(&self.log.trace(&self.claim)?.1)?.1),
+            None => Ok(Placed::default()),
+        };
+        let found = both(self.log.storage.width(), || self.find(parts, Detail::Sizes), placed);
+        let (staged, placed) = found.map_err(|cause| self.log.failed(cause))?;
+        Ok(parts.iter().zip(staged).map(|(part, file)| file.is_some() || part.name_among(&placed).is_some()).collect())
     }
 
     /// Looks for parts, with one listing for each folder. The `detail` is for those that stay in place.
@@ -440,15 +521,15 @@ impl Draft {
             Some(Err(error)) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
             _ => Ok(()),
         };
-        let look = || both(storage.width(), || storage.map(&layout.out, Detail::Sizes), fence);
-        let (stored, (found, ())) =
+        let look = || both(storage.width(), || self.look_at_out(state), fence);
+        let (stored, ((found, placed), ())) =
             both(storage.width(), || self.find(&contents.parts, Detail::Tags), look).map_err(failed)?;
-        self.check_replaceable(state, &found, &contents.metadata, objection)?;
+        self.check_replaceable(state, &placed.hidden_from(found.clone()), &contents.metadata, objection)?;
 
         let mut moved = Step { source: SHARED.into(), ..Step::default() };
         let mut in_place = [(Area::Pieces, Files::new()), (Area::Extras, Files::new())];
         for (part, file) in contents.parts.iter().zip(stored) {
-            let Some(file) = file else {
+            let Some(file) = file.or_else(|| found.get(part.name_among(&placed)?).cloned()) else {
                 let (folder, path) = self.locate(part);
                 return Err(failed(io::Error::other(format!("its part {folder}{path} is missing"))));
             };
@@ -462,7 +543,16 @@ impl Draft {
             }
         }
         let like = contents.like.as_ref().unwrap_or(&layout.out);
-        let staging = Staging { draft: self.id(), parts: moved, metadata: &contents.metadata, found: &found, like };
+        let staging = Staging {
+            draft: self.id(),
+            parts: moved,
+            metadata: &contents.metadata,
+            found: &found,
+            like,
+            is_first: state.current.is_none(),
+            placed,
+            has_late_placers: state.placers.len() > usize::from(state.is_placer(self.id())),
+        };
         let (mut plan, stamps) = storage.plan(staging).map_err(failed)?;
         let mut folders = contents.shared.clone();
         for (area, parts) in in_place.into_iter().filter(|(_, parts)| !parts.is_empty()) {
@@ -526,8 +616,16 @@ impl Draft {
         if let Place::Url(_) = self.log.place() {
             std::thread::sleep(LATE_WRITES);
         }
+        self.unplace(&state);
         self.discard(&state);
         Ok(())
+    }
+
+    /// Its claim must be one that can never commit.
+    fn unplace(&self, state: &State) {
+        if self.claim.free_names.is_some() || state.placers.contains(&self.id().claim.number) {
+            self.log.unplace(self.id().claim);
+        }
     }
 
     /// Removes what a writer has left that shares its claim with no other. If that fails, the next commit does it.
@@ -566,9 +664,10 @@ impl Log {
         let failed = |cause| self.failed(cause);
         let is_the_jobs = |author: &Author| author.job.as_deref() == Some(job);
         let last_committed = |state: &State| state.current.as_ref().map_or(0, |it| it.draft.claim.number);
+        let first = last_committed(&self.reread().map_err(failed)?.tail).max(1);
         loop {
             let mut claims = Vec::new();
-            let tail = self.follow(last_committed(&self.tail).max(1), |record| {
+            let tail = self.follow(first, |record| {
                 if matches!(&record.event, Event::Claim { author, .. } if is_the_jobs(author)) {
                     claims.push(record.state.at);
                 }
@@ -584,6 +683,7 @@ impl Log {
             }
             // What is left costs only room, until the next commit.
             let _ = self.discard_drafts(&state, |draft| claims.contains(&draft.claim));
+            claims.iter().filter(|it| state.placers.contains(&it.number)).for_each(|&claim| self.unplace(claim));
             let is_committed = state.current.as_ref().is_some_and(|it| is_the_jobs(&it.author));
             if is_committed && state.is_pending {
                 self.settle(state).map_err(|cause| self.uninstalled(cause))?;

@@ -7,7 +7,8 @@
 //! The log's one primitive is to create the next record if it is absent. No clock takes part.
 //!
 //! 1. A writer first of all reads the log's last number. Once its request is valid, it appends a *claim*.
-//! 2. It writes its version's parts into folders of its own, from any number of machines. A part is never changed.
+//! 2. It writes its version's parts into folders of its own, or to names at OUT that no reader uses, from any number of
+//!    machines. A part is never changed.
 //! 3. If all parts are there, it appends a *commit*. **That may replace only a version whose claim it had seen.**
 //! 4. GDAL reads OUT and not our log, so the version is then *installed*: what is at OUT goes into a folder of kept
 //!    versions, and the parts take its place. Anybody may finish an install, and nobody commits before that is done.
@@ -21,6 +22,8 @@
 //! | `log` | Reading and appending records |
 //! | `upkeep` | Finishing an install, and deleting what has expired |
 //! | `draft` | One writer's way from its claim to its commit |
+//! | `placing` | Writing the chunks of a large Zarr straight to OUT |
+//! | `parent` | Reading the current version, and what the next one shares with it |
 //! | `versions` | Listing the versions, and bringing one back |
 //!
 //! `journal/a-log-beside-the-output.md` has the reasons.
@@ -33,6 +36,8 @@ mod files;
 mod layout;
 mod log;
 mod objects;
+mod parent;
+mod placing;
 mod state;
 mod storage;
 #[cfg(test)]
@@ -43,6 +48,8 @@ mod versions;
 pub use draft::{Contents, Draft, Occupant, Part, Published, Rights, Terms, Writer};
 pub use files::{AUXILIARY, Metadata};
 pub use log::{Claim, Log, Standing};
+pub use parent::Parent;
+pub use placing::Receipts;
 pub use state::{Area, Author, Folder, Position, Version};
 pub use versions::{Kept, Listed};
 

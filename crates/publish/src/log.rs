@@ -14,7 +14,7 @@ use crate::disk::{Disk, System};
 use crate::layout::{HIDDEN, Layout, number_in};
 use crate::objects::Objects;
 use crate::state::{Author, DraftId, Folder, Position, State, Version};
-use crate::storage::{Plan, Storage, both, each};
+use crate::storage::{FreeNames, Plan, Storage, both, each};
 use crate::{files, random};
 
 /// Raise it if an earlier release would misread a record.
@@ -36,6 +36,9 @@ pub struct Claim {
     pub seen: Position,
     /// The record has its hash.
     pub(crate) secret: String,
+    /// Where its chunks may be [placed](crate::placing).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) free_names: Option<FreeNames>,
 }
 
 /// What has become of a claim.
@@ -60,6 +63,7 @@ pub enum Standing {
 pub(crate) enum Event {
     Claim { seen: Position, author: Author, key: String },
     Withdrawal,
+    Placing,
     Commit(Arc<Plan>),
     Install,
 }
@@ -261,6 +265,7 @@ impl Record {
             let parts = plan.steps.iter().flat_map(|step| step.parts.keys());
             parts
                 .chain(plan.replaced.keys())
+                .chain(plan.placed.keys())
                 .chain(&plan.remove_first)
                 .chain(&plan.strays)
                 .all(|it| is_suffix(it) && is_inside(it))

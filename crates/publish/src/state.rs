@@ -128,6 +128,9 @@ pub(crate) struct State {
     pub pinned: BTreeSet<DraftId>,
     /// Claims later than that of the current version, which must never commit.
     pub withdrawn: BTreeSet<u64>,
+    /// The claims that have been allowed to [place](crate::placing) chunks since the last commit.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub placers: BTreeSet<u64>,
 }
 
 impl State {
@@ -153,6 +156,20 @@ impl State {
         next
     }
 
+    /// After an open claim has been allowed to place chunks, if it may be. `claims` are all since that of the current version.
+    pub fn with_placer(&self, claim: u64, claims: &[u64]) -> Option<State> {
+        let may_commit_first =
+            |&other: &u64| self.last_claim() < other && other < claim && !self.withdrawn.contains(&other);
+        let mut next = self.claimed();
+        next.placers.insert(claim);
+        (!self.is_pending && !claims.iter().any(may_commit_first)).then_some(next)
+    }
+
+    /// Whether the chunks that have been placed under a draft's claim are its own.
+    pub fn is_placer(&self, draft: DraftId) -> bool {
+        draft.start == 0 && self.placers.contains(&draft.claim.number)
+    }
+
     /// After a commit by a writer who had read `seen`, if that is allowed.
     pub fn committed(&self, seen: Position, version: Version) -> Option<State> {
         let claim = version.draft.claim;
@@ -165,6 +182,7 @@ impl State {
         next.replaced = next.current.replace(version);
         next.is_pending = true;
         next.withdrawn.retain(|&other| other > claim.number);
+        next.placers.clear();
         Some(next)
     }
 
@@ -205,7 +223,7 @@ impl State {
         self.current.as_ref().map_or(self.base, |it| it.number)
     }
 
-    fn last_claim(&self) -> u64 {
+    pub fn last_claim(&self) -> u64 {
         self.current.as_ref().map_or(0, |it| it.draft.claim.number)
     }
 

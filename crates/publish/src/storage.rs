@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind, Read};
 
 use bytes::Bytes;
-use seamline_store::{Place, side_by_side};
+use seamline_store::{Place, Tagged, side_by_side, together};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Files, Metadata};
-use crate::state::{DraftId, Stamps, Version};
+use crate::state::{DraftId, Position, Stamps, State, Version};
 
 /// How closely files are looked at. A store always gives tags.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +29,34 @@ pub(crate) struct Plan {
     pub steps: Vec<Step>,
     /// The parts that stay where they were written, by their paths in the version's own folders.
     pub in_place: Files,
+    /// The chunks that have been [placed](crate::placing), by their suffixes at OUT.
+    #[serde(default, skip_serializing_if = "Files::is_empty")]
+    pub placed: Files,
+}
+
+/// The names at OUT that the chunks of the next version will have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FreeNames {
+    /// As in a [`Step`].
+    pub renamed: Vec<String>,
+    /// Whether they probably have empty objects, since the store cannot delete safely.
+    pub are_emptied: bool,
+}
+
+/// The objects at OUT that belong to no version yet.
+#[derive(Default)]
+pub(crate) struct Placed {
+    /// The suffixes there of one writer's chunks, by those of their parts.
+    pub own: BTreeMap<String, String>,
+    /// Those of other writers, and what is left of chunks that were removed.
+    pub litter: BTreeSet<String>,
+}
+
+impl Placed {
+    pub fn hidden_from(&self, mut found: Files) -> Files {
+        self.own.values().chain(&self.litter).for_each(|suffix| drop(found.remove(suffix)));
+        found
+    }
 }
 
 /// Parts that may be put in place in any order.
@@ -51,6 +79,12 @@ pub(crate) struct Staging<'a> {
     pub found: &'a Files,
     /// The map whose permissions the new one takes.
     pub like: &'a Place,
+    /// Whether no version has been committed there before.
+    pub is_first: bool,
+    /// Its own are among the parts.
+    pub placed: Placed,
+    /// Whether any other writer has been allowed to place chunks since the last commit.
+    pub has_late_placers: bool,
 }
 
 /// Why a storage cannot take a version safely.
@@ -115,6 +149,16 @@ pub(crate) trait Storage: Send + Sync {
     /// Writes a part into a folder that is there, unless the part is there too.
     fn put(&self, draft: DraftId, part: &Place, content: &mut dyn Read, size: u64) -> io::Result<()>;
 
+    /// Gives a file the name of a part too, and says whether the part is there now.
+    fn link(&self, _file: &Place, _part: &Place) -> bool {
+        false
+    }
+
+    /// Makes those links durable that lie in one folder with this part.
+    fn sync_links(&self, _part: &Place) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Makes a small part differ from that of any other claim, where a deletion could not tell them apart otherwise. It
     /// is text, or compressed by gzip.
     fn sign(&self, draft: DraftId, content: Bytes) -> Bytes;
@@ -138,7 +182,32 @@ pub(crate) trait Storage: Send + Sync {
     /// Does what is left of an install, beside any number of others who do or did the same. It gives `None` if it finds
     /// that one of those has finished.
     fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>>;
+
+    /// Itself, if the output is one whose chunks can be [placed](crate::placing).
+    fn placing(&self) -> Option<&dyn Placing> {
+        None
+    }
 }
+
+pub(crate) trait Placing {
+    /// The names for a version with this metadata and such a chunk, if no reader of the files that OUT shows uses them.
+    fn free_names(&self, shown: &Files, chunk: &str, metadata: &Metadata) -> io::Result<Option<FreeNames>>;
+
+    /// Writes a signed chunk to OUT, unless its name is taken.
+    fn place(&self, names: &FreeNames, suffix: &str, content: Bytes) -> io::Result<Option<Tagged>>;
+
+    /// Sorts out the files at OUT, for a writer with this claim and these receipts.
+    fn placed(&self, found: &Files, state: &State, writer: Option<(u64, &Files)>) -> io::Result<Placed>;
+
+    /// Removes the chunks that have been placed under a claim.
+    fn unplace(&self, claim: Position) -> io::Result<()>;
+
+    /// The same for those with these receipts.
+    fn take_back(&self, claim: Position, names: &FreeNames, receipts: &Files) -> io::Result<()>;
+}
+
+/// For fewer objects it is not worth some more requests to find a cheaper way to OUT.
+pub(crate) const MANY: usize = if cfg!(test) { 2 } else { 64 };
 
 /// Does some work for each item, on so many threads.
 pub(crate) fn each<T: Sync, R: Send>(
@@ -156,9 +225,11 @@ pub(crate) fn both<A: Send, B: Send>(
     first: impl Fn() -> io::Result<A> + Sync,
     second: impl Fn() -> io::Result<B> + Sync,
 ) -> io::Result<(A, B)> {
-    let work = |&is_first: &bool| Ok(if is_first { (Some(first()?), None) } else { (None, Some(second()?)) });
-    let mut done = each(width, [true, false], work)?;
-    Ok(done[0].0.take().zip(done[1].1.take()).expect("each has been done"))
+    if width == 1 {
+        return Ok((first()?, second()?));
+    }
+    let (first, second) = together(first, second);
+    Ok((first?, second?))
 }
 
 pub(crate) fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

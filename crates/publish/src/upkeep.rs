@@ -83,12 +83,11 @@ impl Log {
     /// Whether the previous version is as it was written, or has been removed.
     fn is_intact(&self, version: &Version, id: KeptId) -> io::Result<bool> {
         let kept = self.storage.map(&self.layout.kept(id), Detail::Tags)?;
-        let mut is_intact =
+        let is_intact =
             !files::has_map(&kept) || version.stamps.as_ref().is_some_and(|it| it.map == files::stamps(&kept).map);
-        for folder in &version.folders {
-            is_intact &= files::stamps(&self.storage.files(&self.place_of(folder), Detail::Tags)?).map == folder.stamp;
-        }
-        Ok(is_intact)
+        let check =
+            |it: &&Folder| Ok(files::stamps(&self.storage.files(&self.place_of(it), Detail::Tags)?).map == it.stamp);
+        Ok(is_intact && !each(self.storage.width(), &version.folders, check)?.contains(&false))
     }
 
     /// Whether a `.vrt` that is none of our versions shows the pieces of the previous one. A copy of an index finds them

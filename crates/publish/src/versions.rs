@@ -67,7 +67,15 @@ impl Log {
         names.sort_by_cached_key(|name| (number_in(name), name.clone()));
         let list = |name: &Option<String>| {
             let place = name.as_ref().map_or_else(|| layout.out.clone(), |name| layout.kept(name));
-            let found = storage.map(&place, Detail::Sizes)?;
+            let found =
+                if name.is_some() { storage.map(&place, Detail::Sizes) } else { self.shown(tail, Detail::Sizes) };
+            let found = match found {
+                // Kept versions are only for the map's writers.
+                Err(why) if why.kind() == io::ErrorKind::PermissionDenied && why.raw_os_error().is_some() => {
+                    return Ok(None);
+                }
+                found => found?,
+            };
             let is = |id: KeptId| name.as_ref() == Some(&id.to_string());
             let retained = tail.retained.iter().find(|(id, _)| is(*id));
             let number = name.as_deref().map_or(Some(tail.version()), number_in);

@@ -14,6 +14,12 @@ use seamline_model::InputError;
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
+use crate::Manifest;
+
+/// A mosaic whose names take more than this has about so many ranges of names instead.
+const PACKED_BYTES_MAX: usize = 24 << 10;
+const RANGES_MAX: usize = 128;
+
 /// How long one look at an input is waited for, and how long if an output must be refused without it.
 const PATIENCE: Duration = Duration::from_secs(5);
 const PATIENCE_MAX: Duration = Duration::from_secs(20);
@@ -26,30 +32,75 @@ pub struct Inputs {
     /// The names of each mosaic's files, compressed, since there may be thousands.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     packed: Vec<String>,
+    /// Where those would be too long: the first and the last of each run of names, in their order. Any name between
+    /// the two may be an input.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    ranges: Vec<[String; 2]>,
+    /// They are in a model's description already.
+    #[serde(skip)]
+    manifests: Manifests,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Manifests(Vec<Manifest>);
+
+impl PartialEq for Manifests {
+    fn eq(&self, _: &Manifests) -> bool {
+        true
+    }
 }
 
 impl Inputs {
     /// Those of these names.
     pub fn named(names: impl IntoIterator<Item = impl AsRef<Path>>) -> Inputs {
         let names = names.into_iter().map(|name| name.as_ref().to_string_lossy().into_owned());
-        Inputs { names: names.collect(), packed: Vec::new() }
+        Inputs { names: names.collect(), ..Inputs::default() }
     }
 
     pub(crate) fn of_mosaic<'a>(files: impl Iterator<Item = &'a Place>) -> Inputs {
-        let text: String = files.map(|file| format!("{file}\0")).collect();
+        let mut names: Vec<String> = files.map(Place::to_string).collect();
+        let text: String = names.iter().flat_map(|name| [name, "\0"]).collect();
         let packed = zstd::bulk::compress(text.as_bytes(), 3).expect("there is memory");
-        Inputs { names: Vec::new(), packed: vec![BASE64_STANDARD.encode(packed)] }
+        if packed.len() <= PACKED_BYTES_MAX {
+            return Inputs { packed: vec![BASE64_STANDARD.encode(packed)], ..Inputs::default() };
+        }
+        for name in &mut names {
+            *name = real_name(name.as_ref()).map_or(name.clone(), |real| real.to_string_lossy().into());
+        }
+        names.sort_unstable();
+        // Names that have least in common with those before them begin a range.
+        let shared =
+            |&next: &usize| names[next].bytes().zip(names[next - 1].bytes()).take_while(|(a, b)| a == b).count();
+        let mut starts: Vec<_> = (1..names.len()).collect();
+        starts.sort_by_cached_key(shared);
+        starts.truncate(RANGES_MAX);
+        starts.extend([0, names.len()]);
+        starts.sort_unstable();
+        let ranges = starts.windows(2).map(|run| [names[run[0]].clone(), names[run[1] - 1].clone()]).collect();
+        Inputs { ranges, ..Inputs::default() }
+    }
+
+    pub(crate) fn with_manifest(mut self, manifest: Option<Manifest>) -> Inputs {
+        self.manifests.0.extend(manifest);
+        self
+    }
+
+    /// Those of the rasters among them, if they are a model's and have not been sent by themselves.
+    pub fn manifests(&self) -> &[Manifest] {
+        &self.manifests.0
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.names.is_empty() && self.packed.is_empty()
+        self.names.is_empty() && self.packed.is_empty() && self.ranges.is_empty()
     }
 
     /// These and some more.
     pub fn and(mut self, more: Inputs) -> Inputs {
         self.names.extend(more.names);
         self.packed.extend(more.packed);
+        self.ranges.extend(more.ranges);
+        self.manifests.0.extend(more.manifests.0);
         self
     }
 
@@ -78,6 +129,7 @@ impl Inputs {
             for earlier in &guarded {
                 output.check_apart_from(&earlier.real, is_within)?;
             }
+            self.ranges.iter().try_for_each(|range| output.check_outside(range))?;
             guarded.push(output);
         }
         if self.is_empty() {
@@ -158,6 +210,18 @@ impl Guarded {
         is_url || matches!(access::look_at_name(&self.real), Ok(None))
     }
 
+    fn check_outside(&self, [first, last]: &[String; 2]) -> Result<(), OutputError> {
+        let name = self.real.to_string_lossy();
+        if (**first <= *name && *name <= **last) || Path::new(first).starts_with(&self.real) {
+            let why = "lies among the many files of a mosaic that is part of the model, and may be one of them";
+            return Err(OutputError::Unusable(format!(
+                "{} {why}; name an output in another folder",
+                self.name.display()
+            )));
+        }
+        Ok(())
+    }
+
     fn may_be_input(&self, why: &str) -> OutputError {
         OutputError::MayBeInput(format!(
             "{} may be part of the model, since {why}; name a new output",
@@ -236,6 +300,17 @@ pub fn real_name(name: &Path) -> io::Result<PathBuf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mosaic_of_any_size_has_a_short_list_that_still_guards_each_file() {
+        let name = |number: u32| format!("s3://bucket/{}/tile-{}.tif", number % 7, blake3::hash(&number.to_le_bytes()));
+        let files: Vec<_> = (0..20_000).map(|number| Place::Url(name(number))).collect();
+        let inputs = Inputs::of_mosaic(files.iter());
+        assert!(serde_json::to_vec(&inputs).unwrap().len() < 2 * PACKED_BYTES_MAX);
+        let is_allowed = |name: &str| inputs.check_apart([Path::new(name)].into_iter()).is_ok();
+        assert!(!(0..20_000).step_by(97).any(|number| is_allowed(&name(number))) && !is_allowed("s3://bucket/3"));
+        assert!(is_allowed("s3://bucket/3/map.tif") && is_allowed("s3://bucket/map.zarr"));
+    }
 
     /// K47. Or else a long list passes for storage that hangs.
     #[test]

@@ -1,15 +1,17 @@
-//! What the classes are called, how they are coded and drawn, and which are akin.
+//! What the classes are called, how they are coded and drawn, which are akin, and the rules that a map of them should keep.
 
 use seamline_io::{CodeTable, Codes};
 use seamline_model::{InputError, Label, UNLABELED};
 use seamline_store::Place;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::class_names::{ClassNames, folded, plain};
+
 const NAME_BYTES_MAX: usize = 200;
 const DEPTH_MAX: usize = 8;
 
 /// One entry for each class, in the order of the bands, or none at all.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Legend {
     classes: Vec<Class>,
     /// The groups that annotations may name.
@@ -25,7 +27,7 @@ struct Group {
     value: Option<u16>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Class {
     name: String,
@@ -37,6 +39,36 @@ struct Class {
     /// Its code in annotations and in maps, if that is not its index.
     #[serde(default, deserialize_with = "code", skip_serializing_if = "Option::is_none")]
     value: Option<u16>,
+    /// The nats that each of its pixels gains.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bias: Option<f64>,
+    /// What its side of any border costs, compared with the usual.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    smoothing: Option<f64>,
+    /// The classes or groups that it should not touch.
+    #[serde(default, deserialize_with = "names", skip_serializing_if = "Vec::is_empty")]
+    never_beside: Vec<String>,
+}
+
+/// A class's smoothing is counted in so many parts, and is at most that.
+const HUNDREDTHS: f64 = 100.0;
+const SMOOTHING_MAX: f64 = 16.0;
+
+/// How many of the dearest ordinary borders one that should not be there costs. That is about 400 nats, since more would
+/// leave the scores too few bits.
+fn never_factor(edge_cost_max: f64) -> u32 {
+    (400.0 / edge_cost_max).clamp(40.0, 1000.0) as u32
+}
+
+fn greatest_common_divisor(a: u32, b: u32) -> u32 {
+    if b == 0 { a } else { greatest_common_divisor(b, a % b) }
+}
+
+/// One name or value, or a list of them.
+fn names<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    let given = serde_json::Value::deserialize(from)?;
+    let all = given.as_array().map_or(std::slice::from_ref(&given), Vec::as_slice).iter().filter(|it| !it.is_null());
+    Ok(all.map(|it| it.as_str().map_or_else(|| it.to_string(), String::from)).collect())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +93,20 @@ impl Legend {
         let text = seamline_io::text::decode(&place, &text.bytes)?;
         let legend: Legend = serde_json::from_str(&text).map_err(|why| place.invalid(format!("{why}; {fix}")))?;
         legend.check(classes.unwrap_or(legend.classes.len())).map_err(|why| place.invalid(why))?;
+        legend.check_spelling().map_err(|why| place.invalid(why))?;
         Ok(legend)
+    }
+
+    /// Finds a group that is typed in two ways. In a name of a letter or two the case may count.
+    fn check_spelling(&self) -> Result<(), String> {
+        let mut spellings = std::collections::BTreeMap::new();
+        for group in self.classes.iter().flat_map(Class::groups).filter(|group| group.len() > 2) {
+            let first = *spellings.entry(folded(group.trim_end_matches('.'))).or_insert(group);
+            if first != group {
+                return Err(format!("it has the groups {first:?} and {group:?}; spell them alike, or rename one"));
+            }
+        }
+        Ok(())
     }
 
     /// Says what is wrong with it as the legend of so many classes.
@@ -104,15 +149,12 @@ impl Legend {
                 return Err(format!("{first:?} and {second:?} both have the value {code}; give each its own"));
             }
         }
-        Ok(())
+        self.check_rules()
     }
 
     /// Says how it would give one of a raster's named bands the name or the code of another class. A single band is
     /// the second class.
     pub fn check_order(&self, bands: &[String]) -> Result<(), String> {
-        // In a name of a letter or two, such as a soil's or a climate's, the case may count.
-        let plain =
-            |name: &str| if name.len() > 2 { name.to_lowercase().replace([' ', '_', '-'], "") } else { name.into() };
         let (names, Codes(codes)) = (self.names().map(plain).collect::<Vec<_>>(), self.codes());
         let own = names.iter().skip(usize::from(bands.len() == 1));
         // Such as the `prob_` in `prob_water` and `prob_trees`.
@@ -142,6 +184,11 @@ impl Legend {
             _ => "list the classes in the order of the bands, each with the \"value\" that it is to have in the map",
         };
         Err(format!("its bands are {bands:?}, but the legend has {:?}; {fix}", self.names().collect::<Vec<_>>()))
+    }
+
+    /// The names of the codes in maps.
+    pub fn class_names(&self) -> ClassNames {
+        self.codes().0.into_iter().zip(self.names().map(String::from)).collect()
     }
 
     /// The codes of the classes in maps.
@@ -194,10 +241,11 @@ impl Legend {
     /// The classes in each group that has a code. A group is named by its own name, or by its whole path.
     pub fn members(&self) -> Vec<Vec<Label>> {
         let members = |group: &Group| {
-            let wanted: Vec<_> = group.name.split('/').map(str::trim).collect();
-            let belongs =
-                |class: &Class| class.groups().collect::<Vec<_>>().windows(wanted.len()).any(|it| it == wanted);
-            (0..=Label::MAX).zip(&self.classes).filter(|(_, class)| belongs(class)).map(|(label, _)| label).collect()
+            (0..=Label::MAX)
+                .zip(&self.classes)
+                .filter(|(_, class)| class.is_in(&group.name))
+                .map(|(label, _)| label)
+                .collect()
         };
         self.coded_groups().map(members).collect()
     }
@@ -234,7 +282,100 @@ impl Legend {
     }
 }
 
+/// Its rules.
+impl Legend {
+    /// The most that a rule may add to a pixel's score, or take from it.
+    pub(crate) const NATS_MAX: f32 = 1000.0;
+
+    fn check_rules(&self) -> Result<(), String> {
+        for Class { name, bias, smoothing, never_beside, .. } in &self.classes {
+            if let Some(bias) = bias.filter(|bias| bias.abs() > Legend::NATS_MAX.into()) {
+                return Err(format!(
+                    "{name:?} has the bias {bias}; give nats within {} of 0, such as 0.5",
+                    Legend::NATS_MAX
+                ));
+            }
+            let is_sound = |it: f64| {
+                (0.0..=SMOOTHING_MAX).contains(&it) && (it * HUNDREDTHS - (it * HUNDREDTHS).round()).abs() < 1e-4
+            };
+            if let Some(factor) = smoothing.filter(|&factor| !is_sound(factor)) {
+                let fix = format!("give a factor from 0 to {SMOOTHING_MAX} with at most two decimals, such as 0.5");
+                return Err(format!("{name:?} has the smoothing {factor}; {fix}"));
+            }
+            if let Some(other) = never_beside.iter().find(|it| self.classes_called(it, self.classes.len()).is_empty()) {
+                return Err(format!("{name:?} is never beside {other:?}, which is no class or group; check the name"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it has any.
+    pub fn has_rules(&self) -> bool {
+        (0..self.classes.len()).any(|class| self.bias(class) != 0.0) || self.has_rules_for_borders()
+    }
+
+    /// Those of so many classes that have this name, or else are in a group of this name, or else have this value.
+    pub fn classes_called(&self, name: &str, classes: usize) -> Vec<usize> {
+        let group = self.groups.iter().find(|it| it.value.is_some() && it.value == name.parse().ok());
+        let codes = self.code_table();
+        let tests: [&dyn Fn(usize) -> bool; 3] = [
+            &|class| self.classes.get(class).is_some_and(|it| it.name == name),
+            &|class| self.classes.get(class).is_some_and(|it| it.is_in(group.map_or(name, |group| &group.name))),
+            &|class| name.parse() == Ok(codes.code(class as Label)),
+        ];
+        let found = tests.iter().map(|test| (0..classes).filter(|&class| test(class)).collect::<Vec<_>>());
+        found.into_iter().find(|found| !found.is_empty()).unwrap_or_default()
+    }
+
+    pub(crate) fn bias(&self, class: usize) -> f32 {
+        self.classes.get(class).and_then(|class| class.bias).unwrap_or(0.0) as f32
+    }
+
+    pub(crate) fn keeps_classes_apart(&self) -> bool {
+        self.classes.iter().any(|class| !class.never_beside.is_empty())
+    }
+
+    /// Whether any changes what a border costs.
+    pub fn has_rules_for_borders(&self) -> bool {
+        self.keeps_classes_apart() || self.classes.iter().any(|class| class.smoothing.is_some_and(|it| it != 1.0))
+    }
+
+    /// The most nats that an edge costs with them, if it costs so many without. That is never less.
+    pub fn dearest_border(&self, edge_cost_max: f64) -> f64 {
+        if self.keeps_classes_apart() {
+            return edge_cost_max * f64::from(never_factor(edge_cost_max));
+        }
+        edge_cost_max * self.classes.iter().filter_map(|class| class.smoothing).fold(1.0, f64::max)
+    }
+
+    /// A grid's penalty table with them, and what its strengths must be divided by. Each class pays for its own side of
+    /// a border, so none gains by slipping in between two others.
+    pub(crate) fn ruled_penalty(&self, table: Option<&[u32]>, edge_cost_max: f64) -> (Vec<u32>, u32) {
+        let (count, usual) = (self.classes.len(), 2 * HUNDREDTHS as u32);
+        let side = |class: usize| (self.classes[class].smoothing.unwrap_or(1.0) * HUNDREDTHS).round() as u32;
+        let sides = |pair: usize| side(pair / count) + side(pair % count);
+        let common = (0..count * count).map(sides).fold(usual, greatest_common_divisor);
+        let own = |pair: usize| table.map_or(u32::from(pair / count != pair % count), |table| table[pair]);
+        let mut ruled: Vec<_> = (0..count * count).map(|pair| own(pair) * (sides(pair) / common)).collect();
+        let never = (0..count * count).map(own).fold(1, u32::max) * (usual / common) * never_factor(edge_cost_max);
+        for (first, class) in self.classes.iter().enumerate() {
+            for second in
+                class.never_beside.iter().flat_map(|name| self.classes_called(name, count)).filter(|&it| it != first)
+            {
+                (ruled[first * count + second], ruled[second * count + first]) = (never, never);
+            }
+        }
+        (ruled, usual / common)
+    }
+}
+
 impl Class {
+    /// A group is named by its own name, or by its whole path.
+    fn is_in(&self, group: &str) -> bool {
+        let wanted: Vec<_> = group.split('/').map(str::trim).collect();
+        self.groups().collect::<Vec<_>>().windows(wanted.len()).any(|it| it == wanted)
+    }
+
     fn groups(&self) -> impl Iterator<Item = &str> {
         self.group.split('/').map(str::trim).filter(|group| !group.is_empty())
     }

@@ -14,6 +14,7 @@ use seamline_model::{Image, InputError, Scene};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
+use crate::class_names::ClassNames;
 use crate::model::network::{self, Filter, Network};
 use crate::{BandOrder, Inputs, Raster, ScoreKind, ScoreRecipe, side_by_side};
 
@@ -201,6 +202,18 @@ impl ImageFile {
 }
 
 impl FeatureFiles {
+    /// What a sample of the guide has given.
+    pub fn calibration(&self) -> crate::Calibration {
+        crate::Calibration::of_filter(self.filter)
+    }
+
+    /// Takes that of an earlier state of the files.
+    pub fn calibrate(&mut self, calibration: crate::Calibration) {
+        if self.guide.is_some() && self.scores.is_some() {
+            self.filter = calibration.filter;
+        }
+    }
+
     /// Checks a raster of features, or a folder with `features` and perhaps `guide`. A guide that is named comes first.
     pub fn describe(name: &str, guide: Option<&str>, reading: FeatureReading) -> Result<FeatureFiles, InputError> {
         let parse = |name: &str| Place::parse(name).map_err(InputError::Invalid);
@@ -313,6 +326,27 @@ impl SceneFiles {
         let mut orders = Default::default();
         scenes.iter().try_for_each(|scene| scene.image.check_band_orders(&mut orders))?;
         Ok(SceneFiles { place, scenes, codes })
+    }
+
+    /// Checks the one scene that a mosaic, its guide and annotations anywhere on it make.
+    pub fn of_mosaic(
+        [mosaic, annotations]: [&str; 2],
+        guide: Option<&str>,
+        codes: Codes,
+        reading: FeatureReading,
+    ) -> Result<SceneFiles, InputError> {
+        let (place, guide) =
+            (Place::parse(mosaic).map_err(InputError::Invalid)?, guide.map(ImageFile::named).transpose()?);
+        let scene = Annotated::new(&place, ImageFile::named(mosaic)?, guide, ImageFile::named(annotations)?, reading)?;
+        Ok(SceneFiles { place, scenes: vec![scene], codes })
+    }
+
+    /// Refuses annotations that give a class another code than these names do, or than other annotations.
+    pub fn check_codes(&self, mut known: ClassNames) -> Result<(), InputError> {
+        let rasters: Vec<_> = self.scenes.iter().filter_map(|scene| scene.annotations.raster()).collect();
+        let are_named = side_by_side(&rasters, SCENES_AT_ONCE, |it| it.class_names().map(|names| !names.is_empty()))?;
+        let mut named = rasters.iter().zip(are_named).filter(|&(_, is_named)| is_named);
+        named.try_for_each(|(raster, _)| raster.check_codes(&mut known))
     }
 
     /// The same, with a network's scores left as they are.

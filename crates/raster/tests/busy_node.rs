@@ -29,9 +29,9 @@ fn a_node_that_is_busy_refuses_no_output_for_good() {
 /// F80. The others release their memory just after the work has given up.
 fn work_that_was_kept_out_is_to_be_repeated_and_work_that_fills_the_memory_is_not() {
     let fails_beside = |held: memory::Reservation| {
-        let complaint = memory::reserve(memory::allowance() / 2, "a file").unwrap_err().to_string();
+        memory::reserve(memory::allowance() / 2, "a file").unwrap_err();
         drop(held);
-        memory::is_taken_by_others(&complaint)
+        memory::is_taken_by_others()
     };
     let most = || memory::reserve(memory::allowance() * 3 / 4, "another file").unwrap();
     let of_others = most();

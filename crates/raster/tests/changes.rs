@@ -79,3 +79,31 @@ fn a_zarr_that_has_lost_only_a_chunk_has_changed() {
     std::fs::remove_file(victim(&path.join("labels"))).unwrap();
     assert!(matches!(image.read(ALL, &mut Pixels::default()), Err(InputError::Changed(_))));
 }
+
+/// A description that has been sent somewhere without its blobs.
+#[test]
+fn a_manifest_that_is_lost_is_made_again_and_differs_only_where_the_raster_does() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("a.zarr");
+    let array = serde_json::json!({"zarr_format": 2, "shape": [16, 256], "chunks": [1, 1], "dtype": "|u1",
+        "fill_value": 0, "order": "C", "compressor": null, "filters": null});
+    std::fs::create_dir(&path).unwrap();
+    std::fs::write(path.join(".zarray"), array.to_string()).unwrap();
+    let write = |chunk: u64, seconds: u64| {
+        let mut file = File::create(path.join(format!("{}.{}", chunk / 256, chunk % 256))).unwrap();
+        std::io::Write::write_all(&mut file, &[7]).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
+    };
+    (0..4096).for_each(|chunk| write(chunk, chunk));
+    let describe = || Raster::describe(path.to_str().unwrap()).unwrap();
+    let blobs = |raster: &Raster| Vec::from_iter(raster.inputs().manifests()[0].blobs().map(String::from));
+    let sent: Raster = serde_json::from_str(&serde_json::to_string(&describe()).unwrap()).unwrap();
+
+    write(255, 9999);
+    let (before, after) = (blobs(&sent), blobs(&describe()));
+    assert!(before.len() == 2 && before[0] == after[0] && before[1] != after[1]);
+    let (image, mut pixels) = (sent.open().unwrap(), Pixels::default());
+    image.read(Rect { top: 0, left: 0, height: 16, width: 128 }, &mut pixels).unwrap();
+    assert!(pixels.values.iter().all(|&value| value == 7.0));
+    assert!(image.read(Rect { top: 0, left: 255, height: 1, width: 1 }, &mut pixels).is_err());
+}

@@ -6,12 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::width::Score;
 use seamline_model::TileId;
-use seamline_model::graph::{Piece, Region, Score};
+use seamline_model::graph::{Piece, Region};
 
-use crate::projection::{Projection, entries};
-use crate::scores::max;
-use crate::subproblem::Subproblem;
+use super::projection::{Projection, entries};
+use super::scores::max;
+use super::subproblem::Subproblem;
 use crate::ties::{Cycle, Joint, Ties, can_be_tied};
 
 /// The most entries in a cycle's region.

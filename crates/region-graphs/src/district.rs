@@ -66,6 +66,12 @@ impl Districts {
         recent.saturating_mul(self.bytes(header))
     }
 
+    /// What a task on one district needs besides. If all are kept at hand, that is only what it makes of the district.
+    pub fn bytes_beside_recent(self, header: &Header) -> u64 {
+        let are_all_kept = self.tiles_max() > 1 && self.recent_max(header) == self.count;
+        self.bytes(header) / if are_all_kept { 3 } else { 1 }
+    }
+
     fn recent_max(self, header: &Header) -> u64 {
         (RECENT_BYTES / self.bytes(header).max(1)).clamp(1, self.count)
     }

@@ -5,9 +5,9 @@
 //! labeling therefore scores at least as much in lanes as it does in the model, and a bound on the one holds for the
 //! other.
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use super::width::{FORBIDDEN, Score};
 
-use crate::scores::Heat;
+use super::scores::Heat;
 
 /// The lane of all labels that have none of their own.
 pub(crate) const REST: u32 = u32::MAX;

@@ -6,6 +6,7 @@
 //! | Module | What it decides |
 //! |---|---|
 //! | `label` | Labeling: a tile's round, the labels in play, annealing and reports |
+//! | `labeling`, `width`, `wide` | Whether its scores have 64 bits or 128 |
 //! | `marginals` | Marginals: the entropy that bounds log Z, and a tile's round |
 //! | `relaxation` | Beliefs and the dual under given counting numbers |
 //! | `witness` | Whether a graph of any size allows a labeling |
@@ -37,10 +38,12 @@
 #![forbid(unsafe_code)]
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod config;
 mod cycles;
 mod district;
 mod factor_graph;
 mod label;
+mod labeling;
 mod lanes;
 mod marginals;
 mod momentum;
@@ -53,10 +56,14 @@ mod search;
 mod subproblem;
 mod ties;
 mod vectors;
+mod wide;
+mod width;
 mod witness;
 
+pub use config::LabelConfig;
 pub use district::is_read_at_once;
-pub use label::{LabelConfig, Labeling};
+pub use label::Labeling;
+pub use labeling::labeling;
 pub use marginals::{Marginals, MarginalsConfig};
 pub use relaxation::{Border, RegionBelief, Relaxed, Visit, relax, relax_needs};
 pub use witness::Excuse;

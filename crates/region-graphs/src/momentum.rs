@@ -1,9 +1,9 @@
 //! Nesterov's momentum: a round starts further along the way that the last one took.
 
-use seamline_model::graph::Score;
+use super::width::Score;
 
-use crate::factor_graph::clamp;
-use crate::scores::is_forbidden;
+use super::factor_graph::clamp;
+use super::scores::is_forbidden;
 
 const SHARE_MAX: f64 = 0.97;
 

@@ -1,8 +1,8 @@
 //! The map from a table's entries to those of a table over some of its variables. Last variable fastest.
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use super::width::{FORBIDDEN, Score};
 
-use crate::scores::{Heat, add, is_forbidden, max};
+use super::scores::{Heat, add, is_forbidden, max};
 
 /// The entries come in runs along which the target stands still or moves evenly. A run's first target is the sum of an
 /// outer and an inner start, so that the map is far smaller than the table.

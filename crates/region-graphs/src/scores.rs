@@ -8,9 +8,13 @@
 
 use std::sync::Arc;
 
-use seamline_model::graph::{Coarser, FORBIDDEN, Graph, Header, SPAN_MAX, Score};
+use super::width::{FORBIDDEN, HEADROOM, Score};
+use seamline_model::graph::{Coarser, Graph, Header, SPAN_MAX};
 use seamline_model::math::{exp, ln};
 use seamline_model::report::Failure;
+
+/// A number of a [`Piece`](seamline_model::graph::Piece), which has 64 bits whatever the solver's have.
+pub(crate) type Entry = seamline_model::graph::Score;
 
 /// A term this many temperatures below the largest is left out of the sum.
 const REACH: f64 = 30.0;
@@ -36,7 +40,7 @@ pub(crate) fn extra_bits(fraction_bits: u32) -> u32 {
 /// forbidden entries. `None` if even the model's own are too many.
 pub(crate) fn spare_bits(header: &Header) -> Option<u32> {
     let along = u128::from(header.hard_span.unwrap_or(0)) << header.fraction_bits;
-    (SPAN_MAX as u128 / along.max(pull(header).into()).max(1)).checked_ilog2()
+    (((SPAN_MAX as u128) << HEADROOM) / along.max(pull(header).into()).max(1)).checked_ilog2()
 }
 
 /// The same if they need carry only what adds up at one variable.
@@ -57,7 +61,9 @@ pub(crate) fn with_room(graph: Arc<dyn Graph>, temperature: f64) -> Arc<dyn Grap
     let bits_max = header.fraction_bits.saturating_sub(FRACTION_BITS_MIN);
     let fits = |&bits: &u32| {
         let heat = temperature * (1u128 << (header.fraction_bits - bits)) as f64;
-        heat <= TEMPERATURE_MAX && (pull(header) >> bits) + header.couplings.degree < SPAN_MAX as u64
+        heat <= TEMPERATURE_MAX
+            && u128::from((pull(header) >> bits).saturating_add(header.couplings.degree))
+                < (SPAN_MAX as u128) << HEADROOM
     };
     match (0..bits_max).find(fits).unwrap_or(bits_max) {
         0 => graph,
@@ -74,8 +80,15 @@ pub(crate) fn clamped() -> Failure {
 
 /// A model's score in the solver's units.
 #[inline]
-pub(crate) fn widen(score: Score, extra_bits: u32) -> Score {
-    if is_forbidden(score) { FORBIDDEN } else { score << extra_bits }
+#[allow(clippy::useless_conversion, reason = "it is one only in 64 bits")]
+pub(crate) fn widen(entry: Entry, extra_bits: u32) -> Score {
+    if forbids(entry) { FORBIDDEN } else { Score::from(entry) << extra_bits }
+}
+
+/// Whether an entry is forbidden.
+#[inline]
+pub(crate) fn forbids(entry: Entry) -> bool {
+    entry < seamline_model::graph::FORBIDDEN / 2
 }
 
 /// Whether a sum has a forbidden term.

@@ -11,14 +11,14 @@
 //! begins with each end taking back half of what the link holds, which is the multiplier `(b - a) / 2` for the first,
 //! and ends with each leaving its node's residual with the link. Neither step raises the dual.
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use super::width::{FORBIDDEN, Score};
 
-use crate::lanes::align;
-use crate::momentum::Momentum;
+use super::lanes::align;
+use super::momentum::Momentum;
+use super::scores::{Heat, add, is_forbidden, max};
+use super::subproblem::{Link, Subproblem};
+use super::vectors::Vectors;
 use crate::ragged::Ragged;
-use crate::scores::{Heat, add, is_forbidden, max};
-use crate::subproblem::{Link, Subproblem};
-use crate::vectors::Vectors;
 
 /// The last messages of both sides of a seam. In round 0 there are none.
 #[derive(Clone, Copy)]

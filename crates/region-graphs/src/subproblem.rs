@@ -9,14 +9,15 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
+use super::width::{Score, unchanged};
 use seamline_model::TileId;
-use seamline_model::graph::{FORBIDDEN, Piece, Region, Score, Table};
+use seamline_model::graph::{Piece, Region, Table};
 
-use crate::factor_graph::{FactorGraph, Kernel, Robust};
-use crate::lanes::REST;
-use crate::projection::{each_labeling, entries};
+use super::factor_graph::{FactorGraph, Kernel, Robust};
+use super::lanes::REST;
+use super::projection::{each_labeling, entries};
+use super::scores::{Entry, widen};
 use crate::ragged::Ragged;
-use crate::scores::{max, widen};
 use crate::ties::{Cycle, Joint};
 
 /// One end of a link.
@@ -29,9 +30,9 @@ pub(crate) struct Link {
 /// A node's own scores.
 #[derive(Clone, Copy)]
 pub(crate) enum Source<'a> {
-    Variable(&'a [Score]),
+    Variable(&'a [Entry]),
     Centre {
-        cap: Score,
+        cap: Entry,
     },
     /// None, and no entropy either.
     Separator,
@@ -142,16 +143,16 @@ impl<'a> Subproblem<'a> {
         self.graph.add_node(size)
     }
 
-    pub fn add_potts(&mut self, ends: &[u32], cost: Score) {
-        self.graph.add_factor(Kernel::Potts(cost << self.extra_bits));
+    pub fn add_potts(&mut self, ends: &[u32], cost: Entry) {
+        self.graph.add_factor(Kernel::Potts(widen(cost, self.extra_bits)));
         ends.iter().for_each(|&end| self.graph.add_port(end));
     }
 
     /// Adds a centre, which it gives, and a spoke for each variable of the region.
-    pub fn add_star(&mut self, region: &Region, cost: Score, cap: Score) -> u32 {
+    pub fn add_star(&mut self, region: &Region, cost: Entry, cap: Entry) -> u32 {
         let centre = self.add_node(self.piece.sizes(region).max().unwrap_or(1) + 1, Source::Centre { cap });
         for &member in &region.scope {
-            self.graph.add_factor(Kernel::Spoke(cost << self.extra_bits));
+            self.graph.add_factor(Kernel::Spoke(widen(cost, self.extra_bits)));
             self.graph.add_port(member);
             self.graph.add_port(centre);
         }
@@ -181,7 +182,7 @@ impl<'a> Subproblem<'a> {
         }
         let (sizes, mut table): (Vec<u32>, _) = (self.piece.sizes(region).collect(), Vec::new());
         let entry = |labels: &[u32]| region.table.entry(&[], sizes.iter().copied(), labels);
-        each_labeling(&sizes, |labels| table.push(entry(labels) << self.extra_bits));
+        each_labeling(&sizes, |labels| table.push(widen(entry(labels), self.extra_bits)));
         self.add_table(table)
     }
 
@@ -238,16 +239,17 @@ impl<'a> Subproblem<'a> {
 }
 
 /// The best score of the labels other than these.
-fn best_outside(scores: &[Score], labels: &[u32]) -> Score {
-    let (mut best, mut start) = (FORBIDDEN, 0);
+fn best_outside(scores: &[Entry], labels: &[u32]) -> Entry {
+    let (mut best, mut start) = (seamline_model::graph::FORBIDDEN, 0);
     for end in labels.iter().map(|&label| label as usize).chain([scores.len()]) {
-        (best, start) = (best.max(max(&scores[start..end])), end + 1);
+        (best, start) = (best.max(crate::scores::max(&scores[start..end])), end + 1);
     }
     best
 }
 
-fn widened(table: &[Score], extra_bits: u32) -> Cow<'_, [Score]> {
-    if extra_bits == 0 { table.into() } else { table.iter().map(|&entry| widen(entry, extra_bits)).collect() }
+fn widened(table: &[Entry], extra_bits: u32) -> Cow<'_, [Score]> {
+    let copy = || table.iter().map(|&entry| widen(entry, extra_bits)).collect();
+    unchanged(table).filter(|_| extra_bits == 0).map_or_else(copy, Cow::Borrowed)
 }
 
 /// A tile's place among the neighbours, which is that of its border.

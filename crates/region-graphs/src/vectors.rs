@@ -3,18 +3,18 @@
 //! A vector is sent as each lane's depth below its best, in whole *grains*, as a varint. Lanes that are level with the
 //! rest are left out, and so are the labels of a vector that has them all.
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use super::width::{Depth, FORBIDDEN, HEADROOM, Score};
 use serde::{Deserialize, Serialize};
 
-use crate::lanes::{REST, has_rest, rest_of};
+use super::lanes::{REST, has_rest, rest_of};
+use super::scores::{is_forbidden, max};
 use crate::ragged::Ragged;
-use crate::scores::{is_forbidden, max};
 
 /// No lane is sent as lying deeper than this.
-const DEPTH_MAX: Score = 1 << 48;
+const DEPTH_MAX: Score = 1 << (48 + HEADROOM);
 
 /// The most bytes of one lane, and of a vector's length.
-pub(crate) const LANE_BYTES: u64 = 10;
+pub(crate) const LANE_BYTES: u64 = 10 + HEADROOM.div_ceil(7) as u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Coded", into = "Coded")]
@@ -68,12 +68,12 @@ struct Coded {
     /// The other lanes of the vectors that have a rest.
     labels: Vec<u32>,
     /// 0 for a forbidden lane, else one more than its depth.
-    depths: Vec<u64>,
+    depths: Vec<Depth>,
 }
 
 impl From<Vectors> for Coded {
     fn from(Vectors { grain_bits, lanes, values }: Vectors) -> Coded {
-        let depth = |&value: &Score| if is_forbidden(value) { 0 } else { (-value >> grain_bits) as u64 + 1 };
+        let depth = |&value: &Score| if is_forbidden(value) { 0 } else { (-value >> grain_bits) as Depth + 1 };
         Coded {
             grain_bits,
             shapes: lanes.iter().map(|lanes| 2 * lanes.len() as u32 + u32::from(has_rest(lanes))).collect(),
@@ -98,7 +98,7 @@ impl From<Coded> for Vectors {
                 _ => lanes.push(labels.by_ref().take(shape as usize / 2 - 1).chain([REST])),
             }
         }
-        let value = |&depth: &u64| if depth == 0 { FORBIDDEN } else { -((depth as Score - 1) << grain_bits) };
+        let value = |&depth: &Depth| if depth == 0 { FORBIDDEN } else { -((depth as Score - 1) << grain_bits) };
         Vectors { grain_bits, lanes, values: depths.iter().map(value).collect() }
     }
 }
@@ -108,8 +108,8 @@ mod tests {
     use proptest::prelude::*;
     use seamline_model::codec;
 
+    use super::super::lanes::lane_of;
     use super::*;
-    use crate::lanes::lane_of;
 
     proptest! {
         /// The sender's term of the dual is made from the values that `push` leaves, so those must be what arrives.

@@ -2,9 +2,12 @@
 
 mod graphs;
 
+use std::sync::Arc;
+
 use graphs::{Recipe, Truth, run};
 use proptest::prelude::*;
-use seamline_model::graph::Graph;
+use seamline_model::graph::{Graph, MemoryGraph};
+use seamline_model::{InputError, Lockstep, Program, Record, TileId, Turn};
 use seamline_region_graphs::{LabelConfig, Labeling, Marginals, MarginalsConfig};
 
 fn config() -> ProptestConfig {
@@ -121,5 +124,24 @@ proptest! {
         let (alone, split) = (solve(1), solve(recipe.tiles));
         prop_assert!((alone.0 - split.0).abs() < 1e-3, "{} is not {}", alone.0, split.0);
         prop_assert!(alone.1.iter().zip(&split.1).all(|(a, b)| (a - b).abs() < 2e-3));
+    }
+}
+
+#[test]
+fn a_tile_refuses_saved_labels_that_are_not_its_own() {
+    let has_two_tiles = |graph: &Arc<MemoryGraph>| graph.header().tiles == 2;
+    let graph = (0..).map(|seed| Recipe { seed, tiles: 2, ..Recipe::default() }.make().1).find(has_two_tiles).unwrap();
+    let labeling = Labeling::new(graph, LabelConfig::default()).unwrap();
+    let mut job = Lockstep::new(&labeling);
+    job.step().unwrap();
+    let (tile, records) = (TileId(0), job.records());
+    let inbox = &seamline_model::inbox(&labeling, tile, |other| &records[other.0 as usize]);
+    let advance = |output| {
+        let record = &Record { output, ..records[0].clone() };
+        labeling.advance(Turn { tile, round: 1, directive: &[], record, state: &[], inbox, partial_sums: &[] })
+    };
+    assert!(advance(records[0].output.clone()).is_ok());
+    for output in [records[0].output.iter().map(|byte| !byte).collect(), records[1].output.clone()] {
+        assert!(matches!(advance(output), Err(InputError::Changed(_))));
     }
 }

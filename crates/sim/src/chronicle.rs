@@ -10,7 +10,8 @@ use crate::agenda::{Micros, SECOND};
 const LINE_MAX: usize = 600;
 
 /// What only a node's log shows: a phrase in it, and the name under which it is counted.
-const RECOVERIES: [(&str, &str); 12] = [
+const RECOVERIES: [(&str, &str); 13] = [
+    ("the store has lost an entry", "a damaged entry is found in the store"),
     (" is archived", "a job is archived"),
     ("some results is gone", "an archived job is rewound"),
     ("every copy of", "shards are taken for lost"),
@@ -49,6 +50,8 @@ pub struct Chronicle {
     pub reached: Reached,
     /// How often a leader has taken a node for dead.
     pub burials: u64,
+    /// How often a leader has let a job go on. A client may think it more, since nodes hear of a pause one by one.
+    pub resumptions: u64,
 }
 
 impl Chronicle {
@@ -64,6 +67,7 @@ impl Chronicle {
     /// Takes note of the way of recovering that a line of a node's log tells of, if any.
     pub fn read_log(&mut self, line: &str) {
         self.burials += u64::from(line.ends_with(" is down"));
+        self.resumptions += u64::from(line.ends_with(" is Running"));
         RECOVERIES.iter().filter(|(phrase, _)| line.contains(phrase)).for_each(|&(_, what)| self.reach(what));
     }
 

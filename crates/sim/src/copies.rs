@@ -31,7 +31,7 @@ impl Copies {
         let holdings = self.holdings(hosts, host).to_vec();
         self.destroyed.extend(holdings.into_iter().map(|holding| (host, holding)));
         self.unconfessed.insert(host);
-        self.damaged.insert(hosts[host].machine().into());
+        self.damaged.extend(hosts[host].is_core().then(|| hosts[host].machine().into()));
         self.touch(host);
     }
 
@@ -66,7 +66,7 @@ impl Copies {
         }
     }
 
-    /// The machines on which a fault has ever damaged a disk.
+    /// The core machines on which a fault has ever damaged a disk.
     pub fn damaged(&self) -> &BTreeSet<String> {
         &self.damaged
     }
@@ -99,7 +99,9 @@ fn machines(
     round: Round,
 ) -> Vec<BTreeSet<&str>> {
     let mut machines = vec![BTreeSet::new(); shards as usize];
-    for (host, holding) in holdings.filter(|(_, held)| held.job == job && held.through >= round) {
+    for (host, holding) in
+        holdings.filter(|&(host, held)| hosts[host].is_core() && held.job == job && held.through >= round)
+    {
         // A submission that was lost before it was confirmed may have had more shards.
         machines.get_mut(holding.shard as usize).map(|replicas| replicas.insert(hosts[host].machine()));
     }

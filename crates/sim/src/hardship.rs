@@ -78,7 +78,8 @@ impl Hardship {
     /// Whether the promises hold with this fault besides.
     pub(crate) fn allows(self, fault: Fault) -> bool {
         use Fault::*;
-        let loses_data = matches!(fault, Wipe | OldDisk | Corrupt | Disaster | Scrap | LostEtcd | OldEtcd | Recover);
+        let loses_data =
+            matches!(fault, Wipe | OldDisk | Corrupt | Disaster | Scrap | LostEtcd | OldEtcd | Recover | LostObject);
         self != Hardship::RemovedInputs || !(loses_data || fault == ChangedInput)
     }
 

@@ -142,6 +142,11 @@ impl Host {
         self.process.as_ref().is_some_and(|process| process.awake_since <= now)
     }
 
+    /// Whether it may vote, lead and keep copies.
+    pub fn is_core(&self) -> bool {
+        self.config.profile.role.is_core()
+    }
+
     /// Its failure domain.
     pub fn machine(&self) -> &str {
         &self.config.profile.machine
@@ -156,7 +161,7 @@ impl Host {
 
     /// Whether what its disk holds is of any use now. A host that was scrapped may have been given an old disk since.
     pub fn has_usable_disk(&self) -> bool {
-        !self.retired && self.disk.can_be_read()
+        !self.retired && self.disk.can_be_read() && self.is_core()
     }
 
     /// The shards of a job whose results are on its disk, and not from before a recovery.

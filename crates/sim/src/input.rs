@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
+use seamline_model::{Decision, Effort, InputError, Needs, Program, Record, Round, Step, TileId, Turn};
 
 use crate::agenda::Micros;
+use crate::toy::Toy;
+use crate::watershed::{Fetches, Watershed};
 
 /// What a program may put in a decision without saying so.
 const SMALL_DECISION_BYTES: u64 = 1_000;
@@ -37,6 +39,8 @@ pub enum Venom {
 pub struct Source {
     /// The program on the input that the job started with.
     pub program: Arc<dyn Program>,
+    /// If its input lies in a store: what is there, and the program again.
+    pub watershed: OnceLock<(Watershed, Arc<Toy>)>,
     needs: Needs,
     cost: Cost,
     changed: AtomicBool,
@@ -65,6 +69,7 @@ impl Source {
             decided,
             directed,
             is_halfway,
+            watershed: OnceLock::new(),
             poison: OnceLock::new(),
             lost_tiles: Mutex::default(),
         })
@@ -139,6 +144,10 @@ impl Source {
 pub struct Mount {
     broken: AtomicBool,
     spent: AtomicU64,
+    /// When the task under way began, and how long it has waited for a store.
+    began: AtomicU64,
+    waited: AtomicU64,
+    pub fetches: Mutex<Fetches>,
 }
 
 impl Mount {
@@ -150,6 +159,12 @@ impl Mount {
     /// The cost of what the machine has computed since the last call.
     pub fn take_spent(&self) -> Micros {
         self.spent.swap(0, Relaxed)
+    }
+
+    /// Runs a task that begins now, and gives the time that it waits for a store too.
+    pub fn run<T>(&self, now: Micros, task: impl FnOnce() -> T) -> (T, Micros) {
+        self.began.store(now, Relaxed);
+        (task(), self.waited.swap(0, Relaxed))
     }
 
     /// The program that a node on this machine gets.
@@ -166,6 +181,19 @@ struct Opened {
 }
 
 impl Opened {
+    /// Asks the store for a tile's input, and says how long that will take.
+    fn fetch(&self, tile: TileId, round: Round) -> Micros {
+        let (Some((watershed, _)), mount) = (self.source.watershed.get(), &self.mount) else { return 0 };
+        let now = mount.began.load(Relaxed) + mount.spent.load(Relaxed) + mount.waited.load(Relaxed);
+        mount.fetches.lock().expect("one thread runs a seed").fetch(now, watershed.chunks(tile, round)) - now
+    }
+
+    /// The time to decode what a tile needs and no tile before it did.
+    fn decode(&self, tile: TileId, round: Round) -> Micros {
+        let Some((watershed, _)) = self.source.watershed.get() else { return 0 };
+        self.mount.fetches.lock().expect("one thread runs a seed").decode(&watershed.chunks(tile, round))
+    }
+
     fn read(&self) -> Result<(), InputError> {
         if self.mount.broken.load(Relaxed) {
             return Err(InputError::Unreadable("scores.npy: Stale file handle".into()));
@@ -194,11 +222,28 @@ impl seamline_model::Wrapper for Opened {
             return Err(InputError::Unreadable(format!("the chunk of tile {} is missing", turn.tile.0)));
         }
         self.source.note(turn, &step);
+        self.mount.waited.fetch_add(self.fetch(turn.tile, turn.round), Relaxed);
+        self.mount.spent.fetch_add(self.decode(turn.tile, turn.round), Relaxed);
         self.mount.spent.fetch_add((self.source.cost)(turn.tile, turn.round), Relaxed);
         if turn.round < self.source.altered_below.load(Relaxed) {
             step.record.output = step.record.output.iter().map(|byte| !byte).collect();
         }
         Ok(Some(step))
+    }
+
+    fn effort(&self, turn: Turn<'_>) -> Effort {
+        match self.source.watershed.get() {
+            Some((watershed, toy)) => {
+                toy.wakes(turn).map_or(Effort::Asleep, |_| watershed.forecast(turn.tile, turn.round))
+            }
+            // The poison is to be met, even by a tile that would sleep.
+            None if self.source.is_poisoned() => Effort::Unknown,
+            None => self.source.program.effort(turn),
+        }
+    }
+
+    fn expect(&self, tile: TileId, round: Round) {
+        self.fetch(tile, round);
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use seamline_grid_labeling::{LabelConfig, Labeling};
-use seamline_job::{Blobs, Goal, Model, Reading, Source, Spec};
+use seamline_job::{Goal, Model, NoBlobs, Reading, Source, Spec};
 use seamline_model::{DenseGrid, InputError, Program, Shape};
 use serde_json::{Value, json};
 
@@ -80,12 +80,4 @@ fn program(goal: Goal, model: &str, settings: &Value, max_rounds: u64) -> Result
     settings.insert("max_rounds".into(), max_rounds.into());
     let model = Model::describe(model, &Reading::default(), goal, &settings)?;
     Spec::new(Source::Shared(model.into()), goal, &settings)?.program(Arc::new(NoBlobs))
-}
-
-struct NoBlobs;
-
-impl Blobs for NoBlobs {
-    fn get(&self, name: &str) -> Result<bytes::Bytes, String> {
-        Err(format!("a formula has no blob {name}"))
-    }
 }

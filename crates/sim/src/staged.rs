@@ -21,12 +21,13 @@ mod results;
 mod sick_disks;
 mod sources;
 mod standstills;
+mod store;
 mod voters;
 
 use std::sync::Arc;
 
 use seamline_model::Program;
-use seamline_protocol::{Claim, Config, JobId, Mode, Outline, Profile, Submission};
+use seamline_protocol::{Claim, Config, JobId, Mode, Outline, Profile, Role, Submission};
 
 use crate::agenda::{MILLI, Micros, SECOND};
 use crate::chronicle::Detail;
@@ -65,6 +66,7 @@ fn job(key: &str, program: impl Program + 'static, cost: Micros) -> Job {
     let (truth, outline) = (Truth::of(&program), Outline::of(&program));
     let submission = Submission {
         output: None,
+        voids: Default::default(),
         key: key.into(),
         claim: Claim::default(),
         title: key.into(),
@@ -111,6 +113,7 @@ impl World {
         let scenario = Scenario {
             config,
             hosts,
+            workers: 0..0,
             jobs,
             storm: 0,
             gap: 0,
@@ -139,6 +142,9 @@ impl World {
         let name = format!("n{}", self.cluster.hosts.len());
         let mut config = self.scenario.config.clone();
         config.profile = Profile { machine: name.clone(), address: name.as_str().into(), name, ..config.profile };
+        if self.scenario.workers.contains(&self.cluster.hosts.len()) {
+            config.profile.role = Role::Worker;
+        }
         self.cluster.join(Host::new(config, HARDWARE));
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use seamline_grid_labeling::{LabelConfig, Labeling};
 use seamline_model::{Lockstep, Needs, Program, Round, Shape, TileId, Tiling};
 use seamline_protocol::{
-    Config, Cursor, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Submission, Update,
+    Config, Cursor, JobState, Mode, Outline, Profile, Refusal, Reply, Request, Role, Submission, Update, Voids,
 };
 
 use crate::agenda::{MILLI, Micros, SECOND};
@@ -21,6 +21,8 @@ use crate::host::{Hardware, Host, Load};
 use crate::input::{Mount, Source};
 use crate::referee::{Promise, Violation, require};
 use crate::toy::Toy;
+use crate::users::{self, Users};
+use crate::watershed::{self, Watershed};
 
 /// What a real node offers jobs of a machine with 4 GiB of memory and 8 GiB of disk, rounded down.
 const MEMORY: u64 = (28 << 30) / 10;
@@ -40,6 +42,21 @@ const LEARNING: Needs = Needs {
     usual_state_bytes: 0,
     usual_record_bytes: 0,
     tile_micros: 0,
+};
+
+/// About what labeling 180 classes needs, with tiles of 512 x 512 pixels.
+const WATERSHED: Needs = Needs {
+    cache_bytes: 1 << 30,
+    workspace_bytes: 400 << 20,
+    state_bytes: 1 << 20,
+    border_bytes: 760_000,
+    output_bytes: 270_000,
+    usual_state_bytes: 1_000,
+    usual_record_bytes: 40_000,
+    sums_bytes: 0,
+    decision_bytes: 0,
+    older_states: 0,
+    ..LEARNING
 };
 
 /// With weather, flat areas are solved on cells until this round.
@@ -87,6 +104,22 @@ pub struct Trial {
     /// Has all that weather lie in the western fifth instead, as a sea does, with states that a move must replay.
     #[arg(long, requires = "weather")]
     pub coast: bool,
+    // See journal/work-follows-the-tiles.md.
+    /// Like a real network's output in an object store, in tiles of 512: voids, towns and a bay, and 100 ms a request.
+    #[arg(long, conflicts_with = "rounds")]
+    pub watershed: bool,
+    // See journal/saving-in-a-store.md.
+    /// Makes all but so many machines workers.
+    #[arg(long)]
+    pub core: Option<usize>,
+    // See journal/saving-in-a-store.md.
+    /// Saves in an object store, which takes 100 ms a request on average.
+    #[arg(long)]
+    pub store: bool,
+    // See journal/saving-in-a-store.md.
+    /// Kills this many workers at one moment, for 15 s.
+    #[arg(long, default_value_t = 0, requires = "core")]
+    pub lost_workers: usize,
     // See journal/stragglers.md.
     /// Makes the machines differ up to twofold, and a twentieth of the model five times dearer.
     #[arg(long)]
@@ -136,6 +169,17 @@ pub struct Trial {
     /// Cuts this percentage of the links between nodes for good, each in one direction. The leader's are spared.
     #[arg(long, default_value_t = 0)]
     pub dead_links: u64,
+    // See journal/a-small-jobs-way.md.
+    /// So many users label small models meanwhile. The nth thinks for n seconds between jobs, on average.
+    #[arg(long, default_value_t = 0)]
+    pub users: usize,
+    /// The side of their models, in pixels.
+    #[arg(long, default_value_t = 512)]
+    pub users_side: u64,
+    // See journal/a-small-jobs-way.md.
+    /// Every 10 s a worker falls silent, and it starts again 10 s later.
+    #[arg(long, requires = "core")]
+    pub vanishing: bool,
     /// Decides speeds, delays, and when and where trouble strikes.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -153,8 +197,10 @@ pub struct Timing {
     pub ideal: Micros,
     /// The longest that the client went without news of progress.
     pub silence: Micros,
-    /// The work that was done, in percent of the work that was needed.
+    /// The work that was done, in percent of the work that was needed. Decoding is part of neither.
     pub work_percent: u64,
+    /// The chunks that were read, in percent of those in the store, if there is one.
+    pub reads_percent: Option<u64>,
     /// How often a leader took a node for dead.
     pub burials: u64,
     /// The ways of recovering that were needed.
@@ -167,6 +213,10 @@ pub struct Timing {
     pub etcd_operations: u64,
     /// Bytes written to etcd.
     pub etcd_bytes: u64,
+    /// The requests to the cluster's store that read, and those that write.
+    pub store_requests: (u64, u64),
+    /// How long each of the users' jobs took, from its submission until they had its outputs. The quickest comes first.
+    pub small_jobs: Vec<Micros>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a handful exist at a time")]
@@ -177,7 +227,10 @@ enum Alarm {
     Stutter(usize, Micros),
     Kill(usize),
     Massacre,
+    LoseWorkers,
     Start(usize),
+    Vanish,
+    User(usize),
     Second,
 }
 
@@ -193,6 +246,7 @@ struct Course<'a> {
     progress: (Round, f32),
     news_at: Micros,
     silence: Micros,
+    users: Users,
 }
 
 impl Trial {
@@ -205,6 +259,7 @@ impl Trial {
             Lockstep::run(&*program).expect("the input is sound").decisions().last().cloned().unwrap_or_default();
         let work = mount.take_spent();
 
+        let stored = source.watershed.get().map(|(watershed, _)| watershed.stored_chunks());
         let mut course = self.begin(source);
         let speeds = course.cluster.hosts.iter().map(|host| 100.0 / host.hardware.slowness_percent as f64);
         let ideal = (work as f64 / speeds.sum::<f64>()) as Micros;
@@ -214,24 +269,34 @@ impl Trial {
         if self.massacre > 0 {
             course.cluster.alarm(WARM_UP + ideal / 2, Alarm::Massacre);
         }
+        if self.lost_workers > 0 {
+            course.cluster.alarm(WARM_UP + ideal / 2, Alarm::LoseWorkers);
+        }
         let ending = course.follow()?;
         require!(Some(&ending) == truth.ending.as_ref(), SameBits, "{ending}, not {:?}", truth.ending);
 
-        let Course { cluster, silence, .. } = course;
-        let ordinary = |host: &Host| host.load.computing * 100 / host.hardware.slowness_percent;
+        let Course { cluster, silence, users, .. } = course;
+        let decoding = |mount: &Mount| mount.fetches.lock().expect("one thread runs a trial").decoding;
+        let ordinary = |host: &Host| {
+            (host.load.computing * 100 / host.hardware.slowness_percent).saturating_sub(decoding(&host.mount))
+        };
+        let reads = |host: &Host| host.mount.fetches.lock().expect("one thread runs a trial").count;
         let mut loads: Vec<_> = cluster.hosts.iter().map(|host| host.load).collect();
         loads.sort_by_key(|load| load.control_packets);
         Ok(Timing {
             time: cluster.now() - WARM_UP,
             ideal,
             silence,
-            work_percent: cluster.hosts.iter().map(ordinary).sum::<u64>() * 100 / work.max(1),
+            work_percent: cluster.hosts.iter().map(ordinary).sum::<u64>() * 100 / (work - decoding(&mount)).max(1),
+            reads_percent: stored.map(|stored| cluster.hosts.iter().map(reads).sum::<u64>() * 100 / stored),
             burials: cluster.chronicle.burials,
             reached: cluster.chronicle.reached.clone(),
             leader: loads[loads.len() - 1],
             worker: loads[loads.len() / 2],
             etcd_operations: cluster.store.operations,
             etcd_bytes: cluster.store.written_bytes,
+            store_requests: (cluster.bucket.reads, cluster.bucket.writes),
+            small_jobs: users.into_times(cluster.now()),
         })
     }
 
@@ -249,6 +314,15 @@ impl Trial {
     fn source(&self) -> Arc<Source> {
         let mosaic = seamline_io::open(&format!("mosaic:{0}x{0},seed=1", self.side));
         let real = mosaic.and_then(|grid| Labeling::new(grid, LabelConfig::default())).expect("the side is sensible");
+        if self.watershed {
+            let tiling = Tiling::new(real.tiling().shape(), watershed::TILE).expect("the side is sensible");
+            let ground = Watershed::new(tiling, self.tile_micros, self.seed);
+            let toy = Arc::new(ground.toy(Needs { tile_micros: self.tile_micros, ..WATERSHED }));
+            let costs = ground.clone();
+            let source = Source::new(toy.clone(), Box::new(move |tile, round| costs.cost(tile, round)));
+            source.watershed.get_or_init(|| (ground, toy));
+            return source;
+        }
         let last_round = self.rounds.unwrap_or(3);
         let bedtime = if self.rounds.is_none() || self.weather { 2 } else { Round::MAX };
         let scenes = Tiling::new(Shape { height: 3 * self.side, width: 4 * self.side, labels: 180 }, 64)
@@ -289,6 +363,7 @@ impl Trial {
     fn begin(&self, source: Arc<Source>) -> Course<'_> {
         let mut dice = Dice::new(self.seed);
         let mut cluster = Cluster::new(dice.fork(), if self.story { Detail::Story } else { Detail::Silent });
+        let is_void = |tile| source.watershed.get().is_some_and(|(ground, _)| !ground.has_data(tile));
         let submission = Submission {
             key: self.seed.to_string(),
             claim: Default::default(),
@@ -300,23 +375,43 @@ impl Trial {
             shards: None,
             window: self.window,
             output: None,
+            voids: Voids::sample(source.program.tiles(), is_void),
         };
         cluster.sources.insert(submission.spec.clone(), source);
         (0..self.nodes).for_each(|number| cluster.join(self.host(&mut dice, number)));
+        cluster.bucket.latency = 100 * MILLI;
         cluster.create();
         cluster.alarm(WARM_UP, Alarm::Submit);
         cluster.alarm(WARM_UP, Alarm::Second);
         if self.freezes {
             cluster.alarm(WARM_UP, Alarm::Freeze);
         }
+        if self.vanishing {
+            cluster.alarm(WARM_UP, Alarm::Vanish);
+        }
+        let small = users::source(self.users_side);
+        let of_a_user =
+            Submission { spec: "small".into(), outline: Outline::of(&*small.program), ..submission.clone() };
+        cluster.sources.insert(of_a_user.spec.clone(), small);
+        let mut users = Users::new(self.users, of_a_user, self.seed);
+        (0..self.users).for_each(|user| cluster.alarm(WARM_UP + users.think(user), Alarm::User(user)));
         let (request, ticket, progress, news_at, silence) = (None, 0, (0, 0.0), WARM_UP, 0);
-        Course { trial: self, cluster, dice, submission, request, ticket, progress, news_at, silence }
+        Course { trial: self, cluster, dice, submission, request, ticket, progress, news_at, silence, users }
     }
 
     fn host(&self, dice: &mut Dice, number: usize) -> Host {
         let name = format!("n{number}");
         let (machine, address, engine) = (name.clone(), name.as_str().into(), name.clone());
-        let profile = Profile { name, machine, address, engine, threads: 1, memory: MEMORY, disk: DISK };
+        let profile = Profile {
+            name,
+            machine,
+            address,
+            engine,
+            threads: 1,
+            memory: MEMORY,
+            disk: DISK,
+            role: if self.core.is_some_and(|core| number >= core) { Role::Worker } else { Role::Core },
+        };
         let slowness_percent = match () {
             () if self.straggler && number == self.nodes / 2 => 1_000,
             () if self.hard => dice.among(30..=220),
@@ -327,6 +422,7 @@ impl Trial {
         let (task, sync, disk_bytes_per_second) = (200, 5 * MILLI, 100 << 20);
         let hardware = Hardware { slowness_percent, task, sync, disk_bytes_per_second, overhead, control_overhead };
         let mut config = Config::new(profile, Mode::Cluster { replicas: 3 }, 0);
+        config.store = self.store.then(|| "s3://store".into());
         if self.learning.is_some() {
             // The toy's states stand for some that are far too large to lend.
             config.loan_bytes_per_second = 0;
@@ -381,12 +477,26 @@ impl Course<'_> {
         loop {
             match self.cluster.advance() {
                 Notice::Alarm(alarm) => self.ring(alarm)?,
-                Notice::Did(..) | Notice::NotImported(_) | Notice::GivenToTwins(..) | Notice::LostACommit(_) => {}
+                Notice::DeletedInStore
+                | Notice::Did(..)
+                | Notice::NotImported(_)
+                | Notice::GivenToTwins(..)
+                | Notice::LostACommit(_) => {}
                 Notice::Breach(how) => return Err(Violation { promise: Promise::Contract, how }),
+                Notice::Hangup(ticket) if ticket >= users::FIRST_TICKET => {
+                    self.answer_user(ticket, Reply::Refused(Refusal::Unavailable(String::new())))?
+                }
+                Notice::Reply(ticket, reply) if ticket >= users::FIRST_TICKET => self.answer_user(ticket, *reply)?,
                 Notice::Hangup(_) => return Ok(Reply::Refused(Refusal::Unavailable(String::new()))),
                 Notice::Reply(_, reply) => return Ok(*reply),
             }
         }
+    }
+
+    fn answer_user(&mut self, ticket: u64, reply: Reply) -> Result<(), Violation> {
+        let (user, pause) = self.users.take_reply(self.cluster.now(), ticket, reply)?;
+        self.cluster.alarm(pause, Alarm::User(user));
+        Ok(())
     }
 
     fn note(&mut self, Update { status, .. }: &Update) {
@@ -403,6 +513,7 @@ impl Course<'_> {
             Alarm::Submit => {
                 cluster.hosts.iter_mut().for_each(|host| host.load = Load::default());
                 (cluster.store.operations, cluster.store.written_bytes) = (0, 0);
+                (cluster.bucket.reads, cluster.bucket.writes) = (0, 0);
                 for host in cluster.hosts.iter_mut().filter(|host| self.trial.starved_leader && host.leads()) {
                     host.hardware.slowness_percent *= 1_000;
                 }
@@ -418,7 +529,9 @@ impl Course<'_> {
             }
             Alarm::Ask(request) => {
                 self.ticket += 1;
-                let host = (0..nodes).rfind(|&host| cluster.hosts[host].process.is_some()).unwrap_or(0);
+                let host = (0..self.trial.core.unwrap_or(nodes))
+                    .rfind(|&host| cluster.hosts[host].process.is_some())
+                    .unwrap_or(0);
                 cluster.ask(host, self.ticket, request.clone());
                 self.request = Some(request);
             }
@@ -447,6 +560,32 @@ impl Course<'_> {
                     cluster.hosts[host].refuses = self.trial.refusals;
                 }
             }
+            Alarm::LoseWorkers => {
+                for _ in 0..self.trial.lost_workers {
+                    let is_left =
+                        |host: &usize| !cluster.hosts[*host].is_core() && cluster.hosts[*host].process.is_some();
+                    let Some(host) = self.dice.pick((0..nodes).filter(is_left)) else { break };
+                    cluster.tell(format_args!("n{host} is killed"));
+                    cluster.kill(host);
+                    cluster.alarm(15 * SECOND, Alarm::Start(host));
+                }
+            }
+            Alarm::Vanish => {
+                let is_there = |host: &usize| !cluster.hosts[*host].is_core() && cluster.hosts[*host].process.is_some();
+                if let Some(host) = self.dice.pick((0..nodes).filter(is_there)) {
+                    cluster.tell(format_args!("n{host} vanishes"));
+                    cluster.kill(host);
+                    cluster.hosts[host].refuses = false;
+                    cluster.alarm(10 * SECOND, Alarm::Start(host));
+                }
+                cluster.alarm(10 * SECOND, Alarm::Vanish);
+            }
+            Alarm::User(user) => {
+                let core = (0..self.trial.core.unwrap_or(nodes)).filter(|&host| cluster.hosts[host].process.is_some());
+                let host = core.cycle().nth(user).unwrap_or(0);
+                let (ticket, request) = self.users.next_request(cluster.now(), user);
+                cluster.ask(host, ticket, request);
+            }
             Alarm::Start(host) => cluster.start(host),
             Alarm::Second => {
                 require!(cluster.now() - self.news_at < PATIENCE, Progress, "stuck at {:?}", self.progress);
@@ -463,7 +602,22 @@ impl fmt::Display for Timing {
         let (time, ideal, silence) = (seconds(self.time), seconds(self.ideal), seconds(self.silence));
         write!(f, "{time:.1} s, {:.2} times the ideal {ideal:.1} s; ", time / ideal)?;
         write!(f, "{}% of the work; longest silence {silence:.1} s; ", self.work_percent)?;
+        if let Some(percent) = self.reads_percent {
+            write!(f, "{percent}% of the input read; ")?;
+        }
+        if let (reads, writes @ 1..) = self.store_requests {
+            write!(f, "{reads} reads and {writes} writes in the store; ")?;
+        }
         writeln!(f, "{} nodes taken for dead; {:?}", self.burials, self.reached)?;
+        if let [.., most] = self.small_jobs[..] {
+            let count = self.small_jobs.len();
+            let [median, p90, p99] = [50, 90, 99].map(|percent| seconds(self.small_jobs[(count - 1) * percent / 100]));
+            writeln!(
+                f,
+                "{count} small jobs: median {median:.2} s, 90% {p90:.2} s, 99% {p99:.2} s, most {:.2} s",
+                seconds(most)
+            )?;
+        }
         for (role, load) in [("leader", self.leader), ("worker", self.worker)] {
             let [packets, control, out, sent, syncs] = [
                 load.control_packets,

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_model::{Decision, InputError, Needs, Program, Record, Round, Step, TileId, Tiling, Turn};
+use seamline_model::{Decision, Effort, InputError, Needs, Program, Record, Round, Step, TileId, Tiling, Turn};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -148,6 +148,12 @@ impl Toy {
         Toy { claims: Some(Needs { usual_state_bytes: 1, usual_record_bytes: 1, ..self.needs() }), ..self }
     }
 
+    /// The same, except that it claims to take so long over a tile.
+    #[cfg(test)]
+    pub fn claiming_micros(self, tile_micros: u64) -> Toy {
+        Toy { claims: Some(Needs { tile_micros, ..self.needs() }), ..self }
+    }
+
     /// A heavy job that says of itself that it is brief, or that it is long.
     pub fn draw_contender(dice: &mut Dice) -> Toy {
         let toy = Toy::draw(dice, true);
@@ -211,6 +217,26 @@ impl Toy {
         Toy { late_bedtimes, sleep_percent: 100, ..self }
     }
 
+    /// The same, with further seams.
+    pub fn with_seams(mut self, seams: impl Iterator<Item = (TileId, TileId)>) -> Toy {
+        for (a, b) in seams {
+            if !self.neighbours[a.0 as usize].contains(&b) {
+                self.neighbours[a.0 as usize].push(b);
+                self.neighbours[b.0 as usize].push(a);
+            }
+        }
+        self
+    }
+
+    /// A hash of all that a tile sees, unless it sleeps. The round stays out of it, so that a sleeping tile sleeps on until
+    /// something else changes.
+    pub fn wakes(&self, turn: Turn<'_>) -> Option<u64> {
+        let seen = absorb(self.salt, [turn.directive, turn.state, turn.partial_sums]);
+        let seen = fingerprint(seen, turn.tile, turn.record, turn.inbox);
+        let bedtime = self.late_bedtimes.get(&turn.tile).unwrap_or(&self.bedtime);
+        (turn.round < *bedtime || seen % 100 >= self.sleep_percent).then_some(seen)
+    }
+
     /// The same, with tiles that nearly always keep a state, so that a restore has to replay.
     pub fn with_states(self) -> Toy {
         Toy { state_bytes: 400, state_percent: 100, ..self }
@@ -249,13 +275,7 @@ impl Program for Toy {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        // The round stays out of this hash, so that a sleeping tile sleeps on until something else changes.
-        let seen = absorb(self.salt, [turn.directive, turn.state, turn.partial_sums]);
-        let seen = fingerprint(seen, turn.tile, turn.record, turn.inbox);
-        let bedtime = self.late_bedtimes.get(&turn.tile).unwrap_or(&self.bedtime);
-        if turn.round >= *bedtime && seen % 100 < self.sleep_percent {
-            return Ok(None);
-        }
+        let Some(seen) = self.wakes(turn) else { return Ok(None) };
         let mut dice = Dice::new(seen ^ mix(turn.round.into()));
         let mut border = |seam: usize| match turn.record.borders.get(seam) {
             Some(old) if !dice.percent(self.new_border_percent) => old.clone(),
@@ -267,6 +287,16 @@ impl Program for Toy {
         let sums_bytes = if dice.percent(10) { 0 } else { 8 * self.sums_words };
         let sums = noise(&mut dice, sums_bytes, sums_bytes);
         Ok(Some(Step { record, state, transient_sums: sums }))
+    }
+
+    /// Half of the jobs say. They make wild guesses, and do not know of every tile that sleeps.
+    fn effort(&self, turn: Turn<'_>) -> Effort {
+        let guess = mix(self.salt ^ u64::from(turn.tile.0) << 32 ^ u64::from(turn.round));
+        match self.wakes(turn) {
+            _ if self.salt.is_multiple_of(2) => Effort::Unknown,
+            None if !guess.is_multiple_of(8) => Effort::Asleep,
+            _ => Effort::Awake { micros: 1 << ((guess >> 8) % 18), reads: guess & 16 == 0 },
+        }
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {

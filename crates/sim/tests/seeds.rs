@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use seamline_protocol::Bug;
 use seamline_sim::{
-    CROWDED_SEEDS, Detail, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, TURNOVER_SEEDS, Tamper,
-    VOTER_SEEDS, Violation, run,
+    CROWDED_SEEDS, Detail, FLEET_SEEDS, Fault, Hardship, LEARNING_SEEDS, MIXED_SEEDS, Promise, Sweep, TURNOVER_SEEDS,
+    Tamper, VOTER_SEEDS, Violation, run,
 };
 
 const SEEDS: u64 = 2_000;
@@ -61,7 +61,7 @@ fn every_seed_keeps_every_promise_and_every_path_is_reached() {
     println!("{sweep}");
     assert!(sweep.failures.is_empty(), "some seeds failed: see above");
 
-    let faults = Fault::all().map(|fault| format!("fault: {fault:?}"));
+    let faults = Fault::all().filter(|fault| !fault.is_of_a_fleet()).map(|fault| format!("fault: {fault:?}"));
     let hardships = Hardship::all().map(|hardship| format!("hardship: {hardship:?}"));
     let wanted = faults.chain(hardships).chain(PATHS.iter().map(|path| path.to_string()));
     let missed: Vec<_> = wanted.filter(|path| !sweep.reached.contains_key(path)).collect();
@@ -76,6 +76,18 @@ fn in_a_crowded_cluster_every_job_gets_its_turn_and_keeps_every_promise() {
     for path in ["a job is paused for one of a higher priority", "a job that waits holds back another"] {
         assert!(sweep.reached.contains_key(path), "no seed reached {path:?}");
     }
+}
+
+#[test]
+fn with_workers_and_a_store_every_promise_is_kept() {
+    let sweep = Sweep::of(FLEET_SEEDS..FLEET_SEEDS + 400, 10, None);
+    println!("{sweep}");
+    assert!(sweep.failures.is_empty(), "some seeds failed: see above");
+    let faults = Fault::all().filter(|fault| fault.is_of_a_fleet()).map(|fault| format!("fault: {fault:?}"));
+    let paths =
+        ["a request to the store fails", "a name in the store is taken", "a damaged entry is found in the store"];
+    let missed: Vec<_> = faults.chain(paths.map(String::from)).filter(|it| !sweep.reached.contains_key(it)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:?}");
 }
 
 #[test]

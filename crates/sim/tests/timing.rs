@@ -13,6 +13,10 @@ const SHORT_ROUNDS: Trial = Trial {
     learning: None,
     weather: false,
     coast: false,
+    watershed: false,
+    core: None,
+    store: false,
+    lost_workers: 0,
     uneven: false,
     hard: false,
     straggler: false,
@@ -25,6 +29,9 @@ const SHORT_ROUNDS: Trial = Trial {
     massacre: 0,
     crowding: 1,
     dead_links: 0,
+    users: 0,
+    users_side: 512,
+    vanishing: false,
     seed: 0,
     story: false,
 };
@@ -126,4 +133,37 @@ fn an_overloaded_leader_buries_only_the_dead_and_stays_in_office() {
     let crowd = Trial { nodes: 64, side: 6_000, tile_micros: 4_000_000, massacre: 3, crowding: 160, ..LONG_ROUND };
     let timing = crowd.run().unwrap_or_else(|violation| panic!("{violation}"));
     assert!(timing.burials <= 3 && timing.reached.is_empty(), "{timing}");
+}
+
+#[test]
+fn voids_a_bay_and_a_slow_store_leave_few_cores_idle() {
+    let trial = Trial { watershed: true, side: 32_768, tile_micros: 200_000, ..LONG_ROUND };
+    let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(timing.time <= timing.ideal * 5 / 4 && timing.work_percent <= 102, "{timing}");
+    assert!(timing.reads_percent <= Some(170), "{timing}");
+}
+
+#[test]
+fn small_jobs_end_within_three_seconds_while_workers_vanish_and_the_leader_dies() {
+    let fleet = Trial { side: 20_000, tile_micros: 80_000, core: Some(3), store: true, ..LONG_ROUND };
+    let trial = Trial { users: 30, vanishing: true, lost_workers: 4, kills: 1, refusals: true, ..fleet };
+    let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(timing.small_jobs.len() > 50 && timing.small_jobs.last() <= Some(&3_000_000), "{timing}");
+}
+
+#[test]
+fn brief_jobs_get_their_turns_while_a_long_one_lends_its_dear_tiles() {
+    let watershed = Trial { watershed: true, side: 12_288, tile_micros: 600_000, uneven: true, seed: 2, ..LONG_ROUND };
+    let trial = Trial { nodes: 8, core: Some(3), store: true, users: 2, users_side: 2048, ..watershed };
+    let timing = trial.run().unwrap_or_else(|violation| panic!("{violation}"));
+    assert!(timing.small_jobs.len() > 15 && timing.small_jobs.last() <= Some(&8_000_000), "{timing}");
+}
+
+#[test]
+fn vanishing_workers_a_third_lost_at_once_and_a_dead_leader_cost_a_fleet_little() {
+    let watershed = Trial { watershed: true, side: 90_112, tile_micros: 60_000, ..LONG_ROUND };
+    let fleet = Trial { nodes: 27, core: Some(3), store: true, ..watershed };
+    let (calm, rough) =
+        (seconds(fleet.clone()), seconds(Trial { vanishing: true, lost_workers: 8, kills: 1, ..fleet }));
+    assert!(rough <= 1.3 * calm, "{calm} s became {rough} s");
 }

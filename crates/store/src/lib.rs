@@ -4,6 +4,7 @@
 
 mod aws;
 mod azure;
+mod congestion;
 mod environment;
 mod google;
 #[allow(missing_docs, reason = "many of its methods are those of a path")]
@@ -13,4 +14,4 @@ mod transport;
 mod wire;
 
 pub use place::*;
-pub use threads::side_by_side;
+pub use threads::{side_by_side, together};

@@ -173,6 +173,7 @@ impl Connector {
     /// whole here, where a failure is still retried.
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (is_read, began) = (request.method().is_safe(), Instant::now());
+        let has_body = request.method() != reqwest::Method::HEAD;
         let answer = self.note_contact(self.send(request).await, began)?;
         let bytes = answer.headers().get(CONTENT_LENGTH).and_then(|bytes| bytes.to_str().ok()?.parse::<u64>().ok());
         if bytes.is_some_and(|bytes| bytes > SHORT_BYTES_MAX) {
@@ -180,7 +181,7 @@ impl Connector {
         }
         let (mut head, body) = answer.into_parts();
         let mut parts = body.bytes_stream();
-        let mut body = Vec::new();
+        let mut body = Vec::with_capacity(bytes.filter(|_| has_body).unwrap_or(0) as usize);
         while let Some(part) = parts.try_next().await.map_err(|it| HttpError::new(HttpErrorKind::Interrupted, it))? {
             body.extend_from_slice(&part);
             if body.len() > UNDECLARED_BYTES_MAX {

@@ -17,6 +17,7 @@ use seamline_io::pulse::{self, Pulse};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::congestion::Window;
 use crate::environment::variable;
 
 /// A store that says nothing for this long is asked again, unless `SEAMLINE_STORE_TIMEOUT` gives other seconds.
@@ -36,6 +37,8 @@ pub struct Wire {
     pub client: reqwest::Client,
     /// The longest that a transfer may stand still.
     pub silence: Duration,
+    /// That of one for reading.
+    window: Option<Arc<Window>>,
 }
 
 impl Wire {
@@ -61,7 +64,7 @@ impl Wire {
         // A machine without certificates of its own can still reach a store that needs none.
         let client = builder().tls_certs_merge(roots.clone()).build();
         let client = client.or_else(|_| builder().tls_certs_only(roots).build()).map_err(io::Error::other)?;
-        Ok(Wire { client, silence })
+        Ok(Wire { client, silence, window: is_for_reading.then(Arc::default) })
     }
 
     pub async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -75,6 +78,8 @@ impl Wire {
             }
         };
         let request = http::Request::from_parts(head, body).try_into().map_err(failure)?;
+        let can_wait = PULSE.try_with(Pulse::can_wait).unwrap_or(false);
+        let turn = if let Some(window) = &self.window { Some(window.turn(can_wait, beat).await) } else { None };
         let mut answer = pin!(self.client.execute(request));
         let answer = loop {
             tokio::select! {
@@ -84,6 +89,7 @@ impl Wire {
                 () = sleep(self.silence) => return Err(standstill()),
             }
         };
+        turn.into_iter().for_each(|turn| turn.end(matches!(answer.status().as_u16(), 429 | 503)));
         let (silence, is_progress) = (self.silence, !answer.status().is_server_error());
         let frames = |body: reqwest::Body| {
             stream::try_unfold(body.into_data_stream(), move |mut parts| async move {

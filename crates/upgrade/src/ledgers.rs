@@ -246,11 +246,18 @@ impl Ledger {
         let (submission, release) = (&self.header.submission, format.release());
         let again = "submit it again, under a new --key if it had one";
         if state.outcome == Outcome::Running {
+            state.is_stranded = true;
             state.outcome = Outcome::Failed(by_names(&InputError::Invalid(format!(
                 "Seamline {release} began this job, and no later release can go on with it. \
                  `seamline fetch` gives what it had saved; to have it finished, {again}"
             )))?);
-        } else if state.outcome == Outcome::Done
+            return Ok(());
+        }
+        if matches!(state.outcome, Outcome::Done | Outcome::Cancelled) {
+            let why = format!("only Seamline {release} could run this job again; {again}");
+            state.unrepeatable.get_or_insert(by_names(&InputError::Invalid(why))?);
+        }
+        if state.outcome == Outcome::Done
             && matches!(self.fate.publication, Publication::Pending(_))
             && submission.output.as_ref().is_some_and(|it| spec::needs_engine_to_publish(&submission.spec, it))
         {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use seamline_grid_labeling::{Audit, AuditError, Certificate, Labeling, audit};
 use seamline_io::CertificateFile;
 use seamline_job::{Goal, PlainFile, Reading, Settings, Task};
-use seamline_model::{Program, Shape};
+use seamline_model::{Rect, Shape};
 use serde_json::json;
 
 use super::login::Cluster;
@@ -51,24 +51,28 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
     let (Task::LabelGrid(config), Some(shape @ Shape { height, width, .. })) = (&best.task, best.model.shape()) else {
         return Err(Failure::BadInput(format!("job {job} does not label a grid, so it has no tile to audit")));
     };
+    if row >= height || column >= width {
+        return Err(Failure::BadInput(format!("{row},{column} does not lie inside the {height}x{width} grid")));
+    }
+    // The light cone of the tile and its neighbours grows by a tile a round at most.
+    let (mut reading, reach) = (arguments.reading, (u64::from(best.round) + 2).saturating_mul(config.tile));
+    let pixel = Rect { top: row, left: column, height: 1, width: 1 };
+    reading.map.focus = Some(pixel.grown(reach.min(height.max(width)), shape.rect()));
     let name = arguments.model.unwrap_or(best.status.model);
-    let model = describe(&name, &arguments.reading, Goal::Label, &Settings::new())?;
+    let model = describe(&name, &reading, Goal::Label, &Settings::new())?;
     best.model.inputs.clone().and(model.about().inputs).check_apart([&*output].into_iter())?;
     if model.about().shape() != Some(shape) {
         return Err(Failure::BadInput(format!("{name} has another shape than job {job}; give its own --model")));
     }
-    if row >= height || column >= width {
-        return Err(Failure::BadInput(format!("{row},{column} does not lie inside the {height}x{width} grid")));
-    }
     let labeling = Labeling::new(open_grid(&model, "audit")?, *config)?.with_isa(seamline_io::chosen_isa()?);
     let tiling = labeling.tiling();
     let tile = tiling.at(row / tiling.edge(), column / tiling.edge());
-    let tiles = [vec![tile], labeling.neighbours(tile)].concat();
-    let mut outputs = tiles.iter().map(|&tile| client.output(job, best.round, tile)).collect::<Result<Vec<_>, _>>()?;
-    outputs.iter_mut().for_each(|output| output.truncate(best.model.map.unmask(output).map_or(0, <[u8]>::len)));
-    let saved: Vec<_> = tiles.into_iter().zip(outputs).collect();
-
-    let Audit { ceiling, score, bound, certificate } = audit(&labeling, tile, &saved).map_err(|why| match why {
+    let fetch = |tile| {
+        let output = client.output(job, best.round, tile);
+        output.map(|output| output.slice(..best.model.map.unmask(&output).map_or(0, <[u8]>::len)))
+    };
+    let Audit { ceiling, score, bound, certificate } = audit(&labeling, tile, fetch).map_err(|why| match why {
+        AuditError::Fetch(error) => error.into(),
         AuditError::Input(error) => error.into(),
         AuditError::Differs(_) => Failure::Failed(format!("{why}; is {name} the job's model, and this its version?")),
     })?;

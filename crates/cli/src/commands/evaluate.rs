@@ -11,8 +11,6 @@ use crate::failure::Failure;
 use crate::reminder::Reminder;
 use crate::terminal;
 
-pub const EXAMPLE: &str = "Example:\n  seamline evaluate map.tif annotations.tif --legend legend.json";
-
 /// The confusions that the summary lists. The JSON has the whole matrix.
 const CONFUSIONS_SHOWN: usize = 10;
 
@@ -58,9 +56,6 @@ pub fn run(arguments: Arguments) -> Result<(), Failure> {
         InputError::Unreadable(why) => Failure::BadInput(why),
         error => error.into(),
     })?;
-    if scores.annotated_pixels == 0 {
-        return Err(Failure::BadInput("no pixel is annotated with a class; give the map first, then its truth".into()));
-    }
     terminal::print(if arguments.json { serde_json::json!(scores).to_string() } else { summary(&scores) })
 }
 

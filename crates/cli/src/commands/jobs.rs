@@ -187,9 +187,18 @@ impl Command {
             Command::Cancel(job) => job.cancel(),
             Command::Forget(forget) => forget.run(),
             Command::Watch { job, from } => job.watch(from),
-            Command::Fetch { job, output, confidence, trust_map, window, replacing: Replacing { overwrite } } => {
-                job.fetch(Destination { path: output, confidence, trust_map, window: None, overwrite }, window)
-            }
+            Command::Fetch { job, output, confidence, trust_map, window, replacing: Replacing { overwrite } } => job
+                .fetch(
+                    Destination {
+                        path: output,
+                        confidence,
+                        trust_map,
+                        window: None,
+                        overwrite,
+                        ..Destination::default()
+                    },
+                    window,
+                ),
         }
     }
 }

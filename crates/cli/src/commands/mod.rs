@@ -32,13 +32,12 @@ pub enum Command {
     #[command(after_help = files::MODELS)]
     Label(run::Arguments<files::Label, settings::Label>),
     /// Find each variable's probabilities, and a bound on log Z
-    #[command(after_help = files::MODELS)]
+    #[command(after_help = files::MODELS, mut_args = files::for_marginals)]
     Marginals(run::Arguments<files::Marginals, settings::Marginals>),
     /// Learn a model's weights from annotated scenes
     #[command(after_help = files::SCENES, mut_args = files::for_scenes)]
     Learn(run::Arguments<files::Learn, settings::Learn>),
     /// Score a map against annotations: accuracy, IoU, the quality of borders, and speckle
-    #[command(after_help = evaluate::EXAMPLE)]
     Evaluate(evaluate::Arguments),
     /// List the versions that are kept of an output, or bring one back
     Versions(versions::Arguments),

@@ -39,6 +39,9 @@ pub fn fetch(
             Ok::<_, Failure>(to.draft(beginning, &best.task, &best.model)?)
         };
         let (best, draft) = client.write(job, claim, |done| frontend.step("writing", done))?;
+        if !best.model.map.min_pixels.is_empty() && best.report.get("written_digest").is_none() {
+            frontend.warn("the job has not merged its small patches yet, so this map still has them");
+        }
         let files = publish(draft, best.report_for_files(), frontend)?;
         Ok(Answer { files, best, window: to.window })
     })

@@ -73,7 +73,7 @@ impl Frontend for Reporter {
 
     fn event(&mut self, event: &Value) -> Result<(), Failure> {
         match event["event"].as_str() {
-            Some("round") => {
+            Some("round" | "merging") => {
                 self.progress.set_standing(summary::standing(event));
                 if !self.is_prompt {
                     self.progress_due = Instant::now() + SILENCE_MAX;
@@ -104,6 +104,10 @@ impl Frontend for Reporter {
 
     fn interrupt(&self) -> Interrupt {
         signals::interrupt()
+    }
+
+    fn shows_a_summary(&self) -> bool {
+        !self.json
     }
 
     fn say_if_interrupted(&self, words: String) {

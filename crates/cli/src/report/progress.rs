@@ -43,7 +43,8 @@ impl Progress {
             (self.step, self.since) = (step.to_owned(), (now, done));
         }
         self.left = time_left(now - self.since.0, self.since.1, done);
-        let left = self.left.map(|left| format!("about {} left", HumanDuration(left)));
+        let scope = if step.starts_with("round") { " in this round" } else { "" };
+        let left = self.left.map(|left| format!("about {} left{scope}", HumanDuration(left)));
         let message = left.into_iter().chain(self.standing.clone()).collect::<Vec<_>>().join(", ");
         if self.logged.is_some_and(|logged| now - logged >= LOG_PERIOD) {
             terminal::note(format!("{step}: {:.0}%  {message}", 100.0 * done).trim_end());

@@ -17,6 +17,9 @@ pub fn of_ending(done: &Value) -> String {
         _ => format!("NOT CONVERGED: stopped in round {round} by --max-rounds, with {result}"),
     }];
     let mut add = |name: &str, value: String| lines.push(format!("  {name:<11} {value}"));
+    if let Some(shares) = done.get("shares") {
+        add("classes", of_shares(shares));
+    }
     if let Some(bound) = done.get("log_z_bound") {
         add("log Z", format!("at most {bound}"));
     } else if let Some(objective) = done["objective"].as_f64() {
@@ -28,6 +31,26 @@ pub fn of_ending(done: &Value) -> String {
     } else {
         add("score", number(&done["score"]));
         add("bound", number(&done["bound"]) + ", which no labeling can exceed");
+    }
+    if let Some(pixels) = done.get("merged_pixels") {
+        let gap = percent(&done["written_gap"]);
+        add("merged", format!("{} pixels of small patches, which leaves the map with a gap of {gap}", number(pixels)));
+    }
+    if let Some(update) = done.get("update") {
+        let [changed, woken, pixels] =
+            ["changed_tiles", "woken_tiles", "changed_pixels"].map(|key| number(&update[key]));
+        add("parent", format!("version {}, whose scale of contrast and rounding are kept", update["parent"]));
+        add(
+            "tiles",
+            format!("{changed} have changed, and {woken} woke, with a gap of {}", percent(&update["woken_gap"])),
+        );
+        let [top, left, height, width] = ["top", "left", "height", "width"].map(|key| &update["extent"][key]);
+        let place =
+            if top.is_null() { String::new() } else { format!(", all in the window {top},{left},{height}x{width}") };
+        add("new labels", pixels + &place);
+        if !update["first_undone"].is_null() {
+            add("undone", format!("pins of the parent, in {} of its tiles", number(&update["undone_tiles"])));
+        }
     }
     if let Some(tile) = done.get("worst_tile") {
         add("worst tile", format!("gap {}, at row {} and column {}", percent(&tile["gap"]), tile["top"], tile["left"]));
@@ -60,18 +83,34 @@ pub fn of_ending(done: &Value) -> String {
     lines.join("\n")
 }
 
+/// The commonest classes of a map.
+fn of_shares(shares: &Value) -> String {
+    const SHOWN_MAX: usize = 8;
+    let classes = shares["classes"].as_array().map_or(&[][..], Vec::as_slice);
+    let entry = |class: &Value| format!("{} {:.1}%", text(&class[0]), 100.0 * class[1].as_f64().unwrap_or(0.0));
+    let mut entries: Vec<_> = classes.iter().take(SHOWN_MAX).map(entry).collect();
+    entries.extend((classes.len() > SHOWN_MAX).then(|| format!("and {} more", classes.len() - SHOWN_MAX)));
+    entries.extend(classes.is_empty().then(|| "no pixel has data".into()));
+    entries.extend((shares["is_sampled"] == true).then(|| "going by a sample".into()));
+    entries.join(", ")
+}
+
 /// How held-out annotations were labeled: in all, and for each class that occurs or was predicted.
 fn of_validation(scores: &Value) -> Vec<String> {
     let share = |value: &Value| value.as_f64().map_or_else(|| "-".to_owned(), |share| format!("{share:.3}"));
-    let line =
-        |name: &str, [count, accuracy, iou]: [String; 3]| format!("  {name:<11} {count:>13} {accuracy:>9} {iou:>6}");
+    let name = |class: usize| scores["class_names"][class].as_str().map_or_else(|| format!("class {class}"), printable);
+    let names = (0..scores["class_iou"].as_array().map_or(0, Vec::len)).map(name);
+    let width = names.map(|name| name.chars().count()).fold(11, usize::max);
+    let line = |name: &str, [count, accuracy, iou]: [String; 3]| {
+        format!("  {name:<width$} {count:>13} {accuracy:>9} {iou:>6}")
+    };
     let row =
         |name: &str, [count, accuracy, iou]: [&Value; 3]| line(name, [number(count), share(accuracy), share(iou)]);
-    let mut lines = vec![line("held out", ["annotated", "accuracy", "IoU"].map(str::to_owned))];
+    let mut lines = vec![line("held out", ["annotated", "recall", "IoU"].map(str::to_owned))];
     let classes =
         (0..scores["class_iou"].as_array().map_or(0, Vec::len)).filter(|&i| !scores["class_iou"][i].is_null());
     let by_class = |i: usize| ["class_pixels", "class_accuracy", "class_iou"].map(|key| &scores[key][i]);
-    lines.extend(classes.map(|i| row(&format!("class {i}"), by_class(i))));
+    lines.extend(classes.map(|i| row(&name(i), by_class(i))));
     lines.push(row("all", ["pixels", "accuracy", "mean_iou"].map(|key| &scores[key])));
     if let Some(network) = scores.get("network") {
         lines.push(row("the network", ["pixels", "accuracy", "mean_iou"].map(|key| &network[key])));
@@ -87,6 +126,7 @@ pub fn standing(event: &Value) -> String {
     match (event["objective"].as_f64(), event["disagreement"].as_f64()) {
         (Some(objective), _) => format!("objective {objective:.5}"),
         (None, Some(disagreement)) => format!("beliefs agree within {disagreement:.1e}"),
+        _ if event["event"] == "merging" => format!("merging small patches in {} tiles", number(&event["tiles_left"])),
         (None, None) => format!("gap {}", percent(&event["gap"])),
     }
 }
@@ -94,7 +134,9 @@ pub fn standing(event: &Value) -> String {
 /// What to tell a person of an event before the last, if anything. Rounds show in the progress bar, and a bad
 /// ending as the command's error.
 pub fn of_news(event: &Value) -> Option<String> {
-    let name = event["event"].as_str().filter(|name| !["round", "publishing", "failed", "cancelled"].contains(name))?;
+    let name = event["event"]
+        .as_str()
+        .filter(|name| !["round", "merging", "publishing", "failed", "cancelled"].contains(name))?;
     let details = event.as_object()?.iter().filter(|(key, _)| *key != "event");
     let details: Vec<String> = details
         .map(|(key, value)| if key == "reason" { text(value) } else { format!("{key} {}", text(value)) })

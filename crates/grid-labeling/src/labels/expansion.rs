@@ -1,24 +1,10 @@
-//! Expansion moves (Boykov, Veksler and Zabih 2001), for where rounding is poor: blanks, ties and strong coupling.
-//!
-//! Each pixel of an area keeps its label or takes one label `t`, and a minimum cut finds the best such choice. An edge
-//! with the charges `A` (both keep), `B` (the second takes), `C` (the first takes) and `D` (both take) is
-//!
-//! ```text
-//! A  +  (C - A - h) [first takes]  +  (D - C + h) [second takes]
-//!    +  (B + C - A - D - h) [only the second takes]  +  h [only the first takes]
-//! ```
-//!
-//! for any `h`; half of `B + C - A - D` keeps even areas free of flow. Where a table makes that negative it is raised
-//! to 0, and so the result is only a proposal, to be fused with the labeling.
-//!
-//! With a label of its own in place of `t` for each pixel, the same cut is a fusion move (Lempitsky and others 2010).
+//! Chooses the labels and the areas of expansion moves.
 
 use std::cmp::Reverse;
 
 use seamline_model::{LABELS_MAX, Label};
+use seamline_wavefront::moves::{Cut, move_to};
 
-use super::cut::Cut;
-use super::differences;
 use crate::simd::Word;
 use crate::subproblem::Subproblem;
 
@@ -55,7 +41,7 @@ impl<W: Word> Subproblem<'_, W> {
                 }
             }
             let pixels = (0..area.len()).filter(|&index| area[index]).flat_map(|index| self.pixels_of(index));
-            self.move_to(labels, |_| label as Label, pixels, &mut cut);
+            move_to(self, labels, |_| label as Label, pixels, &mut cut);
         }
     }
 
@@ -78,57 +64,5 @@ impl<W: Word> Subproblem<'_, W> {
             }
         }
         votes
-    }
-
-    /// Takes into `labels` the best part of `proposal`, which may be any set of the pixels at which they differ.
-    pub fn fuse_by_cut(&self, labels: &mut [Label], proposal: &[Label]) {
-        let pixels = differences(labels, proposal).into_iter().map(|pixel| self.place(pixel));
-        self.move_to(labels, |pixel| proposal[pixel], pixels, &mut Cut::new(proposal.len()));
-    }
-
-    /// Lets each of some `pixels` keep its label or take the `proposed` one, whichever is best for all together.
-    fn move_to(
-        &self,
-        labels: &mut [Label],
-        proposed: impl Fn(usize) -> Label,
-        pixels: impl Iterator<Item = (usize, usize)>,
-        cut: &mut Cut,
-    ) {
-        cut.clear();
-        for place in pixels {
-            let pixel = place.0 * self.rect.width + place.1;
-            let (old, new) = (labels[pixel], proposed(pixel));
-            if old != new
-                && let (Some(keep), Some(take)) = (self.steered_cost(place, old), self.steered_cost(place, new))
-            {
-                cut.add_node(pixel, take - keep);
-            }
-        }
-        for node in 0..cut.nodes() {
-            let pixel = cut.pixel(node);
-            for (side, arm) in self.arms(self.place(pixel)).into_iter().enumerate() {
-                let (own, theirs, new) = (labels[pixel], labels[arm.other], proposed(pixel));
-                let (a, c) = (self.charge(arm, own, theirs), self.charge(arm, new, theirs));
-                match cut.node(arm.other).filter(|_| arm.other != pixel) {
-                    None => cut.add_cost(node, c - a),
-                    Some(other) if arm.is_first => {
-                        let their_new = proposed(arm.other);
-                        let (b, d) = (self.charge(arm, own, their_new), self.charge(arm, new, their_new));
-                        let both = (b + c - a - d).max(0);
-                        cut.add_cost(node, c - a - both / 2);
-                        cut.add_cost(other, d - c + both / 2);
-                        cut.add_edge(node, side, other, both - both / 2, both / 2);
-                    }
-                    Some(_) => {}
-                }
-            }
-        }
-        let mut takers = cut.solve().peekable();
-        if takers.peek().is_none() {
-            return;
-        }
-        let mut proposal = labels.to_vec();
-        takers.for_each(|pixel| proposal[pixel] = proposed(pixel));
-        self.fuse(labels, &proposal);
     }
 }

@@ -7,6 +7,7 @@
 use std::array::from_fn;
 
 use seamline_model::{Label, Side};
+use seamline_wavefront::moves::arms;
 
 use crate::penalty::{Way, level};
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, find, least, vectorised};
@@ -55,19 +56,19 @@ impl<W: Word> Subproblem<'_, W> {
                 *belief = units.clipped::<S>(costs).lanes();
             }
             let (y, x) = pixel(i);
-            for (side, arm) in Side::ALL.into_iter().zip(self.arms((block.top + y, block.left + x))) {
+            for (side, arm) in Side::ALL.into_iter().zip(arms(self, (block.top + y, block.left + x))) {
                 let is_outer = block.outer_sides((y, x))[side as usize];
                 if let Some(rim) = block.rims[side as usize].as_ref().filter(|_| is_outer) {
                     add(belief, &rim.steering[if side.is_upright() { y } else { x } * n..]);
                 } else if is_outer || side.is_upright() != ahead.is_upright() {
                     let lane = block.palette.lane(labels[arm.other]) as Label;
-                    penalty.charges(way_out(side.opposite()), arm.strength, lane, term);
+                    penalty.charges(way_out(side.opposite()), W::of(arm.strength), lane, term);
                     add(belief, term);
                 } else if side != ahead {
                     term.copy_from_slice(&before[(i - 1) * n..]);
                     term[n - 1] = load(&term[n - 1]).or(not_single).lanes();
-                    level::<S, W>(term, penalty.cap(arm.strength));
-                    penalty.send::<S>(Way::Forward, arm.strength, term);
+                    level::<S, W>(term, penalty.cap(W::of(arm.strength)));
+                    penalty.send::<S>(Way::Forward, W::of(arm.strength), term);
                     add(belief, term);
                 }
             }

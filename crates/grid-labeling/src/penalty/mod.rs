@@ -12,12 +12,14 @@
 //!
 //! Lanes beyond the last label act as labels that pay the largest penalty against everything.
 
+mod groups;
 mod rows;
 mod tree;
 
 use seamline_model::{LABELS_MAX, Label};
 
 use crate::simd::{LANES, Lanes, Simd, Vector, Word, least};
+use groups::Groups;
 pub(crate) use rows::{Contenders, Rows, RowsRef};
 use tree::Tree;
 
@@ -56,6 +58,7 @@ struct Table<W> {
     has_zero_diagonal: bool,
     /// See [`Penalty::least_change`].
     least_change: W,
+    groups: Option<Groups<W>>,
     tree: Option<Tree>,
 }
 
@@ -86,6 +89,7 @@ impl<W: Word> Penalty<W> {
             least_change: W::of(changes.first().unwrap_or(&0).saturating_sub(diagonal_max)),
             rows: ways.iter().map(|&way| Rows::new(way, labels, W::of(largest), |x, y| W::of(at(x, y)))).collect(),
             has_zero_diagonal: diagonal_max == 0,
+            groups: Groups::recognise(labels, largest, at),
             tree: Tree::recognise(labels, largest, at),
         };
         Penalty { floor, step: 1, largest: W::of(largest), largest_usual: largest.min(4 * median), table: Some(table) }
@@ -98,7 +102,7 @@ impl<W: Word> Penalty<W> {
         for own in &table.rows {
             rows.push(merge(own));
         }
-        Some(Penalty { table: Some(Table { rows, tree: None, ..*table }), ..*self })
+        Some(Penalty { table: Some(Table { rows, groups: None, tree: None, ..*table }), ..*self })
     }
 
     /// The table by the sender's label. `None` for Potts.
@@ -144,6 +148,7 @@ impl<W: Word> Penalty<W> {
     }
 
     /// Writes what an edge charges a sender's label against each of the receiver's.
+    #[inline(always)]
     pub fn charges(&self, way: Way, strength: W, sender: Label, charges: &mut [Lanes<W>]) {
         let charges = charges.as_flattened_mut();
         if let Some(row) = self.row(way, sender) {
@@ -159,8 +164,18 @@ impl<W: Word> Penalty<W> {
     #[inline(always)]
     pub fn send<S: Simd>(&self, way: Way, strength: W, outgoing: &mut [Lanes<W>]) -> W {
         let (Some(table), Some(rows)) = (&self.table, self.rows(way)) else { return W::ZERO };
+        S::apart(
+            #[inline(always)]
+            || self.send_by_table::<S>(table, rows, strength, outgoing),
+        )
+    }
+
+    #[inline(always)]
+    fn send_by_table<S: Simd>(&self, table: &Table<W>, rows: &Rows<W>, strength: W, outgoing: &mut [Lanes<W>]) -> W {
         if S::PLAIN {
             rows.send_plain(strength, outgoing);
+        } else if let Some(groups) = &table.groups {
+            groups.send::<S>(strength, self.cap(strength), outgoing);
         } else {
             let rows = rows.sized(outgoing.len());
             match &table.tree {

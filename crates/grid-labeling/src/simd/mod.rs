@@ -8,6 +8,7 @@ mod vectors;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::{Add, Mul, Sub};
 
@@ -53,6 +54,11 @@ pub(crate) trait Word:
     /// The low bits of a value that is known to fit.
     fn of(value: u32) -> Self;
 
+    /// The same words in 32 bits.
+    fn widened(words: &[Self]) -> Cow<'_, [u32]> {
+        words.iter().map(|word| word.get()).collect()
+    }
+
     #[inline(always)]
     fn get(self) -> u32 {
         self.into()
@@ -84,6 +90,10 @@ impl Word for u32 {
     #[inline(always)]
     fn of(value: u32) -> u32 {
         value
+    }
+
+    fn widened(words: &[u32]) -> Cow<'_, [u32]> {
+        words.into()
     }
 }
 
@@ -179,6 +189,33 @@ pub(crate) fn ones(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
         lane
     })
 }
+
+/// Whether jobs commonly run on these instructions. An x86 processor without AVX2 is too rare to get unrolled kernels.
+pub(crate) const fn is_usual<S: Simd>() -> bool {
+    !(S::PLAIN || (cfg!(target_arch = "x86_64") && matches!(S::LEVEL, seamline_model::Level::Portable)))
+}
+
+/// The same, and with narrow words. Wide ones have few labels in play, or else few jobs.
+pub(crate) const fn is_hot<S: Simd, W>() -> bool {
+    is_usual::<S>() && size_of::<W>() == size_of::<u16>()
+}
+
+/// A `match` whose arms are copies of a kernel, each in a function of its own. A copy takes about a second to compile, so
+/// it is made only where the condition of its group holds.
+macro_rules! copies {
+    ($S:ident, match $value:expr, $(if $is_made:expr => { $($pattern:pat => $copy:expr,)* })*) => {
+        'chosen: {
+            $(if const { $is_made } {$(
+                #[allow(irrefutable_let_patterns, reason = "the last copy takes anything")]
+                if let $pattern = $value {
+                    break 'chosen $S::apart(#[inline(always)] move || $copy);
+                }
+            )*})*
+            unreachable!("the last copy takes anything")
+        }
+    };
+}
+pub(crate) use copies;
 
 /// `sized!(n, [1, 2] => expression)` has a copy of the expression for each of those values of `n`, in which it is a
 /// constant, and one for all others. Loops over `n` vectors are then unrolled, and their indices proven.

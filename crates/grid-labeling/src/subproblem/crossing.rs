@@ -13,7 +13,7 @@ use super::EDGE;
 use super::block::Block;
 use super::palette::{Palette, Run, TOGETHER, Translation};
 use crate::penalty::{Contenders, Penalty, Rows, VECTORS_MAX, Way, level};
-use crate::simd::{LANES, Lanes, Simd, Vector, Word, ones};
+use crate::simd::{LANES, Lanes, Simd, Vector, Word, copies, is_hot, is_usual, ones};
 use crate::units::Units;
 
 /// An outgoing message, the strength of its edge, and the edge's place among the receiver's messages.
@@ -68,15 +68,18 @@ impl<'a, W: Word> Crossing<'a, W> {
             return self.send_by_table::<S>(rows, &all[..places.count], messages);
         }
         // Most palettes are small, and get a copy of the loops in which their sizes are known.
-        S::apart(
-            #[inline(always)]
-            || match [m, n] {
-                [1, 1] => self.translate::<S, 1>(outgoing, messages, places, [1, 1]),
+        copies!(S, match [m, n],
+            if is_hot::<S, W>() => {
                 [1, 2] => self.translate::<S, 2>(outgoing, messages, places, [1, 2]),
-                [2, 1..=2] => self.translate::<S, 2>(outgoing, messages, places, [2, n]),
-                [..=4, ..=4] => self.translate::<S, 4>(outgoing, messages, places, [m, n]),
+                [2, 1..=2] => self.translate::<S, 2>(outgoing, messages, places, [2, n.clamp(1, 2)]),
+            }
+            if is_usual::<S>() => {
+                [1, 1] => self.translate::<S, 1>(outgoing, messages, places, [1, 1]),
+                [..=4, ..=4] => self.translate::<S, 4>(outgoing, messages, places, [m.min(4), n.min(4)]),
+            }
+            if true => {
                 _ => self.translate::<S, VECTORS_MAX>(outgoing, messages, places, [m, n]),
-            },
+            }
         );
         0
     }
@@ -102,16 +105,19 @@ impl<'a, W: Word> Crossing<'a, W> {
         let vectors = [self.sender.vectors(), self.receiver.vectors()];
         // A block that has not been read has no table of its own.
         let is_unmerged = if self.sender.is_whole() { self.receiver.is_whole() } else { rows.rest.is_empty() };
-        S::apart(
-            #[inline(always)]
-            || match vectors {
-                _ if S::PLAIN || is_unmerged => self.send_by_labels::<S>(edges, messages),
-                [1, 1] => self.send_by_rows::<S>(rows, edges, messages, [1, 1]),
-                [1, 2] => self.send_by_rows::<S>(rows, edges, messages, [1, 2]),
-                [2, 1] => self.send_by_rows::<S>(rows, edges, messages, [2, 1]),
-                [2, 2] => self.send_by_rows::<S>(rows, edges, messages, [2, 2]),
-                _ => self.send_by_rows::<S>(rows, edges, messages, vectors),
-            },
+        copies!(S, match (S::PLAIN || is_unmerged, vectors),
+            if is_hot::<S, W>() => {
+                (false, [2, 2]) => self.send_by_rows::<S>(rows, edges, messages, [2, 2]),
+            }
+            if is_usual::<S>() => {
+                (false, [1, 1]) => self.send_by_rows::<S>(rows, edges, messages, [1, 1]),
+            }
+            if !S::PLAIN => {
+                (false, _) => self.send_by_rows::<S>(rows, edges, messages, vectors),
+            }
+            if true => {
+                _ => self.send_by_labels::<S>(edges, messages),
+            }
         )
     }
 

@@ -35,13 +35,26 @@ pub(crate) fn overhead_bytes<W>(lanes: usize) -> usize {
 }
 
 /// What is kept of each block. Joining the parts copies them, so it can wait until the subproblem is gone.
-#[derive(Default)]
-pub(crate) struct Kept(Vec<Vec<u8>>);
+pub(crate) enum Kept {
+    Blocks(Vec<Vec<u8>>),
+    /// The other kernel's state, or none.
+    Whole(Vec<u8>),
+}
+
+impl Default for Kept {
+    fn default() -> Kept {
+        Kept::Whole(Vec::new())
+    }
+}
 
 impl Kept {
     pub fn join(self) -> Vec<u8> {
-        let mut state = Vec::with_capacity(self.0.iter().map(|bytes| HEADER_BYTES + bytes.len()).sum());
-        for bytes in self.0 {
+        let blocks = match self {
+            Kept::Blocks(blocks) => blocks,
+            Kept::Whole(state) => return state,
+        };
+        let mut state = Vec::with_capacity(blocks.iter().map(|bytes| HEADER_BYTES + bytes.len()).sum());
+        for bytes in blocks {
             state.extend((bytes.len() as u32).to_le_bytes());
             state.extend(bytes);
         }
@@ -81,7 +94,7 @@ impl<W: Word> Subproblem<'_, W> {
             let Some(left) = room.checked_sub(bytes.len()) else { break };
             (kept[index], room) = (bytes, left);
         }
-        Kept(kept)
+        Kept::Blocks(kept)
     }
 
     fn exact(&self, block: &Block<W>, labels: &[Label]) -> Vec<u8> {

@@ -6,6 +6,7 @@ use std::mem::{swap, take};
 
 use bytemuck::cast_slice;
 use seamline_model::{Grid, InputError, Label, Patch, Rect, Side};
+use seamline_wavefront::{BlockFlows, Flows};
 use twox_hash::XxHash3_64;
 
 use super::block::{Block, Input, Rim, axis};
@@ -54,7 +55,7 @@ impl<'a, W: Word> Loader<'a, W> {
         let mut subproblem = Subproblem { units: self.units, rect: self.rect, blocks, state };
         let mut at = 0;
         if state.is_empty() {
-            self.grid.expect(self.rect);
+            self.grid.expect(self.rect.grown(1, self.grid.shape().rect()));
         }
         for part in self.parts() {
             for place in pieces(part, EDGE, EDGE) {
@@ -128,6 +129,35 @@ impl<'a, W: Word> Loader<'a, W> {
             }
         });
         subproblem.blocks[index] = block;
+        Ok(())
+    }
+
+    /// Starts the messages of the blocks that `flows` covers from those. All blocks wake, since a sleeping one's
+    /// term of the bound rests on the messages around it.
+    pub fn start_from(&mut self, subproblem: &mut Subproblem<'_, W>, flows: &dyn Flows) -> Result<(), InputError> {
+        let place = |block: &Block<W>| (block.top / EDGE, block.left / EDGE);
+        subproblem.blocks.iter_mut().for_each(|block| block.is_awake = true);
+        self.read_awake(subproblem)?;
+        let named = flows.labels();
+        let mut planes: Vec<_> = (0..=named.len()).map(|_| BlockFlows::default()).collect();
+        let used = named.len() + usize::from(named.len() < self.units.labels);
+        for block in subproblem.blocks.iter_mut().filter(|block| flows.covers(place(block))) {
+            planes[..used].iter_mut().enumerate().for_each(|(plane, it)| flows.write(plane, place(block), it));
+            block.start_messages();
+            let lanes: Vec<usize> = named.iter().map(|&label| block.palette.lane(label)).collect();
+            for (pixel @ (y, x), side) in block.edges_ahead() {
+                let flow = |it: &BlockFlows| if side.is_upright() { it.across[y][x + 1] } else { it.along[y + 1][x] };
+                let least = planes[..used].iter().map(flow).min().unwrap_or(0);
+                let cap = self.units.penalty.cap(block.strength(pixel, side));
+                let word = |plane: usize| W::of(flow(&planes[plane]).abs_diff(least).min(cap.get()));
+                let singles = block.palette.singles().len();
+                let message = block.message_mut(pixel, side).as_flattened_mut();
+                message.fill(if used > named.len() { word(named.len()) } else { cap });
+                for (plane, &lane) in lanes.iter().enumerate() {
+                    message[lane] = if lane < singles { word(plane) } else { word(plane).min(message[lane]) };
+                }
+            }
+        }
         Ok(())
     }
 

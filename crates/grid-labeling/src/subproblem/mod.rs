@@ -14,7 +14,6 @@
 //! | `block`, `palette` | What a block holds, and how its lanes stand for all the labels |
 //! | `sweep`, `pass`, `crossing` | TRW-S over the blocks that are awake, inside one, and between two |
 //! | `rounding`, `local_gap` | A labeling from the messages, and where its gap lies |
-//! | `transfer` | Its costs on coarser cells, and its messages from theirs |
 //! | `keep` | What is left of it between rounds |
 
 mod block;
@@ -27,7 +26,6 @@ mod pass;
 mod rounding;
 mod screening;
 mod sweep;
-mod transfer;
 
 use seamline_model::{Label, Rect, Side};
 
@@ -37,9 +35,7 @@ pub(crate) use block::{Block, way_out};
 pub(crate) use keep::{Kept, overhead_bytes};
 pub(crate) use load::{BLOCKS_IN_PATCH, Loader};
 pub(crate) use local_gap::LocalGaps;
-pub(crate) use palette::Palette;
 pub(crate) use sweep::Seams;
-pub(crate) use transfer::Flows;
 
 /// The height and width of a block.
 pub(crate) const EDGE: usize = 16;
@@ -105,13 +101,7 @@ impl<W: Word> Subproblem<'_, W> {
 
     /// The pixels along a side.
     pub fn along(&self, side: Side) -> impl Iterator<Item = (usize, usize)> + use<W> {
-        let Rect { height, width, .. } = self.rect;
-        (0..if side.is_upright() { height } else { width }).map(move |i| match side {
-            Side::Left => (i, 0),
-            Side::Top => (0, i),
-            Side::Right => (i, width - 1),
-            Side::Bottom => (height - 1, i),
-        })
+        along(self.rect, side)
     }
 
     /// The lower bound that the last sweep reached.
@@ -145,4 +135,14 @@ impl<W: Word> Subproblem<'_, W> {
         }
         all
     }
+}
+
+/// The pixels along a side of a rectangle, within it.
+pub(crate) fn along(Rect { height, width, .. }: Rect, side: Side) -> impl Iterator<Item = (usize, usize)> {
+    (0..if side.is_upright() { height } else { width }).map(move |i| match side {
+        Side::Left => (i, 0),
+        Side::Top => (0, i),
+        Side::Right => (i, width - 1),
+        Side::Bottom => (height - 1, i),
+    })
 }

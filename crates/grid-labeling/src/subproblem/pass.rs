@@ -19,7 +19,7 @@ use seamline_model::Side;
 use super::EDGE;
 use super::block::{Block, axis};
 use crate::penalty::{Penalty, RowsRef, VECTORS_MAX, Way};
-use crate::simd::{Lanes, Prefetch, Simd, Vector, Word};
+use crate::simd::{Lanes, Prefetch, Simd, Vector, Word, copies, is_hot, is_usual};
 use crate::units::Units;
 
 /// Up to this many vectors, no message has so many contenders that a tree's would be quicker.
@@ -68,36 +68,30 @@ pub(super) fn pass<S: Simd, W: Word, const IS_FORWARD: bool>(
     }
     // Each arm is a copy of the kernel with its loops unrolled, its branches decided and its indices proven.
     let (shape, is_potts, is_even) = (block.shape(), units.penalty.is_potts(), block.is_even[way() as usize]);
-    macro_rules! kernels {
-        ($($shape:pat, $is_potts:literal, $is_even:pat => $known:expr;)*) => {
-            match (shape, is_potts, is_even) {
-                $(($shape, $is_potts, $is_even) => S::apart(
-                    #[inline(always)]
-                    move || pass_fast::<S, W, $is_potts>(block, units, way(), next, $known),
-                ),)*
-            }
-        };
-    }
-    kernels! {
-        [EDGE, EDGE, 1], true, true => ([EDGE, EDGE, 1], true);
-        [EDGE, EDGE, 2], true, true => ([EDGE, EDGE, 2], true);
-        [EDGE, EDGE, 3], true, true => ([EDGE, EDGE, 3], true);
-        [EDGE, EDGE, 4], true, true => ([EDGE, EDGE, 4], true);
-        [EDGE, EDGE, 5], true, true => ([EDGE, EDGE, 5], true);
-        [EDGE, EDGE, 6], true, true => ([EDGE, EDGE, 6], true);
-        [EDGE, EDGE, 1], true, _ => ([EDGE, EDGE, 1], false);
-        [EDGE, EDGE, 2], true, _ => ([EDGE, EDGE, 2], false);
-        [EDGE, EDGE, n], true, _ => ([EDGE, EDGE, n], false);
-        [EDGE, EDGE, 1], false, true => ([EDGE, EDGE, 1], true);
-        [EDGE, EDGE, 2], false, true => ([EDGE, EDGE, 2], true);
-        [EDGE, EDGE, 1], false, _ => ([EDGE, EDGE, 1], false);
-        [EDGE, EDGE, 2], false, _ => ([EDGE, EDGE, 2], false);
-        [EDGE, EDGE, 3], false, _ => ([EDGE, EDGE, 3], false);
-        [EDGE, EDGE, 4], false, _ => ([EDGE, EDGE, 4], false);
-        [EDGE, EDGE, 5], false, _ => ([EDGE, EDGE, 5], false);
-        _, true, _ => (shape, false);
-        _, false, _ => (shape, false);
-    }
+    copies!(S, match (shape, is_potts, is_even),
+        if is_hot::<S, W>() => {
+            ([EDGE, EDGE, 1], true, true) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 1], true)),
+            ([EDGE, EDGE, 2], true, true) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 2], true)),
+            ([EDGE, EDGE, 3], true, true) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 3], true)),
+            ([EDGE, EDGE, 4], true, true) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 4], true)),
+            ([EDGE, EDGE, 5], true, true) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 5], true)),
+            ([EDGE, EDGE, 6], true, true) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 6], true)),
+            ([EDGE, EDGE, 3], false, _) => pass_fast::<S, W, false>(block, units, way(), next, ([EDGE, EDGE, 3], false)),
+            ([EDGE, EDGE, 4], false, _) => pass_fast::<S, W, false>(block, units, way(), next, ([EDGE, EDGE, 4], false)),
+            ([EDGE, EDGE, 5], false, _) => pass_fast::<S, W, false>(block, units, way(), next, ([EDGE, EDGE, 5], false)),
+        }
+        if is_usual::<S>() => {
+            ([EDGE, EDGE, 1], true, _) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 1], false)),
+            ([EDGE, EDGE, 2], true, _) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, 2], false)),
+            ([EDGE, EDGE, n], true, _) => pass_fast::<S, W, true>(block, units, way(), next, ([EDGE, EDGE, n], false)),
+            ([EDGE, EDGE, 1], false, _) => pass_fast::<S, W, false>(block, units, way(), next, ([EDGE, EDGE, 1], false)),
+            ([EDGE, EDGE, 2], false, _) => pass_fast::<S, W, false>(block, units, way(), next, ([EDGE, EDGE, 2], false)),
+        }
+        if !S::PLAIN => {
+            (_, true, _) => pass_fast::<S, W, true>(block, units, way(), next, (shape, false)),
+            _ => pass_fast::<S, W, false>(block, units, way(), next, (shape, false)),
+        }
+    )
 }
 
 /// The pixels of a full block, diagonal by diagonal.

@@ -16,7 +16,9 @@ use super::block::{Block, Rounded};
 use super::pass::by_diagonals;
 use super::{EDGE, Subproblem};
 use crate::penalty::{VECTORS_MAX, Way};
-use crate::simd::{LANES, Lanes, Prefetch, Simd, Vector, Word, find, least, sized, vectorised};
+use crate::simd::{
+    LANES, Lanes, Prefetch, Simd, Vector, Word, copies, find, is_hot, is_usual, least, sized, vectorised,
+};
 use crate::units::Units;
 
 impl<W: Word> Subproblem<'_, W> {
@@ -38,8 +40,8 @@ impl<W: Word> Subproblem<'_, W> {
             let (block, next) = (&self.blocks[index], self.blocks[next].prefetch(way));
             let rounding = Rounding { block, units, unlike: &unlike, stride };
             let (chosen, regret) = match way {
-                Way::Forward => rounding.choose::<S>(labels, next, Way::Forward),
-                Way::Backward => rounding.choose::<S>(labels, next, Way::Backward),
+                Way::Forward => rounding.choose::<S, true>(labels, next),
+                Way::Backward => rounding.choose::<S, false>(labels, next),
             };
             regrets[index] = regret;
             self.blocks[index].take_labels(self.units, &chosen, labels, stride);
@@ -106,19 +108,26 @@ struct Rounding<'a, W> {
 impl<W: Word> Rounding<'_, W> {
     /// The lanes that it chooses, and its regret. As in a pass, each arm is a copy of the kernel.
     #[inline(always)]
-    fn choose<S: Simd>(&self, labels: &[Label], next: Prefetch, way: Way) -> (Choices, i64) {
+    fn choose<S: Simd, const IS_FORWARD: bool>(&self, labels: &[Label], next: Prefetch) -> (Choices, i64) {
         let is_plain = self.units.penalty.is_potts() && self.block.rims.iter().all(Option::is_none);
-        match (self.block.shape(), is_plain) {
-            ([EDGE, EDGE, 1], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 1], true),
-            ([EDGE, EDGE, 2], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 2], true),
-            ([EDGE, EDGE, 3], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 3], true),
-            ([EDGE, EDGE, 4], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, 4], true),
-            ([EDGE, EDGE, n], true) => self.run::<S>(labels, next, way, [EDGE, EDGE, n], true),
-            ([EDGE, EDGE, 1], _) => self.run::<S>(labels, next, way, [EDGE, EDGE, 1], false),
-            ([EDGE, EDGE, 2], _) => self.run::<S>(labels, next, way, [EDGE, EDGE, 2], false),
-            ([EDGE, EDGE, n], _) => self.run::<S>(labels, next, way, [EDGE, EDGE, n], false),
-            (shape, _) => self.run::<S>(labels, next, way, shape, false),
-        }
+        let way = || if IS_FORWARD { Way::Forward } else { Way::Backward };
+        copies!(S, match (self.block.shape(), is_plain),
+            if is_hot::<S, W>() => {
+                ([EDGE, EDGE, 1], true) => self.run::<S>(labels, next, way(), [EDGE, EDGE, 1], true),
+                ([EDGE, EDGE, 2], true) => self.run::<S>(labels, next, way(), [EDGE, EDGE, 2], true),
+                ([EDGE, EDGE, 3], true) => self.run::<S>(labels, next, way(), [EDGE, EDGE, 3], true),
+                ([EDGE, EDGE, 4], true) => self.run::<S>(labels, next, way(), [EDGE, EDGE, 4], true),
+                ([EDGE, EDGE, n], true) => self.run::<S>(labels, next, way(), [EDGE, EDGE, n], true),
+                ([EDGE, EDGE, 2], _) => self.run::<S>(labels, next, way(), [EDGE, EDGE, 2], false),
+                ([EDGE, EDGE, n @ (3..)], _) => self.run::<S>(labels, next, way(), [EDGE, EDGE, n], false),
+            }
+            if is_usual::<S>() => {
+                ([EDGE, EDGE, 1], _) => self.run::<S>(labels, next, way(), [EDGE, EDGE, 1], false),
+            }
+            if true => {
+                (shape, _) => self.run::<S>(labels, next, way(), shape, false),
+            }
+        )
     }
 
     /// A block that `is_plain` has no table and no seam.

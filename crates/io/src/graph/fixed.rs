@@ -4,14 +4,11 @@
 //! labeling's score is too high by less than one unit for each factor. The unit is 2^-32 unless the entries are large,
 //! or add up to much along forbidden entries.
 
-use seamline_model::graph::{FORBIDDEN, Lift, Rounding, SCORE_MAX, SPAN_MAX, Score};
+use seamline_model::graph::{FORBIDDEN, Lift, Rounding, SCORE_MAX, SPAN_MAX, Score, WIDE_BITS};
 use serde::{Deserialize, Serialize};
 
 /// The solver needs some bits below the unit, so a model that leaves fewer is refused: its scores exceed 2^32.
 const FRACTION_BITS: std::ops::RangeInclusive<u32> = 12..=32;
-
-/// A graph that weights will score has at least so many. Its entries then stay within 2^56 units.
-const BITS_FOR_WEIGHTS: u32 = 24;
 
 /// What a job asks of the rounding of a folder of chunks.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -20,9 +17,10 @@ pub struct Precision {
     pub lift: Lift,
     /// Sums along forbidden entries leave the unit at least so many fraction bits, even if they then do not fit.
     pub least_bits: u32,
-    /// Whether only weights will read it. They round it again, to a unit of their own, so this one need leave no room for
-    /// a solver, and entries may exceed [`SCORE_MAX`].
-    pub is_for_weights: bool,
+    /// Whether it has at least [`WIDE_BITS`], whatever room that leaves. A labeling then takes wider scores, and weights
+    /// round it again.
+    #[serde(alias = "is_for_weights")]
+    pub is_wide: bool,
 }
 
 impl Precision {
@@ -30,7 +28,7 @@ impl Precision {
     pub(super) fn bits(self, magnitude: f64, hard_span: f64) -> u32 {
         match fraction_bits(magnitude) {
             None => 0,
-            Some(bits) if self.is_for_weights => bits.max(BITS_FOR_WEIGHTS),
+            Some(bits) if self.is_wide => bits.min(bits_for_span(hard_span).max(self.least_bits)).max(WIDE_BITS),
             Some(bits) => bits.min(bits_for_span(hard_span).max(self.least_bits)),
         }
     }

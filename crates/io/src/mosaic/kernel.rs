@@ -1,13 +1,10 @@
 //! The ways to make a patch of the mosaic, one of which is chosen at run time. All give the same bits.
 
 use seamline_model::simd::Plain;
-use seamline_model::{Isa, Level, Patch, Rect};
+use seamline_model::{Isa, Level};
 
 use super::plain::{BANDS, Features, LABELS, SHIFT, Scene};
-use super::rows;
-
-/// Fills a patch that already has the size of the rectangle.
-pub type Kernel = Box<dyn Fn(&Scene, Rect, &mut Patch) + Send + Sync>;
+use super::rows::{self, Kernel};
 
 pub fn new(scene: &Scene, isa: Isa) -> Kernel {
     #[cfg(target_arch = "x86_64")]
@@ -48,6 +45,8 @@ fn portable(scene: &Scene) -> Kernel {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
+
+    use seamline_model::{Patch, Rect};
 
     use super::*;
 

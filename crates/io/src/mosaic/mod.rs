@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use seamline_model::{Grid, InputError, Patch, Rect, Shape};
 
-use kernel::Kernel;
 use plain::{LABELS, STRENGTHS, Scene};
+use rows::Kernel;
 pub use spec::Mosaic;
 
 impl Mosaic {

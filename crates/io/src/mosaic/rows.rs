@@ -13,6 +13,9 @@ use super::plain::{
     BANDS, BLOTCH, BLOTCH_SALT, DISTRICT, Features, GRAIN_SALT, LABELS, PARCEL, Scene, Site, mix, strength,
 };
 
+/// Fills a patch that already has the size of the rectangle.
+pub type Kernel = Box<dyn Fn(&Scene, Rect, &mut Patch) + Send + Sync>;
+
 const CELL: usize = BLOTCH as usize;
 const WORDS: usize = BANDS / 4;
 const _: () = assert!(PARCEL % BLOTCH == 0 && DISTRICT % BLOTCH == 0);

@@ -6,9 +6,8 @@ use std::array::from_fn;
 use bytemuck::{cast, cast_ref};
 use seamline_model::{Isa, Level, Patch, Rect};
 
-use super::kernel::Kernel;
 use super::plain::{BANDS, CONTRAST_STEP, FAMILIES, Features, LABELS, SHIFT, SIBLINGS, STRENGTHS, Scene};
-use super::rows;
+use super::rows::{self, Kernel};
 
 /// The fastest kernel that `isa` allows, unless that is below AVX2.
 pub fn kernel(scene: &Scene, isa: Isa) -> Option<Kernel> {

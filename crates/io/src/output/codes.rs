@@ -44,6 +44,19 @@ impl CodeTable {
         self.codes[usize::from(label)]
     }
 
+    /// The inverse of [`CodeTable::encode`], for a map of so many classes. Any other code stands for no data.
+    pub fn decode(&self, stored: Vec<u8>, classes: usize) -> Vec<Label> {
+        if self.codes.iter().copied().eq(0..=Label::MAX.into()) {
+            return stored;
+        }
+        let mut labels = vec![UNLABELED; 1 << if self.is_wide { 16 } else { 8 }];
+        (0..=Label::MAX).take(classes).for_each(|label| labels[usize::from(self.code(label))] = label);
+        match self.is_wide {
+            true => stored.as_chunks().0.iter().map(|&code| labels[usize::from(u16::from_le_bytes(code))]).collect(),
+            false => stored.into_iter().map(|code| labels[usize::from(code)]).collect(),
+        }
+    }
+
     /// The codes of some labels: a byte each, or two in little-endian order.
     pub fn encode(&self, labels: &[Label]) -> Vec<u8> {
         if self.is_wide {

@@ -37,6 +37,24 @@ impl Image for Guided {
         Some(self.guide.clone())
     }
 
+    fn expect(&self, rect: Rect) {
+        self.features.expect(rect);
+        self.guide.expect(rect);
+    }
+
+    fn read_bands(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        let mut guide = Pixels::default();
+        pixels.values.reserve((rect.area() * self.bands()).saturating_sub(pixels.values.len()));
+        self.features.read_bands(rect, pixels)?;
+        self.guide.read_bands(rect, &mut guide)?;
+        for band in guide.values.chunks_exact(rect.area()) {
+            pixels
+                .values
+                .extend(band.iter().zip(&guide.valid).map(|(&value, &is_valid)| if is_valid { value } else { 0.0 }));
+        }
+        Ok(())
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let mut features = Pixels::default();
         let mut guide = Pixels::default();

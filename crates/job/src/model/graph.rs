@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use seamline_io::graph::{GraphSource, Options, Precision, TILE};
 use seamline_learn::{GraphPlan, GraphWeights, LearnConfig};
-use seamline_model::graph::{FORBIDDEN, Graph, Header, Lift, Piece, SPAN_MAX, Table, sum_of_spans};
+use seamline_model::graph::{Graph, Header, Lift, SCORE_MAX, sum_of_spans};
 use seamline_model::report::Digest;
 use seamline_model::{InputError, TileId};
 use seamline_raster::Inputs;
@@ -15,12 +15,9 @@ use serde_json::{Value, json};
 
 use super::origin::Origin;
 use super::packed::Packed;
-use super::weighted::read_json;
+use super::weights_file::read_json;
 use crate::goal::complete;
 use crate::{About, Form, Goal, Reading, Settings};
-
-/// A labeling's gap counts a unit for each factor. If huge entries leave it fewer bits than these, they are lifted.
-const LABELING_BITS_WANTED: u32 = 24;
 
 /// The labels in a tile that is learned from, unless the user says otherwise. Its messages then take a few megabytes.
 const LEARNING_LABELS: u64 = 1 << 17;
@@ -67,61 +64,19 @@ fn problem_digest(graph: &dyn Graph, config: &LearnConfig) -> Result<Digest, Inp
 
 /// How to read a graph again, if its unit is too coarse for the goal and that would help.
 fn finer_precision(graph: Arc<dyn Graph>, goal: Goal, temperature: f64) -> Result<Option<Precision>, InputError> {
-    let header = graph.header();
-    let is_fine = match goal {
-        Goal::Marginals => Marginals::has_unit_for(graph.clone(), temperature),
-        _ => header.rounding.terms == 0 || header.fraction_bits >= LABELING_BITS_WANTED,
-    };
-    if is_fine {
+    if goal == Goal::Label {
+        // Without its huge entries it may have all 32 bits, and need no wide scores.
+        let is_huge = graph.header().rounding.terms > 0 && graph.header().largest.magnitude > SCORE_MAX as u64;
+        let lift = if is_huge { Lift::of(&*graph, temperature)? } else { None };
+        return Ok(lift.map(|lift| Precision { lift, least_bits: 0, is_wide: true }));
+    }
+    if Marginals::has_unit_for(graph.clone(), temperature) {
         return Ok(None);
     }
-    let lift = Lift::of(&*graph, temperature)?;
-    let least_bits = match goal {
-        _ if header.hard_span.is_none() => 0,
-        Goal::Marginals => Marginals::least_bits(header, temperature),
-        _ => bits_for_local_sums(&*graph, lift.unwrap_or_default())?,
-    };
+    let (header, lift) = (graph.header(), Lift::of(&*graph, temperature)?);
+    let least_bits = header.hard_span.map_or(0, |_| Marginals::least_bits(header, temperature));
     let helps = lift.is_some() || least_bits > header.fraction_bits;
-    Ok(helps.then_some(Precision { lift: lift.unwrap_or_default(), least_bits, is_for_weights: false }))
-}
-
-/// The fraction bits that a labeling may have if evidence cannot add up along the graph's forbidden entries, or else 0.
-///
-/// It cannot if every variable has a *free* label, which is in no forbidden entry. To give a variable any label then
-/// costs at most what acts on it and on its neighbours, who can fall back on their free labels. This reads every piece.
-fn bits_for_local_sums(graph: &dyn Graph, lift: Lift) -> Result<u32, InputError> {
-    let header = graph.header();
-    let mut neighbours = 0;
-    for tile in (0..header.tiles).map(TileId) {
-        let Some(most) = most_hard_neighbours(&*graph.read(tile)?) else { return Ok(0) };
-        neighbours = neighbours.max(most);
-    }
-    let largest = lift.apply(header.largest.magnitude.div_ceil(1 << header.fraction_bits) as f64).abs();
-    let sum = 2.0 * largest * (header.couplings.degree + 1) as f64 * (neighbours + 1) as f64;
-    Ok(((SPAN_MAX as f64 / sum) as u64).checked_ilog2().unwrap_or(0).min(LABELING_BITS_WANTED))
-}
-
-/// The most neighbours that an own variable has in regions that forbid something. `None` if one has no free label.
-fn most_hard_neighbours(piece: &Piece) -> Option<usize> {
-    let mut is_free: Vec<Vec<bool>> =
-        piece.own_scores().map(|scores| scores.iter().map(|&score| score != FORBIDDEN).collect()).collect();
-    let mut neighbours = vec![0; piece.own];
-    let forbidden: Vec<Vec<usize>> =
-        piece.tables.iter().map(|table| (0..table.len()).filter(|&at| table[at] == FORBIDDEN).collect()).collect();
-    for region in &piece.regions {
-        let Table::Dense(table) = region.table else { continue };
-        let entries = &forbidden[table as usize];
-        let mut stride = 1;
-        for place in region.scope.iter().rev().map(|&place| place as usize) {
-            let labels = piece.variables[place].labels as usize;
-            if place < piece.own && !entries.is_empty() {
-                neighbours[place] += region.scope.len() - 1;
-                entries.iter().for_each(|at| is_free[place][at / stride % labels] = false);
-            }
-            stride *= labels;
-        }
-    }
-    is_free.iter().all(|labels| labels.contains(&true)).then(|| neighbours.into_iter().max().unwrap_or(0))
+    Ok(helps.then_some(Precision { lift: lift.unwrap_or_default(), least_bits, is_wide: false }))
 }
 
 impl GraphModel {
@@ -147,7 +102,12 @@ impl GraphModel {
             is_trusted: reading.trust_input,
             memory_bytes: reading.memory_bytes,
             needs_features: goal == Goal::Learn || weights.is_some(),
-            precision: Precision { is_for_weights: goal != Goal::Learn && weights.is_some(), ..Precision::default() },
+            precision: match (goal, &weights) {
+                (Goal::Learn, _) | (Goal::Marginals, None) => Precision::default(),
+                (Goal::Label, None) => Precision { is_wide: true, ..Precision::default() },
+                // The weights have a unit of their own, so no sum along forbidden entries is taken in this one.
+                _ => Precision { is_wide: true, least_bits: u32::MAX, ..Precision::default() },
+            },
         };
         if goal == Goal::Learn {
             return GraphModel::annotated(model, options, &complete(settings, "learn from a graph")?, weights);
@@ -253,19 +213,10 @@ impl GraphSurvey {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
     use seamline_learn::Linear;
 
     use super::*;
-    use crate::{Blobs, Model, Source, Spec};
-
-    struct NoBlobs;
-
-    impl Blobs for NoBlobs {
-        fn get(&self, name: &str) -> Result<Bytes, String> {
-            Err(name.into())
-        }
-    }
+    use crate::{Model, NoBlobs, Source, Spec};
 
     /// K28. Weights may have more classes than the graph has labels, and an open job keeps them all.
     #[test]

@@ -1,10 +1,13 @@
 //! What a MODEL argument means. Each kind of model that takes more than a line has a module.
 
 mod graph;
+mod layers;
 mod map;
+mod min_area;
 mod origin;
 mod packed;
 mod scenes;
+mod threads;
 mod weighted;
 mod weights_file;
 mod window;
@@ -20,8 +23,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Backdrop, Goal, Settings};
 pub use graph::{GraphModel, GraphSurvey, read_graph_weights};
+pub(crate) use layers::{FAR_REACH, InputLayer, Role};
 pub use map::Map;
 use map::{MapModel, MapReading};
+pub(crate) use packed::Packed;
 use scenes::Scenes;
 pub use scenes::{SceneSource, Survey};
 pub use weighted::{Ground, ImageSource, Weighted};
@@ -45,6 +50,12 @@ pub struct Reading {
     #[arg(long, value_name = "W.json", alias = "warm-start")]
     pub weights: Option<PathBuf>,
 
+    /// Learn from one mosaic, which is given in the place of SCENES, and from these annotations anywhere on it. The
+    /// Python package's command also takes a vector file
+    #[arg(long, value_name = "RASTER", hide = true)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub annotations: Option<String>,
+
     /// Observed labels of a UAI model, in the competitions' format
     #[arg(long, value_name = "FILE")]
     pub evidence: Option<PathBuf>,
@@ -59,6 +70,11 @@ pub struct Reading {
     #[arg(skip)]
     #[serde(skip)]
     pub memory_bytes: Option<u64>,
+
+    /// The most threads that may survey scenes, if more than one. The same holds for it.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub threads: usize,
 
     /// Whether it is to be written as a folder of whole numbers.
     #[arg(skip)]
@@ -145,6 +161,13 @@ impl Model {
     /// Checks the model that a user named for a job. That may take a pass over its files, so do it once.
     pub fn describe(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
         reading.map.check()?;
+        let drawn = [&reading.annotations, &reading.map.pins, &reading.map.aoi, &reading.map.previous];
+        drawn.into_iter().flatten().try_for_each(|name| refuse_vectors(name))?;
+        if reading.annotations.is_some() && goal != Goal::Learn {
+            return Err(InputError::Invalid(
+                "--annotations are to learn from; to keep them in a map, give --pins".into(),
+            ));
+        }
         let model = Model::describe_any(model, reading, goal, settings)?;
         if !reading.trust_input {
             model.check_look()?;
@@ -159,17 +182,20 @@ impl Model {
         }
         let plain = Model::describe_plain(model, reading, goal, settings)?;
         // Scenes have used the legend, an image with weights the guide, and both the kind of scores.
-        let mut rest = reading.map.clone();
+        let mut rest = MapReading { focus: None, ..reading.map.clone() };
         match plain {
+            Model::Scenes(_) if reading.annotations.is_some() => {
+                (rest.legend, rest.scores, rest.guide) = (None, None, None)
+            }
             Model::Scenes(_) => (rest.legend, rest.scores) = (None, None),
             Model::Weighted(_) => (rest.guide, rest.scores) = (None, None),
             _ => {}
         }
-        rest.dress(plain, temperature)
+        rest.dress(plain, reading.purpose(temperature))
     }
 
     fn describe_plain(model: &str, reading: &Reading, goal: Goal, settings: &Settings) -> Result<Model, InputError> {
-        if GraphModel::is_named(model, reading, goal)? {
+        if reading.annotations.is_none() && GraphModel::is_named(model, reading, goal)? {
             return Ok(Model::Graph(GraphModel::describe(model, reading, goal, settings)?.into()));
         }
         if goal == Goal::Learn {
@@ -252,6 +278,11 @@ impl Model {
                 self.files().iter().filter_map(size).sum()
             }
         }
+    }
+
+    /// The blobs that nodes need in order to read its files, if this process has described it.
+    pub fn manifest_blobs(&self) -> Vec<bytes::Bytes> {
+        self.about().inputs.manifests().iter().flat_map(seamline_raster::Manifest::made_blobs).collect()
     }
 
     /// Whether to open it is to hold all of it, so that nodes should get it in pieces even if they can read its files.
@@ -339,10 +370,14 @@ impl About {
         }
     }
 
-    /// What a job's last report says of it: how many scenes were read, or how much of it is unfamiliar to its weights.
+    /// What a job's last report says of it: how many scenes were read, how much of it is unfamiliar to its weights, or the
+    /// contrast of its guide.
     pub(crate) fn findings(&self) -> serde_json::Map<String, serde_json::Value> {
         let scenes = self.survey().ok().map(|survey| ("scenes".into(), survey.plan().scene_pixels.len().into()));
-        scenes.into_iter().chain(self.ground.map(|ground| ("unfamiliar".into(), ground.unfamiliar.into()))).collect()
+        let unfamiliar = self.ground.map(|ground| ("unfamiliar".into(), ground.unfamiliar.into()));
+        let contrast =
+            self.map.reading.get(map::GUIDE_MEAN_SQUARE).map(|it| (map::GUIDE_MEAN_SQUARE.into(), it.clone()));
+        [scenes, unfamiliar, contrast].into_iter().flatten().collect()
     }
 
     /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.
@@ -370,6 +405,16 @@ impl About {
     pub fn shape(&self) -> Option<Shape> {
         if let Form::Grid(shape) = self.form { Some(shape) } else { None }
     }
+}
+
+/// The Python package makes rasters of vector files before the engine is given them.
+pub(crate) fn refuse_vectors(name: &str) -> Result<(), InputError> {
+    let ending = Path::new(name).extension().unwrap_or_default().to_ascii_lowercase();
+    if name.contains("://") || !["geojson", "json", "gpkg", "shp", "fgb", "kml", "zip"].iter().any(|it| ending == *it) {
+        return Ok(());
+    }
+    let fix = "the `seamline` command of the Python package takes those: run `pip install 'seamline[polygons]'`";
+    Err(InputError::Invalid(format!("{name} is a vector file; {fix}")))
 }
 
 fn paths(folder: &str, files: &[Fingerprint]) -> Vec<PathBuf> {

@@ -1,13 +1,13 @@
 //! The file that `learn` writes for scenes.
 
+use std::io::Read;
 use std::path::Path;
 
+use seamline_io::{access, memory};
 use seamline_learn::{Gate, Weights};
 use seamline_model::InputError;
 use seamline_raster::{Legend, ScoreRecipe};
 use serde::Deserialize;
-
-use super::weighted::read_json;
 
 /// All that labeling needs of it.
 #[derive(Clone)]
@@ -86,4 +86,18 @@ impl WeightsFile {
 fn has_shuffled_indices(legend: &Legend) -> bool {
     let codes = &legend.codes().0[..legend.names().len()];
     !codes.is_sorted() && codes.iter().all(|&code| usize::from(code) < codes.len())
+}
+
+/// Gives `parse` the name and the text of a weights file.
+pub(super) fn read_json<T>(path: &Path, parse: fn(&str, &[u8]) -> Result<T, InputError>) -> Result<T, InputError> {
+    let name = path.display().to_string();
+    let unreadable =
+        |error| InputError::Unreadable(format!("{name} cannot be read: {error}; give weights that `learn` wrote"));
+    let file = access::open(path).map_err(unreadable)?;
+    let size = file.metadata().map_err(unreadable)?.len();
+    let mut reservation = memory::reserve(size, &name)?;
+    let mut text = Vec::with_capacity(size as usize);
+    file.take(size).read_to_end(&mut text).map_err(unreadable)?;
+    reservation.grow(memory::parsed_bytes(&text), &name)?;
+    parse(&name, seamline_io::text::decode(&name, &text)?.as_bytes())
 }

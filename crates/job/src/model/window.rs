@@ -21,13 +21,17 @@ use crate::About;
 pub struct Window(pub Rect);
 
 impl Window {
+    /// Whether it lies in a grid of so many rows and columns. Its own numbers may be any.
+    pub(crate) fn fits(self, rows: u64, columns: u64) -> bool {
+        let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
+        fits(self.0.top, self.0.height, rows) && fits(self.0.left, self.0.width, columns)
+    }
+
     /// The window's pixels, if they all lie in this model.
     pub fn within(self, model: &About) -> Result<Rect, InputError> {
         let no_grid = || InputError::Invalid(format!("{} is not a grid, so it has no windows", model.name));
         let shape = model.shape().ok_or_else(no_grid)?;
-        let Window(Rect { top, left, height, width }) = self;
-        let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
-        if fits(top, height, shape.height) && fits(left, width, shape.width) {
+        if self.fits(shape.height, shape.width) {
             return Ok(self.0);
         }
         let grid = format!("{}x{}", shape.height, shape.width);

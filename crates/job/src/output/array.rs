@@ -12,6 +12,8 @@ struct ArraySink {
     tiling: Tiling,
     window: Rect,
     map: Map,
+    depth: usize,
+    top: Option<usize>,
     file: File,
 }
 
@@ -22,11 +24,12 @@ enum File {
 
 pub(super) fn claim(to: &Destination, task: &Task, model: &About, tiling: Tiling) -> Claimed {
     let window = to.window.unwrap_or(tiling.shape().rect());
+    let (depth, top) = (task.depth(tiling.shape().labels), task.top());
     let file = match task.goal() {
         Goal::Label => File::Labels(LabelFile::create(&to.path, window, model.map.legend.code_table())?),
-        _ => File::Marginals(BeliefFile::create(&to.path, window, tiling.shape().labels)?),
+        _ => File::Marginals(BeliefFile::create(&to.path, window, depth)?),
     };
-    Ok(Box::new(ArraySink { to: to.clone(), tiling, window, map: model.map.clone(), file }))
+    Ok(Box::new(ArraySink { to: to.clone(), tiling, window, map: model.map.clone(), depth, top, file }))
 }
 
 impl Sink for ArraySink {
@@ -36,12 +39,11 @@ impl Sink for ArraySink {
 
     fn write(&mut self, tile: TileId, output: &[u8]) -> Result<(), OutputError> {
         let rect = self.tiling.rect(tile);
-        let labels = self.tiling.shape().labels;
         let garbled = || garbled(&self.to.path, tile);
         match &mut self.file {
             File::Labels(file) => file.write(rect, &self.map.decode_labels(output, rect).ok_or_else(garbled)?),
             File::Marginals(file) => {
-                file.write(rect, &self.map.decode_beliefs(output, rect, labels).ok_or_else(garbled)?)
+                file.write(rect, &self.map.beliefs_to_write(output, rect, self.depth, self.top).ok_or_else(garbled)?)
             }
         }
     }

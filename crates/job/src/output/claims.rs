@@ -39,6 +39,11 @@ impl Beginning {
     pub fn now(to: &Destination) -> Beginning {
         Beginning(to.paths().map(Log::read).collect())
     }
+
+    /// That of OUT.
+    pub(crate) fn log(&self) -> Result<&Log, OutputError> {
+        self.0.as_ref().map(|logs| &logs[0]).map_err(|error| OutputError::Unusable(error.to_string()))
+    }
 }
 
 impl Destination {
@@ -108,6 +113,12 @@ impl Destination {
     /// What has become of a job's claims, as this machine sees it. That writes nothing.
     pub fn standing(&self, claims: &Claims) -> Result<Standing, OutputError> {
         self.for_each_claim(claims, seamline_publish::Draft::standing)
+    }
+
+    /// Whether any of its files is committed, and not yet in place.
+    pub fn awaits_install(&self, claims: &Claims) -> Result<bool, OutputError> {
+        let standings = self.resumed(claims, &Writer::default())?.into_iter().map(|version| version.standing());
+        Ok(standings.collect::<Result<Vec<_>, _>>()?.contains(&Standing::Committed))
     }
 
     /// Finishes the installs of what has been committed. If that is everything, it gives the names of the files.

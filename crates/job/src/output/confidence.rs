@@ -4,31 +4,31 @@
 //! scores were overruled or nearly tied, and takes one more pass over the model. The neighbours' labels are left out on
 //! purpose: inside a patch that is wrong they all agree. See journal/a-confidence-that-finds-mistakes.md.
 //!
-//! Weights that have no network to fall back on know nothing where their trust is 0, so there it falls to a blind guess's.
+//! Weights that have no network to fall back on are sure of single pixels by chance. So their confidence is at most the
+//! label's mean probability in the [vicinity](Vicinity), and falls with their trust: to its eighth power, or if the image
+//! is foreign to them, to a blind guess's.
 
 use std::sync::Arc;
 
 use seamline_model::math::Floats;
-use seamline_model::{Grid, InputError, Isa, KNEE, Label, Patch, Rect, curve};
-use seamline_raster::{NO_CLASS, cache, rects, z_order};
+use seamline_model::planes::{AREA, Block, Rim, SIDE};
+use seamline_model::{Grid, InputError, Isa, Label, Planes, Rect};
+use seamline_raster::{cache, rects, z_order};
 use serde::{Deserialize, Serialize};
 
+use super::vicinity::Vicinity;
+use crate::model::{FAR_REACH, Ground};
 use crate::{About, Blobs, Spec};
 
-/// A sum over the labels is made of this many partial sums, in the same order on every processor.
-const LANES: usize = 16;
-
-/// The model is read in squares of this side, which are the blocks of most files, and those in patches that fit a
-/// cache.
+/// The model is read in squares of this side, which are the blocks of most files, and those in rows of planes.
 const SQUARE: usize = 256;
-const PATCH: (usize, usize) = (16, 128);
 
-/// The scores of so many pixels are decoded before any is summed.
-const RUN: usize = 16;
+/// A cost is a word with this many bits after the point of a nat. So it is at most 32 nats.
+const COST_BITS: i32 = 11;
 
-/// The low bits of a confidence are noise, since scores are rounded to 1/256 nat or more. Without these it is within
+/// The low bits of a confidence are noise, since costs are rounded. Without these it is within
 /// 0.0002 of the exact value, and its file is much smaller.
-const DROPPED_BITS: u32 = 12;
+const DROPPED_BITS: u32 = 10;
 
 /// What a raster beside a labeling says of each pixel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,14 +55,12 @@ pub struct Conditionals {
     grid: Arc<dyn Grid>,
     reading_bytes: u64,
     classes: usize,
-    /// The bits (nats / ln 2) in one step of the grid's scores.
-    step: f32,
-    /// See [`Remainders::stretch`](seamline_model::Remainders::stretch).
-    stretch: f32,
-    is_curved: bool,
+    /// A word of cost is 2^this units.
+    shift: i32,
     /// The label that stands for a pixel without data.
     hole: Option<Label>,
-    falls_with_trust: bool,
+    /// That of its weights.
+    ground: Option<Ground>,
     isa: Isa,
 }
 
@@ -75,27 +73,50 @@ impl Confidence for Conditionals {
         if measure == Measure::Trust {
             return self.trust(rect, labels);
         }
-        let mut squares: Vec<_> = rects::parts(rect, SQUARE, SQUARE).collect();
+        let mut vicinity = self.ground.filter(|it| !it.has_fallback).map(|_| Vicinity::around(rect, self.grid.shape()));
+        let read = vicinity.as_ref().map_or(rect, |it| it.rect);
+        let mut squares: Vec<_> = rects::parts(read, SQUARE, SQUARE).collect();
         squares.sort_by_key(|square| z_order(square.top, square.left));
         let mut confidence = vec![0.0; rect.area()];
-        let mut patch = Patch::default();
-        let (mut in_patch, mut of_patch) = (Vec::new(), Vec::new());
-        self.grid.expect(rect);
-        for part in squares.into_iter().flat_map(|square| rects::parts(square, PATCH.0, PATCH.1)) {
-            self.grid.read(part, &mut patch)?;
-            in_patch.resize(part.area(), 0);
-            rects::copy((labels, rect), (&mut in_patch, part), 1);
-            of_patch.resize(part.area(), 0.0);
-            self.isa.run(
-                #[inline(always)]
-                || self.of_pixels(&patch.scores, &in_patch, &mut of_patch),
-            );
-            rects::copy((&of_patch, part), (&mut confidence, rect), 1);
+        let (mut planes, mut chosen) = (Planes::with_rim(Rim::Unwanted), [0; AREA]);
+        self.grid.expect(read);
+        for row in squares.into_iter().flat_map(|square| rects::parts(square, SIDE, SQUARE)) {
+            self.grid.planes(row, &mut planes)?;
+            let costs = planes.costs(self.shift, self.isa);
+            let holes = vicinity.as_ref().and(self.hole).map(|_| planes.scores.holes());
+            for (column, left) in (row.left..row.right()).step_by(SIDE).enumerate() {
+                let (block, whole) = (costs.block(0, column), Rect { top: row.top, left, height: SIDE, width: SIDE });
+                if let Some(vicinity) = &mut vicinity {
+                    let mut is_absent = [true; AREA];
+                    rects::copy((holes.as_deref().unwrap_or(&[false; SIDE * SQUARE]), row), (&mut is_absent, whole), 1);
+                    vicinity.set((row.top, left), &self.sums_of_block(&block, &is_absent));
+                }
+                let Some(place) = whole.intersection(row).and_then(|it| it.intersection(rect)) else { continue };
+                rects::copy((labels, rect), (&mut chosen, whole), 1);
+                let found = self.isa.run(
+                    #[inline(always)]
+                    || self.of_block(&block, &chosen),
+                );
+                for (y, found) in
+                    (place.top..place.bottom()).zip(found[rects::index(whole, place.top, place.left)..].chunks(SIDE))
+                {
+                    let start = rects::index(rect, y, place.left);
+                    confidence[start..][..place.width].copy_from_slice(&found[..place.width]);
+                }
+            }
         }
         seamline_learn::forget_blocks();
-        if self.falls_with_trust {
-            for (confidence, trust) in confidence.iter_mut().zip(self.trust(rect, labels)?) {
-                *confidence -= (1.0 - trust) * (*confidence - 1.0 / self.classes as f32).max(0.0);
+        if let Some((vicinity, ground)) = vicinity.zip(self.ground) {
+            let pins = self.grid.pins(rect)?;
+            let places = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));
+            for (i, (place, trust)) in places.zip(self.trust(rect, labels)?).enumerate().filter(|it| !it.1.1.is_nan()) {
+                let trusted = confidence[i].min(vicinity.mean(place, labels[i]));
+                let untrusted = match ground.is_foreign {
+                    true => trusted.min(1.0 / self.classes as f32),
+                    false => (0..3).fold(trusted, |power, _| power * power),
+                };
+                confidence[i] =
+                    if pins[i].is_some() { 1.0 } else { rounded(untrusted + trust * (trusted - untrusted)) };
             }
         }
         Ok(confidence)
@@ -111,6 +132,11 @@ impl Conditionals {
         Ok(Conditionals { reading_bytes, ..Conditionals::new(grid.clone(), &model)? })
     }
 
+    /// How far beyond the tiles whose model has changed a measure may change.
+    pub(super) fn reach(&self) -> u64 {
+        if self.ground.is_some() { FAR_REACH } else { 0 }
+    }
+
     /// Lets one more thread keep the blocks that it reads, for as long as this is held.
     pub fn reader(&self) -> cache::Reader {
         cache::Reader::new(self.reading_bytes)
@@ -118,18 +144,14 @@ impl Conditionals {
 
     fn new(grid: Arc<dyn Grid>, model: &About) -> Result<Conditionals, InputError> {
         let classes = grid.shape().labels;
-        let step = std::f32::consts::LOG2_E / model.steps_in(&*grid) as f32;
-        let stretch = grid.remainders().stretch as f32;
-        let hole = (model.map.has_holes && classes <= NO_CLASS.into()).then_some(NO_CLASS);
+        let hole = model.map.hole(classes);
         Ok(Conditionals {
-            is_curved: grid.remainders().is_curved,
             grid,
             reading_bytes: 0,
             classes,
-            step,
-            stretch,
+            shift: model.fraction_bits.unwrap_or(0).min(63) as i32 - COST_BITS,
             hole,
-            falls_with_trust: model.ground.is_some_and(|ground| !ground.has_fallback),
+            ground: model.ground,
             isa: seamline_io::chosen_isa()?,
         })
     }
@@ -144,95 +166,84 @@ impl Conditionals {
         Ok(bytes.iter().zip(labels).map(share).collect())
     }
 
-    #[inline(always)]
-    fn of_pixels(&self, codes: &[i16], labels: &[Label], confidence: &mut [f32]) {
-        // The lanes beyond the last label add next to nothing to a sum.
-        let padded = self.classes.next_multiple_of(LANES);
-        let mut scores = vec![f32::NEG_INFINITY; RUN * padded];
-        let runs = codes.chunks(RUN * self.classes).zip(labels.chunks(RUN));
-        for ((codes, labels), confidence) in runs.zip(confidence.chunks_mut(RUN)) {
-            for (codes, scores) in codes.chunks_exact(self.classes).zip(scores.chunks_exact_mut(padded)) {
-                self.decode(codes, &mut scores[..self.classes]);
-            }
-            for ((&label, scores), confidence) in labels.iter().zip(scores.chunks_exact(padded)).zip(confidence) {
-                *confidence = if Some(label) == self.hole { f32::NAN } else { self.probability(scores, label) };
-            }
-        }
-    }
-
-    /// Writes one pixel's scores in even steps, up to a constant.
-    #[inline(always)]
-    fn decode(&self, codes: &[i16], scores: &mut [f32]) {
-        widen(codes, scores);
-        if self.is_curved {
-            let best = codes.iter().copied().fold(i16::MIN, i16::max);
-            for (score, &own) in scores.iter_mut().zip(codes) {
-                let code = best.abs_diff(own);
-                let beyond = f32::from(code.saturating_sub(curve::KNEE_CODE)) * self.stretch;
-                *score = -(curve::decode(code) as f32) / (1 << curve::FINE_BITS) as f32 - beyond;
-            }
-        } else if self.stretch > 1.0 {
-            let knee = f32::from(KNEE);
-            scores.iter_mut().for_each(|score| *score = score.lesser(knee + (*score - knee) * self.stretch));
-        }
+    /// The sum of each class's probabilities over the pixels that are there, and then their number.
+    fn sums_of_block(&self, block: &Block<'_>, is_absent: &[bool; AREA]) -> Vec<f32> {
+        let mut rest = [0; AREA];
+        block.write_rest(block.labels(), &mut rest, SIDE);
+        let mut costs = vec![rest; self.classes];
+        block.labels().iter().for_each(|&label| block.write(label, &mut costs[usize::from(label)], SIDE));
+        let (mut sums, mut totals) = (Vec::new(), [0.0; AREA]);
+        self.isa.run(
+            #[inline(always)]
+            || {
+                for costs in &costs {
+                    for pixel in 0..AREA {
+                        totals[pixel] += if is_absent[pixel] { f32::INFINITY } else { odds(costs[pixel]) };
+                    }
+                }
+                for costs in &costs {
+                    let mut sum = 0;
+                    for pixel in 0..AREA {
+                        sum += whole(odds(costs[pixel]) / totals[pixel]);
+                    }
+                    sums.push(sum as f32 / whole(1.0) as f32);
+                }
+            },
+        );
+        sums.push(is_absent.iter().filter(|&&it| !it).count() as f32);
+        sums
     }
 
     #[inline(always)]
-    fn probability(&self, scores: &[f32], label: Label) -> f32 {
-        let chosen = scores[usize::from(label)];
-        let mut sums = [0.0f32; LANES];
-        for scores in scores.as_chunks::<LANES>().0 {
-            for lane in 0..LANES {
-                sums[lane] += rough_exp2((scores[lane] - chosen) * self.step);
+    fn of_block(&self, block: &Block<'_>, labels: &[Label; AREA]) -> [f32; AREA] {
+        // The labels that are not in play share one plane. Whole numbers make the sum the same whichever those are.
+        let (mut costs, mut sums) = ([0; AREA], [0u32; AREA]);
+        block.write_rest(block.labels(), &mut costs, SIDE);
+        let (mut own, others) = (costs, (self.classes - block.labels().len()) as u32);
+        for pixel in 0..AREA {
+            sums[pixel] = others * whole(odds(costs[pixel]));
+        }
+        for &label in block.labels() {
+            block.write(label, &mut costs, SIDE);
+            for pixel in 0..AREA {
+                sums[pixel] += whole(odds(costs[pixel]));
+                own[pixel] = if labels[pixel] == label { costs[pixel] } else { own[pixel] };
             }
         }
-        let probability = 1.0 / total(&sums);
-        f32::from_bits((probability.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS << DROPPED_BITS)
+        let mut confidence = [0.0; AREA];
+        for pixel in 0..AREA {
+            let found = rounded(odds(own[pixel]) * whole(1.0) as f32 / sums[pixel] as i32 as f32);
+            confidence[pixel] = if Some(labels[pixel]) == self.hole { f32::NAN } else { found };
+        }
+        confidence
     }
 }
 
-/// `2^x` within 0.011%, at half the cost of our exact `exp`. It is 1 at 0, and stays between 2^-100 and 2^100.
 #[inline(always)]
-fn rough_exp2(x: f32) -> f32 {
+fn rounded(confidence: f32) -> f32 {
+    f32::from_bits((confidence.to_bits() + (1 << (DROPPED_BITS - 1))) >> DROPPED_BITS << DROPPED_BITS)
+}
+
+/// `exp(-cost)` within 0.011%, at half the cost of our exact `exp`. It is 1 at 0.
+#[inline(always)]
+fn odds(cost: u16) -> f32 {
     // Adding this rounds to a whole number, and leaves that number plus the exponent's bias in the low bits.
     const ROUNDER: f32 = (3u32 << 22) as f32 + 127.0;
-    let x = x.greater(-100.0).lesser(100.0);
+    let x = f32::from(cost) * (-std::f32::consts::LOG2_E / (1 << COST_BITS) as f32);
     let rounded = x + ROUNDER;
     let fraction = x - (rounded - ROUNDER);
     fraction.mul_add(0.055_009_1, 0.242_211).mul_add(fraction, 0.693_282_9).mul_add(fraction, 1.0) * rounded.bits_up()
 }
 
-/// In whole vectors, of which the last may overlap the one before.
+/// A number from 0 to 1, times 2^22. Unlike a cast, this is vectorised.
 #[inline(always)]
-fn widen(from: &[i16], to: &mut [f32]) {
-    let Some(&last) = from.last_chunk() else {
-        return to.iter_mut().zip(from).for_each(|(to, &from)| *to = from.into());
-    };
-    for (&from, to) in from.as_chunks().0.iter().zip(to.as_chunks_mut().0) {
-        *to = widen_vector(from);
-    }
-    *to.last_chunk_mut().expect("it is as long") = widen_vector(last);
-}
-
-#[inline(always)]
-fn widen_vector(from: [i16; LANES]) -> [f32; LANES] {
-    let mut to = [0.0; LANES];
-    for lane in 0..LANES {
-        to[lane] = from[lane].into();
-    }
-    to
-}
-
-/// Out of line, or the compiler would shape the loop that makes the sums after the way in which they are added up.
-#[inline(never)]
-fn total(sums: &[f32; LANES]) -> f32 {
-    let [a, b, c, d]: [f32; 4] = std::array::from_fn(|i| (sums[i] + sums[i + 8]) + (sums[i + 4] + sums[i + 12]));
-    (a + c) + (b + d)
+fn whole(odds: f32) -> u32 {
+    (odds + 2.0).to_bits() - 2.0f32.to_bits()
 }
 
 #[cfg(test)]
 mod tests {
-    use seamline_model::Shape;
+    use seamline_model::{Patch, Shape};
 
     use super::*;
     use crate::Form;
@@ -275,6 +286,8 @@ mod tests {
             let pixels = (rect.top..rect.bottom()).flat_map(|y| (rect.left..rect.right()).map(move |x| (y, x)));
             let scores = |(y, x)| (0..self.0.labels).map(move |label| self.score(y, x, label));
             patch.scores = pixels.flat_map(scores).collect();
+            patch.across = vec![0; rect.height * (rect.width + 1)];
+            patch.along = vec![0; (rect.height + 1) * rect.width];
             Ok(())
         }
     }

@@ -1,5 +1,8 @@
 //! From the outputs of some tiles to the compressed blocks of one piece of a raster.
 
+use std::sync::OnceLock;
+
+use seamline_grid_labeling::SeamProver;
 use seamline_io::OutputError;
 use seamline_model::{InputError, Rect, TileId, Tiling};
 use seamline_publish::{Claim, Draft, Log, Terms};
@@ -7,8 +10,9 @@ use seamline_raster::{Block, Content, Encoder, MapDraft, Output, PieceWriter, ca
 use serde::{Deserialize, Serialize};
 
 use super::confidence::Confidence;
+use super::proof::{SectionWriter, pixels_with_data};
 use super::{Layer, garbled};
-use crate::{About, Spec, Task};
+use crate::{About, Spec, Task, Window};
 
 /// For the confidence of labels, those of a square of this side are gathered.
 const SQUARE: usize = 1024;
@@ -16,6 +20,11 @@ const SQUARE: usize = 1024;
 /// What painting takes besides a tile's values and the reading of the model: outputs on their way in, unfinished
 /// blocks, and finished ones on their way out.
 const OVERHEAD_BYTES: u64 = 28 << 20;
+
+/// A thread has so many pieces under way if it waits for a store with each. Those of more pixels than this take longer to
+/// encode than to store, and only two are, so that a slow machine is not left with much at the end.
+const PIECES_PER_THREAD: usize = 4;
+const LARGE_PIXELS: usize = 4096 * 4096;
 
 /// A square of one of a draft's rasters. It names all that another machine needs in order to paint it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +46,7 @@ pub struct Painter {
     /// The model, if the pieces are of the confidence in a labeling.
     conditionals: Option<Box<dyn Confidence>>,
     reading_bytes: u64,
+    prover: OnceLock<SeamProver>,
 }
 
 /// One piece, while it is painted.
@@ -53,6 +63,7 @@ pub struct Canvas<'a> {
     /// The labels in the next square, and how many of the tiles that cover it have come.
     labels: Vec<u8>,
     tiles_come: usize,
+    section: Option<SectionWriter>,
 }
 
 impl Piece {
@@ -64,6 +75,15 @@ impl Piece {
             layout,
             rect,
             store_if_possible: output.is_in_many_files(),
+        }
+    }
+
+    /// How many like it one thread should have under way.
+    pub fn per_thread(&self) -> usize {
+        match self.store_if_possible && super::is_url(&self.layer.path) {
+            true if self.rect.area() > LARGE_PIXELS => 2,
+            true => PIECES_PER_THREAD,
+            false => 1,
         }
     }
 
@@ -85,16 +105,20 @@ impl Painter {
         let tiling = spec.task.tiling(&model).ok_or_else(no_grid)?;
         let conditionals = (is_confidence && matches!(spec.task, Task::LabelGrid(_))).then(open).transpose()?;
         let reading_bytes = conditionals.as_ref().map_or(0, |conditionals| conditionals.reading_bytes());
-        Ok(Painter { task: spec.task.clone(), model, tiling, conditionals, reading_bytes })
+        Ok(Painter { task: spec.task.clone(), model, tiling, conditionals, reading_bytes, prover: OnceLock::new() })
     }
 
-    /// The memory that one thread takes while it paints.
-    pub fn workspace_bytes(&self) -> u64 {
+    /// The memory that it takes to paint a piece.
+    pub fn workspace_bytes(&self, piece: &Piece) -> u64 {
+        let chunk_bytes = self.output(piece).map_or(0, |output| output.chunk_bytes());
         let pixel_bytes = match self.task {
             Task::LabelGrid(_) => 1,
-            _ => size_of::<f32>() * self.tiling.shape().labels,
+            _ => size_of::<f32>() * self.task.depth(self.tiling.shape().labels),
         };
-        OVERHEAD_BYTES + self.reading_bytes + 2 * (self.tiling.rect(TileId(0)).area() * pixel_bytes) as u64
+        OVERHEAD_BYTES
+            + chunk_bytes
+            + self.reading_bytes
+            + 2 * (self.tiling.rect(TileId(0)).area() * pixel_bytes) as u64
     }
 
     /// A piece comes over the network, so nothing in it is taken on trust.
@@ -102,8 +126,7 @@ impl Painter {
         let misfit = || OutputError::Unusable("the result has no such piece; is the client this version?".into());
         let window = piece.layer.window(&self.model)?;
         let shape = self.tiling.shape();
-        let fits = |start: u64, length: usize, end: u64| start < end && length as u64 <= end - start;
-        if !fits(window.top, window.height, shape.height) || !fits(window.left, window.width, shape.width) {
+        if !Window(window).fits(shape.height, shape.width) {
             return Err(misfit());
         }
         let output = piece.layer.output(&self.task, &self.model)?;
@@ -143,7 +166,9 @@ impl Painter {
             square.top += window.top;
             square.left += window.left;
         }
+        let section = |config| SectionWriter::new(config, self.tiling, piece.rect, self.prover.get().cloned());
         Ok(Canvas {
+            section: self.task.label_config().filter(|_| output.has_proof).map(section),
             painter: self,
             _reader: cache::Reader::new(self.reading_bytes),
             layer: &piece.layer,
@@ -161,7 +186,7 @@ impl Canvas<'_> {
     /// The tiles whose outputs it needs, in order. A tile comes once for each square that it reaches.
     pub fn tiles(&self) -> Vec<TileId> {
         let tiling = self.painter.tiling;
-        let mut all = Vec::new();
+        let [mut all, after] = self.section.as_ref().map(SectionWriter::other_tiles).unwrap_or_default();
         for &square in self.squares.iter().rev() {
             let mut tiles: Vec<_> = tiling.covering(square).collect();
             tiles.sort_by_cached_key(|&tile| {
@@ -170,7 +195,7 @@ impl Canvas<'_> {
             });
             all.extend(tiles);
         }
-        all
+        [all, after].concat()
     }
 
     /// Takes the output of the next tile, and gives `emit` each block that this completes.
@@ -185,16 +210,20 @@ impl Canvas<'_> {
         let garbled = || garbled(&self.layer.path, tile);
         if let Task::LabelGrid(_) = task {
             let labels = model.map.decode_labels(output, rect).ok_or_else(garbled)?;
+            if let Some(section) = &mut self.section {
+                let pixels = pixels_with_data(&labels, model.map.hole(tiling.shape().labels));
+                section.add(&model.map, tile, output, pixels);
+            }
             return match conditionals {
                 Some(conditionals) => self.gather(&**conditionals, rect, &labels, emit),
                 None => self.encode(rect, &labels, emit),
             };
         }
-        let classes = tiling.shape().labels;
-        let mut values = model.map.decode_beliefs(output, rect, classes).ok_or_else(garbled)?;
+        let (depth, top) = (task.depth(tiling.shape().labels), task.top());
+        let mut values = model.map.beliefs_to_write(output, rect, depth, top).ok_or_else(garbled)?;
         if self.output.product.content == Content::Confidence {
-            let greatest = |beliefs: &[f32]| beliefs.iter().copied().fold(f32::NAN, f32::max);
-            values = values.chunks_exact(classes).map(greatest).collect();
+            let greatest = |values: &[f32]| values[top.unwrap_or(0)..].iter().copied().fold(f32::NAN, f32::max);
+            values = values.chunks_exact(depth).map(greatest).collect();
         }
         self.encode(rect, &values, emit)
     }
@@ -216,7 +245,10 @@ impl Canvas<'_> {
         }
         self.squares.pop();
         self.tiles_come = 0;
-        let confidence = conditionals.of_labels(self.layer.measure.unwrap_or_default(), square, &self.labels)?;
+        let confidence = match self.painter.model.map.coverage.share(square) > 0.0 {
+            true => conditionals.of_labels(self.layer.measure.unwrap_or_default(), square, &self.labels)?,
+            false => vec![f32::NAN; square.area()],
+        };
         self.encode(square, &confidence, emit)
     }
 
@@ -231,7 +263,12 @@ impl Canvas<'_> {
     }
 
     /// Ends the piece, once all its tiles have come.
-    pub fn finish(self) {
+    pub fn finish<E>(self, emit: &mut impl FnMut(Block) -> Result<(), E>) -> Result<(), E> {
         assert!(self.encoder.is_complete(), "a partial result must never be published");
+        let Some(section) = self.section else { return Ok(()) };
+        if let Some(prover) = &section.prover {
+            self.painter.prover.get_or_init(|| prover.clone());
+        }
+        section.finish(self.output.product.piece_side()).try_for_each(|(_, content)| emit(Block::section(content)))
     }
 }

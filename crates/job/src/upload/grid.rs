@@ -1,96 +1,155 @@
-//! An uploaded grid: square blocks, each a [`Patch`], its [costs](Grid::costs) if the job needs them, its
-//! [trust](Grid::trust) if it has any, and its [offset](Grid::offset).
+//! An uploaded grid. Each piece is a square of *cells*, and begins with the place at which each of those ends.
+//!
+//! A cell is compressed by itself. It has its [`Planes`], its [offset](Grid::offset), its [costs](Grid::costs) if the job
+//! needs them, and its [pins](Grid::pins) and [trust](Grid::trust) if it has any.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use seamline_model::planes::SIDE;
 use seamline_model::{EDGE_COST_MAX, Grid, InputError, LABELS_MAX, Patch, Rect, Remainders, Shape, TileId, Tiling};
-use seamline_model::{EDGE_UNITS_MAX, SCORE_SHIFT_MAX};
+use seamline_model::{EDGE_UNITS_MAX, Label, Planes, SCORE_SHIFT_MAX};
+use seamline_raster::rects;
 use serde::{Deserialize, Serialize};
 
-use super::{BLOB_BYTES_MAX, PIECES_MAX, Shelf};
+use super::{BLOB_BYTES_MAX, BLOBS_MAX, PIECES_MAX, Shelf};
 use crate::Opened;
+
+const CELL_SIDES: [u64; 4] = [256, 128, 64, 32];
+const PIECE_SIDE_MAX: u64 = 1 << 13;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// What a cell has besides what grows with its pixels.
+const CELL_OVERHEAD_BYTES: u64 = 2048;
+
+/// The size of an upload is foretold by a square of so many windows, each of that side. So many standard errors are
+/// added for chance.
+const WINDOWS_ALONG: u64 = 4;
+const WINDOW: u64 = 64;
+const STANDARD_ERRORS: f64 = 2.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct GridCut {
     penalty: Option<Vec<u32>>,
     strength_max: u32,
-    #[serde(default)]
     remainders: Remainders,
-    #[serde(default)]
     score_shift: u32,
-    #[serde(default)]
+    plane_bytes: u64,
     has_costs: bool,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_trust: bool,
-    /// Whether each block ends with its offset.
-    #[serde(default)]
-    has_offsets: bool,
-    /// The height and width of a block.
-    block: u64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_pins: bool,
+    /// The height and width of a piece, and of a cell.
+    piece: u64,
+    cell: u64,
+    /// An estimate of the size of all pieces.
+    pub bytes: u64,
+}
+
+/// One cell, decoded.
+struct Cell {
+    planes: Planes,
+    offset: i128,
+    /// Its costs and its pins as they are stored, and then its trust.
+    rest: Vec<u8>,
 }
 
 impl GridCut {
-    /// Blocks as near to the size of a tile as the limits allow, and their number.
+    /// Pieces as near to the size of a tile as the limits allow, and their number.
     pub fn plan(grid: &dyn Grid, tile: u64, has_costs: bool, has_trust: bool) -> Option<(GridCut, u32)> {
-        let sizes = (5..=20).filter_map(|power| Tiling::new(grid.shape(), 1 << power));
-        let allowed = sizes.filter(|&blocks| {
-            largest_bytes(blocks, has_costs, has_trust) <= BLOB_BYTES_MAX && blocks.tiles() <= PIECES_MAX
-        });
-        let blocks = allowed.min_by_key(|blocks| blocks.edge().abs_diff(tile.min(1 << 20)))?;
-        let penalty = grid.penalty().map(<[u32]>::to_vec);
-        let (strength_max, remainders) = (grid.strength_max(), grid.remainders());
-        let cut = GridCut {
-            penalty,
-            strength_max,
-            remainders,
+        let mut cut = GridCut {
+            penalty: grid.penalty().map(<[u32]>::to_vec),
+            strength_max: grid.strength_max(),
+            remainders: grid.remainders(),
             score_shift: grid.score_shift(),
+            plane_bytes: grid.plane_bytes(),
             has_costs,
             has_trust,
-            has_offsets: true,
-            block: blocks.edge(),
+            has_pins: grid.has_pins(),
+            piece: 0,
+            cell: 0,
+            bytes: 0,
         };
-        Some((cut, blocks.tiles()))
+        let (shape, nearest) = (grid.shape(), tile.clamp(32, 256).next_power_of_two());
+        let fits = |&side: &u64| side <= nearest && cut.cell_bytes_max(shape, side) <= BLOB_BYTES_MAX as u64;
+        cut.cell = CELL_SIDES.into_iter().find(fits)?;
+        // Whatever keeps the sample from being read will stop the upload.
+        cut.bytes = cut.sampled_bytes(grid).unwrap_or(0);
+        // The last blob of each piece is not full.
+        let pieces_max = BLOBS_MAX.checked_sub(cut.bytes / BLOB_BYTES_MAX as u64)?.min(PIECES_MAX.into());
+        let pieces = |side: u64| Tiling::new(shape, side).map(Tiling::tiles).filter(|&it| u64::from(it) <= pieces_max);
+        let sides = (cut.cell.ilog2()..=PIECE_SIDE_MAX.ilog2()).map(|power| 1 << power);
+        let (piece, count) = sides.filter_map(|side| Some((side, pieces(side)?))).next()?;
+        Some((GridCut { piece, ..cut }, count))
     }
 
-    pub fn bytes(&self, shape: Shape) -> Option<u64> {
-        let blocks = self.blocks(shape).filter(|blocks| blocks.tiles() <= PIECES_MAX)?;
-        let of_block =
-            |block| block_bytes(blocks.rect(TileId(block)), shape.labels, self.has_costs, self.has_trust) as u64;
-        Some((0..blocks.tiles()).map(of_block).sum())
+    fn sampled_bytes(&self, grid: &dyn Grid) -> Result<u64, InputError> {
+        let spans = |side: u64| {
+            let count = side.div_ceil(WINDOW).min(WINDOWS_ALONG);
+            let length = side.div_ceil(count).min(WINDOW);
+            (0..count).map(move |i| {
+                (((2 * i + 1) * side / (2 * count)).saturating_sub(length / 2).min(side - length), length as usize)
+            })
+        };
+        let (shape, mut rates) = (grid.shape(), Vec::new());
+        for (top, height) in spans(shape.height) {
+            for (left, width) in spans(shape.width) {
+                let window = Rect { top, left, height, width };
+                rates.push(self.encode_cell(grid, window)?.len() as f64 / window.area() as f64);
+            }
+        }
+        let (count, pixels) = (rates.len() as f64, shape.height as f64 * shape.width as f64);
+        let mean = rates.iter().sum::<f64>() / count;
+        let variance = rates.iter().map(|rate| (rate - mean) * (rate - mean)).sum::<f64>() / count;
+        let unseen = (1.0 - count * (WINDOW * WINDOW) as f64 / pixels).max(0.0);
+        Ok(((mean + STANDARD_ERRORS * (unseen * variance / count).sqrt()) * pixels) as u64)
     }
 
     pub fn encode(&self, grid: &dyn Grid, piece: u32) -> Result<Vec<u8>, InputError> {
-        let block = self.blocks(grid.shape()).expect("the plan is this grid's").rect(TileId(piece));
-        let mut patch = Patch::default();
-        grid.read(block, &mut patch)?;
-        let mut content = Vec::with_capacity(block_bytes(block, grid.shape().labels, self.has_costs, self.has_trust));
-        content.extend(patch.scores.iter().flat_map(|score| score.to_le_bytes()));
-        content.extend(patch.across.iter().chain(&patch.along).flat_map(|strength| strength.to_le_bytes()));
-        if self.has_costs {
-            content
-                .extend(seamline_grid_marginals::fine_costs(grid, block)?.iter().flat_map(|cost| cost.to_le_bytes()));
+        let piece = self.pieces(grid.shape()).expect("the plan is this grid's").rect(TileId(piece));
+        let cells: Vec<_> = self.cells(piece).collect();
+        let mut content = vec![0; cells.len() * size_of::<u64>()];
+        grid.expect(piece.grown(1, grid.shape().rect()));
+        for (number, cell) in cells.into_iter().enumerate() {
+            content.append(&mut self.encode_cell(grid, cell)?);
+            let end = (content.len() as u64).to_le_bytes();
+            content[number * end.len()..][..end.len()].copy_from_slice(&end);
         }
-        if self.has_trust {
-            content.extend(grid.trust(block)?);
-        }
-        content.extend(grid.offset(block)?.to_le_bytes());
         Ok(content)
     }
 
-    /// The grid, and the size of its largest piece.
-    pub fn open(&self, shape: Shape, shelf: Shelf) -> Result<(Opened, u64), InputError> {
-        let blocks = self.blocks(shape).filter(|blocks| blocks.tiles() as usize == shelf.pieces());
-        let blocks = blocks.ok_or_else(|| shelf.invalid("its description breaks the limits of a model"))?;
-        Ok((
-            Opened::Grid(Arc::new(UploadedGrid { cut: self.clone(), blocks, shelf })),
-            largest_bytes(blocks, self.has_costs, self.has_trust) as u64,
-        ))
+    fn encode_cell(&self, grid: &dyn Grid, cell: Rect) -> Result<Vec<u8>, InputError> {
+        let (mut planes, mut content) = (Planes::default(), Vec::new());
+        grid.planes(cell, &mut planes)?;
+        planes.encode(&mut content);
+        content.extend(grid.offset(cell)?.to_le_bytes());
+        if self.has_costs {
+            content.extend(seamline_grid_marginals::fine_costs(grid, cell)?.iter().flat_map(|cost| cost.to_le_bytes()));
+        }
+        if self.has_pins {
+            content.extend(grid.pins(cell)?.iter().flat_map(|pin| [pin.is_some().into(), pin.unwrap_or(0)]));
+        }
+        if self.has_trust {
+            content.extend(grid.trust(cell)?);
+        }
+        Ok(zstd::bulk::compress(&content, COMPRESSION_LEVEL).expect("there is memory"))
     }
 
-    /// The blocks, if the description keeps all that a [`Grid`] promises.
-    fn blocks(&self, shape: Shape) -> Option<Tiling> {
+    /// The grid, and the size of the largest thing that is read of it at once.
+    pub fn open(&self, shape: Shape, shelf: Shelf) -> Result<(Opened, u64), InputError> {
+        let pieces = self.pieces(shape).filter(|pieces| pieces.tiles() as usize == shelf.pieces());
+        let pieces = pieces.ok_or_else(|| shelf.invalid("its description breaks the limits of a model"))?;
+        let cell_bytes = self.cell_bytes_max(shape, self.cell);
+        let blob_bytes = (self.cells(pieces.rect(TileId(0))).count() as u64 * cell_bytes).min(BLOB_BYTES_MAX as u64);
+        let grid = UploadedGrid { cut: self.clone(), pieces, shelf, cell_bytes, isa: seamline_io::chosen_isa()? };
+        Ok((Opened::Grid(Arc::new(grid)), blob_bytes))
+    }
+
+    /// The pieces, if the description keeps all that a [`Grid`] promises.
+    fn pieces(&self, shape: Shape) -> Option<Tiling> {
         let labels = Some(shape.labels).filter(|labels| (2..=LABELS_MAX).contains(labels))?;
-        let blocks = Tiling::new(shape, self.block).filter(|_| self.block <= 1 << 20)?;
+        let has_whole_cells = CELL_SIDES.contains(&self.cell) && self.piece.is_multiple_of(self.cell);
+        let pieces = Tiling::new(shape, self.piece).filter(|_| has_whole_cells && self.piece <= PIECE_SIDE_MAX)?;
         let table = self.penalty.as_deref();
         let penalty_max = table.and_then(|table| table.iter().copied().max()).unwrap_or(1).max(1);
         let has_edges_in_range = if self.score_shift > 0 {
@@ -101,35 +160,86 @@ impl GridCut {
         let sound = table.is_none_or(|table| table.len() == labels * labels)
             && has_edges_in_range
             && self.score_shift <= SCORE_SHIFT_MAX
-            && largest_bytes(blocks, self.has_costs, self.has_trust) <= BLOB_BYTES_MAX;
-        sound.then_some(blocks)
+            && self.cell_bytes_max(shape, self.cell) <= BLOB_BYTES_MAX as u64;
+        sound.then_some(pieces)
     }
-}
 
-fn block_bytes(block: Rect, labels: usize, has_costs: bool, has_trust: bool) -> usize {
-    block.area() * labels * (size_of::<i16>() + usize::from(has_costs) * size_of::<f32>())
-        + (2 * block.area() + block.height + block.width) * size_of::<u32>()
-        + usize::from(has_trust) * block.area()
-        + size_of::<i128>()
-}
+    /// Those that touch a rectangle, cut to it, row by row.
+    fn cells(&self, rect: Rect) -> impl Iterator<Item = Rect> + use<> {
+        rects::parts(rect, self.cell as usize, self.cell as usize)
+    }
 
-fn largest_bytes(blocks: Tiling, has_costs: bool, has_trust: bool) -> usize {
-    block_bytes(blocks.rect(TileId(0)), blocks.shape().labels, has_costs, has_trust)
+    /// The bytes of a pixel's costs.
+    fn costs_bytes(&self, labels: usize) -> usize {
+        usize::from(self.has_costs) * labels * size_of::<f32>()
+    }
+
+    /// Those of its pin: whether it has one, and the label.
+    fn pin_bytes(&self) -> usize {
+        2 * usize::from(self.has_pins)
+    }
+
+    /// The most that a cell of this side takes, compressed or not.
+    fn cell_bytes_max(&self, shape: Shape, side: u64) -> u64 {
+        let [height, width] = [shape.height, shape.width].map(|length| length.min(side).next_multiple_of(SIDE as u64));
+        let pixel = self.plane_bytes.saturating_add((self.costs_bytes(shape.labels) + self.pin_bytes()) as u64 + 2);
+        pixel.saturating_mul(height * width + height * width / 128).saturating_add(CELL_OVERHEAD_BYTES)
+    }
 }
 
 struct UploadedGrid {
     cut: GridCut,
-    blocks: Tiling,
+    pieces: Tiling,
     shelf: Shelf,
+    cell_bytes: u64,
+    isa: seamline_model::Isa,
 }
 
 impl UploadedGrid {
-    fn block(&self, id: TileId) -> Result<Arc<bytes::Bytes>, InputError> {
-        let missing = if self.cut.has_offsets { 0 } else { size_of::<i128>() };
-        self.shelf.block(
-            id.0,
-            block_bytes(self.blocks.rect(id), self.shape().labels, self.cut.has_costs, self.cut.has_trust) - missing,
-        )
+    /// The cells that touch a rectangle, each with its pixels.
+    fn cells(&self, rect: Rect) -> impl Iterator<Item = Result<(Rect, Arc<Cell>), InputError>> {
+        self.cut.cells(rect).map(|part| {
+            let side = self.cut.cell;
+            let (row, column) = (part.top / side, part.left / side);
+            let whole = Rect { top: row * side, left: column * side, height: side as usize, width: side as usize };
+            let place = whole.intersection(self.shape().rect()).expect("it lies in the grid");
+            let number = row * self.shape().width.div_ceil(side) + column;
+            Ok((place, self.shelf.cached_cell(number, || self.decode(place))?))
+        })
+    }
+
+    /// A cell, and the memory that it takes.
+    fn decode(&self, place: Rect) -> Result<(Cell, u64), InputError> {
+        let damaged = || self.shelf.invalid("a part of it is damaged");
+        let id = self.pieces.covering(place).next().expect("it lies in a piece");
+        let Range { start, end } = self.range_of(id, place)?;
+        let packed = self.shelf.read(id.0, start..end.clamp(start, start.saturating_add(self.cell_bytes)))?;
+        let content = zstd::bulk::decompress(&packed, self.cell_bytes as usize).map_err(|_| damaged())?;
+        let mut rest = &content[..];
+        let planes = Planes::decode(&mut rest, self, place, self.isa).ok_or_else(damaged)?;
+        let (offset, rest) = rest.split_first_chunk().ok_or_else(damaged)?;
+        let pixel_bytes = self.cut.costs_bytes(self.shape().labels) + self.cut.pin_bytes();
+        if rest.len() != place.area() * (pixel_bytes + usize::from(self.cut.has_trust)) {
+            return Err(damaged());
+        }
+        if planes.across.iter().chain(&planes.along).any(|&strength| strength > self.cut.strength_max) {
+            return Err(self.shelf.invalid("a strength is larger than its description allows"));
+        }
+        let bytes = (planes.bytes() + rest.len()) as u64;
+        Ok((Cell { planes, offset: i128::from_le_bytes(*offset), rest: rest.to_vec() }, bytes))
+    }
+
+    /// Where a cell lies in its piece.
+    fn range_of(&self, id: TileId, place: Rect) -> Result<Range<u64>, InputError> {
+        const END_BYTES: u64 = size_of::<u64>() as u64;
+        let (piece, side) = (self.pieces.rect(id), self.cut.cell);
+        let [rows, columns] = [piece.height, piece.width].map(|length| (length as u64).div_ceil(side));
+        let number = (place.top - piece.top) / side * columns + (place.left - piece.left) / side;
+        let end_of = |number: u64| {
+            let bytes = self.shelf.read(id.0, number * END_BYTES..(number + 1) * END_BYTES)?;
+            Ok::<_, InputError>(u64::from_le_bytes(bytes[..].try_into().expect("so many were read")))
+        };
+        Ok(number.checked_sub(1).map_or(Ok(rows * columns * END_BYTES), end_of)?..end_of(number)?)
     }
 }
 
@@ -139,7 +249,7 @@ impl Grid for UploadedGrid {
     }
 
     fn shape(&self) -> Shape {
-        self.blocks.shape()
+        self.pieces.shape()
     }
 
     fn penalty(&self) -> Option<&[u32]> {
@@ -158,41 +268,47 @@ impl Grid for UploadedGrid {
         self.cut.score_shift
     }
 
-    /// That of a block counts as its first pixel's.
+    /// That of a cell counts as its first pixel's.
     fn offset(&self, rect: Rect) -> Result<i128, InputError> {
-        let mut sum = 0i128;
-        for id in self.blocks.covering(rect) {
-            let block = self.blocks.rect(id);
-            if self.cut.has_offsets && block.top >= rect.top && block.left >= rect.left {
-                let content = self.block(id)?;
-                sum = sum.wrapping_add(i128::from_le_bytes(*content.last_chunk().expect("a block ends with it")));
-            }
-        }
-        Ok(sum)
+        let is_a_corner = |part: &Rect| [part.top, part.left].iter().all(|first| first.is_multiple_of(self.cut.cell));
+        let mut cells = self.cut.cells(rect).filter(is_a_corner).flat_map(|part| self.cells(part));
+        cells.try_fold(0i128, |sum, cell| Ok(sum.wrapping_add(cell?.1.offset)))
     }
 
     fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
         if !self.cut.has_costs {
-            return Err(self.shelf.invalid("its blocks lack the costs that this job needs"));
+            return Err(self.shelf.invalid("it lacks the costs that this job needs"));
         }
         let labels = self.shape().labels;
         let mut costs = vec![0.0; rect.area() * labels];
-        for id in self.blocks.covering(rect) {
-            let (block, content) = (self.blocks.rect(id), self.block(id)?);
-            let stored = &content[block_bytes(block, labels, false, false) - size_of::<i128>()..];
-            copy((stored, block), (&mut costs, rect), labels, |bytes| f32::from_le_bytes(bytes).into());
+        for cell in self.cells(rect) {
+            let (place, cell) = cell?;
+            copy((&cell.rest, place), (&mut costs, rect), labels, |bytes| f32::from_le_bytes(bytes).into());
         }
         Ok(costs)
     }
 
     fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
         let mut trust = vec![u8::MAX; rect.area()];
-        for id in self.blocks.covering(rect).filter(|_| self.cut.has_trust) {
-            let (block, content) = (self.blocks.rect(id), self.block(id)?);
-            let start = block_bytes(block, self.shape().labels, self.cut.has_costs, false) - size_of::<i128>();
-            copy((&content[start..], block), (&mut trust, rect), 1, u8::from_le_bytes);
+        for cell in self.cut.has_trust.then(|| self.cells(rect)).into_iter().flatten() {
+            let (place, cell) = cell?;
+            rects::copy((&cell.rest[cell.rest.len() - place.area()..], place), (&mut trust, rect), 1);
         }
         Ok(trust)
+    }
+
+    fn has_pins(&self) -> bool {
+        self.cut.has_pins
+    }
+
+    fn pins(&self, rect: Rect) -> Result<Vec<Option<Label>>, InputError> {
+        let mut pins = vec![None; rect.area()];
+        for cell in self.cut.has_pins.then(|| self.cells(rect)).into_iter().flatten() {
+            let (place, cell) = cell?;
+            let stored = &cell.rest[place.area() * self.cut.costs_bytes(self.shape().labels)..];
+            copy((stored, place), (&mut pins, rect), 1, |[is_pinned, label]| (is_pinned != 0).then_some(label));
+        }
+        Ok(pins)
     }
 
     /// The blobs cannot change, but the files that they came from could, and a job's records must not tell them apart.
@@ -201,23 +317,17 @@ impl Grid for UploadedGrid {
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        let labels = self.shape().labels;
-        patch.resize(rect, labels);
-        let wider = |rect: Rect| Rect { width: rect.width + 1, ..rect };
-        let taller = |rect: Rect| Rect { height: rect.height + 1, ..rect };
-        for id in self.blocks.covering(rect) {
-            let block = self.blocks.rect(id);
-            let content = self.block(id)?;
-            let (scores, strengths) = content.split_at(block.area() * labels * size_of::<i16>());
-            let (across, along) = strengths.split_at(wider(block).area() * size_of::<u32>());
-            copy((scores, block), (&mut patch.scores, rect), labels, i16::from_le_bytes);
-            copy((across, wider(block)), (&mut patch.across, wider(rect)), 1, u32::from_le_bytes);
-            copy((along, taller(block)), (&mut patch.along, taller(rect)), 1, u32::from_le_bytes);
-        }
-        if patch.across.iter().chain(&patch.along).any(|&strength| strength > self.cut.strength_max) {
-            return Err(self.shelf.invalid("a strength is larger than its description allows"));
-        }
-        Ok(())
+        Planes::read_patch(self, rect, patch)
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        let cells = self.cells(rect).collect::<Result<Vec<_>, _>>()?;
+        let sources: Vec<_> = cells.iter().map(|(place, cell)| (*place, &cell.planes)).collect();
+        planes.gather(rect, &sources).ok_or_else(|| self.shelf.invalid("its parts are of different kinds"))
+    }
+
+    fn plane_bytes(&self) -> u64 {
+        self.cut.plane_bytes
     }
 }
 
@@ -253,6 +363,11 @@ mod tests {
             original.grid().unwrap().read(rect, &mut wanted).unwrap();
             copy.grid().unwrap().read(rect, &mut found).unwrap();
             assert!(wanted == found, "{rect:?}");
+            let [wanted, found] = [&original, &copy].map(|model| {
+                let mut planes = Planes::default();
+                model.grid().unwrap().planes(rect, &mut planes).map(|()| planes.hash())
+            });
+            assert_eq!(wanted, found);
         }
     }
 
@@ -263,17 +378,9 @@ mod tests {
             let form = Form::Grid(Shape { height, width: 40, labels });
             Upload { about: About { form, ..good.about.clone() }, ..good.clone() }
         };
-        let cut = |penalty, strength_max, block| Upload {
-            cut: Cut::Grid(GridCut {
-                penalty,
-                strength_max,
-                remainders: Remainders::default(),
-                score_shift: 0,
-                has_costs: false,
-                has_trust: false,
-                has_offsets: true,
-                block,
-            }),
+        let Cut::Grid(sound) = good.cut.clone() else { unreachable!("it is a grid") };
+        let cut = |penalty, strength_max, piece| Upload {
+            cut: Cut::Grid(GridCut { penalty, strength_max, piece, ..sound.clone() }),
             ..good.clone()
         };
         let read = |upload: &Upload| {

@@ -3,6 +3,7 @@
 //! They wait in the process's one [cache](seamline_raster::cache), so any number of jobs keep no more of them than
 //! admission has counted for the threads that are reading.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ pub(super) struct Shelf {
     pieces: Vec<Vec<String>>,
     blobs: Arc<dyn Blobs>,
     cached: Owner,
+    cells: Owner,
 }
 
 /// The memory that a thread takes to read pieces of this size.
@@ -29,7 +31,7 @@ pub(super) fn reading_bytes(piece_bytes: u64) -> u64 {
 
 impl Shelf {
     pub fn new(name: String, pieces: Vec<Vec<String>>, blobs: Arc<dyn Blobs>) -> Shelf {
-        Shelf { name, pieces, blobs, cached: Owner::new() }
+        Shelf { name, pieces, blobs, cached: Owner::new(), cells: Owner::new() }
     }
 
     pub fn pieces(&self) -> usize {
@@ -54,9 +56,33 @@ impl Shelf {
         self.cached.get_or_read(piece.into(), bytes, read)
     }
 
+    /// A part of a piece in the form that `read` gives it, with the memory that it takes.
+    pub fn cached_cell<T: Send + Sync + 'static>(
+        &self,
+        number: u64,
+        read: impl FnOnce() -> Result<(T, u64), InputError>,
+    ) -> Result<Arc<T>, InputError> {
+        self.cells.get_or_read_sized(number, read)
+    }
+
+    /// Some bytes of a piece, for which only the blobs that hold them are fetched.
+    pub fn read(&self, piece: u32, range: Range<u64>) -> Result<Bytes, InputError> {
+        let (size, mut parts) = (BLOB_BYTES_MAX as u64, Vec::new());
+        for number in range.start / size..range.end.div_ceil(size) {
+            let too_short = || self.invalid("a piece is shorter than it says");
+            let name = self.pieces[piece as usize].get(number as usize).ok_or_else(too_short)?;
+            let blob = self.cached.get_or_read_sized(number << u32::BITS | u64::from(piece), || {
+                self.blobs.get(name).map(|blob| (blob.clone(), blob.len() as u64)).map_err(|why| self.unreadable(why))
+            })?;
+            let [start, end] = [range.start, range.end].map(|at| at.saturating_sub(number * size).min(size) as usize);
+            parts.push((end <= blob.len()).then(|| blob.slice(start..end)).ok_or_else(too_short)?);
+        }
+        Ok(joined(&parts))
+    }
+
     /// Joins a piece's blobs. A description can name any number of them, so this stops beyond `bytes_max`.
     pub fn fetch(&self, piece: u32, bytes_max: u64) -> Result<Bytes, InputError> {
-        let unreadable = |why| InputError::Unreadable(format!("{}, as uploaded, cannot be read: {why}", self.name));
+        let unreadable = |why| self.unreadable(why);
         let too_large = || self.invalid("a piece is larger than its description says");
         let names = &self.pieces[piece as usize];
         if names.len() as u64 > bytes_max.div_ceil(BLOB_BYTES_MAX as u64) {
@@ -66,13 +92,21 @@ impl Shelf {
         if blobs.iter().map(|blob| blob.len() as u64).sum::<u64>() > bytes_max {
             return Err(too_large());
         }
-        Ok(match &blobs[..] {
-            [only] => only.clone(),
-            several => several.concat().into(),
-        })
+        Ok(joined(&blobs))
+    }
+
+    fn unreadable(&self, why: String) -> InputError {
+        InputError::Unreadable(format!("{}, as uploaded, cannot be read: {why}", self.name))
     }
 
     pub fn invalid(&self, why: &str) -> InputError {
         InputError::Invalid(format!("{}, as uploaded: {why}; upload it again", self.name))
+    }
+}
+
+fn joined(parts: &[Bytes]) -> Bytes {
+    match parts {
+        [only] => only.clone(),
+        several => several.concat().into(),
     }
 }

@@ -51,7 +51,11 @@ impl Errors {
                 }
             },
         );
-        multiply(self.isa, features, &self.batch, lanes, &mut self.product);
+        // Far from the annotations there are no errors.
+        let Some(first) = self.batch.iter().position(|&error| error != 0.0).map(|at| at / lanes) else { return };
+        let end = self.batch.iter().rposition(|&error| error != 0.0).map_or(0, |at| at / lanes + 1);
+        let features = Strided { values: &features.values[first * features.steps.1..], ..features };
+        multiply(self.isa, features, &self.batch[first * lanes..end * lanes], lanes, &mut self.product);
         self.total.iter_mut().zip(&self.product).for_each(|(total, &part)| *total += f64::from(part));
     }
 

@@ -54,6 +54,14 @@ impl Examples {
         self.runs.push(Run { annotation, examples: first..self.len() });
     }
 
+    pub fn append(&mut self, other: Examples) {
+        let first = self.len();
+        let moved = |run: Run| Run { examples: first + run.examples.start..first + run.examples.end, ..run };
+        self.runs.extend(other.runs.into_iter().map(moved));
+        self.values.extend(other.values);
+        self.costs.extend(other.costs);
+    }
+
     pub fn features(&self, example: usize) -> &[f32] {
         &self.values[example * self.width..][..self.width]
     }

@@ -15,6 +15,7 @@ use super::discriminant::Moments;
 use super::examples::{Examples, FOLDS, Run, evaluate};
 use super::perceptron::{Perceptron, UNITS_MAX};
 use crate::evidence::AllowedClasses;
+use crate::workers::{self, OneThread, Workers};
 
 /// In the order of preference. Under strong decay, more hidden units would only cost time.
 const CANDIDATES: [Classifier; 6] = [
@@ -98,6 +99,7 @@ impl Start {
         allowed_classes: &AllowedClasses,
         network: &[Linear],
         may_add_units: bool,
+        workers: &dyn Workers,
         isa: Isa,
     ) -> Start {
         let corrects = !network.is_empty();
@@ -108,14 +110,20 @@ impl Start {
         let is_allowed = |candidate: &Classifier| may_add_units || matches!(candidate, Classifier::Discriminant { .. });
         let mut candidates: Vec<_> =
             CANDIDATES.into_iter().filter(is_allowed).map(|it| (it, Validation::default())).collect();
-        for fold in 0..FOLDS {
+        // The last of these is the whole sample, with nothing held out.
+        let folds = workers::map(workers, &Vec::from_iter(0..=FOLDS), |&fold| {
             let (seen, held_out) = examples.split(fold, if corrects { STRETCHES_FOR_SCORES } else { 1 });
-            let moments = Moments::robust(examples, &seen, allowed_classes.labels, isa);
-            for (candidate, validation) in &mut candidates {
-                let (hidden, classes) = candidate.fit(&data, &seen, &moments, 1, isa);
-                validation.add(examples, &held_out, &hidden, &classes, allowed_classes, isa);
-            }
-        }
+            (Moments::robust(examples, &seen, allowed_classes.labels, isa), seen, held_out)
+        });
+        let trials: Vec<_> = (0..FOLDS).flat_map(|fold| (0..candidates.len()).map(move |at| (fold, at))).collect();
+        let validations = workers::map(workers, &trials, |&(fold, at)| {
+            let (moments, seen, held_out) = &folds[fold];
+            let (hidden, classes) = candidates[at].0.fit(&data, seen, moments, (1, &OneThread), isa);
+            let mut validation = Validation::default();
+            validation.add(examples, held_out, &hidden, &classes, allowed_classes, isa);
+            validation
+        });
+        trials.iter().zip(validations).for_each(|(&(_, at), validation)| candidates[at].1.merge(validation));
         let loss = |(candidate, validation): &(Classifier, Validation)| {
             let is_perceptron = matches!(candidate, Classifier::Perceptron { .. });
             let is_favoured = is_perceptron == (corrects || examples_per_weight >= PLENTY_OF_EXAMPLES);
@@ -126,8 +134,8 @@ impl Start {
             .reduce(|best, next| if loss(&next) < (1.0 - GAIN_MIN) * loss(&best) { next } else { best })
             .expect("there are candidates");
 
-        let moments = Moments::robust(examples, &examples.runs, allowed_classes.labels, isa);
-        let (hidden, mut classes) = classifier.fit(&data, &examples.runs, &moments, Perceptron::members(examples), isa);
+        let members = (Perceptron::members(examples), workers);
+        let (hidden, mut classes) = classifier.fit(&data, &examples.runs, &folds[FOLDS].0, members, isa);
         let mut seen = Validation::default();
         seen.add(examples, &examples.runs, &hidden, &classes, allowed_classes, isa);
         let factor = held_out.calibration();
@@ -173,16 +181,17 @@ impl Classifier {
         &Data { examples, allowed_classes, network, ref offsets }: &Data<'_>,
         runs: &[Run],
         moments: &Moments,
-        members: u64,
+        (members, workers): (u64, &dyn Workers),
         isa: Isa,
     ) -> (Vec<Linear>, Vec<Linear>) {
         match self {
             Classifier::Discriminant { shrinkage } => (Vec::new(), moments.discriminants(shrinkage)),
             Classifier::Perceptron { units, decay } => {
-                let train = |seed| {
+                let train = |&seed: &u64| {
                     Perceptron::train((examples, offsets), runs, allowed_classes, units, decay as f32, seed, isa)
                 };
-                let Perceptron { hidden, mut classes } = Perceptron::average((1..=members).map(train).collect());
+                let Perceptron { hidden, mut classes } =
+                    Perceptron::average(workers::map(workers, &Vec::from_iter(1..=members), train));
                 let nothing = Linear { bias: 0.0, weights: vec![0.0; examples.width] };
                 for (label, (class, &pixels)) in classes.iter_mut().zip(&moments.pixels).enumerate() {
                     let given = network.get(label).unwrap_or(&nothing);
@@ -230,6 +239,14 @@ impl Validation {
                 }
             }
         }
+    }
+
+    fn merge(&mut self, other: Validation) {
+        for kind in 0..2 {
+            self.examples[kind] += other.examples[kind];
+            self.errors[kind] += other.errors[kind];
+        }
+        self.scores.extend(other.scores);
     }
 
     /// Classes and groups count alike, however few examples either has.

@@ -12,8 +12,9 @@
 mod contrast;
 mod fit;
 mod plane;
+mod squares;
 
-use seamline_model::{Image, InputError, Isa, Pixels, Rect};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect, vectorised};
 use serde::{Deserialize, Serialize};
 
 use crate::classes::Linear;
@@ -21,6 +22,7 @@ use crate::config::WINDOWS_MAX;
 use crate::matrix::{Strided, multiply, padded};
 pub use contrast::{Contrast, NO_EDGE, TERMS};
 use plane::Plane;
+pub(crate) use squares::{Layer, Squares, forget_squares};
 
 /// The variance below which all windows count as equally flat. It hides the rounding of squares.
 const VARIANCE_FLOOR: f32 = 1e-4;
@@ -55,6 +57,9 @@ pub struct Recipe {
     pub contrast: Contrast,
 }
 
+/// So many short rows share a product with the hidden units' weights.
+const SPANS_AT_ONCE: usize = 4;
+
 /// The features of a rectangle of pixels, and the kinds of the edges that touch it.
 pub struct Features {
     width: usize,
@@ -66,8 +71,6 @@ pub struct Features {
     pub valid: Vec<bool>,
     /// The kinds of the edges to the left of each pixel, and of those above, laid out as in a `Patch`.
     pub kinds: [Vec<u8>; 2],
-    /// The image's own values, and the rectangle that they cover, which has a margin.
-    pub given: (Pixels, Rect),
 }
 
 impl Features {
@@ -97,10 +100,17 @@ struct Layers {
     present: Plane,
     components: Vec<Plane>,
     guide: Vec<Plane>,
+    /// The image's own values, band by band, and the rectangle that they cover.
     given: (Pixels, Rect),
 }
 
 impl Layers {
+    fn valid(&self) -> Vec<bool> {
+        let mut valid = Vec::with_capacity(self.present.rect().area());
+        self.present.rows(0, 0).for_each(|row| valid.extend(row.iter().map(|&present| present > 0.0)));
+        valid
+    }
+
     /// What contrast is measured on.
     fn guide(&self) -> &[Plane] {
         if self.guide.is_empty() { &self.components } else { &self.guide }
@@ -171,26 +181,30 @@ impl Recipe {
 
     /// Makes the features of a rectangle of an image that has this recipe's bands.
     pub fn read(&self, image: &dyn Image, rect: Rect, isa: Isa) -> Result<Features, InputError> {
+        self.read_but_for(image, rect, &[], isa)
+    }
+
+    /// The same, though the pixels to `skip` may be left with 0 for their hidden units, which are most of the work.
+    pub fn read_but_for(&self, image: &dyn Image, rect: Rect, skip: &[bool], isa: Isa) -> Result<Features, InputError> {
         let layers = self.layers(image, rect, self.margin(), isa)?;
         // Features that lay a power of two apart would fight for the same lines of the cache.
         let (pitch, depth) = (padded(rect.width) | 16, self.features() + 1);
-        let (mut values, mut feature) = (vec![0.0; rect.height * depth * pitch], 0);
-        let mut append = |plane: &Plane| {
+        let mut values = vec![0.0; rect.height * depth * pitch];
+        let mut put = |feature: usize, plane: &Plane| {
             for (into, row) in values.chunks_exact_mut(depth * pitch).zip(plane.rows(0, 0)) {
                 into[feature * pitch..][..rect.width].copy_from_slice(row);
             }
-            feature += 1;
         };
-        layers.components.iter().for_each(&mut append);
-        isa.run(
-            #[inline(always)]
-            || self.append_windows(&layers, append),
-        );
-        self.complete(&mut values, pitch, isa);
-
-        let valid = layers.present.rows(0, 0).flatten().map(|&present| present > 0.0).collect();
-        let kinds = self.contrast.kinds(&layers, isa);
-        Ok(Features { width: rect.width, values, pitch, depth, valid, kinds, given: layers.given })
+        self.each_input(&layers, &mut put, isa);
+        if skip.contains(&true) {
+            let spans = skip.chunks_exact(rect.width).map(span_without).enumerate().filter(|it| !it.1.is_empty());
+            let spans = Vec::from_iter(spans.map(|(y, span)| (y * depth * pitch + span.start, span.len())));
+            spans.chunks(SPANS_AT_ONCE).for_each(|spans| self.complete_spans(&mut values, pitch, spans, isa));
+        } else {
+            self.complete(&mut values, pitch, isa);
+        }
+        let (valid, kinds) = (layers.valid(), self.contrast.kinds(&layers, isa));
+        Ok(Features { width: rect.width, values, pitch, depth, valid, kinds })
     }
 
     /// How many of an image's bands the components are made of.
@@ -208,24 +222,44 @@ impl Recipe {
         (3usize.pow(self.windows as u32) / 2).max(contrast::REACH)
     }
 
-    #[inline(always)]
-    fn append_windows(&self, layers: &Layers, mut append: impl FnMut(&Plane)) {
-        let leading = &layers.components[..if self.windows > 0 { self.leading } else { 0 }];
-        let mut counts = layers.present.clone();
-        let mut sums = leading.to_vec();
-        let mut squares: Vec<_> = leading.iter().map(|plane| plane.zip(plane, |a, b| a * b)).collect();
-        for reach in (0..self.windows as u32).map(|window| 3usize.pow(window)) {
-            for plane in sums.iter_mut().chain(&mut squares).chain([&mut counts]) {
-                *plane = plane.widen(reach);
-            }
-            let inner = counts.within(0);
-            let mean = |sum: &Plane| sum.zip(&inner, |sum, count| sum / count.max(1.0));
-            let means: Vec<_> = sums.iter().map(mean).collect();
-            means.iter().for_each(&mut append);
-            for (squares, means) in squares.iter().zip(&means) {
-                append(&mean(squares).zip(means, spread));
-            }
+    /// Gives `put` each feature before the hidden units, with its number. One component passes through all windows before
+    /// the next begins, so that its sums stay in the processor's cache.
+    fn each_input(&self, layers: &Layers, put: &mut dyn FnMut(usize, &Plane), isa: Isa) {
+        layers.components.iter().enumerate().for_each(|(number, plane)| put(number, plane));
+        if self.windows == 0 {
+            return;
         }
+        let reaches = || (0..self.windows as u32).map(|window| 3usize.pow(window));
+        vectorised!(isa, _S => {
+            let (mut counts, mut divisors) = (layers.present.clone(), Vec::new());
+            for reach in reaches() {
+                counts = counts.widen(reach);
+                let inner = counts.within(0);
+                divisors.push(inner.zip(&inner, |count, _| count.max(1.0)));
+            }
+            let [mut sums, mut wider, mut inner] = <[Plane; 3]>::default();
+            let mut means = vec![Plane::default(); self.windows];
+            for (component, plane) in layers.components[..self.leading].iter().enumerate() {
+                for is_squared in [false, true] {
+                    if is_squared {
+                        sums.set_to_zip(plane, plane, |a, b| a * b);
+                    }
+                    for (window, (reach, divisors)) in reaches().zip(&divisors).enumerate() {
+                        wider.set_to_wider(if window > 0 || is_squared { &sums } else { plane }, reach);
+                        std::mem::swap(&mut sums, &mut wider);
+                        let number = layers.components.len() + 2 * window * self.leading + component;
+                        if is_squared {
+                            inner.set_to_zip(&sums, divisors, |sum, count| sum / count);
+                            wider.set_to_zip(&inner, &means[window], spread);
+                            put(number + self.leading, &wider);
+                        } else {
+                            means[window].set_to_zip(&sums, divisors, |sum, count| sum / count);
+                            put(number, &means[window]);
+                        }
+                    }
+                }
+            }
+        });
     }
 
     /// Adds the hidden units and the constant to each row of features.
@@ -242,10 +276,29 @@ impl Recipe {
         }
     }
 
+    /// The same for some parts of rows, each with the place of its first value and its length.
+    fn complete_spans(&self, values: &mut [f32], pitch: usize, spans: &[(usize, usize)], isa: Isa) {
+        let width = padded(spans.iter().map(|span| span.1).sum()) | 16;
+        let mut joined = vec![0.0; (self.features() + 1) * width];
+        let places = |feature: usize| {
+            spans.iter().scan(feature * width, move |next, &(start, length)| {
+                let (apart, together) = (start + feature * pitch, std::mem::replace(next, *next + length));
+                Some((apart..apart + length, together..*next))
+            })
+        };
+        for (apart, together) in (0..self.inputs()).flat_map(places) {
+            joined[together].copy_from_slice(&values[apart]);
+        }
+        self.complete(&mut joined, width, isa);
+        for (apart, together) in (self.inputs()..=self.features()).flat_map(places) {
+            values[apart].copy_from_slice(&joined[together]);
+        }
+    }
+
     fn layers(&self, image: &dyn Image, rect: Rect, margin: usize, isa: Isa) -> Result<Layers, InputError> {
         let around = rect.grown(margin as u64, image.extent());
         let mut pixels = Pixels::default();
-        image.read(around, &mut pixels)?;
+        image.read_bands(around, &mut pixels)?;
 
         let zeros = Plane::zeros(rect, margin);
         let (components, guide) = (vec![zeros.clone(); self.components.len()], vec![zeros.clone(); self.guide.len()]);
@@ -255,11 +308,11 @@ impl Recipe {
         // One row at a time, as `[band][pixel]` and then as `[component][pixel]`.
         let (mut scaled, mut mixed) = (vec![0.0; depth * width], vec![0.0; self.components.len() * width]);
         let x = around.left as i64 - rect.left as i64;
-        let rows = pixels.values.chunks_exact(around.width * depth).zip(pixels.valid.chunks_exact(around.width));
-        for (y, (values, valid)) in (around.top as i64 - rect.top as i64..).zip(rows) {
+        let rows = pixels.valid.chunks_exact(around.width).enumerate();
+        for (y, (row, valid)) in (around.top as i64 - rect.top as i64..).zip(rows) {
             let bands = self.bands.iter().chain(&self.guide).zip(scaled.chunks_exact_mut(width));
-            for (b, (band, scaled)) in bands.enumerate() {
-                scaled.iter_mut().zip(values.chunks_exact(depth)).for_each(|(into, pixel)| *into = pixel[b]);
+            for ((band, scaled), values) in bands.zip(pixels.values.chunks_exact(around.area())) {
+                scaled[..around.width].copy_from_slice(&values[row * around.width..][..around.width]);
                 isa.run(
                     #[inline(always)]
                     || band.scale(scaled, valid),
@@ -275,6 +328,11 @@ impl Recipe {
         }
         Ok(Layers { given: (pixels, around), ..layers })
     }
+}
+
+/// From the first pixel of a row that is not skipped to the last.
+pub(crate) fn span_without(skip: &[bool]) -> std::ops::Range<usize> {
+    skip.iter().position(|&it| !it).unwrap_or(0)..skip.iter().rposition(|&it| !it).map_or(0, |last| last + 1)
 }
 
 /// The fourth root of a variance, from a mean square and a mean.

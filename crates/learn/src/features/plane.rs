@@ -2,7 +2,7 @@
 
 use seamline_model::Rect;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Plane {
     rect: Rect,
     margin: usize,
@@ -16,6 +16,11 @@ impl Plane {
 
     pub fn rect(&self) -> Rect {
         self.rect
+    }
+
+    /// The values from one row to the next.
+    pub fn stride(&self) -> usize {
+        self.rect.width + 2 * self.margin
     }
 
     /// The values from a row and column on, both counted from the rectangle's first pixel.
@@ -46,33 +51,71 @@ impl Plane {
     /// A function of two planes, wherever both have values.
     #[inline(always)]
     pub fn zip(&self, other: &Plane, function: impl Fn(f32, f32) -> f32) -> Plane {
-        let margin = self.margin.min(other.margin);
-        let mut values = Vec::with_capacity(self.values.len().min(other.values.len()));
-        for (first, second) in self.rows(margin, margin).zip(other.rows(margin, margin)) {
-            values.extend(first.iter().zip(second).map(|(&first, &second)| function(first, second)));
+        let mut zipped = Plane::default();
+        zipped.set_to_zip(self, other, function);
+        zipped
+    }
+
+    /// The same in this plane's memory.
+    #[inline(always)]
+    pub fn set_to_zip(&mut self, first: &Plane, second: &Plane, function: impl Fn(f32, f32) -> f32) {
+        let margin = first.margin.min(second.margin);
+        let rows = first.rows(margin, margin).zip(second.rows(margin, margin));
+        for (own, (first, second)) in self.reshape(first.rect, margin).zip(rows) {
+            for ((own, &first), &second) in own.iter_mut().zip(first).zip(second) {
+                *own = function(first, second);
+            }
         }
-        Plane { margin, values, ..*self }
+    }
+
+    /// Its rows, once it has this size. What they hold is unspecified.
+    #[inline(always)]
+    fn reshape(&mut self, rect: Rect, margin: usize) -> impl Iterator<Item = &mut [f32]> {
+        (self.rect, self.margin) = (rect, margin);
+        let (rows, stride) = (rect.height + 2 * margin, self.stride());
+        self.values.resize(self.values.len().max(rows * stride), 0.0);
+        self.values.chunks_exact_mut(stride).take(rows)
     }
 
     /// Adds up nine values that lie `reach` apart. From sums over windows that wide, it makes sums over windows three
     /// times as wide. The margin shrinks by `reach`.
     #[inline(always)]
     pub fn widen(&self, reach: usize) -> Plane {
-        fn add<'a>(a: &'a [f32], b: &'a [f32], c: &'a [f32]) -> impl Iterator<Item = f32> {
-            a.iter().zip(b).zip(c).map(|((a, b), c)| a + b + c)
-        }
-        let margin = self.margin - reach;
-        let rows = self.rows(self.margin, self.margin).collect::<Vec<_>>();
-        let mut values = Vec::with_capacity(self.values.len());
-        let mut columns = Vec::new();
-        for rows in rows.windows(2 * reach + 1) {
-            columns.clear();
-            columns.extend(add(rows[0], rows[reach], rows[2 * reach]));
-            values.extend(add(&columns, &columns[reach..], &columns[2 * reach..]));
-        }
-        Plane { margin, values, ..*self }
+        let mut wider = Plane::default();
+        wider.set_to_wider(self, reach);
+        wider
     }
 
+    /// The same in this plane's memory.
+    #[inline(always)]
+    pub fn set_to_wider(&mut self, sums: &Plane, reach: usize) {
+        /// The last vector overlaps the one before, since a row is too short for a loop over what is left.
+        #[inline(always)]
+        fn add(sums: &mut [f32], [a, b, c]: [&[f32]; 3]) {
+            const LANES: usize = 16;
+            let Some(last) = sums.len().checked_sub(LANES) else {
+                return sums.iter_mut().enumerate().for_each(|(i, sum)| *sum = a[i] + b[i] + c[i]);
+            };
+            let (a, b, c) = (&a[..sums.len()], &b[..sums.len()], &c[..sums.len()]);
+            for at in (0..sums.len()).step_by(LANES) {
+                let at = at.min(last);
+                let (a, b, c) = (&a[at..][..LANES], &b[at..][..LANES], &c[at..][..LANES]);
+                let mut own = [0.0; LANES];
+                for i in 0..LANES {
+                    own[i] = a[i] + b[i] + c[i];
+                }
+                sums[at..][..LANES].copy_from_slice(&own);
+            }
+        }
+        let (stride, mut columns) = (sums.stride(), vec![0.0; sums.stride()]);
+        for (y, row) in self.reshape(sums.rect, sums.margin - reach).enumerate() {
+            let from = &sums.values[y * stride..];
+            add(&mut columns, [from, &from[reach * stride..], &from[2 * reach * stride..]]);
+            add(row, [&columns, &columns[reach..], &columns[2 * reach..]]);
+        }
+    }
+
+    #[inline(always)]
     fn index(&self, y: i64, x: i64) -> usize {
         (y + self.margin as i64) as usize * (self.rect.width + 2 * self.margin) + (x + self.margin as i64) as usize
     }

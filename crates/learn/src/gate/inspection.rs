@@ -5,6 +5,8 @@ use std::sync::Arc;
 use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 
 use super::Gate;
+use super::texture::{CELL, cells_of};
+use super::tone::{Look, WrongTones};
 use crate::features::{Band, Recipe};
 use crate::units::{self, Usual};
 
@@ -26,6 +28,8 @@ pub struct Familiarity {
     /// Those among them whose own values are unlike any annotated pixel's too. Known things in a new arrangement, such as
     /// a lake that fills the image, are unfamiliar but not foreign.
     pub foreign: f64,
+    /// Whether the image as a whole is annotated ground in other tones. Only weights without a fallback ask.
+    pub wrong_tones: Option<WrongTones>,
 }
 
 impl Gate {
@@ -33,9 +37,15 @@ impl Gate {
     pub fn familiarity(&self, image: &Arc<dyn Image>, isa: Isa) -> Result<Familiarity, InputError> {
         let trust = self.over(image, isa);
         let (mut all, mut unfamiliar, mut foreign) = (0u32, 0u32, 0u32);
+        let mut look = Look::default();
         sample(trust.textures.image(), |window, pixels| {
             let of_window = trust.read(window)?;
             all += pixels.len() as u32;
+            if !self.has_fallback() {
+                let first = Rect { height: 1, width: 1, ..cells_of(window, CELL) };
+                look.textures.extend(trust.textures.of_cells(first)?);
+                look.pixels.extend(pixels.iter().map(|(_, pixel)| pixel.to_vec()));
+            }
             for (_, pixel) in pixels.iter().filter(|(at, _)| of_window[*at] == 0) {
                 unfamiliar += 1;
                 foreign += u32::from(self.colours.novelty(&trust.textures.project(pixel), isa) > 1.0);
@@ -43,7 +53,8 @@ impl Gate {
             Ok(())
         })?;
         let share = |part: u32| f64::from(part) / f64::from(all.max(1));
-        Ok(Familiarity { unfamiliar: share(unfamiliar), foreign: share(foreign) })
+        let wrong_tones = look.wrong_tones(self, &trust.textures, isa);
+        Ok(Familiarity { unfamiliar: share(unfamiliar), foreign: share(foreign), wrong_tones })
     }
 }
 

@@ -13,6 +13,7 @@ mod fit;
 mod inspection;
 mod prototypes;
 mod texture;
+mod tone;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use crate::features::{Recipe, TERMS};
 pub use inspection::Familiarity;
 use prototypes::Prototypes;
 use texture::{CELL, Projection, Textures, cells_of};
+pub use tone::WrongTones;
 
 /// What is kept of the annotated ground, and what becomes of the weights elsewhere.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

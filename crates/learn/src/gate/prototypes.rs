@@ -65,6 +65,11 @@ impl Prototypes {
         least(&self.squared_distances(point, isa)[..count]).sqrt()
     }
 
+    /// The distance along the first dimension that is a novelty of 1.
+    pub fn unit(&self) -> f32 {
+        self.scales.first().map_or(1.0, |scale| 1.0 / scale)
+    }
+
     fn squared_distances(&self, point: &[f32], isa: Isa) -> [f32; PROTOTYPES_MAX] {
         isa.run(
             #[inline(always)]

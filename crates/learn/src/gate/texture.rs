@@ -11,6 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::features::{Band, spread};
 
+/// Turns each value into `gain * value + offset`.
+#[derive(Clone, Copy)]
+pub struct Correction {
+    pub gain: f32,
+    pub offset: f32,
+}
+
 pub const CELL: usize = 16;
 pub const COMPONENTS: usize = 4;
 /// How many cells each window reaches from its middle one.
@@ -80,6 +87,20 @@ impl Textures {
             components.iter_mut().zip(shares).for_each(|(component, share)| *component += centred * share);
         }
         components
+    }
+
+    /// What a texture would be if the image's values were corrected.
+    pub fn corrected(&self, texture: &[f32], Correction { gain, offset }: Correction) -> Vec<f32> {
+        let shift = |component: usize| -> f32 {
+            self.mixing.iter().map(|(band, shares)| ((gain - 1.0) * band.mean + offset) * shares[component]).sum()
+        };
+        let variance = |root: f32| (root * root) * (root * root);
+        let stretched = |root: f32| spread(gain * gain * (variance(root) - variance(spread(0.0, 0.0))), 0.0);
+        let triples = texture.as_chunks().0.iter().zip((0..self.components).cycle());
+        let correct = |(&[mean, spread, roughness], component): (&[f32; 3], usize)| {
+            [gain * mean + shift(component), stretched(spread), stretched(roughness)]
+        };
+        triples.flat_map(correct).collect()
     }
 
     /// The texture of each of a rectangle of cells, row by row. None depends on the rectangle.

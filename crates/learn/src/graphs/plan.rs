@@ -82,7 +82,7 @@ impl GraphPlan {
         };
         let examples = sample.examples(&form.standardise);
         let Start { classes: centres, choice, .. } =
-            Start::choose(&examples, &AllowedClasses::new(labels, &[]), &[], false, isa);
+            Start::choose(&examples, &AllowedClasses::new(labels, &[]), &[], false, &crate::OneThread, isa);
         let shape = LossShape::of(&examples, labels, isa);
         let mut plan =
             GraphPlan { form, is_warm: false, keeps_start: false, centres, shape, class_variables, cut_regions };

@@ -1,6 +1,8 @@
 //! Learning from annotated scenes, as an [`Algorithm`]. Each scene is cut into tiles, exactly as for labeling.
 
+mod palettes;
 mod plan;
+mod rotation;
 #[cfg(test)]
 mod tests;
 mod tile;
@@ -13,19 +15,29 @@ use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::codec::Packed;
 use seamline_model::{InputError, Isa, Needs, Scene, Shape, TileId, Tiling};
 
+use crate::config::FEW_LABELS;
 use crate::evidence::{Evidence, needs_of_both};
 use crate::features::Recipe;
 use crate::layout::Layout;
+use crate::matrix::LANES;
 use crate::training::Trainer;
 use crate::weights::EDGE_NATS_MAX;
-use crate::{LearnConfig, annotations};
+use crate::{LearnConfig, Objective, annotations};
 pub use plan::Plan;
+use rotation::Rotation;
 
 /// How far borders go in a round. With one sweep a round and strong edges, small tiles swing for ever at 0.85.
 const STRIDE: f64 = 0.5;
 
-/// Scenes, and the config to learn from them with.
+/// Scenes, and the config to learn from them with. As an algorithm by itself, it has all tiles awake in every round.
 pub struct Learning {
+    tiles: Tiles,
+    trainer: Trainer,
+    turns: u32,
+}
+
+/// All that the tiles need.
+struct Tiles {
     /// In the order of their tiles.
     parts: Vec<Part>,
     recipe: Recipe,
@@ -33,7 +45,7 @@ pub struct Learning {
     evidence: Evidence,
     sweeps: u32,
     inference: Inference,
-    trainer: Trainer,
+    has_palettes: bool,
     isa: Isa,
 }
 
@@ -80,25 +92,71 @@ impl Learning {
             cut_edges: parts.iter().map(|part| part.tiling.cut_edges()).sum(),
             keeps_start: plan.keeps_start,
         };
+        let turns = config.turns.unwrap_or(1);
+        // The likelihood needs the sum over all classes.
+        let has_palettes = turns > 1 && config.labels > FEW_LABELS && config.objective() == Objective::Errors;
+        let labels = if has_palettes { LANES } else { config.labels };
         // A tolerance of 0 asks for every round, and not for the slow kernel that the very smallest ones need.
-        let (labels, tolerance) = (config.labels, if config.tolerance > 0.0 { config.tolerance / 2.0 } else { 1e-5 });
+        let tolerance = if config.tolerance > 0.0 && turns == 1 { config.tolerance / 2.0 } else { 1e-5 };
         let settings = Settings { labels, temperature: 1.0, cost_max: EDGE_NATS_MAX.into(), tolerance, row_share: 0.5 };
-        Ok(Learning {
+        let tiles = Tiles {
             parts,
             recipe: plan.start.recipe.clone(),
             layout,
             evidence,
             sweeps: config.sweeps,
             inference: Inference::new(settings, isa).with_stride(STRIDE),
-            trainer,
+            has_palettes,
             isa,
-        })
+        };
+        Ok(Learning { tiles, trainer, turns })
     }
 
+    /// The program that the config asks for.
+    pub fn into_program(self) -> Box<dyn seamline_model::Program> {
+        if self.turns > 1 { Box::new(Rotation::new(self.tiles, self.trainer, self.turns)) } else { Box::new(self) }
+    }
+}
+
+impl Tiles {
     /// The scene that a tile lies in, and its number there.
     fn locate(&self, tile: TileId) -> (&Part, TileId) {
         let part = &self.parts[self.parts.partition_point(|part| part.first <= tile.0) - 1];
         (part, TileId(tile.0 - part.first))
+    }
+
+    fn count(&self) -> u32 {
+        self.parts.last().map_or(0, |last| last.first + last.tiling.tiles())
+    }
+
+    fn neighbours(&self, tile: TileId) -> Vec<TileId> {
+        let (part, tile) = self.locate(tile);
+        part.tiling.neighbours(tile).map(|(_, other)| TileId(part.first + other.0)).collect()
+    }
+
+    /// The labels that inference sees in a pixel.
+    fn lanes(&self) -> usize {
+        if self.has_palettes { LANES } else { self.layout.labels }
+    }
+
+    /// The greatest height and the greatest width of a tile.
+    fn largest(&self) -> (usize, usize) {
+        let rects = self.parts.iter().map(|part| part.tiling.rect(TileId(0)));
+        rects.fold((0, 0), |(height, width), rect| (rect.height.max(height), rect.width.max(width)))
+    }
+
+    fn needs(&self) -> Needs {
+        let (height, width) = self.largest();
+        let inference = needs_of_both(self.inference.needs(height, width), 4);
+        let entries = (height * width * self.lanes().next_multiple_of(16)) as u64;
+        let annotations = 6 * (height + 2 * annotations::REACH + 2) * (width + 2 * annotations::REACH + 2);
+        // The scores and the free beliefs are held while the informed inference runs.
+        let own = 8 * entries + annotations as u64 + self.recipe.bytes(height as u64, width as u64);
+        Needs {
+            workspace_bytes: inference.workspace_bytes + own,
+            tile_micros: entries * (self.layout.features as u64 + 200) / 250,
+            ..inference
+        }
     }
 }
 
@@ -114,31 +172,18 @@ impl Algorithm for Learning {
     }
 
     fn tiles(&self) -> u32 {
-        self.parts.last().map_or(0, |last| last.first + last.tiling.tiles())
+        self.tiles.count()
     }
 
     fn neighbours(&self, tile: TileId) -> Vec<TileId> {
-        let (part, tile) = self.locate(tile);
-        part.tiling.neighbours(tile).map(|(_, other)| TileId(part.first + other.0)).collect()
+        self.tiles.neighbours(tile)
     }
 
     fn needs(&self) -> Needs {
-        let largest = || self.parts.iter().map(|part| part.tiling.rect(TileId(0)));
-        let height = largest().map(|rect| rect.height).max().unwrap_or(0);
-        let width = largest().map(|rect| rect.width).max().unwrap_or(0);
-        let inference = needs_of_both(self.inference.needs(height, width), 4);
-        let entries = (height * width * self.layout.labels.next_multiple_of(16)) as u64;
-        let annotations = 6 * (height + 2 * annotations::REACH + 2) * (width + 2 * annotations::REACH + 2);
-        // The scores and the free beliefs are held while the informed inference runs.
-        let own = 8 * entries + annotations as u64 + self.recipe.bytes(height as u64, width as u64);
-        self.trainer.needs(Needs {
-            workspace_bytes: inference.workspace_bytes + own,
-            tile_micros: entries * (self.layout.features as u64 + 200) / 250,
-            ..inference
-        })
+        self.trainer.needs(self.tiles.needs())
     }
 
     fn advance(&self, turn: Turn<'_, Self>) -> Result<Option<Step<Self>>, InputError> {
-        tile::advance(self, turn, 2 * self.sweeps)
+        tile::advance(self, turn, 2 * self.tiles.sweeps)
     }
 }

@@ -56,7 +56,7 @@ impl Scene for Coarse {
 
 fn learning(config: &LearnConfig, isa: Isa) -> (Learning, Plan) {
     let scenes: Vec<_> = open(SCENES).into_iter().map(|scene| Arc::new(Coarse(scene)) as Arc<dyn Scene>).collect();
-    let (plan, _) = Plan::survey(&scenes, config, &[vec![0, 1]], None, false, isa).unwrap();
+    let (plan, _) = Plan::survey(&scenes, config, &[vec![0, 1]], None, false, &crate::OneThread, isa).unwrap();
     assert!(plan.class_pixels[3] > 0 && plan.examples() < 2 * 30 * 34, "some pixels have a group, and some nothing");
     (Learning::new(scenes, &plan, config, isa).unwrap(), plan)
 }
@@ -132,21 +132,25 @@ fn without_edges_the_objective_is_the_expected_cost_of_mistakes() {
     let config = LearnConfig { windows: Some(0), ..config(100, 1e-7) };
     let (job, _) = learning(&config, Isa::best());
     let mut weights: Vec<f32> = job.trainer.start();
-    weights[job.layout.strengths()].fill(0.0);
-    let classes = crate::Linear::all_in(&job.trainer.weights(&weights), job.layout);
+    weights[job.tiles.layout.strengths()].fill(0.0);
+    let classes = crate::Linear::all_in(&job.trainer.weights(&weights), job.tiles.layout);
     let mut expected = 0.0;
-    for scene in job.parts.iter().map(|part| &*part.scene) {
-        let features = job.recipe.read(scene, scene.extent(), Isa::best()).unwrap();
-        let annotations = annotations::Annotations::read(scene, scene.extent(), &job.evidence.allowed_classes).unwrap();
+    for scene in job.tiles.parts.iter().map(|part| &*part.scene) {
+        let features = job.tiles.recipe.read(scene, scene.extent(), Isa::best()).unwrap();
+        let annotations =
+            annotations::Annotations::read(scene, scene.extent(), &job.tiles.evidence.allowed_classes).unwrap();
         for (y, x) in (0..30).flat_map(|y| (0..34).map(move |x| (y, x))) {
             let Some(annotation) = annotations.at(y, x) else { continue };
             let score = |class: &crate::Linear| -> f32 {
                 class.entries().zip(features.of_pixel((y * 34 + x) as usize)).map(|(w, feature)| w * feature).sum()
             };
             let odds: Vec<f64> = classes.iter().map(|class| seamline_model::math::exp(score(class).into())).collect();
-            let wrong =
-                odds.iter().zip(job.evidence.allowed_classes.allowed(annotation)).filter(|(_, allowed)| !**allowed);
-            let cost = f64::from(job.evidence.nats(annotation, annotations.place(y, x))) * job.evidence.factor();
+            let wrong = odds
+                .iter()
+                .zip(job.tiles.evidence.allowed_classes.allowed(annotation))
+                .filter(|(_, allowed)| !**allowed);
+            let cost =
+                f64::from(job.tiles.evidence.nats(annotation, annotations.place(y, x))) * job.tiles.evidence.factor();
             expected += cost * wrong.map(|(odds, _)| odds).sum::<f64>() / odds.iter().sum::<f64>();
         }
     }
@@ -167,7 +171,7 @@ fn pixels_far_from_any_annotation_are_left_out_whatever_the_tiles() {
     assert!(near < 20_000);
     let losses = [200, 23].map(|tile| {
         let config = config(tile, 1e-4);
-        let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, Isa::best()).unwrap();
+        let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, &crate::OneThread, Isa::best()).unwrap();
         let job = Learning::new(scenes.clone(), &plan, &config, Isa::best()).unwrap();
         let start: Vec<f32> = job.trainer.start();
         let sums = sums_at(&job, &start, 60);
@@ -203,6 +207,57 @@ fn no_instruction_set_changes_a_bit() {
         let (program, plan) = learning(&LearnConfig { max_rounds: 12, windows: Some(3), ..config(16, 0.0001) }, isa);
         (plan, Lockstep::run(&program).unwrap().decisions().to_vec())
     });
+    assert!(runs.collect::<Vec<_>>().windows(2).all(|pair| pair[0] == pair[1]));
+}
+
+/// The reports and the ending of a job, which must keep to its needs.
+fn in_turns(scenes: &str, config: &LearnConfig, isa: Isa) -> (Vec<Value>, Value) {
+    let scenes = open(scenes);
+    let (plan, _) = Plan::survey(&scenes, config, &[], None, false, &crate::OneThread, isa).unwrap();
+    let program = Learning::new(scenes, &plan, config, isa).unwrap().into_program();
+    let (job, needs) = (Lockstep::run(&*program).unwrap(), program.needs());
+    for (record, state) in job.records().iter().zip(job.states()) {
+        assert!(record.borders.iter().map(Bytes::len).sum::<usize>() as u64 <= needs.border_bytes);
+        assert!(state.len() as u64 <= needs.state_bytes);
+    }
+    for decision in job.decisions() {
+        assert!((decision.controller_state.len() + decision.directive.len()) as u64 <= needs.decision_bytes);
+    }
+    let reports = job.decisions().iter().filter_map(|it| it.report.as_ref()).map(|it| it.parse().unwrap());
+    (reports.collect(), ending(&job))
+}
+
+#[test]
+fn tiles_that_take_turns_reach_the_objective_of_those_that_are_all_awake() {
+    for labels in [5, 40] {
+        let scenes = format!("scenes:2x75x90,labels={labels},bands=4,noise=150");
+        let config = |turns| LearnConfig { labels, turns: Some(turns), windows: Some(0), ..config(32, 0.01) };
+        let [(_, awake), (_, rotating)] = [1, 3].map(|turns| in_turns(&scenes, &config(turns), Isa::best()));
+        assert!(rotating["status"] == "converged" && rotating["round"].as_u64().unwrap() % 65 == 64, "{rotating}");
+        let [awake, rotating] = [awake, rotating].map(|done| done["objective"].as_f64().unwrap());
+        assert!((rotating - awake).abs() < 0.02, "{labels} labels: {rotating}, against {awake}");
+    }
+}
+
+/// The weights stay as they are. Were the seams dropped, tiles of 8 pixels would have a far higher loss than whole scenes.
+#[test]
+fn what_sleeping_tiles_have_left_on_their_seams_joins_a_scene_into_one_model() {
+    let scenes = open("scenes:1x64x64,labels=4,bands=2,noise=250");
+    let objectives = [64, 8].map(|tile| {
+        let config = LearnConfig { labels: 4, turns: Some(4), windows: Some(0), max_rounds: 64, ..config(tile, 0.0) };
+        let (mut plan, _) = Plan::survey(&scenes, &config, &[], None, false, &crate::OneThread, Isa::best()).unwrap();
+        plan.keeps_start = true;
+        let program = Learning::new(scenes.clone(), &plan, &config, Isa::best()).unwrap().into_program();
+        let done = ending(&Lockstep::run(&*program).unwrap());
+        done["objective"].as_f64().unwrap() - done["disagreement"].as_f64().unwrap()
+    });
+    assert!((objectives[1] - objectives[0]).abs() < 0.05 * objectives[0], "{objectives:?}");
+}
+
+#[test]
+fn no_instruction_set_changes_a_bit_of_a_job_in_turns() {
+    let config = LearnConfig { labels: 40, turns: Some(2), max_rounds: 8, ..config(23, 0.01) };
+    let runs = Isa::available().into_iter().map(|isa| in_turns("scenes:2x40x51,labels=40", &config, isa));
     assert!(runs.collect::<Vec<_>>().windows(2).all(|pair| pair[0] == pair[1]));
 }
 
@@ -251,7 +306,7 @@ fn the_grid_of_some_weights_is_the_same_in_any_rectangles_and_on_any_instruction
 fn check_grid(labels: usize, windows: usize) {
     let config = LearnConfig { labels, windows: Some(windows), ..LearnConfig::default() };
     let scenes = open(&format!("scenes:1x150x140,labels={labels},bands=3"));
-    let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, Isa::best()).unwrap();
+    let (plan, _) = Plan::survey(&scenes, &config, &[], None, false, &crate::OneThread, Isa::best()).unwrap();
     let start: Vec<f32> = plan.parameters(&config).iter().map(|parameter| parameter.start).collect();
     let weights = plan.weights(&config, &Trainer::output(TileId(0), &start)).unwrap();
     assert_eq!(

@@ -12,6 +12,7 @@
 //! over. So the step is taken from where the gradient was measured, which gives a *target*, and the newest weights move
 //! a part of the way to it. If a step would be stable without a lag, this is stable with any.
 
+mod descent;
 mod nested;
 mod policy;
 mod scale;
@@ -26,6 +27,7 @@ use seamline_model::controller::check_limits;
 use seamline_model::report::Digest;
 use seamline_model::{InputError, Needs, Round, TileId};
 
+pub use descent::{Descent, Phase, TURNS_MAX};
 pub use nested::Nested;
 pub use scale::Scale;
 pub use spread::Spread;

@@ -20,6 +20,11 @@ impl Exact {
         self.0 = self.0.wrapping_add(steps);
     }
 
+    /// Adds another such number.
+    pub fn merge(&mut self, other: Exact) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+
     /// The sum so far.
     pub fn get(self) -> f64 {
         self.0 as f64 / STEPS
@@ -50,6 +55,19 @@ impl Sums {
         Sums { gradient: zeros(weights), curvature: zeros(curvatures), ..Sums::default() }
     }
 
+    /// What so many times these tiles would have sent, but for the bytes of their borders.
+    pub fn times(&self, factor: u32) -> Sums {
+        let times = |sum: &Exact| Exact(sum.0.saturating_mul(factor.into()));
+        Sums {
+            loss: times(&self.loss),
+            disagreement: times(&self.disagreement),
+            variables: self.variables * u64::from(factor),
+            border_bytes: self.border_bytes,
+            gradient: self.gradient.iter().map(times).collect(),
+            curvature: self.curvature.iter().map(times).collect(),
+        }
+    }
+
     /// The length of the encoding.
     pub fn bytes(weights: usize, curvatures: usize) -> u64 {
         8 * (HEAD + weights + curvatures) as u64
@@ -61,13 +79,12 @@ impl Sum for Sums {
         if self.gradient.is_empty() {
             std::mem::swap(&mut self, &mut other);
         }
-        let plus = |sum: &mut Exact, part: Exact| sum.0 = sum.0.wrapping_add(part.0);
-        plus(&mut self.loss, other.loss);
-        plus(&mut self.disagreement, other.disagreement);
+        self.loss.merge(other.loss);
+        self.disagreement.merge(other.disagreement);
         self.variables += other.variables;
         self.border_bytes += other.border_bytes;
-        self.gradient.iter_mut().zip(other.gradient).for_each(|(sum, part)| plus(sum, part));
-        self.curvature.iter_mut().zip(other.curvature).for_each(|(sum, part)| plus(sum, part));
+        self.gradient.iter_mut().zip(other.gradient).for_each(|(sum, part)| sum.merge(part));
+        self.curvature.iter_mut().zip(other.curvature).for_each(|(sum, part)| sum.merge(part));
         self
     }
 }

@@ -1,6 +1,6 @@
 //! All that a solver may assume of a piece, for pieces that come from a source that is not trusted.
 
-use super::{FORBIDDEN, Header, Piece, Region, SCORE_MAX, Score, Table, UNLABELED, Variable};
+use super::{FORBIDDEN, Header, Piece, Region, SCORE_MAX, Score, Table, UNLABELED, Variable, WIDE_BITS};
 use crate::TileId;
 
 fn need(holds: bool, broken: &'static str) -> Result<(), &'static str> {
@@ -18,7 +18,11 @@ impl Piece {
         need(own.iter().all(|variable| variable.tile == tile), "a variable is in the wrong tile")?;
         need(ghosts.iter().all(|ghost| neighbours.contains(&ghost.tile)), "a ghost is not a neighbour's")?;
 
-        let most = if header.fraction_bits < 12 { 1 << 32 } else { SCORE_MAX };
+        let most = match header.fraction_bits {
+            ..12 => 1 << 32,
+            WIDE_BITS => 1 << (32 + WIDE_BITS),
+            _ => SCORE_MAX,
+        };
         let mut entries = self.scores.iter().chain(self.tables.iter().flatten());
         need(entries.all(|&entry| entry == FORBIDDEN || (-most..=most).contains(&entry)), "a score is too large")?;
         need(self.ceiling.unsigned_abs() < 1 << 90, "the ceiling is too large")?;

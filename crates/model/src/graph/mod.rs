@@ -28,7 +28,7 @@ pub use memory::MemoryGraph;
 pub use output::{OUTPUT_BYTES_PER_VARIABLE, Output, decode_labels, decode_marginals, encode_labels, encode_marginals};
 pub use piece::{Couplings, Extent, Features, Piece, Region, UNLABELED, Variable};
 pub use seams::Seams;
-pub use table::{FORBIDDEN, SCORE_MAX, SPAN_MAX, Score, Table, top};
+pub use table::{FORBIDDEN, SCORE_MAX, SPAN_MAX, Score, Table, WIDE_BITS, top};
 
 use crate::{InputError, TileId};
 

@@ -8,6 +8,10 @@ pub type Score = i64;
 /// No allowed entry, cost or cap is further from 0, which leaves 16 bits for the sums at a hub.
 pub const SCORE_MAX: Score = 1 << 44;
 
+/// A graph that is read for a labeling, or for weights, has at least so many fraction bits. Its entries may then exceed
+/// [`SCORE_MAX`], up to 2^32 of the user's units.
+pub const WIDE_BITS: u32 = 24;
+
 /// The most [`hard_span`](super::Header::hard_span) or [`pull`](super::Couplings::pull), as a [`Score`], that the
 /// solver's messages can carry.
 pub const SPAN_MAX: Score = 1 << 47;

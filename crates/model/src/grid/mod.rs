@@ -4,16 +4,19 @@
 //! sum over pixels p of scores[p, x_p]  -  sum over edges e of strength[e] * penalty[x_first(e), x_second(e)]
 //! ```
 //!
-//! where `first` is the left or upper pixel. A model is never held whole: it is read a [`Patch`] at a time.
+//! where `first` is the left or upper pixel. A model is never held whole: it is read a rectangle at a time, as
+//! [`Planes`] or as a dense [`Patch`].
 
 pub mod curve;
+pub mod planes;
 mod rounding;
 mod steps;
 
 use serde::{Deserialize, Serialize};
 
-pub use rounding::{OFFSET_BITS, Remainders, in_offset_units, out_of_reach};
-pub use steps::{KNEE, MARKED, SCORE_SHIFT_MAX, STRETCHED_BITS, Steps, TOP, power_of_two};
+pub use planes::Planes;
+pub use rounding::{KNEE, MARKED, OFFSET_BITS, Remainders, TOP, in_offset_units, out_of_reach, power_of_two};
+pub use steps::{SCORE_SHIFT_MAX, STRETCHED_BITS, Steps};
 
 /// A pixel's class.
 pub type Label = u8;
@@ -108,6 +111,39 @@ impl Rect {
     }
 }
 
+/// A side of a rectangle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Side {
+    Left,
+    Top,
+    Right,
+    Bottom,
+}
+
+impl Side {
+    /// All four, in the order of their discriminants.
+    pub const ALL: [Side; 4] = [Side::Left, Side::Top, Side::Right, Side::Bottom];
+
+    /// The side of the neighbour that touches this one.
+    #[inline]
+    pub fn opposite(self) -> Side {
+        Side::ALL[(self as usize + 2) % 4]
+    }
+
+    /// Whether the rectangle's own pixel is the first end of each edge across this side.
+    #[inline]
+    pub fn is_first(self) -> bool {
+        matches!(self, Side::Right | Side::Bottom)
+    }
+
+    /// Whether this side runs from top to bottom.
+    #[inline]
+    pub fn is_upright(self) -> bool {
+        matches!(self, Side::Left | Side::Right)
+    }
+}
+
 /// The part of a model that touches one rectangle: its pixels, and every edge with an end among them.
 ///
 /// Edges that would leave the grid have strength 0.
@@ -185,6 +221,16 @@ pub trait Grid: Send + Sync {
     /// Fills `patch` with the part of the model that touches `rect`, which lies inside the grid.
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError>;
 
+    /// The same as planes. A grid that has them itself gives costs that are at least those of its patches.
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        planes.read_from(self, rect)
+    }
+
+    /// The most bytes of a pixel in its planes, with the edges.
+    fn plane_bytes(&self) -> u64 {
+        Planes::pixel_bytes_max::<i16>(self.shape().labels)
+    }
+
     /// What it lacks of the model that the user gave.
     fn remainders(&self) -> Remainders {
         Remainders::default()
@@ -214,8 +260,28 @@ pub trait Grid: Send + Sync {
         Ok(vec![u8::MAX; rect.area()])
     }
 
-    /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read.
+    /// Whether the user has given some pixels their labels.
+    fn has_pins(&self) -> bool {
+        false
+    }
+
+    /// Those labels, for each pixel of `rect`. The scores enforce them already.
+    fn pins(&self, rect: Rect) -> Result<Vec<Option<Label>>, InputError> {
+        Ok(vec![None; rect.area()])
+    }
+
+    /// Says that `rect` will be read soon, so that a disk can start on it. It changes nothing that is read. A reader
+    /// that needs the [edges which leave](planes::Rim) its rectangle names one more pixel on each side.
     fn expect(&self, _rect: Rect) {}
+
+    /// Says that the tile which is at work on this thread will probably want its planes again in a later round.
+    fn expect_again(&self) {}
+
+    /// Whether it is known, without a read, that all these pixels are holes. That is only a shortcut, which another copy
+    /// of the grid may lack.
+    fn is_void(&self, _rect: Rect) -> Result<bool, InputError> {
+        Ok(false)
+    }
 
     /// False only if every pixel of `rect` is known to have data, which saves reading it all to find out.
     fn may_have_holes(&self, _rect: Rect) -> bool {

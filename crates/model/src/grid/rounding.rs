@@ -6,8 +6,25 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::steps::{KNEE, MARKED, power_of_two};
 use super::{Grid, InputError, Label, Patch, Rect, curve};
+
+/// The score of a pixel's best label, unless the pixel is marked.
+pub const TOP: i16 = i16::MAX - 1;
+
+/// That of a marked pixel.
+pub const MARKED: i16 = i16::MAX;
+
+/// Steps below this score are stretched.
+pub const KNEE: i16 = (TOP as i32 - PLAIN_STEPS as i32) as i16;
+
+/// The steps from the top to the knee.
+pub(super) const PLAIN_STEPS: f64 = 57344.0;
+
+/// 2^`bits`, for `bits` within a thousand of 0.
+#[inline(always)]
+pub fn power_of_two(bits: i32) -> f64 {
+    f64::from_bits(((1023 + bits) as u64) << 52)
+}
 
 /// A label that lies so many temperatures below another has a belief of about one in ten million.
 const NEGLIGIBLE_NATS: f64 = 16.0;
@@ -82,10 +99,12 @@ impl Remainders {
                 for (i, scores) in patch.scores.chunks_exact(grid.shape().labels).enumerate() {
                     let (y, x) = (top + i / width, left + i % width);
                     let at = y * rect.width + x;
+                    let own = scores[usize::from(labels[at])];
+                    let best = scores.iter().copied().fold(own, i16::max);
                     loss = loss.saturating_add(if self.is_curved {
-                        self.of_curved_pixel(scores, labels[at]).saturating_mul(step >> curve::FINE_BITS)
+                        self.of_curved_pixel(best, own).saturating_mul(step >> curve::FINE_BITS)
                     } else {
-                        self.of_pixel(scores, labels[at]).saturating_mul(step)
+                        self.of_pixel(best, own).saturating_mul(step)
                     });
                     if x > 0 {
                         loss = loss.saturating_add(of_edge(patch.across[i + i / width], labels[at - 1], labels[at]));
@@ -117,10 +136,20 @@ impl Remainders {
         }
     }
 
+    /// The most that a label with this score costs in the model, in units.
+    #[inline(always)]
+    pub(super) fn cost_max(self, best: i16, own: i16, score_shift: u32) -> u64 {
+        let (step, cost) = (1u64 << score_shift.min(63), best.abs_diff(own));
+        if self.is_curved {
+            let fine_steps = self.of_curved_pixel(best, own).saturating_add(curve::decode(cost).into());
+            return fine_steps.saturating_mul(step >> curve::FINE_BITS);
+        }
+        self.of_pixel(best, own).saturating_add(cost.into()).saturating_mul(step)
+    }
+
     /// In fine steps.
-    fn of_curved_pixel(self, scores: &[i16], label: Label) -> u64 {
-        let own = scores[usize::from(label)];
-        let best = scores.iter().copied().fold(own, i16::max);
+    #[inline(always)]
+    fn of_curved_pixel(self, best: i16, own: i16) -> u64 {
         match best.abs_diff(own) {
             0 => u64::from(best == MARKED),
             code @ ..curve::KNEE_CODE => curve::spacing(code).into(),
@@ -130,9 +159,8 @@ impl Remainders {
     }
 
     /// In steps.
-    fn of_pixel(self, scores: &[i16], label: Label) -> u64 {
-        let own = scores[usize::from(label)];
-        let best = scores.iter().copied().fold(own, i16::max);
+    #[inline(always)]
+    fn of_pixel(self, best: i16, own: i16) -> u64 {
         let rounded = if self.has_marks && best == MARKED { 2 } else { u64::from(self.in_costs && best > own) };
         if own == best || own > KNEE + 1 {
             return rounded;

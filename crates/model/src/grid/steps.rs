@@ -1,7 +1,7 @@
 //! Scores with fractions as 16 bits, by a rule that needs no survey of the model.
 //!
 //! A pixel's best label scores [`TOP`], and each other one that much less its cost, which is rounded down. Steps are as
-//! fine as lets every label that has a chance keep its cost. Beyond that, below the [`KNEE`], a step is *stretched*. To
+//! fine as lets every label that has a chance keep its cost. Beyond that, below the [knee](super::KNEE), a step is *stretched*. To
 //! a solver those costs look lower than they are, which keeps its bound true and changes no choice.
 //!
 //! A cost of less than a step would pass for a tie. So all scores of such a pixel are raised by 1, which *marks* it.
@@ -11,17 +11,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::curve;
-use super::rounding::{Remainders, out_of_reach};
+use super::rounding::{MARKED, PLAIN_STEPS, Remainders, TOP, out_of_reach, power_of_two};
 
-/// The score of a pixel's best label, unless the pixel is marked.
-pub const TOP: i16 = i16::MAX - 1;
-/// That of a marked pixel.
-pub const MARKED: i16 = i16::MAX;
-/// Steps below this score are stretched.
-pub const KNEE: i16 = (TOP as i32 - PLAIN_STEPS as i32) as i16;
-
-/// The steps from the top to the knee, and to the least score but one.
-const PLAIN_STEPS: f64 = 57344.0;
+/// The steps from the top to the least score but one.
 const ALL_STEPS: f64 = 65533.0;
 
 /// A stretched step is 2^-this, so that scores reach 32 nats beyond the knee. A label's confidence needs that range.
@@ -37,12 +29,6 @@ pub struct Steps {
     /// The model's own unit has 2^this steps.
     bits: i32,
     is_curved: bool,
-}
-
-/// 2^`bits`, for `bits` within a thousand of 0.
-#[inline(always)]
-pub fn power_of_two(bits: i32) -> f64 {
-    f64::from_bits(((1023 + bits) as u64) << 52)
 }
 
 impl Steps {
@@ -164,6 +150,7 @@ fn best(values: &[f32]) -> f32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::KNEE;
 
     #[test]
     fn costs_are_rounded_down_and_a_near_tie_is_marked() {

@@ -3,6 +3,7 @@
 //! Rounds are facts, and come once each and in order. `queued`, `paused`, `resumed`, `recovered` and `progress` say how things stand
 //! now. A reader that loses its stream tells the next node its [`Position`], and misses nothing and sees nothing twice.
 
+use seamline_job::Destination;
 use seamline_model::{InputError, Round};
 use seamline_protocol::{Cursor, JobState, JobStatus, Publication, Update};
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,9 @@ impl Position {
     /// Moves past an event.
     pub fn pass(&mut self, event: &Value) {
         match event["event"].as_str() {
-            Some("round") => self.from = event["round"].as_u64().map_or(self.from, |round| round as Round + 1),
+            Some("round" | "merging") => {
+                self.from = event["round"].as_u64().map_or(self.from, |round| round as Round + 1)
+            }
             Some("recomputed") => self.recomputed += 1,
             Some("paused") => self.paused = true,
             Some("resumed") => self.paused = false,
@@ -138,9 +141,13 @@ impl Narrator {
             None => publishing(self.percent_published),
         };
         if let Some(status) = status {
-            self.publisher_waits_for.clone_from(&status.waits_for);
+            self.publisher_waits_for = delay(status);
         }
         let pause = stranded.or(self.publisher_waits_for.clone()).filter(|_| self.is_publishing);
+        // Only the leader can say that a pause has ended.
+        if status.is_none() && pause.is_none() {
+            return vec![event];
+        }
         let mut events = Vec::new();
         match &pause {
             Some(reason) if self.publishing_pause != pause => events.push(json!({"event": "paused", "reason": reason})),
@@ -214,7 +221,31 @@ pub(super) fn publication(status: &JobStatus) -> Option<&Publication> {
     (done(status)?["event"] == "done").then_some(publication)
 }
 
+/// Where the cluster is to write a job's result, if anywhere.
+pub(crate) fn destination(status: &JobStatus) -> Option<Destination> {
+    serde_json::from_slice(&status.output.as_ref()?.0).ok()
+}
+
+/// Why a job that is publishing gets no further, if it does not.
+pub(super) fn delay(status: &JobStatus) -> Option<String> {
+    let why = status.waits_for.as_ref()?;
+    Some(format!("{} is not published yet: {why}", destination(status)?.path.display()))
+}
+
 /// The reason why a job has failed though it has its answer.
 pub(super) fn unpublished(why: &str) -> String {
     format!("its output was not published: {why}. The answer is safe, and `seamline fetch` can still write it")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn publishing_does_not_resume_merely_because_the_leader_is_slow_to_answer() {
+        let mut narrator =
+            Narrator { is_publishing: true, ..Narrator::new(Position { paused: true, ..Position::default() }) };
+        assert_eq!(narrator.tell_publication(None, None), [publishing(0)]);
+        assert!(narrator.paused);
+    }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::Description;
-use super::events::{publication, unpublished};
+use super::events::{delay, destination, publication, unpublished};
 use crate::error::Remedies;
 
 /// A job to run.
@@ -106,9 +106,6 @@ impl JobRequest {
         Spec::new(source, self.goal, &self.config)
     }
 }
-
-/// In place of a user's name: all users.
-pub const EVERYBODY: &str = "*";
 
 /// A change of who may see a job, besides its owner, operators and viewers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
@@ -238,11 +235,6 @@ pub struct OutputView {
     pub published: bool,
 }
 
-/// Where the cluster is to write a job's result, if anywhere.
-pub(crate) fn destination(status: &JobStatus) -> Option<Destination> {
-    serde_json::from_slice(&status.output.as_ref()?.0).ok()
-}
-
 impl OutputView {
     fn of(status: &JobStatus) -> Option<OutputView> {
         let Destination { path, confidence, .. } = destination(status)?;
@@ -264,9 +256,7 @@ impl From<JobStatus> for JobView {
             JobState::Paused(reason) => (State::Paused, Some(reason.clone())),
             JobState::Done(_) => match publication(&status) {
                 None | Some(Publication::Published(_)) => (State::Done, None),
-                Some(Publication::Pending(_) | Publication::Abandoning(_)) => {
-                    (State::Publishing, status.waits_for.clone())
-                }
+                Some(Publication::Pending(_) | Publication::Abandoning(_)) => (State::Publishing, delay(&status)),
                 Some(Publication::Abandoned(None)) => (State::Cancelled, None),
                 Some(Publication::Abandoned(Some(why))) => (State::Failed, Some(unpublished(why))),
             },

@@ -10,15 +10,12 @@ mod users;
 
 pub use crate::error::Error;
 pub use description::Description;
-pub(crate) use events::{Narrator, Position};
-pub(crate) use jobs::destination;
-pub use jobs::{
-    BestView, EVERYBODY, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, ShareRequest, State,
-};
+pub(crate) use events::{Narrator, Position, destination};
+pub use jobs::{BestView, EstimateView, Input, JobRequest, JobView, LogLine, OutputView, ShareRequest, State};
 pub use nodes::{MemberView, NodeView, UsageView};
 pub(crate) use recovery::RecoverRequest;
 pub use recovery::{RecoverView, RecoveryView};
 pub use seamline_job::Window;
-pub use seamline_protocol::{JobId, Priority};
+pub use seamline_protocol::{EVERYBODY, JobId, Priority};
 pub use text::{printable, printable_lines};
 pub(crate) use users::UserRequest;

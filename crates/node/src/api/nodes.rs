@@ -1,6 +1,6 @@
 //! Nodes, as clients see them.
 
-use seamline_protocol::{Membership, Usage};
+use seamline_protocol::{Membership, Role, Usage};
 use serde::{Deserialize, Serialize};
 
 /// What a node says of itself. It asks nobody, so it answers whenever it is alive.
@@ -43,6 +43,9 @@ pub struct MemberView {
     pub machine: String,
     /// Its `host:port`.
     pub address: String,
+    /// `core`, or `worker` for one that only computes.
+    #[schema(value_type = String)]
+    pub role: Role,
     /// The fingerprint of its engine. It runs only the jobs of that engine.
     pub engine: String,
     /// Whether the leader hears from it.
@@ -97,6 +100,7 @@ impl MemberView {
             name: member.profile.name,
             machine: member.profile.machine,
             address: member.profile.address.to_string(),
+            role: member.profile.role,
             engine: member.profile.engine,
             up: member.up,
             leader: membership.leader == Some(place),

@@ -19,6 +19,10 @@ use crate::machine;
 const OWN_MEMORY_BYTES: u64 = 28 << 20;
 const THREAD_MEMORY_BYTES: u64 = 256 << 10;
 
+/// The least that is left idle beside those. Linux may keep 10 MiB more of the code resident, by how it has cached the
+/// program, and the [allocator's share](machine::memory_for_jobs) of a small memory would not cover that.
+const SLACK_BYTES_MIN: u64 = 18 << 20;
+
 /// Beyond this, the [allocator's share](machine::memory_for_jobs) of a large memory is enough.
 const FRAGMENTATION_BYTES_MAX: u64 = 512 << 20;
 
@@ -67,9 +71,11 @@ impl Alone {
             name: "this process".into(),
             machine: "this machine".into(),
             address: "alone".into(),
+            role: seamline_protocol::Role::Core,
             engine: seamline_job::engine().into(),
             threads,
-            memory: machine::memory_for_jobs(self.memory_bytes(), own_bytes),
+            memory: machine::memory_for_jobs(self.memory_bytes(), own_bytes)
+                .min(self.memory_bytes().saturating_sub(own_bytes + SLACK_BYTES_MIN)),
             disk: self
                 .disk_bytes
                 .map_or_else(|| disk.capacity_bytes(Neighbours::NONE), Ok)

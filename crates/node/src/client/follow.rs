@@ -124,7 +124,7 @@ impl<E, Sink: FnMut(&Value) -> Result<(), E>> Follower<'_, Sink> {
             Some("recovered") if self.recovered.as_ref() == Some(event) => return Ok(()),
             Some("recovered") => self.recovered = Some(event.clone()),
             Some("resumed") => self.waiting = None,
-            Some("round") => (self.waiting, self.progress) = (None, 0.0),
+            Some("round" | "merging") => (self.waiting, self.progress) = (None, 0.0),
             Some("progress") if event["progress"].as_f64() < Some(self.progress) => return Ok(()),
             Some("publishing") if event["progress"].as_f64() <= self.published => return Ok(()),
             Some("publishing") => self.published = event["progress"].as_f64(),

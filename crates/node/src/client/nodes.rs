@@ -60,6 +60,8 @@ struct Known {
     cluster: Option<String>,
     /// In the order in which to try them.
     addresses: VecDeque<String>,
+    /// Those that the cluster's folder lists as workers.
+    workers: HashSet<String>,
     /// The node in use, while it gives no reason to leave it.
     current: Option<String>,
     /// When it last heard which nodes there are.
@@ -80,8 +82,8 @@ impl Nodes {
     /// From a cluster's folder, or from the URLs of some of its nodes with commas between them.
     pub fn new(cluster: &str, token: Option<Token>) -> Result<Nodes, Error> {
         let mut known = if cluster.contains("://") { from_urls(cluster) } else { from_folder(Path::new(cluster)) }?;
-        // Clients spread themselves over the nodes.
-        known.addresses.rotate_left(machine::random() as usize % known.addresses.len());
+        // Clients spread themselves over the nodes. Workers come last, since they may vanish in silence.
+        known.addresses.make_contiguous().sort_by_cached_key(|it| (known.workers.contains(it), machine::random()));
         let token = token.map_or_else(|| find_token(cluster), Ok).map_err(Error::Invalid)?;
         let http = token.http().build().map_err(|error| Error::Unavailable(error.to_string()))?;
         Ok(Nodes { name: cluster.to_owned(), http, known: Arc::new(Mutex::new(known)) })
@@ -110,6 +112,9 @@ impl Nodes {
         {
             let mut known = self.known.lock().unwrap();
             (known.cluster, known.current) = (Some(view.cluster), Some(node.clone()));
+            if known.addresses.len() > SAMPLE {
+                known.learned.get_or_insert_with(Instant::now);
+            }
         }
         self.keep_up(&node).await;
         Ok(Some(node))
@@ -216,6 +221,7 @@ impl Nodes {
     async fn ask_if_alive(self, node: String) -> Option<NodeView> {
         let began = Instant::now();
         let response = self.request(&node, Method::GET, "node").send().await.ok()?;
+        let is_stranger = response.headers().contains_key(CLUSTER_HEADER);
         let answer: Result<NodeView, Error> = if response.status().is_success() {
             Ok(response.json().await.ok()?)
         } else {
@@ -242,7 +248,7 @@ impl Nodes {
         match &answer {
             Ok(_) => (known.excuse, known.has_heard) = (None, true),
             Err(refusal @ Error::Unauthorized(_)) => known.refusal = Some(refusal.clone()),
-            Err(Error::Unavailable(why)) if why.starts_with(Error::UNCHECKED_TOKEN) => known.excuse = Some(why.clone()),
+            Err(Error::Unavailable(why)) if !is_stranger => known.excuse = Some(why.clone()),
             Err(_) => {}
         }
         answer.ok()
@@ -326,6 +332,7 @@ fn from_folder(folder: &Path) -> Result<Known, Error> {
     }
     Ok(Known {
         cluster: Some(file.id),
+        workers: file.nodes.iter().filter(|node| !node.role.is_core()).map(|node| node.address.clone()).collect(),
         addresses: file.nodes.into_iter().map(|node| node.address).collect(),
         ..Known::default()
     })

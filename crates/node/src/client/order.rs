@@ -5,13 +5,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use seamline_job::{Model, Opened, Task, Upload};
+use seamline_job::{Model, Opened, Task, Upload, is_url};
 
 use super::{Client, Place};
 use crate::api::{Error, EstimateView, Input, JobId, JobRequest};
 
 const PIECES_IN_FLIGHT: usize = 4;
+const PARTS_IN_FLIGHT: usize = 16;
 
 /// The nodes keep a blob that no job names for an hour, so a long upload has its blobs renewed this often.
 const RENEW_EVERY: Duration = Duration::from_secs(600);
@@ -26,6 +28,8 @@ pub struct Order<'a> {
     request: JobRequest,
     /// The model, if it is uploaded.
     transfer: Option<Transfer>,
+    /// Otherwise the blobs of its manifests. Those of an update come with either.
+    manifest: Vec<Bytes>,
     /// Why the nodes cannot read the model themselves, if they were asked and cannot.
     pub unreadable: Option<String>,
 }
@@ -42,7 +46,8 @@ impl Client {
     pub fn order(&self, mut request: JobRequest, model: &Model, upload: bool) -> Result<Order<'_>, Error> {
         let output = request.output.take();
         let (has_files, upload) = (!model.files().is_empty(), upload || model.is_held());
-        let unreadable = match (has_files && !upload).then(|| self.check_readable(&request)) {
+        let has_paths = model.files().iter().any(|file| !is_url(file.as_ref()));
+        let unreadable = match (has_files && !upload).then(|| self.check_readable(&request, has_paths)) {
             Some(Err(Error::Unreadable(why))) => Some(why),
             checked => checked.transpose().map(|_| None)?,
         };
@@ -59,7 +64,9 @@ impl Client {
             let names = vec![Vec::new(); plan.pieces() as usize].into();
             transfer = Some(Transfer { source: Arc::new((plan, opened)), names });
         }
-        let mut order = Order { client: self, request, transfer, unreadable };
+        let manifest = if transfer.is_none() { model.manifest_blobs() } else { Vec::new() };
+        let mut order = Order { client: self, request, transfer, manifest, unreadable };
+        order.send_manifest()?;
         if is_sent_first {
             order.send(|_| ())?;
         }
@@ -134,6 +141,14 @@ impl Transfer {
 }
 
 impl Order<'_> {
+    /// Sends the blobs that an update's settings name.
+    pub fn with_blobs(mut self, blobs: Vec<Bytes>) -> Result<Self, Error> {
+        let sent = std::mem::replace(&mut self.manifest, blobs);
+        self.send_manifest()?;
+        self.manifest.extend(sent);
+        Ok(self)
+    }
+
     /// Says what the job would need.
     pub fn estimate(&self) -> Result<EstimateView, Error> {
         self.client.estimate(&self.request)
@@ -154,11 +169,18 @@ impl Order<'_> {
             match (self.client.submit(&self.request), &self.transfer) {
                 (Err(Error::NotFound(_) | Error::Unreadable(_)), Some(transfer)) => {
                     self.client.wait(transfer.resend(&self.client.place, &mut progress))?;
+                    self.send_manifest()?;
                 }
+                (Err(Error::NotFound(_)), None) if !self.manifest.is_empty() => self.send_manifest()?,
                 (outcome, _) => return outcome,
             }
         }
         self.client.submit(&self.request)
+    }
+
+    fn send_manifest(&self) -> Result<(), Error> {
+        let puts = stream::iter(self.manifest.clone()).map(|part| self.client.place.put_blob(part));
+        self.client.wait(puts.buffer_unordered(PARTS_IN_FLIGHT).map_ok(drop).try_collect())
     }
 
     fn send(&mut self, progress: impl FnMut(f32)) -> Result<(), Error> {

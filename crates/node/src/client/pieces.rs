@@ -25,8 +25,11 @@ use crate::api::{Error, JobId};
 use crate::machine;
 use crate::painting::Painted;
 
-/// The most pieces that are painted at a time. Each may have a block of 4 MiB on its way to this process.
-const WORKERS_MAX: usize = 256;
+/// The most pieces that are painted at a time, each of which takes a connection.
+const WORKERS_MAX: usize = 2048;
+
+/// The most whose blocks are sent to this process. Each may have one of 4 MiB on its way.
+const SENDERS_MAX: usize = 256;
 
 /// A node that says nothing of its piece for this long may have a disk that hangs. The time doubles whenever all nodes
 /// have been tried, so that a piece which is merely slow is finished in the end.
@@ -37,8 +40,20 @@ struct Worker {
     node: String,
     /// Until it has failed to.
     stores: bool,
-    /// How often its input has stalled.
+    /// How often it has been unavailable, as it is while its input stalls.
     stalls: u32,
+}
+
+/// How a painter has ended, short of an error.
+enum Outcome {
+    Finished { is_stored: bool },
+    OutOfReach(String),
+}
+
+/// What a node has said that cannot paint the result.
+struct Complaint {
+    why: String,
+    may_pass: bool,
 }
 
 /// Why a piece, or a whole result, was not written.
@@ -55,8 +70,8 @@ impl From<Error> for Failure {
 }
 
 enum News {
-    /// A worker is back with its piece, and says whether it has stored that.
-    Returned(Worker, Piece, Result<bool, Failure>),
+    /// A worker is back with its piece.
+    Returned(Worker, Piece, Result<Outcome, Failure>),
     /// Nothing has been heard of a piece for too long.
     Silent(Worker, Piece),
     /// A worker whose node was in trouble may be tried again.
@@ -71,14 +86,20 @@ pub(super) struct Dealer<'a> {
     round: Round,
     waiting: VecDeque<Piece>,
     /// The nodes that cannot paint this result, and what each has said.
-    unable: BTreeMap<String, Error>,
+    unable: BTreeMap<String, Complaint>,
     last_progress: Instant,
     silence_max: Duration,
 }
 
 impl<'a> Dealer<'a> {
     pub fn new(place: &'a Place, draft: &'a Draft, storing: &'a Storing, job: JobId, round: Round) -> Dealer<'a> {
-        let waiting = draft.pieces().into();
+        let mut pieces = Vec::from_iter(draft.pieces().into_iter().enumerate());
+        if matches!(place, Place::Cluster(_)) && pieces.iter().filter(|it| it.1.store_if_possible).count() > SENDERS_MAX
+        {
+            // A node has the outputs of neighbouring pieces. In their own order, a few nodes would serve all painters at a time.
+            pieces.sort_by_key(|(number, _)| number.reverse_bits());
+        }
+        let waiting = pieces.into_iter().map(|(_, piece)| piece).collect();
         let last_progress = Instant::now();
         Dealer {
             place,
@@ -95,12 +116,13 @@ impl<'a> Dealer<'a> {
 
     /// Has every piece written, and tells `progress` which part of them is. Gives the number that nodes have stored.
     pub async fn run(mut self, mut progress: impl FnMut(f32)) -> Result<usize, Failure> {
-        let total = self.waiting.len();
+        seamline_io::allow_many_files();
+        let total = self.draft.piece_count();
         let is_cluster = matches!(self.place, Place::Cluster(_));
-        let mut written = 0;
+        let mut written = total - self.waiting.len();
         let mut stored_by_nodes = 0;
         while !self.waiting.is_empty() {
-            let mut workers = self.place.workers().await?;
+            let mut workers = self.place.workers(self.waiting.iter().map(Piece::per_thread).min().unwrap_or(1)).await?;
             workers.retain(|worker| !self.unable.contains_key(&worker.node));
             if workers.is_empty() {
                 let complaint = self.take_complaint();
@@ -126,10 +148,10 @@ impl<'a> Dealer<'a> {
         let mut at_work = 0;
         let mut was_any_silent = false;
         loop {
-            while !self.waiting.is_empty()
-                && let Some(worker) = idle.pop_front()
+            while let Some((piece, worker)) = self.waiting.front().zip(idle.front())
+                && ((piece.store_if_possible && worker.stores) || at_work < SENDERS_MAX)
             {
-                let piece = self.waiting.pop_front().expect("one is waiting");
+                let (piece, worker) = self.waiting.pop_front().zip(idle.pop_front()).expect("both are there");
                 expected.push(self.assign(worker, piece));
                 at_work += 1;
             }
@@ -161,7 +183,7 @@ impl<'a> Dealer<'a> {
             };
             at_work -= 1;
             match outcome {
-                Ok(is_stored) => {
+                Ok(Outcome::Finished { is_stored }) => {
                     self.last_progress = Instant::now();
                     count(is_stored);
                     idle.push_back(Worker {
@@ -169,13 +191,16 @@ impl<'a> Dealer<'a> {
                         ..worker
                     });
                 }
-                Err(Failure::Cluster(complaint @ Error::Unreadable(_))) => {
+                Ok(Outcome::OutOfReach(why)) => {
                     self.waiting.push_front(piece);
-                    self.unable.insert(worker.node, complaint);
+                    self.unable.insert(worker.node, Complaint { why, may_pass: true });
+                }
+                Err(Failure::Cluster(Error::Unreadable(why))) => {
+                    self.waiting.push_front(piece);
+                    self.unable.insert(worker.node, Complaint { why, may_pass: false });
                 }
                 Err(Failure::Cluster(error)) => {
-                    let stalls = worker.stalls + u32::from(error.to_string().contains(Error::STALLED_INPUT));
-                    let worker = Worker { stalls, ..worker };
+                    let worker = Worker { stalls: worker.stalls + 1, ..worker };
                     self.put_up_with(error)?;
                     self.waiting.push_front(piece);
                     expected.push(self.place.rest(worker).map(News::Rested).boxed_local());
@@ -187,11 +212,10 @@ impl<'a> Dealer<'a> {
 
     /// Why no node can paint. All are asked again after this, since one may have got the job's engine or its input back.
     fn take_complaint(&mut self) -> Error {
-        let may_pass = |complaint: &Error| complaint.to_string().starts_with(Error::MODEL_OUT_OF_REACH);
         let is_patient = matches!(self.place, Place::Cluster(remote) if remote.is_patient);
-        match std::mem::take(&mut self.unable).into_values().min_by_key(may_pass) {
-            Some(complaint) if is_patient && may_pass(&complaint) => Error::Unavailable(complaint.to_string()),
-            Some(complaint) => complaint,
+        match std::mem::take(&mut self.unable).into_values().min_by_key(|complaint| complaint.may_pass) {
+            Some(Complaint { why, may_pass: true }) if is_patient => Error::Unavailable(why),
+            Some(Complaint { why, .. }) => Error::Unreadable(why),
             None => Error::Unavailable("no node is up".into()),
         }
     }
@@ -252,18 +276,19 @@ fn until_silent<T>(items: impl Stream<Item = T>, limit: Duration, is_silent: &Ce
     })
 }
 
-/// Listens to a painter, stores what it sends, and says whether it has stored the piece by itself.
+/// Listens to a painter, and stores what it sends.
 async fn receive(
     draft: &Draft,
     storing: &Storing,
     piece: &Piece,
     words: impl Stream<Item = Result<Painted, Error>>,
-) -> Result<bool, Failure> {
+) -> Result<Outcome, Failure> {
     let mut words = std::pin::pin!(words);
     let mut writer = None;
     while let Some(word) = words.try_next().await? {
         match word {
             Painted::Stored => {}
+            Painted::Receipts(receipts) => draft.note(piece, receipts),
             Painted::Block(block) => {
                 let begun = writer.take();
                 let begin = draft.piece_writer(piece);
@@ -277,8 +302,9 @@ async fn receive(
                 if let Some(writer) = writer {
                     storing.run(move || writer.finish()).await?;
                 }
-                return Ok(is_stored);
+                return Ok(Outcome::Finished { is_stored });
             }
+            Painted::OutOfReach(why) => return Ok(Outcome::OutOfReach(why)),
             Painted::Failed(error) => {
                 return Err(Failure::Cluster(serde_json::from_str(&error).unwrap_or(Error::Unreadable(error))));
             }
@@ -317,7 +343,7 @@ impl Storing {
 
 impl Place {
     /// Every node's first thread comes before any node's second, so that a few pieces go to as many nodes.
-    async fn workers(&self) -> Result<Vec<Worker>, Error> {
+    async fn workers(&self, per_thread: usize) -> Result<Vec<Worker>, Error> {
         let mut nodes: Vec<(String, usize)> = match self {
             Place::Alone(settings, _) => vec![(String::new(), settings.threads)],
             Place::Cluster(remote) => {
@@ -327,8 +353,8 @@ impl Place {
         };
         nodes.sort_by_cached_key(|_| machine::random());
         let mut workers = Vec::new();
-        for thread in 0..WORKERS_MAX {
-            let having_it = nodes.iter().filter(|(_, threads)| thread < *threads);
+        for turn in (0..WORKERS_MAX).take(nodes.iter().map(|(_, threads)| threads * per_thread).max().unwrap_or(0)) {
+            let having_it = nodes.iter().filter(|(_, threads)| turn < threads * per_thread);
             workers.extend(having_it.map(|(node, _)| Worker { node: node.clone(), stores: true, stalls: 0 }));
         }
         Ok(workers)

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -15,9 +16,9 @@ use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use super::nodes::{Nodes, broken, json, send};
-use crate::api::{Error, JobId, JobRequest, JobView, State};
-use crate::tiles;
+use crate::api::{Error, JobId, JobRequest, JobView, MemberView, State};
 use crate::trust::Token;
+use crate::{machine, tiles};
 
 /// The wait before a request is repeated. It doubles, up to a limit.
 pub(super) const RETRY_AFTER: Duration = Duration::from_millis(20);
@@ -48,6 +49,10 @@ const SLOW_AFTER: Duration = Duration::from_secs(22);
 
 /// How long a node has to say whether it can read a model. One that is late is left to find out when the job runs.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A worker may well have vanished.
+const WORKERS_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+/// So many further nodes are asked about a model with paths, which each machine may see differently.
+const CHECKS_OF_PATHS: usize = 8;
 
 pub(super) struct Remote {
     pub nodes: Nodes,
@@ -213,21 +218,52 @@ impl Remote {
         .await
     }
 
-    /// Asks every node that is up to open a job's model. The error is that of the first which cannot.
-    pub async fn check_everywhere(&self, request: &JobRequest) -> Result<(), Error> {
+    /// Asks a few nodes to open a job's model. The error is that of the first which cannot. Any other that turns out to be
+    /// unable is given none of the job's work.
+    pub async fn check_readable(&self, request: &JobRequest, has_paths: bool) -> Result<(), Error> {
         // One answer is waited for, so that a path which the operator has not allowed is found out on a slow day too.
         // The client has opened the model itself, so what is invalid there is not what it sees here.
-        if let Err(Error::Unreadable(why) | Error::Invalid(why)) = self.post::<Value>("check", request).await {
-            return Err(Error::Unreadable(why));
+        let mut first = pin!(async {
+            match self.post::<Value>("check", request).await {
+                Err(Error::Unreadable(why) | Error::Invalid(why)) => Err(Error::Unreadable(why)),
+                _ => Ok(()),
+            }
+        });
+        let mut others = pin!(self.check_on_others(request, if has_paths { CHECKS_OF_PATHS } else { 1 }));
+        tokio::select! {
+            verdict = &mut first => verdict?,
+            verdict = &mut others => return first.await.and(verdict),
         }
-        let members = self.persist(async |node| self.nodes.members(node).await).await?;
-        let checks = stream::iter(members.into_iter().filter(|member| member.up)).map(async |member| {
+        // A URL means the same everywhere, and a node that may not read it has said so by now.
+        if has_paths { others.await } else { Ok(()) }
+    }
+
+    async fn check_on_others(&self, request: &JobRequest, count: usize) -> Result<(), Error> {
+        let others = async |node: &str| {
+            let members = self.nodes.members(node).await?.into_iter();
+            Ok(members.filter(|member| member.up && member.address != node).collect())
+        };
+        let checks = stream::iter(varied_sample(self.persist(others).await?, count)).map(async |member| {
             let check = json::<Value>(self.nodes.request(&member.address, Method::POST, "check").json(request));
-            match timeout(CHECK_TIMEOUT, check).await {
+            match timeout(if member.role.is_core() { CHECK_TIMEOUT } else { WORKERS_CHECK_TIMEOUT }, check).await {
                 Ok(Err(Error::Unreadable(why))) => Err(Error::Unreadable(format!("on {}, {why}", member.name))),
                 _ => Ok(()),
             }
         });
-        checks.buffer_unordered(64).try_collect().await
+        checks.buffer_unordered(count).try_collect().await
     }
+}
+
+/// So many nodes, of as many machines as possible, and workers and core nodes by turns.
+fn varied_sample(mut members: Vec<MemberView>, count: usize) -> Vec<MemberView> {
+    members.sort_by_cached_key(|member| (!member.leader, machine::random()));
+    let (mut machines, mut by_role) = (BTreeSet::new(), [0, 0]);
+    let mut ranked = Vec::new();
+    for member in members {
+        let (is_repeat, role) = (!machines.insert(member.machine.clone()), usize::from(member.role.is_core()));
+        by_role[role] += usize::from(!is_repeat);
+        ranked.push(((is_repeat, by_role[role], role), member));
+    }
+    ranked.sort_by_key(|&(rank, _)| rank);
+    ranked.into_iter().take(count).map(|(_, member)| member).collect()
 }

@@ -80,11 +80,13 @@ impl Client {
     }
 }
 
-/// Whether this engine's description of a model says all that another engine's did. They may budget memory differently.
+/// Whether this engine's description of a model says all that another engine's did. They may budget memory differently,
+/// and list a raster's files differently, for which its stamp stands.
 fn confirms(ours: &Value, theirs: &Value) -> bool {
+    let is_incidental = |key: &str| key.ends_with("_bytes") || ["mosaic", "manifest", "members", "gaps"].contains(&key);
     match (ours, theirs) {
         (Value::Object(_), Value::Object(fields)) => {
-            fields.iter().all(|(key, value)| key.ends_with("_bytes") || confirms(&ours[key], value))
+            fields.iter().all(|(key, value)| is_incidental(key) || confirms(&ours[key], value))
         }
         (Value::Array(ours), Value::Array(theirs)) => {
             ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(ours, theirs)| confirms(ours, theirs))

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use seamline_protocol::{EtcdHealth, EtcdReply, IDENTITY_KEY, LEADER_KEY, RECORD_PREFIXES, REPORTS_PREFIX};
 use tokio::time::{sleep, timeout};
 
-use super::gateway::{CallError, Gateway};
+use super::gateway::{CallError, Gateway, Unsound};
 use super::{Etcd, prefix};
 
 /// Nothing reads the keys that begin with this.
@@ -25,16 +25,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A record may take a megabyte, and a report is far smaller.
 const RECORDS_PER_PAGE: usize = 32;
 const REPORTS_PER_PAGE: usize = 1000;
-
-/// A value that fails its checksum on some member.
-pub struct Unsound {
-    /// The whole key, whose name may be damaged too.
-    pub key: Vec<u8>,
-    /// When it was last written.
-    pub revision: u64,
-    /// The value as it is stored.
-    pub stored: Vec<u8>,
-}
 
 /// The damaged values, unless some member has none. That member serves the cluster by itself.
 pub async fn find(etcd: &Etcd) -> Result<Option<Vec<Unsound>>, String> {

@@ -37,6 +37,9 @@ impl Directory {
     }
 }
 
+/// How far a member's port for its peers is above its node's.
+pub const PEER_PORT_OFFSET: u16 = 2;
+
 /// Where the member of the node at `address` serves clients: one port above the node's.
 pub fn client_url(address: &str) -> String {
     format!("https://{}", shift_port(address, 1))
@@ -44,12 +47,12 @@ pub fn client_url(address: &str) -> String {
 
 /// Where it serves the other members: two ports above the node's.
 pub fn peer_url(address: &str) -> String {
-    format!("https://{}", shift_port(address, 2))
+    format!("https://{}", shift_port(address, PEER_PORT_OFFSET.into()))
 }
 
 /// The address of the node whose member has this [`peer_url`].
 pub fn node_address(peer_url: &str) -> String {
-    shift_port(peer_url.trim_start_matches("https://"), -2)
+    shift_port(peer_url.trim_start_matches("https://"), -i32::from(PEER_PORT_OFFSET))
 }
 
 fn shift_port(address: &str, by: i32) -> String {

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::process::ExitStatus;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, Once};
 use std::time::{Duration, Instant};
 
 use seamline_protocol::voters::{Log, MemberId};
@@ -14,10 +14,11 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::directory::client_url;
+use super::directory::{PEER_PORT_OFFSET, client_url};
 use super::folder::Folder;
 use super::gateway::{Gateway, Status};
 use super::process::{Place, Program, Start};
+use super::streams;
 use super::wal::Wal;
 use crate::NodeConfig;
 use crate::trust::Identity;
@@ -80,6 +81,7 @@ pub struct Supervisor {
     program: Option<Program>,
     folder: Folder,
     listen: String,
+    peer_port: u16,
     address: String,
     memory_bytes: u64,
     certificates: Identity,
@@ -116,6 +118,7 @@ impl Supervisor {
             program,
             folder,
             listen: node.listen.to_string(),
+            peer_port: node.listen.port().saturating_add(PEER_PORT_OFFSET),
             address: node.address.clone(),
             memory_bytes: node.memory_bytes,
             certificates,
@@ -284,12 +287,24 @@ impl Supervisor {
                 _ if is_learner => Role::Learner,
                 _ => Role::Follower,
             };
+            if self.state() != (MemberState::Running { id, role }) {
+                self.limit_waits(process);
+            }
             self.set_state(MemberState::Running { id, role });
             if role == Role::Leader {
                 self.elected.notify_waiters();
             }
         } else {
             self.set_state(MemberState::Starting);
+        }
+    }
+
+    fn limit_waits(&self, process: &Process) {
+        static WARNING: Once = Once::new();
+        if let Some(Err(error)) = process.pid().map(|pid| streams::limit_waits(pid, self.peer_port)) {
+            WARNING.call_once(|| {
+                tracing::warn!(%error, "etcd: without pidfd_getfd, removing a silent voter can stall this member for seconds")
+            });
         }
     }
 

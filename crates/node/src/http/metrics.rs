@@ -36,6 +36,13 @@ pub(super) async fn scrape(State(host): Hosted, Looking(service): Looking) -> im
         add_jobs(&mut registry, &jobs);
         add_usage(&mut registry, &usage);
     }
+    if let Some(wanted) = service.driver.look(seamline_protocol::Node::workers_wanted).await.flatten() {
+        registry.register(
+            "workers_wanted",
+            "How many workers the unfinished jobs could use",
+            ConstGauge::new(i64::from(wanted)),
+        );
+    }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)

@@ -4,6 +4,7 @@ mod caller;
 mod drain;
 mod extract;
 mod gate;
+mod geotiff;
 mod jobs;
 mod metrics;
 mod openapi;
@@ -81,6 +82,7 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(jobs::log))
         .routes(routes!(results::best))
         .routes(routes!(results::labels))
+        .routes(routes!(geotiff::geotiff))
         .routes(routes!(page::progress))
         .routes(routes!(page::guide))
         .routes(routes!(page::map))

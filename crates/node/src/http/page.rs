@@ -82,6 +82,8 @@ pub(super) struct MapView {
     classes: Vec<ClassView>,
     /// The greatest step at which its guide image can be had, if it has one.
     guide_step_max: Option<u32>,
+    /// From a column and a row to coordinates, in GDAL's order, if it has a georeference.
+    transform: Option<[f64; 6]>,
 }
 
 #[derive(Serialize, utoipa::ToSchema)]
@@ -105,6 +107,7 @@ pub(super) async fn map(Looking(service): Looking, Job(job): Job) -> Result<Json
         height: shape.height,
         width: shape.width,
         classes: classes.map(|(class, name)| ClassView { name, colour: legend.colour(class) }).collect(),
+        transform: best.model.map.georef.transform,
         guide_step_max: source.backdrop().map(|_| BACKDROP_STEP_MAX),
     }))
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
-use seamline_protocol::{Address, Lane};
+use seamline_protocol::{Address, Lane, Role};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -38,6 +38,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// TCP knows only that the peer's kernel took the bytes. Whether the peer still reads the stream is asked this often.
 const PING_EVERY: Duration = Duration::from_secs(2);
 
+/// So many streams of a core node are watched that closely. In a fleet the pings of the rest would be most of all packets, and
+/// TCP notices by itself if their bytes are not taken.
+const WATCHED_MAX: usize = 32;
+const RARE_PING_EVERY: Duration = Duration::from_secs(25);
+
 /// How long the answer may take. In the bulk lane a ping waits behind a window of records.
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
 const BULK_PING_TIMEOUT: Duration = Duration::from_secs(15);
@@ -54,6 +59,7 @@ const IDLE_MAX: Duration = Duration::from_secs(20);
 /// A node's ways to its peers.
 pub(crate) struct Links {
     cluster: String,
+    role: Role,
     tls: Arc<ClientConfig>,
     traffic: Arc<Traffic>,
     runtime: Handle,
@@ -77,9 +83,10 @@ struct Queue {
 
 impl Links {
     /// Must be called on the runtime that is to do the sending.
-    pub fn new(cluster: &str, tls: Arc<ClientConfig>, traffic: Arc<Traffic>) -> Arc<Links> {
+    pub fn new(cluster: &str, role: Role, tls: Arc<ClientConfig>, traffic: Arc<Traffic>) -> Arc<Links> {
         Arc::new(Links {
             cluster: cluster.to_owned(),
+            role,
             tls,
             traffic,
             runtime: Handle::current(),
@@ -154,10 +161,11 @@ impl Links {
             let (address, tls, traffic) = (address.clone(), links.tls.clone(), links.traffic.clone());
             async move { timeout(CONNECT_TIMEOUT, Socket::connect(&address, tls, traffic)).await?.map(TokioIo::new) }
         });
+        let is_watched = self.role.is_core() && self.open.lock().unwrap().len() <= WATCHED_MAX;
         // To gRPC the connection is plain: TLS lies beneath, in the socket.
         let endpoint = Endpoint::from_shared(format!("http://{}", link.address))?
             .buffer_size(1)
-            .http2_keep_alive_interval(PING_EVERY)
+            .http2_keep_alive_interval(if is_watched { PING_EVERY } else { RARE_PING_EVERY })
             .keep_alive_timeout(if link.lane == Lane::Bulk { BULK_PING_TIMEOUT } else { PING_TIMEOUT })
             .keep_alive_while_idle(true);
         let mut peer = tonic::client::Grpc::new(endpoint.connect_with_connector(connector).await?);

@@ -95,7 +95,7 @@ fn copy(packet: &[u8]) -> Bytes {
 #[tokio::test]
 async fn packets_of_any_size_arrive_whole_and_are_counted() {
     let (mut peer, traffic) = (Peer::start(ANYWHERE).await, Arc::new(Traffic::default()));
-    let links = Links::new("ours", OURS.client.clone(), traffic.clone());
+    let links = Links::new("ours", Default::default(), OURS.client.clone(), traffic.clone());
     let sizes = [0, 1, 70_000, Packet::BYTES_MAX];
     for size in sizes {
         let packet: Vec<u8> = (0..size).map(|i| (i % 251) as u8).collect();
@@ -109,7 +109,7 @@ async fn packets_of_any_size_arrive_whole_and_are_counted() {
 #[tokio::test]
 async fn control_passes_while_bulk_is_stuck_and_the_queue_stays_bounded() {
     let (mut peer, traffic) = (Peer::start(ANYWHERE).await, Arc::new(Traffic::default()));
-    let links = Links::new("ours", OURS.client.clone(), traffic.clone());
+    let links = Links::new("ours", Default::default(), OURS.client.clone(), traffic.clone());
     for i in 0..200 {
         links.send(peer.address.clone(), Lane::Bulk, copy(&vec![i; 1 << 19]));
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -127,7 +127,8 @@ async fn control_passes_while_bulk_is_stuck_and_the_queue_stays_bounded() {
 
 #[tokio::test]
 async fn a_peer_that_comes_back_is_reached_again() {
-    let (mut peer, links) = (Peer::start(ANYWHERE).await, Links::new("ours", OURS.client.clone(), Arc::default()));
+    let (mut peer, links) =
+        (Peer::start(ANYWHERE).await, Links::new("ours", Default::default(), OURS.client.clone(), Arc::default()));
     links.send(peer.address.clone(), Lane::Control, copy(b"before"));
     assert_eq!(peer.next().await, b"before"[..]);
     peer.server.abort();
@@ -139,8 +140,10 @@ async fn a_peer_that_comes_back_is_reached_again() {
 /// As when the peer froze and then lost its power: its kernel took our bytes, so TCP sees nothing wrong.
 #[tokio::test]
 async fn a_connection_that_nobody_reads_is_given_up() {
-    let (listener, links) =
-        (TcpListener::bind(ANYWHERE).await.unwrap(), Links::new("ours", OURS.client.clone(), Arc::default()));
+    let (listener, links) = (
+        TcpListener::bind(ANYWHERE).await.unwrap(),
+        Links::new("ours", Default::default(), OURS.client.clone(), Arc::default()),
+    );
     let address = listener.local_addr().unwrap().to_string();
     links.send(address.as_str().into(), Lane::Control, copy(b"lost"));
     let acceptor = tokio_rustls::TlsAcceptor::from(OURS.server.clone());
@@ -170,10 +173,20 @@ async fn a_node_of_another_cluster_is_no_peer_in_either_direction() {
     let mut gullible = rustls::ClientConfig::clone(&OURS.client);
     gullible.client_auth_cert_resolver = theirs.client.client_auth_cert_resolver.clone();
     let traffic = Arc::new(Traffic::default());
-    let links = Links::new("ours", gullible.into(), traffic.clone());
+    let links = Links::new("ours", Default::default(), gullible.into(), traffic.clone());
     while traffic.dropped_packets.load(Relaxed) == 0 && peer.arrivals.is_empty() {
         links.send(peer.address.clone(), Lane::Control, copy(b"forged"));
         tokio::task::yield_now().await;
     }
     assert!(peer.arrivals.is_empty());
+}
+
+#[test]
+fn two_nodes_agree_on_the_cheapest_key_exchange_at_the_first_try() {
+    let mut client = rustls::ClientConnection::new(OURS.client.clone(), "node".try_into().unwrap()).unwrap();
+    let (mut server, mut hello) = (rustls::ServerConnection::new(OURS.server.clone()).unwrap(), Vec::new());
+    client.write_tls(&mut hello).unwrap();
+    server.read_tls(&mut &hello[..]).unwrap();
+    server.process_new_packets().unwrap();
+    assert_eq!(server.negotiated_key_exchange_group().map(|group| group.name()), Some(rustls::NamedGroup::X25519));
 }

@@ -1,6 +1,9 @@
 //! Takes an output to its end, or gives its lease back.
 //!
 //! The log beside the output is all that one holder leaves to the next, which goes on with the pieces that are there.
+//!
+//! Anybody may install a commit, at any time. So once writing has begun, a job fails or is cancelled only when the log
+//! has recorded that it never will commit. Until the storage allows that, or the install, the job is `publishing`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,11 +22,12 @@ use crate::service::Service;
 use crate::storage::{Call, Fault, Note, Order, Reservation, Writing};
 use crate::trust::Token;
 
-/// Each report of progress is a commit, so they are this far apart at least.
+/// Each report of progress is a commit. They are this far apart at least, and a smaller step than this waits its turn.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 const REPORT_PERCENT: u8 = 5;
+const SMALL_STEPS_EVERY: Duration = Duration::from_secs(4);
 
-/// An output that has got no further for this long says what it waits for.
+/// An output that has got no further for this long says what has gone wrong, if anything has.
 const STANDSTILL: Duration = Duration::from_secs(20);
 
 /// A node writes so many outputs at once, not counting those that have [stalled](STALL), which must hold up no others.
@@ -144,7 +148,10 @@ impl Publisher {
         else {
             return Err(service.unconfirmed().await);
         };
-        let (reservation, child) = (Reservation::of(&status), OutputChild::after_silences(lease.silences));
+        let (reservation, child) = (
+            Reservation::of(&status),
+            OutputChild::after_silences(lease.silences, Arc::new(self.service.driver.clone())),
+        );
         let attempt = Attempt { service, token, lease, status, to, reservation, child, progress: Default::default() };
         let outcome = tokio::select! {
             outcome = self.in_turn(&attempt, &publication) => outcome,
@@ -174,7 +181,10 @@ impl Attempt<'_> {
     /// Does what a publication is waiting for, and gives where it stands then.
     async fn advance(&self, publication: &Publication) -> Result<Publication, Fault> {
         let (files, reservation) = match publication {
-            Publication::Pending(_) => self.publish().await?,
+            Publication::Pending(_) => match self.publish().await? {
+                Some(published) => published,
+                None => return Ok(publication.clone()),
+            },
             Publication::Abandoning(why) => match self.withdraw().await? {
                 Some(files) => (files, self.reservation.clone()),
                 None => return Ok(Publication::Abandoned(why.clone())),
@@ -186,8 +196,8 @@ impl Attempt<'_> {
         Ok(Publication::Published(files))
     }
 
-    /// Gives the names of the files, and the reservation that they were committed under.
-    async fn publish(&self) -> Result<(String, Reservation), Fault> {
+    /// Gives the names of the files, and the reservation that they were committed under, unless it is no longer wanted.
+    async fn publish(&self) -> Result<Option<(String, Reservation)>, Fault> {
         let Attempt { service, status, to, .. } = self;
         let best = service.best(status.job).await.map_err(|error| match error {
             Error::NothingSaved(why) | Error::Unreadable(why) => Fault::Final(why),
@@ -195,16 +205,21 @@ impl Attempt<'_> {
         })?;
         let report = best.status.done.filter(|ending| ending["event"] == "done");
         let report = report.ok_or_else(|| Fault::Final("the job has failed".into()))?;
+        to.check_ending(&report).map_err(Fault::Final)?;
         self.check_first_in_line().await?;
         let applicant = service.applicant(&status.claim.user, Some(status.job.to_string())).await?;
         let order = Order { to: to.clone(), applicant, task: best.task, model: best.model };
         let reservation = self.reservation_in_force(&order).await?;
+        if !matches!(service.record(status.job, Publication::Pending(1)).await?, Some(Publication::Pending(_))) {
+            return Ok(None);
+        }
 
         let members = service.driver.membership().await.members;
         let writing = Writing {
             order,
             claims: reservation.claims.clone().expect("a reservation that is in force has claims"),
             job: status.job,
+            spec: String::from_utf8_lossy(&service.best_as_saved(status.job).await?.spec).into(),
             report,
             nodes: members.iter().filter(|it| it.up).map(|it| format!("https://{}", it.profile.address)).collect(),
             token: self.token.reveal(),
@@ -213,6 +228,7 @@ impl Attempt<'_> {
         let take_note = move |note| {
             progress.send_modify(|progress| match note {
                 Note::Written(percent) => {
+                    let percent = percent.max(progress.percent);
                     *progress = Progress { percent, moved_at: Some(Instant::now()), complaint: None }
                 }
                 Note::Waits(why) => progress.complaint = Some(why),
@@ -221,7 +237,7 @@ impl Attempt<'_> {
         let mut sweep = SweepIfInterrupted(Some(Call::Sweep(to.clone(), writing.claims.clone())));
         let files = self.child.call_with_notes(Call::Write(writing.into()), take_note).await;
         sweep.0.take();
-        Ok((files?, reservation))
+        Ok(Some((files?, reservation)))
     }
 
     /// That of the submission, if this node sees its claims. If no machine does, the folder has been emptied or replaced,
@@ -296,8 +312,8 @@ impl Attempt<'_> {
     async fn conclude(&self, outcome: Result<Publication, Fault>, before: &Publication) -> Result<(), Error> {
         let job = self.status.job;
         let (cause, why) = match outcome {
-            Ok(next) => return self.service.record(job, next).await,
-            Err(Fault::Final(why)) => return self.give_up(why, before).await,
+            Ok(next) => return self.service.record(job, next).await.map(drop),
+            Err(Fault::Final(why)) => return self.give_up(why).await,
             Err(Fault::Failed(Error::Unavailable(why))) if self.service.other_machines().await.is_err() => {
                 return Err(Error::Unavailable(why));
             }
@@ -311,7 +327,10 @@ impl Attempt<'_> {
             let nodes = self.service.driver.membership().await.members.iter().filter(|member| member.up).count();
             let is_last = self.lease.failures as usize + 1 >= nodes.clamp(FAILURES_MIN, FAILURES_MAX);
             if is_last && self.report_wait(Some(&why)).await? {
-                return self.give_up(why, before).await;
+                if self.may_give_up(before).await {
+                    return self.give_up(why).await;
+                }
+                sleep(LOOK_AGAIN_AFTER).await;
             }
             sleep(RETRY_AFTER).await;
         } else {
@@ -330,32 +349,39 @@ impl Attempt<'_> {
         self.report(LeaseReport::Release { cause, successor }).await.map(drop)
     }
 
-    /// What a withdrawal leaves costs only room, until the next commit there.
-    async fn give_up(&self, why: String, before: &Publication) -> Result<(), Error> {
+    /// A commit cannot be taken back, so if there is one for any of its files, or may be, the rest must follow.
+    async fn may_give_up(&self, publication: &Publication) -> bool {
+        match (publication, self.reservation.claims.clone()) {
+            (Publication::Pending(0), _) | (Publication::Pending(_), None) => true,
+            (Publication::Pending(_), Some(claims)) => {
+                matches!(self.child.call(Call::AwaitsInstall(self.to.clone(), claims)).await, Ok(false))
+            }
+            _ => false,
+        }
+    }
+
+    async fn give_up(&self, why: String) -> Result<(), Error> {
         tracing::info!(job = %self.status.job, why, "publishing has failed");
-        let next = match before {
-            Publication::Abandoning(first_reason) => Publication::Abandoned(first_reason.clone()),
-            _ => Publication::Abandoning(Some(why)),
-        };
-        self.service.record(self.status.job, next).await
+        self.service.record(self.status.job, Publication::Abandoning(Some(why))).await.map(drop)
     }
 
     async fn keep_reporting(&self) -> ! {
-        let (began, mut shown_percent) = (Instant::now(), 0);
+        let (began, mut shown_percent, mut shown_at) = (Instant::now(), 1, Instant::now());
         loop {
             sleep(REPORT_EVERY).await;
             let Progress { percent, moved_at, complaint } = self.progress.borrow().clone();
             let is_still = moved_at.unwrap_or(began).elapsed() > STANDSTILL;
-            let why = is_still
-                .then(|| complaint.unwrap_or("it waits for its storage, or for the nodes that make its pieces".into()));
+            let why = complaint.filter(|_| is_still);
             let shown = self.service.driver.leases().borrow().get(&self.status.job).and_then(|it| it.waits_for.clone());
             // An earlier holder's reason stands until the output moves.
-            if (is_still || moved_at.is_some()) && why.as_deref().map(|why| self.reason(why)) != shown {
+            if (is_still || moved_at.is_some()) && why.as_deref().map(seamline_protocol::shortened) != shown {
                 let _ = self.report_wait(why.as_deref()).await;
             }
-            if percent >= shown_percent + REPORT_PERCENT {
-                shown_percent = percent;
-                let _ = self.service.record(self.status.job, Publication::Pending(percent)).await;
+            let step = if shown_at.elapsed() < SMALL_STEPS_EVERY { REPORT_PERCENT } else { 1 };
+            if percent >= shown_percent + step
+                && self.service.record(self.status.job, Publication::Pending(percent)).await.is_ok()
+            {
+                (shown_percent, shown_at) = (percent, Instant::now());
             }
         }
     }
@@ -364,12 +390,8 @@ impl Attempt<'_> {
         self.progress.send_modify(|progress| progress.complaint = complaint);
     }
 
-    fn reason(&self, why: &str) -> String {
-        seamline_protocol::shortened(&format!("{} is not published yet: {why}", self.to.path.display()))
-    }
-
     async fn report_wait(&self, why: Option<&str>) -> Result<bool, Error> {
-        self.report(LeaseReport::Waits(why.map(|why| self.reason(why)))).await
+        self.report(LeaseReport::Waits(why.map(seamline_protocol::shortened))).await
     }
 
     /// Says whether this node still held the lease.

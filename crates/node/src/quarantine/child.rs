@@ -17,6 +17,9 @@ use crate::pool::Pool;
 
 /// How often the children's memory is measured. It is too short a time for them to take much more.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// It is that much longer for each so many bytes that the node has left, up to a limit.
+const ROOM_PER_LOOK: u64 = 128 << 20;
+const LOOKS_SAVED_MAX: u64 = 8;
 
 /// To start a child is to read the program's file, or Python's, whose storage may hang.
 const START_LIMIT: Duration = Duration::from_secs(10);
@@ -73,23 +76,27 @@ pub(crate) fn children_cpu_time() -> Duration {
 
 fn keep_children(orders: &mpsc::Receiver<Order>, launcher: fn() -> io::Result<Command>, niceness: u8) {
     let mut children: Vec<Weak<Process>> = Vec::new();
+    let mut room = 0;
     loop {
-        let wait = if children.is_empty() { Duration::MAX } else { LOOK_EVERY };
+        let pause = LOOK_EVERY * (room / ROOM_PER_LOOK).clamp(1, LOOKS_SAVED_MAX) as u32;
+        let wait = if children.is_empty() { Duration::MAX } else { pause };
         if let Ok(order) = orders.recv_timeout(wait) {
             let child = launcher().and_then(|command| Child::launch(command, &order, niceness));
             children.extend(child.iter().map(|child| Arc::downgrade(&child.process)));
+            child.iter().for_each(|child| child.process.share_spare_disk(children.len()));
             let _ = order.started.send(child);
         }
         let living: Vec<_> = children.iter().filter_map(Weak::upgrade).filter(|child| child.is_alive()).collect();
-        measure(&living);
+        room = measure(&living);
+        living.iter().for_each(|child| child.share_spare_disk(living.len()));
         children = living.iter().map(Arc::downgrade).collect();
     }
 }
 
 /// Takes note of what the children use. If the node and they have passed its memory, and one of them has most of that, it
 /// is ended before the system ends them all. A child with stalled calls is ended sooner, since nothing else frees what
-/// those hold.
-fn measure(children: &[Arc<Process>]) {
+/// those hold. Gives the memory that is left.
+fn measure(children: &[Arc<Process>]) -> u64 {
     let mut sizes = Vec::new();
     for child in children {
         let micros = machine::activity(&child.id.to_string()).map_or(0, |it| it.cpu_time.as_micros() as u64);
@@ -100,7 +107,7 @@ fn measure(children: &[Arc<Process>]) {
     CHILDREN_BYTES.store(sizes.iter().sum(), Ordering::Relaxed);
     let total = machine::resident_memory_bytes().unwrap_or(0) + children_memory_bytes();
     PEAK_BYTES.fetch_max(total, Ordering::Relaxed);
-    let Some(limit) = access::memory_bytes() else { return };
+    let Some(limit) = access::memory_bytes() else { return 0 };
     for (child, size) in children.iter().zip(sizes) {
         if total > limit && size > limit / 2 {
             child.end(format!("it took more than the node's {} of memory", Size(limit)));
@@ -108,6 +115,7 @@ fn measure(children: &[Arc<Process>]) {
             child.end("its stalled calls held memory that the node needed".into());
         }
     }
+    limit.saturating_sub(total)
 }
 
 /// A child process. To drop it is to end it.
@@ -130,6 +138,9 @@ struct Process {
     cause_of_death: OnceLock<String>,
     /// Its processor time, as far as that has been added to the sum.
     counted_micros: AtomicU64,
+    outbox: mpsc::Sender<ToChild>,
+    /// What it was last told.
+    spare_disk: AtomicU64,
 }
 
 impl Child {
@@ -163,6 +174,8 @@ impl Child {
             stalled_calls: AtomicU64::new(0),
             cause_of_death: OnceLock::new(),
             counted_micros: AtomicU64::new(0),
+            outbox: outbox.clone(),
+            spare_disk: AtomicU64::new(0),
         });
         let child = Child { process, outbox, admitted: Mutex::default(), last_call: AtomicU64::new(0) };
         let (process, outbox, blobs) = (child.process.clone(), child.outbox.clone(), order.blobs.clone());
@@ -221,6 +234,15 @@ impl Drop for Child {
 }
 
 impl Process {
+    /// Tells it its part, as one of so many children, if that has changed.
+    fn share_spare_disk(&self, children: usize) {
+        const STEP_BYTES: u64 = 1 << 20;
+        let bytes = seamline_io::spare_disk::bytes() / children as u64 / STEP_BYTES * STEP_BYTES;
+        if self.spare_disk.swap(bytes, Ordering::Relaxed) != bytes {
+            let _ = self.outbox.send(ToChild::SpareDisk(bytes));
+        }
+    }
+
     fn is_alive(&self) -> bool {
         self.cause_of_death.get().is_none()
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use seamline_io::access::{Fence, Landmarks};
 use seamline_job::{Block, Likeness, Piece};
 use seamline_model::{InputError, Needs, OwnedTurn, Rect, Round, Step, TileId};
-use seamline_protocol::{Claim, Submission};
+use seamline_protocol::Claim;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -33,6 +33,8 @@ pub(super) enum ToChild {
     },
     /// The answer to the [`ToNode::WantBlob`] with this number.
     Blob(u64, Result<Bytes, String>),
+    /// Its part of the [disk that the node can spare](seamline_io::spare_disk) from now on.
+    SpareDisk(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,6 +52,8 @@ pub(super) enum News {
     Working,
     Note(Note),
     Answered(Result<Answer, InputError>),
+    /// It has failed for want of memory that other work holds.
+    Busy(String),
     Panicked(String),
 }
 
@@ -59,9 +63,10 @@ pub(super) enum Request {
     Open,
     Advance {
         turn: OwnedTurn,
-        upcoming: Option<(TileId, Round)>,
+        upcoming: Vec<(TileId, Round)>,
         cache_bytes: u64,
     },
+    AdvanceSome(Vec<OwnedTurn>),
     OpenConfidence,
     Confidence {
         measure: seamline_job::Measure,
@@ -86,9 +91,10 @@ pub(super) enum PieceStep {
 /// One for each kind of [`Request`], in the same order.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer {
-    Checked(Result<Box<Submission>, Json<Error>>),
+    Checked(Result<Box<crate::submission::Checked>, Json<Error>>),
     Opened(Box<Likeness>, Needs),
     Advanced(Option<Step>),
+    AdvancedSome(Vec<Option<Step>>),
     ReadingBytes(u64),
     Confidence(Vec<f32>),
     Picture(Bytes),

@@ -31,7 +31,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use seamline_job::{Conditionals, Confidence, Measure, Spec};
 use seamline_model::{InputError, Label, Needs, Program, Rect, Round, Step, TileId, Turn, Wrapped};
-use seamline_protocol::{Claim, Submission};
+use seamline_protocol::Claim;
 
 pub use child::allow_quarantine;
 use child::children_memory_bytes;
@@ -43,7 +43,7 @@ use subject::Setback;
 pub(crate) use subject::{Subject, stalled_bytes};
 
 use crate::api::{Error, JobRequest};
-use crate::submission::submission;
+use crate::submission::{Checked, submission};
 
 /// The memory that a node holds together with its children. A child leaves the other children out.
 pub fn node_memory_bytes() -> Option<u64> {
@@ -73,7 +73,7 @@ impl Subject {
     }
 
     /// Opens a request's model, and makes a submission of it. The subject needs no spec for this.
-    pub fn check(&self, request: JobRequest, claim: Claim) -> Result<Submission, Error> {
+    pub fn check(&self, request: JobRequest, claim: Claim) -> Result<Checked, Error> {
         if !child::is_allowed() {
             return submission(request, claim, self.blobs.clone());
         }
@@ -129,18 +129,21 @@ impl Subject {
             }
         }
         let (_closing, subject) = (Closing(self), self.clone());
-        let outcome = tokio::task::spawn_blocking(move || work(&subject).map_err(|error| subject.explain(error))).await;
+        let outcome = tokio::task::spawn_blocking(move || {
+            let explain = subject.explainer();
+            work(&subject).map_err(explain)
+        })
+        .await;
         outcome.unwrap_or_else(|_| Err(Error::Invalid("the job's description makes no sense".into())))
     }
 
-    /// What a client is to make of an error. While this node's input hangs, it can start no child, or its child's memory is taken,
-    /// the client should try another node, or later.
-    pub fn explain(&self, error: Error) -> Error {
-        // A call that has stalled may have ended since, with the child that it shared.
-        let hangs = |why: &str| why.contains(Error::STALLED_INPUT) || self.is_stalled();
-        match error {
-            Error::Unreadable(why) if hangs(&why) || self.lacks_child() => Error::Unavailable(why),
-            Error::Unreadable(why) if why.contains(Error::BUSY) => Error::Unavailable(why),
+    /// What a client is to make of an error of work that begins now. If the input hangs meanwhile, no child can be started,
+    /// or the child's memory is taken, the client should try another node, or later.
+    pub fn explainer(&self) -> impl Fn(Error) -> Error {
+        let delays = self.delays.load(Ordering::Relaxed);
+        let may_pass = move || self.delays.load(Ordering::Relaxed) > delays || self.is_stalled() || self.lacks_child();
+        move |error| match error {
+            Error::Unreadable(why) if may_pass() => Error::Unavailable(why),
             error => error,
         }
     }
@@ -152,7 +155,7 @@ struct Isolated {
     needs: Needs,
     subject: Arc<Subject>,
     /// Hints, which go to the child with the next turn.
-    upcoming: Mutex<Option<(TileId, Round)>>,
+    upcoming: Mutex<Vec<(TileId, Round)>>,
     cache_bytes: AtomicU64,
 }
 
@@ -174,9 +177,9 @@ impl seamline_model::Wrapper for Isolated {
     }
 
     fn advance(&self, turn: Turn<'_>) -> Result<Option<Step>, InputError> {
-        let upcoming = self.upcoming.lock().unwrap().take();
+        let upcoming = std::mem::take(&mut *self.upcoming.lock().unwrap());
         let cache_bytes = self.cache_bytes.load(Ordering::Relaxed);
-        match self.subject.call(|| Request::Advance { turn: turn.into(), upcoming, cache_bytes }) {
+        match self.subject.call(|| Request::Advance { turn: turn.into(), upcoming: upcoming.clone(), cache_bytes }) {
             Ok(Answer::Advanced(step)) => Ok(step),
             Ok(_) => unreachable!("each request has one kind of answer"),
             Err(Setback::Panic(message)) => resume_unwind(Box::new(message)),
@@ -184,8 +187,15 @@ impl seamline_model::Wrapper for Isolated {
         }
     }
 
+    fn advance_some(&self, turns: &[Turn<'_>]) -> Vec<Option<Step>> {
+        match self.subject.try_call(|| Request::AdvanceSome(turns.iter().map(|&turn| turn.into()).collect())) {
+            Some(Answer::AdvancedSome(steps)) => steps,
+            _ => Vec::new(),
+        }
+    }
+
     fn expect(&self, tile: TileId, round: Round) {
-        *self.upcoming.lock().unwrap() = Some((tile, round));
+        self.upcoming.lock().unwrap().push((tile, round));
     }
 
     fn allow_cache(&self, bytes: u64) {
@@ -214,14 +224,18 @@ impl Confidence for IsolatedConfidence {
 
 #[cfg(test)]
 mod tests {
-    use super::output::NoBlobs;
     use super::*;
+    use seamline_job::NoBlobs;
 
     /// H97.
     #[test]
     fn a_stall_is_no_final_refusal_even_if_its_call_has_ended_since() {
         let subject = Subject::new(Bytes::new(), Arc::new(NoBlobs));
-        let explain = |setback: Setback| subject.explain(setback.of("opening the input").into());
+        let explain = |setback: Setback| {
+            let (explain, outcome) = (subject.explainer(), Err(setback));
+            subject.note(&outcome);
+            explain(outcome.err().unwrap().of("opening the input").into())
+        };
         assert!(matches!(explain(Setback::Stall), Error::Unavailable(_)));
         assert!(matches!(explain(Setback::Input(InputError::Unreadable("no file".into()))), Error::Unreadable(_)));
     }

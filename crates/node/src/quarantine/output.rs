@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use seamline_job::{Blobs, Block, Piece};
+use seamline_job::{Blobs, Block, NoBlobs, Piece};
+use seamline_publish::Receipts;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::sync::oneshot;
@@ -45,6 +46,8 @@ pub(crate) struct OutputChild {
     child: Arc<Mutex<Option<Arc<Child>>>>,
     /// How often the same work has met with silence before.
     silences: u32,
+    /// Those of the job whose output it writes.
+    blobs: Option<Arc<dyn Blobs>>,
 }
 
 /// A child, and the number under which it keeps something. To drop this is to have it drop that.
@@ -57,17 +60,9 @@ struct Session {
 /// Stores the blocks of one piece through a child.
 pub(crate) struct PieceSession(Session);
 
-pub(super) struct NoBlobs;
-
-impl Blobs for NoBlobs {
-    fn get(&self, name: &str) -> Result<Bytes, String> {
-        Err(format!("there is no {name}"))
-    }
-}
-
 impl OutputChild {
-    pub fn after_silences(silences: u32) -> OutputChild {
-        OutputChild { silences, ..OutputChild::default() }
+    pub fn after_silences(silences: u32, blobs: Arc<dyn Blobs>) -> OutputChild {
+        OutputChild { silences, blobs: Some(blobs), ..OutputChild::default() }
     }
 
     /// One process alone starts none.
@@ -102,7 +97,7 @@ impl OutputChild {
             let _ = sender.send(outcome);
         });
         let answer = outcome.await.map_err(|_| Error::Unavailable("the node is stopping".into()))??;
-        Ok(serde_json::from_value(answer).expect("each call has one kind of answer"))
+        Ok(typed(answer))
     }
 
     /// Begins to store a piece of the job with this spec. This blocks, as do the piece's other steps.
@@ -115,7 +110,7 @@ impl OutputChild {
         let mut place = self.child.lock().unwrap();
         let child = match place.take().filter(|child| child.is_alive()) {
             Some(child) => child,
-            None => Child::start(Arc::new(NoBlobs), false)
+            None => Child::start(self.blobs.clone().unwrap_or(Arc::new(NoBlobs)), false)
                 .map_err(|why| Error::Unavailable(format!("cannot start a process to write the output: {why}")))?
                 .into(),
         };
@@ -123,18 +118,22 @@ impl OutputChild {
     }
 }
 
+fn typed<T: DeserializeOwned>(answer: Value) -> T {
+    serde_json::from_value(answer).expect("each call has one kind of answer")
+}
+
 impl PieceSession {
     pub fn add(&self, block: Block) -> Result<(), Fault> {
         self.step(PieceStep::Add(block))
     }
 
-    pub fn finish(self) -> Result<(), Fault> {
+    pub fn finish(self) -> Result<Receipts, Fault> {
         self.step(PieceStep::Finish)
     }
 
-    fn step(&self, step: PieceStep) -> Result<(), Fault> {
+    fn step<T: DeserializeOwned>(&self, step: PieceStep) -> Result<T, Fault> {
         let limit = |_| Some(if has_lately_been_silent() { SILENCE_MAX_OF_A_LATER_PIECE } else { SILENCE_MAX });
-        self.0.call(Request::Piece(step), limit, |_| ()).map(drop)
+        self.0.call(Request::Piece(step), limit, |_| ()).map(typed)
     }
 }
 
@@ -154,6 +153,7 @@ impl Session {
                 Ok(News::Answered(Ok(Answer::Output(Json(outcome))))) => return outcome,
                 Ok(News::Answered(Ok(_))) => unreachable!("each request has one kind of answer"),
                 Ok(News::Answered(Err(error))) => return failed(error.to_string()),
+                Ok(News::Busy(why)) => return failed(why),
                 Ok(News::Panicked(why)) => {
                     return failed(format!("{why:.200}; that is a bug in Seamline: please report it"));
                 }

@@ -68,6 +68,7 @@ pub(crate) fn serve(limit_memory: fn(u64), write_output: storage::Write) -> io::
     let mut solvers = Pool::new("solver", 1, niceness).watched();
     let readers = Pool::new("open", usize::MAX, 0);
     let mut subjects = HashMap::new();
+    let mut spare_disk = seamline_io::spare_disk::Share::new(0);
     for message in messages {
         match message {
             ToChild::Admit(subject, spec) => drop(subjects.insert(subject, Input::new(spec, &parent, is_shared))),
@@ -79,11 +80,13 @@ pub(crate) fn serve(limit_memory: fn(u64), write_output: storage::Write) -> io::
             ToChild::Call { number, subject, request } => {
                 // Each thread keeps some memory, so none is started in the place of one that is just returning.
                 solvers.limit_threads(calls.begin());
-                let pool = if matches!(request, Request::Advance { .. }) { &solvers } else { &readers };
+                let is_task = matches!(request, Request::Advance { .. } | Request::AdvanceSome(_));
+                let pool = if is_task { &solvers } else { &readers };
                 let (input, calls) = (subjects[&subject].clone(), calls.clone());
                 pool.spawn(move || input.parent.tell(number, calls.serve(number, || input.answer(number, request))));
             }
             ToChild::Blob(number, blob) => parent.take_blob(number, blob),
+            ToChild::SpareDisk(bytes) => spare_disk.set(bytes),
             ToChild::Settings { .. } => unreachable!("they come once"),
         }
     }
@@ -120,17 +123,21 @@ impl Input {
             Request::Advance { turn, upcoming, cache_bytes } => {
                 let program = self.program()?;
                 program.allow_cache(if self.may_cache { cache_bytes } else { 0 });
-                if let Some((tile, round)) = upcoming {
+                for (tile, round) in upcoming {
                     program.expect(tile, round);
                 }
                 Answer::Advanced(program.advance(turn.as_turn())?)
             }
+            Request::AdvanceSome(turns) => {
+                let program = self.program()?;
+                Answer::AdvancedSome(turns.iter().map_while(|turn| program.advance(turn.as_turn()).ok()).collect())
+            }
             Request::Output(Json(call)) => {
                 let parent = self.parent.clone();
                 let notes = Arc::new(move |note| parent.tell(number, News::Note(note)));
-                Answer::Output(Json(call.carry_out(self.parent.write_output, notes)))
+                Answer::Output(Json(call.carry_out(self.parent.write_output, notes, self.parent.clone())))
             }
-            Request::Piece(step) => Answer::Output(Json(self.store(step).map(|()| serde_json::Value::Null))),
+            Request::Piece(step) => Answer::Output(Json(self.store(step))),
             Request::StoredBytes => Answer::StoredBytes(Spec::decode(&self.spec)?.source.stored_bytes()),
             Request::OpenConfidence => Answer::ReadingBytes(self.conditionals()?.reading_bytes()),
             Request::Confidence { measure, rect, labels } => {
@@ -139,13 +146,15 @@ impl Input {
                 Answer::Confidence(conditionals.of_labels(measure, rect, &labels)?)
             }
             Request::Backdrop(corner, step) => {
-                let backdrop = Spec::decode(&self.spec)?.source.backdrop();
+                let source = Spec::decode(&self.spec)?.source;
+                source.fetch_manifests_from(&(self.parent.clone() as Arc<dyn Blobs>));
+                let backdrop = source.backdrop();
                 Answer::Picture(backdrop.expect("the node has seen that it has one").paint(corner, step)?.into())
             }
         })
     }
 
-    fn store(&self, step: PieceStep) -> Result<(), Fault> {
+    fn store(&self, step: PieceStep) -> Result<serde_json::Value, Fault> {
         let mut writer = self.piece.lock().unwrap_or_else(PoisonError::into_inner);
         match step {
             PieceStep::Begin(Json(piece)) => {
@@ -154,9 +163,11 @@ impl Input {
                 *writer = Some(painter.map_err(Error::from)?.piece_writer(&piece)?()?);
             }
             PieceStep::Add(block) => writer.as_mut().expect("the piece has been begun").add(block)?,
-            PieceStep::Finish => writer.take().expect("the piece has been begun").finish()?,
+            PieceStep::Finish => {
+                return Ok(serde_json::json!(writer.take().expect("the piece has been begun").finish()?));
+            }
         }
-        Ok(())
+        Ok(serde_json::Value::Null)
     }
 
     fn program(&self) -> Result<Arc<dyn Program>, InputError> {
@@ -169,12 +180,10 @@ impl Input {
 }
 
 /// Only this process can tell whether it was others that held its memory for opening files.
-fn note_if_busy(error: InputError) -> InputError {
-    match error {
-        InputError::Unreadable(why) if memory::is_taken_by_others(&why) => {
-            InputError::Unreadable(format!("{why} {}", Error::BUSY))
-        }
-        error => error,
+fn news_of(outcome: Result<Answer, InputError>) -> News {
+    match outcome {
+        Err(InputError::Unreadable(why)) if memory::is_taken_by_others() => News::Busy(why),
+        outcome => News::Answered(outcome),
     }
 }
 
@@ -243,16 +252,19 @@ impl Calls {
         let thread = format!("self/task/{}", rustix::thread::gettid().as_raw_nonzero());
         let pulse = Pulse::default();
         self.served.lock().unwrap().insert(number, Progress { thread, pulse: pulse.clone(), looks: VecDeque::new() });
-        let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(|| work().map_err(note_if_busy))));
+        let outcome = pulse.during(|| catch_unwind(AssertUnwindSafe(|| news_of(work()))));
         self.served.lock().unwrap().remove(&number);
         self.unanswered.fetch_sub(1, Ordering::SeqCst);
-        outcome.map_or_else(|panic| News::Panicked(panic_message(panic)), News::Answered)
+        outcome.unwrap_or_else(|panic| News::Panicked(panic_message(panic)))
     }
 
     fn tell_of_progress(&self, parent: &Parent) {
         loop {
             std::thread::sleep(LOOK_EVERY);
             for (&number, progress) in self.served.lock().unwrap().iter_mut() {
+                if let Some(share) = progress.pulse.take_advance() {
+                    parent.tell(number, News::Note(storage::Note::installed(share)));
+                }
                 if progress.pulse.take() || progress.is_computing() {
                     parent.tell(number, News::Working);
                 }

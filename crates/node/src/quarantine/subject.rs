@@ -12,7 +12,6 @@ use seamline_model::InputError;
 
 use super::child::Child;
 use super::messages::{Answer, News, Request};
-use crate::error::Error;
 
 /// A call is poison once it has killed so many children that ran it alone.
 const DEATHS_ALONE: usize = 3;
@@ -78,6 +77,8 @@ pub(crate) struct Subject {
     /// Whether a call has been given up for killing its children, and whether the last had none to run in.
     has_killed: AtomicBool,
     lacks_child: AtomicBool,
+    /// How many calls have failed for a reason that may pass by itself.
+    pub(super) delays: AtomicU64,
     /// The memory that one of its calls may hold, once that is known.
     pub(super) workspace_bytes: AtomicU64,
     /// How many of the programs that were made for it are still in use.
@@ -109,6 +110,8 @@ pub(super) enum Setback {
     /// No child could be started, for this reason.
     NoChild(String),
     Stall,
+    /// See [`News::Busy`].
+    Busy(String),
     Closed,
 }
 
@@ -126,7 +129,8 @@ impl Setback {
                  otherwise please report this as a bug in Seamline"
             )),
             Setback::NoChild(why) => InputError::Unreadable(format!("cannot start a process to read the input: {why}")),
-            Setback::Stall => InputError::Unreadable(Error::STALLED_INPUT.into()),
+            Setback::Stall => InputError::Unreadable("the input does not answer: a read of it hangs".into()),
+            Setback::Busy(why) => InputError::Unreadable(format!("{why} once other files have been opened")),
             Setback::Closed => InputError::Unreadable(format!("{work} is no longer wanted")),
         }
     }
@@ -153,6 +157,7 @@ impl Subject {
             is_closed: AtomicBool::new(false),
             has_killed: AtomicBool::new(false),
             lacks_child: AtomicBool::new(false),
+            delays: AtomicU64::new(0),
             workspace_bytes: AtomicU64::new(0),
             programs: AtomicU32::new(0),
         })
@@ -222,9 +227,19 @@ impl Subject {
                 }
             }
         }
+        self.note(&outcome);
+        outcome
+    }
+
+    pub(super) fn note(&self, outcome: &Result<Answer, Setback>) {
+        self.delays.fetch_add(matches!(outcome, Err(Setback::Stall | Setback::Busy(_))).into(), Ordering::Relaxed);
         self.has_killed.fetch_or(matches!(outcome, Err(Setback::Death(_))), Ordering::Relaxed);
         self.lacks_child.store(matches!(outcome, Err(Setback::NoChild(_))), Ordering::Relaxed);
-        outcome
+    }
+
+    /// The same without a second attempt, for a request that can be done without.
+    pub(super) fn try_call(&self, request: impl Fn() -> Request) -> Option<Answer> {
+        self.attempt(Self::shared_child, &request).ok()
     }
 
     /// Gives back what the subject holds in the shared child, until its next call.
@@ -268,7 +283,7 @@ impl Subject {
         }
         let child = child(self)?;
         let request = request();
-        let is_task = matches!(request, Request::Advance { .. });
+        let is_task = matches!(request, Request::Advance { .. } | Request::AdvanceSome(_));
         let news = child.call(self.number, &self.spec, request);
         self.wait_for(Call { child, news }, is_task)
     }
@@ -280,6 +295,7 @@ impl Subject {
         loop {
             match call.news.recv_timeout(WAIT) {
                 Ok(News::Answered(answer)) => return answer.map_err(Setback::Input),
+                Ok(News::Busy(why)) => return Err(Setback::Busy(why)),
                 Ok(News::Panicked(message)) => return Err(Setback::Panic(message)),
                 Ok(News::Working | News::Note(_)) => silent_for = Duration::ZERO,
                 Err(RecvTimeoutError::Timeout) => silent_for += WAIT,
@@ -328,7 +344,7 @@ impl Stalled {
         loop {
             match self.call.news.try_recv() {
                 Ok(News::Working | News::Note(_)) => {}
-                Ok(News::Answered(_) | News::Panicked(_)) => self.has_returned = true,
+                Ok(News::Answered(_) | News::Busy(_) | News::Panicked(_)) => self.has_returned = true,
                 Err(error) => return error == TryRecvError::Empty && !self.has_returned,
             }
         }

@@ -129,6 +129,7 @@ impl Quota {
         Quota(Arc::new(Mutex::new(Accounts { free: amount, for_one_user, yields, users: BTreeMap::new(), serial: 0 })))
     }
 
+    #[cfg(test)]
     pub(super) fn free(&self) -> usize {
         self.0.lock().unwrap().free
     }
@@ -142,6 +143,10 @@ impl Quota {
         let accounts = self.0.lock().unwrap();
         let held = accounts.users.get(user).map_or(0, |account| account.amount_held);
         held + amount.min(accounts.for_one_user) <= accounts.for_one_user
+    }
+
+    pub(super) fn is_awaited(&self) -> bool {
+        self.0.lock().unwrap().users.values().any(|account| !account.waiting.is_empty())
     }
 
     /// Waits for as long as it takes.

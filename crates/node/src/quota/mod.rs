@@ -2,9 +2,12 @@
 
 mod fair;
 
+use std::collections::VecDeque;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use tokio::sync::Notify;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
 use self::fair::Yields;
 pub(crate) use self::fair::{Line, Quota, Share, Taker};
@@ -12,6 +15,7 @@ use crate::api::Error;
 
 /// How long a check of a model is sure of its thread, and how often a request that waits for one asks for it.
 const QUICK_CHECK: Duration = Duration::from_secs(3);
+const ASK_EVERY: Duration = Duration::from_millis(250);
 
 /// All of a node's quotas.
 pub(crate) struct Quotas {
@@ -30,8 +34,8 @@ pub(crate) struct Quotas {
     spare_answers: Quota,
     /// Threads that open a model to check it, which for a huge one takes hours.
     checks: Quota,
-    /// Tells one of the checks that are no longer [quick](QUICK_CHECK) that another waits.
-    check_is_waiting: Notify,
+    /// The checks that have those, oldest first: when each began, and how to tell it to make way.
+    running_checks: Mutex<VecDeque<(Instant, oneshot::Sender<()>)>>,
     /// The same threads for models that have stalled before, and so may hang, or that have had to make way.
     pub slow_checks: Quota,
     /// Processes that read, check or claim the output of a request.
@@ -62,7 +66,7 @@ impl Quotas {
             memory: Quota::with(for_bodies, for_bodies / 2, Yields::SlowRequests),
             spare_answers: Quota::with(2, 1, Yields::SlowClients),
             checks: Quota::new(4),
-            check_is_waiting: Notify::new(),
+            running_checks: Mutex::default(),
             slow_checks: Quota::with(4, 2, Yields::AllButOneOfEachUser),
             output_checks: Quota::new(8),
             decoders: Quota::new(4),
@@ -88,14 +92,23 @@ impl Quotas {
         take_or_spare(&self.memory, bytes, taker, || self.spare_answers.take_now_or_make_room(taker, 1))
     }
 
-    /// A turn at checking a model. While other users have all of them, it asks those to [make way](Quotas::make_way).
+    /// A turn at checking a model. While other users have all of them, it asks the oldest to [make way](Quotas::make_way).
     pub async fn take_check(&self, taker: Taker<'_>) -> Share {
         let mut turn = std::pin::pin!(self.checks.take(taker, 1));
+        let mut wait = ASK_EVERY;
         loop {
-            match tokio::time::timeout(QUICK_CHECK, &mut turn).await {
-                Ok(turn) => return turn,
-                Err(_) if self.checks.allows(taker.user, 1) => self.check_is_waiting.notify_one(),
-                Err(_) => {}
+            if let Ok(turn) = timeout(std::mem::replace(&mut wait, ASK_EVERY), &mut turn).await {
+                return turn;
+            }
+            let mut running = self.running_checks.lock().unwrap();
+            running.retain(|(_, stop)| !stop.is_closed());
+            if self.checks.allows(taker.user, 1)
+                && running.front().is_some_and(|(began, _)| began.elapsed() >= QUICK_CHECK)
+                && let Some((_, stop)) = running.pop_front()
+            {
+                let _ = stop.send(());
+                // One that finds no room among the slow ones takes seconds to end.
+                wait = 2 * QUICK_CHECK;
             }
         }
     }
@@ -103,19 +116,25 @@ impl Quotas {
     /// Waits until a check that has just got its turn must give that up. Gives the turn with which it can go on as a slow
     /// one, if there is room. So however many users have long checks, a quick one gets through.
     pub async fn make_way(&self, taker: Taker<'_>) -> Result<Share, Error> {
-        tokio::time::sleep(QUICK_CHECK).await;
-        loop {
-            self.check_is_waiting.notified().await;
-            if self.checks.free() == 0 {
-                return self.slow_checks.take_now(taker, 1);
-            }
+        let (stop, stopped) = oneshot::channel();
+        {
+            let mut running = self.running_checks.lock().unwrap();
+            running.retain(|(_, stop)| !stop.is_closed());
+            running.push_back((Instant::now(), stop));
         }
+        let _ = stopped.await;
+        self.slow_checks.take_now(taker, 1)
     }
 
-    /// A turn at painting with so much memory. One user's turns take at most all the threads, and an eighth of the memory
+    /// Whether any request waits for a turn at decoding or painting.
+    pub fn is_turn_awaited(&self) -> bool {
+        self.decoders.is_awaited() || self.painters.is_awaited()
+    }
+
+    /// A turn at painting with so much memory, of which so many share a thread. One user's turns take at most all the threads, and an eighth of the memory
     /// unless a single turn needs more.
-    pub async fn take_painter(&self, taker: Taker<'_>, bytes: u64) -> Share {
-        let for_one_thread = (self.painters.for_one_user() / self.threads).max(1);
+    pub async fn take_painter(&self, taker: Taker<'_>, bytes: u64, per_thread: usize) -> Share {
+        let for_one_thread = (self.painters.for_one_user() / self.threads / per_thread).max(1);
         self.painters.take(taker, for_one_thread.max(bytes.div_ceil(1 << 20) as usize)).await
     }
 }
@@ -132,6 +151,8 @@ fn take_or_spare(
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     /// S37.
@@ -153,6 +174,18 @@ mod tests {
         assert_eq!(uploads.map(|shares| shares.len()), [16, 16, 4]);
         let answers = takers.map(|it| std::iter::from_fn(|| quotas.take_answer(it, 4 << 20).ok()).collect::<Vec<_>>());
         assert_eq!(answers.map(|shares| shares.len()), [3, 3, 1]);
+    }
+
+    #[tokio::test]
+    async fn only_the_oldest_check_makes_way() {
+        let quotas = Quotas::new(1 << 30, 1);
+        let takers = ["a", "b", "c", "d"].map(|user| Taker { user, line: None });
+        let _turns = takers.map(|taker| quotas.checks.take_now(taker, 1).unwrap());
+        let mut checks = takers.map(|taker| Box::pin(quotas.make_way(taker)));
+        assert!(checks.iter_mut().all(|check| check.now_or_never().is_none()));
+        quotas.running_checks.lock().unwrap().iter_mut().for_each(|(began, _)| *began -= QUICK_CHECK);
+        assert!(timeout(3 * ASK_EVERY, quotas.take_check(Taker { user: "e", line: None })).await.is_err());
+        assert_eq!(checks.map(|check| check.now_or_never().is_some()), [true, false, false, false]);
     }
 
     /// These are the figures of docs/security.md.

@@ -4,9 +4,10 @@ mod probe;
 mod reservation;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use seamline_io::OutputError;
-use seamline_job::{Claims, Destination, Positions, Standing};
+use seamline_job::{Blobs, Claims, Destination, Positions, Standing};
 use seamline_protocol::JobId;
 use seamline_publish::Log;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ pub(crate) enum Call {
     ClaimAgain { order: Box<Order>, is_shared: bool, mount_points: Vec<PathBuf> },
     /// A [`Standing`].
     Standing(Destination, Claims),
+    /// Whether any of the files is committed, and not yet in place.
+    AwaitsInstall(Destination, Claims),
     /// The names of the files, once they are in place.
     Write(Box<Writing>),
     /// The same if they had been committed, and otherwise nothing.
@@ -51,6 +54,7 @@ pub(crate) struct Writing {
     pub order: Order,
     pub claims: Claims,
     pub job: JobId,
+    pub spec: String,
     /// The job's `done` event.
     pub report: Value,
     pub nodes: Vec<String>,
@@ -65,10 +69,24 @@ pub(crate) enum Note {
     Waits(String),
 }
 
-pub(crate) type Notes = std::sync::Arc<dyn Fn(Note) + Send + Sync>;
+impl Note {
+    /// Where the painting ends, and where the install does.
+    const PERCENTS: [f32; 2] = [94.0, 99.0];
+
+    pub fn painted(share: f32) -> Note {
+        Note::Written((share * Note::PERCENTS[0]) as u8)
+    }
+
+    pub fn installed(share: f32) -> Note {
+        let [start, end] = Note::PERCENTS;
+        Note::Written((start + share * (end - start)) as u8)
+    }
+}
+
+pub(crate) type Notes = Arc<dyn Fn(Note) + Send + Sync>;
 
 /// Carries out a [`Call::Write`].
-pub(crate) type Write = fn(&Writing, Notes) -> Result<String, Fault>;
+pub(crate) type Write = fn(&Writing, Notes, Arc<dyn Blobs>) -> Result<String, Fault>;
 
 /// Why a call has not been carried out.
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
@@ -114,16 +132,17 @@ impl From<OutputError> for Fault {
 }
 
 impl Call {
-    pub fn carry_out(self, write: Write, notes: Notes) -> Result<Value, Fault> {
+    pub fn carry_out(self, write: Write, notes: Notes, blobs: Arc<dyn Blobs>) -> Result<Value, Fault> {
         Ok(match self {
             Call::Positions(to) => json!(to.positions()?),
             Call::Check(order) => json!(order.to.check(&order.writer()?, &order.task, &order.model)?),
             Call::Claim { order, seen, is_shared } => json!(order.claim(&seen, is_shared)?),
             Call::ClaimAgain { order, is_shared, mount_points } => json!(order.claim_again(is_shared, &mount_points)?),
             Call::Standing(to, claims) => json!(to.standing(&claims)?),
+            Call::AwaitsInstall(to, claims) => json!(to.awaits_install(&claims)?),
             Call::Write(writing) => match writing.order.to.finish(&writing.claims)? {
                 Some(files) => json!(files),
-                None => json!(write(&writing, notes)?),
+                None => json!(write(&writing, notes, blobs)?),
             },
             Call::Withdraw(to, claims) => match to.withdraw(&claims)? {
                 Standing::Unseen => return Err(Fault::Unseen),
@@ -132,7 +151,7 @@ impl Call {
             Call::WithdrawRenewed(to, job) => {
                 let mut is_published = true;
                 for path in to.paths() {
-                    is_published &= Log::read(path)?.withdraw_claims_of(&job.to_string())?;
+                    is_published &= Log::unread(path)?.withdraw_claims_of(&job.to_string())?;
                 }
                 json!(is_published.then(|| to.path.display().to_string()))
             }

@@ -17,8 +17,9 @@ mod users;
 
 pub use credentials::Credentials;
 pub(crate) use credentials::Sealer;
-pub(crate) use registry::{Grant, Registry, TOKEN_WAIT, TokenHash};
+pub(crate) use registry::{Grant, Registry, TOKEN_WAIT};
 pub use tls::{Identity, foreign_config};
 pub use token::Token;
+pub(crate) use users::TokenHash;
 pub(crate) use users::check_user_name;
 pub use users::{Role, User};

@@ -7,8 +7,18 @@ use std::str::FromStr;
 use seamline_protocol::{Claim, Priority};
 use serde::{Deserialize, Serialize};
 
-use super::registry::TokenHash;
+use super::Token;
 use crate::error::Error;
+
+/// All that is kept of a token.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct TokenHash(pub(super) String);
+
+impl TokenHash {
+    pub(super) fn of(token: &Token) -> TokenHash {
+        TokenHash(blake3::hash(token.reveal().as_bytes()).to_string())
+    }
+}
 
 const NAME_BYTES_MAX: usize = 64;
 

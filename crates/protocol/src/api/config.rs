@@ -8,8 +8,26 @@ use serde::{Deserialize, Serialize};
 /// Where a node's peers reach it, and so its identity among them. The protocol only compares these.
 pub type Address = Arc<str>;
 
+/// What a cluster may count on a node for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It computes, votes, leads, and keeps what is saved.
+    #[default]
+    Core,
+    /// It only computes. All workers may vanish at once.
+    Worker,
+}
+
+impl Role {
+    /// Whether it is [`Role::Core`].
+    pub fn is_core(self) -> bool {
+        self == Role::Core
+    }
+}
+
 /// A node, as it introduces itself to the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     /// What people call it.
     pub name: String,
@@ -25,6 +43,8 @@ pub struct Profile {
     pub memory: u64,
     /// The bytes of disk that jobs may use.
     pub disk: u64,
+    /// What the cluster may count on it for.
+    pub role: Role,
 }
 
 /// How a node's work is kept.
@@ -48,6 +68,8 @@ pub struct Config {
     pub profile: Profile,
     /// Whether it has peers.
     pub mode: Mode,
+    /// The URL of the object store that keeps what is saved, if there is one. It is the same on all nodes that work together.
+    pub store: Option<String>,
     /// The number of replicas that the cluster goes by, once a leader has said so. It overrules the mode's.
     pub agreed_replicas: Option<u32>,
     /// A random number, new at every start. What a node said in one life counts for nothing in the next.
@@ -58,6 +80,8 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// How many shards a job gets for each thread of the cluster, unless its submission says otherwise.
     pub shards_per_thread: u32,
+    /// A node has room for several shards of the worst data only as long as that makes no more shards than this.
+    pub cautious_shards_max: u32,
     /// For how many rounds a shard works before it logs its states, in a small cluster. That is about the longest replay.
     pub replay_rounds: u32,
     /// Tiles are only lent if a second of work on them takes no more bytes than this to send.
@@ -70,9 +94,9 @@ pub struct Config {
     pub ended_jobs_max: usize,
     /// The marks of forgotten jobs are packed into a page once there are so many.
     pub loose_marks_max: usize,
-    /// How long a node that is down stays among the members.
+    /// How long a core node that is down stays among the members.
     pub absence_kept: Duration,
-    /// A node may leave only if so many other machines stay, even if fewer would do for the replicas.
+    /// A core node may leave only if so many other core machines stay, even if fewer would do for the replicas.
     pub staying_machines_min: usize,
     /// Tiles beyond this many bytes are spilled though there is memory for them, if the disk could take them all.
     pub resident_bytes: u64,
@@ -87,11 +111,13 @@ impl Config {
         Config {
             profile,
             mode,
+            store: None,
             agreed_replicas: None,
             incarnation,
             heartbeat: Duration::from_millis(500),
             failure_timeout: Duration::from_secs(4),
             shards_per_thread: 32,
+            cautious_shards_max: 1 << 15,
             replay_rounds: 32,
             loan_bytes_per_second: 12 << 20,
             fan_out: 8,
@@ -121,6 +147,11 @@ impl Config {
     /// How many of them must have a round on disk before it is saved.
     pub fn quorum(&self) -> usize {
         self.replicas() / 2 + 1
+    }
+
+    /// How many core machines a job needs. With a store they keep only uploads and decisions, for which a majority will do.
+    pub fn machines_needed(&self, is_in_store: bool) -> usize {
+        if is_in_store { self.quorum() } else { self.replicas() }
     }
 
     pub(crate) fn is_alone(&self) -> bool {

@@ -20,8 +20,10 @@ pub struct Lease {
     pub silences: u32,
     /// How many have failed.
     pub failures: u32,
-    /// See [`JobStatus::waits_for`](crate::JobStatus::waits_for).
+    /// What a holder has last said that the task waits for.
     pub waits_for: Option<String>,
+    /// How far clients have seen the publication come, and in which second by the leader's clock it got there.
+    pub reached: (u8, u64),
 }
 
 /// What a holder tells the leader.

@@ -10,7 +10,7 @@ use crate::api::shortened;
 /// It only ever moves down this list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Publication {
-    /// It is wanted, and so many percent have been written.
+    /// It is wanted, and so many percent have been written. Nothing is written or committed while that is 0.
     Pending(u8),
     /// It has failed for this reason, or without one was cancelled. What was written has yet to be removed.
     Abandoning(Option<String>),
@@ -47,6 +47,14 @@ impl Publication {
             Publication::Abandoning(_) => 101,
             Publication::Abandoned(_) => 102,
             Publication::Published(_) => 103,
+        }
+    }
+
+    /// Follows a request. One that has not begun has nothing to withdraw, so it ends whatever its storage does.
+    pub(crate) fn move_on(&mut self, next: &Publication) {
+        match (&*self, next) {
+            (Publication::Pending(0), Publication::Abandoning(why)) => *self = Publication::Abandoned(why.clone()),
+            _ => self.merge(next),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_model::{Decision, Lockstep, Program, Round, TileId};
+use seamline_model::{Decision, Effort, Lockstep, Program, Round, TileId};
 
 use super::shard::{self, Activity, Index, Layout, LogState, Tile};
 use crate::api::Outline;
@@ -27,6 +27,8 @@ pub fn check_replay(program: &dyn Program, shards: u32, replay_rounds: u32) -> u
         resumable: true,
         alone: false,
         is_long: false,
+        store: None,
+        allowance: None,
     };
     let job = Job { program, decisions: Lockstep::run(program).expect("a model").decisions().to_vec() };
     let layouts: Vec<Layout> = (0..plan.shards).map(|shard| Layout::new(program, plan, shard)).collect();
@@ -85,13 +87,19 @@ impl Job<'_> {
     /// Asks the tiles that a runner would ask, and gives those that were awake.
     fn advance(&self, layout: &Layout, shard: &mut Running, round: Round) -> Vec<Index> {
         let directive = self.directive(round);
-        let asked =
-            if directive == shard.directive { shard.log_state.active.clone() } else { (0..layout.len()).collect() };
+        let active = std::mem::take(&mut shard.log_state.active);
+        let asked = if directive == shard.directive { active } else { (0..layout.len()).collect() };
         let first = layout.plan.tiles(layout.shard).start;
         let mut awake = Vec::new();
         for index in asked {
             let tile = &mut shard.tiles[index as usize];
-            if let Some(step) = tile.step(self.program, TileId(first + index), round, &directive).expect("a model") {
+            let turn = tile.turn(TileId(first + index), round, &directive);
+            let step = self.program.advance(turn).expect("a model");
+            let is_unchanged = step.as_ref().is_some_and(|step| tile.is_unchanged_by(step, round));
+            assert!(is_unchanged || self.program.effort(turn) != Effort::Waiting, "{:?} did not wait", turn.tile);
+            if is_unchanged {
+                shard.log_state.active.push(index);
+            } else if let Some(step) = step {
                 tile.take(step);
                 awake.push(index);
             }

@@ -6,9 +6,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
-use seamline_model::{InputError, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
+use seamline_model::{Effort, InputError, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
 
-use super::loan::{Loan, Repayment};
+use super::loan::{Due, Loan, Repayment, Survey, survey};
 use super::shard::{self, Activity, Index, Layout, LogState, Restored, Tile};
 use crate::api::Bug;
 use crate::job::entry::Entry;
@@ -43,28 +43,26 @@ pub enum Work {
     },
     /// Asks tiles in turn, until `awake_max` of them have been awake. That keeps tasks short whoever sleeps, so that
     /// more urgent work never waits long.
-    Advance {
-        first: u32,
-        loan: Loan,
-        awake_max: usize,
-        /// The tile that is likely to be asked after these. A task often has just one, and could read nothing ahead.
-        upcoming: Option<TileId>,
-    },
+    Advance { first: u32, loan: Loan, awake_max: usize },
+    /// Finds those of some tiles that may be awake in a round.
+    Survey { layout: Arc<Layout>, tiles: Vec<Tile>, asked: Vec<Index>, round: Round, directive: Bytes },
     Seal {
         layout: Arc<Layout>,
         tiles: Vec<Tile>,
         log_state: LogState,
         activity: Activity,
+        /// With it the next round is surveyed too, in the hope that it keeps this directive.
+        directive: Option<Bytes>,
     },
 }
 
 pub enum Outcome {
     Retried,
     Restored(Arc<Layout>, Restored),
-    /// What the tiles that were asked gave, and the others.
-    Advanced(Repayment, Vec<Index>),
-    /// With the entry, the round's sums.
-    Sealed(Vec<Tile>, LogState, (Entry, Bytes)),
+    Advanced(Repayment),
+    Surveyed(Option<Survey>),
+    /// With the entry, the round's sums. And the survey of the next round.
+    Sealed(Vec<Tile>, LogState, (Entry, Bytes), Option<Survey>),
 }
 
 impl Task {
@@ -72,7 +70,7 @@ impl Task {
     pub fn tiles(&self) -> usize {
         match &self.work {
             Work::Advance { loan, awake_max, .. } => loan.tiles.len().min(*awake_max),
-            Work::Retry(..) | Work::Restore { .. } | Work::Seal { .. } => 0,
+            Work::Retry(..) | Work::Restore { .. } | Work::Survey { .. } | Work::Seal { .. } => 0,
         }
     }
 
@@ -138,6 +136,14 @@ impl seamline_model::Wrapper for Watched<'_> {
         step
     }
 
+    fn advance_some(&self, turns: &[Turn<'_>]) -> Vec<Option<Step>> {
+        self.program.advance_some(turns)
+    }
+
+    fn effort(&self, turn: Turn<'_>) -> Effort {
+        self.on(turn.tile, || self.program.effort(turn))
+    }
+
     fn expect(&self, tile: TileId, round: Round) {
         self.on(tile, || self.program.expect(tile, round));
     }
@@ -147,12 +153,32 @@ impl seamline_model::Wrapper for Watched<'_> {
     }
 }
 
+/// See [`Work::Advance`]. `first` is the shard's first tile.
+fn advance(program: &dyn Program, first: u32, loan: Loan, mut awake_max: usize) -> Result<Repayment, InputError> {
+    let Loan { of, round, directive, tiles, upcoming } = loan;
+    upcoming.into_iter().for_each(|(tile, round)| program.expect(tile, round));
+    let (dues, turns): (Vec<Due>, Vec<Turn>) =
+        tiles.iter().map(|(due, tile)| (*due, tile.turn(TileId(first + due.index), round, &directive))).unzip();
+    let mut steps = Vec::new();
+    while awake_max > 0 && steps.len() < turns.len() {
+        let next = steps.len();
+        steps.push(program.advance(turns[next])?);
+        let trifling = dues[next + 1..].iter().take(awake_max - 1).take_while(|due| due.is_trifling()).count();
+        if trifling > 1 {
+            steps.extend(program.advance_some(&turns[next + 1..][..trifling]));
+        }
+        awake_max -= steps[next..].iter().flatten().count();
+    }
+    let unasked = dues[steps.len()..].iter().map(|due| due.index).collect();
+    Ok(Repayment { of, round, steps: dues.into_iter().zip(steps).collect(), unasked })
+}
+
 impl Work {
     fn shard(&self) -> Shard {
         match self {
             Work::Retry(shard, _) | Work::Restore { shard, .. } => *shard,
             Work::Advance { loan, .. } => loan.of.shard,
-            Work::Seal { layout, .. } => layout.shard,
+            Work::Survey { layout, .. } | Work::Seal { layout, .. } => layout.shard,
         }
     }
 
@@ -164,26 +190,16 @@ impl Work {
                 let restored = shard::restore(program, &layout, &log, &directives, bug)?;
                 Ok(Outcome::Restored(layout, restored))
             }
-            Work::Advance { first, loan: Loan { of, round, directive, tiles }, mut awake_max, upcoming } => {
-                let mut steps = Vec::new();
-                let mut rest = tiles.into_iter();
-                while awake_max > 0
-                    && let Some((index, tile)) = rest.next()
-                {
-                    if let Some(next) = rest.as_slice().first().map(|(next, _)| TileId(first + next)).or(upcoming) {
-                        program.expect(next, round);
-                    }
-                    let step = tile.step(program, TileId(first + index), round, &directive)?;
-                    if step.is_some() {
-                        awake_max -= 1;
-                    }
-                    steps.push((index, step));
-                }
-                Ok(Outcome::Advanced(Repayment { of, round, steps }, rest.map(|(index, _)| index).collect()))
+            Work::Advance { first, loan, awake_max } => advance(program, first, loan, awake_max).map(Outcome::Advanced),
+            Work::Survey { layout, tiles, asked, round, directive } => {
+                Ok(Outcome::Surveyed(survey(program, layout.first, &tiles, asked, (round, &directive))))
             }
-            Work::Seal { layout, mut tiles, mut log_state, activity } => {
+            Work::Seal { layout, mut tiles, mut log_state, activity, directive } => {
+                let next = activity.round + 1;
                 let sealed = shard::seal(program, &layout, &mut tiles, &mut log_state, activity);
-                Ok(Outcome::Sealed(tiles, log_state, sealed))
+                let active = log_state.active.iter().copied();
+                let surveyed = directive.and_then(|it| survey(program, layout.first, &tiles, active, (next, &it)));
+                Ok(Outcome::Sealed(tiles, log_state, sealed, surveyed))
             }
         }
     }

@@ -10,7 +10,7 @@ use super::leadership::{LEADER_KEY, Leadership};
 use crate::api::{Epoch, Extent, FormerCopy, JobId, Offer, Receipt, Source, Users, Version};
 use crate::codec::tagged::{decode, encode};
 use crate::job::entry::Entry;
-use crate::job::ledger::{Delta, Ledger, Part, PartName};
+use crate::job::ledger::{Ledger, Part, PartName};
 use crate::job::result::{RESCUED_SHARD, ShardResult, job_of_report, reports_in, rescued_reports};
 use crate::job::state::{Outcome, State};
 use crate::log::restore::extent_of;
@@ -53,12 +53,9 @@ impl Records {
 
     /// What to tell the leader of one of those, at first or after a receipt that wants more.
     pub fn offer(&self, job: JobId, receipt: Option<Receipt>) -> Offer {
-        let ledger = &self.ledgers[&job];
-        let lacking = |receipt: Receipt| ledger.since(&Version { revision: u32::MAX, ..receipt.version });
-        let mut delta = receipt.map_or(Delta { job, parts: Vec::new() }, lacking);
-        delta.truncate(OFFER_BYTES);
-        let digest = ledger.last_round().map(|last| last.digest);
-        Offer(encode(&JobOffer { rounds: ledger.len(), digest, state: ledger.state().clone(), delta }))
+        let mut offer = JobOffer::of(&self.ledgers[&job], receipt.map(|receipt| receipt.version));
+        offer.delta.truncate(OFFER_BYTES);
+        Offer(encode(&offer))
     }
 
     /// The reports of the jobs that had ended and were not archived yet. The cluster may have those without them.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use seamline_model::{Record, Round, TileId};
+use seamline_model::{Record, Round, Step, TileId};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{append, decode, decode_prefix, encode, encoded_len, hash64};
@@ -103,9 +103,12 @@ pub struct TileUpdate {
 impl TileUpdate {
     /// The new record, given the last.
     pub fn apply(&self, last: &Record) -> Option<Record> {
-        let border = |(side, patch): (usize, &Patch)| patch.apply(last.borders.get(side).map_or(&[], |old| old));
+        let output = self.output.apply(&last.output)?;
+        let border = |(side, patch): (usize, &Patch)| {
+            patch.apply_to_border(last.borders.get(side).map_or(&[], |old| old), &output)
+        };
         let borders = self.borders.iter().enumerate().map(border).collect::<Option<_>>()?;
-        Some(Record { borders, note: self.note.clone(), output: self.output.apply(&last.output)? })
+        Some(Record { borders, note: self.note.clone(), output })
     }
 
     /// The borders that other shards were sent, given the new record.
@@ -167,6 +170,35 @@ impl TryFrom<Bytes> for Entry {
 
     fn try_from(bytes: Bytes) -> Result<Entry, Self::Error> {
         Ok(Entry { head: decode_prefix(&bytes).ok_or("not an entry")?.0, bytes })
+    }
+}
+
+/// What a shard's tiles gave in a round that has not been sealed.
+#[derive(Serialize, Deserialize)]
+pub struct Draft {
+    pub round: Round,
+    /// The digest of the log that it follows.
+    pub parent: u64,
+    /// Of the tiles that were awake, by their places in the shard, in order.
+    pub steps: Vec<(u32, Step)>,
+}
+
+impl Draft {
+    pub fn bytes(&self) -> u64 {
+        encoded_len(self) as u64
+    }
+
+    /// With a checksum at its end.
+    pub fn seal(&self) -> Bytes {
+        let mut bytes = Vec::with_capacity(encoded_len(self) + size_of::<u32>());
+        append(self, &mut bytes);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        bytes.into()
+    }
+
+    pub fn open(bytes: &[u8]) -> Option<Draft> {
+        let (content, checksum) = bytes.split_last_chunk()?;
+        if crc32fast::hash(content).to_le_bytes() == *checksum { decode(content) } else { None }
     }
 }
 
@@ -234,7 +266,7 @@ pub fn fold(log: &[Entry], best: Round) -> Option<Entry> {
 
     let whole_record = |(&tile, record): (&TileId, &Record)| TileUpdate {
         tile,
-        borders: record.borders.iter().map(Patch::whole).collect(),
+        borders: record.borders.iter().map(|it| Patch::whole(it).or_quoting(it, &record.output)).collect(),
         note: record.note.clone(),
         output: Patch::whole(&record.output),
         has_state: states.contains_key(&tile),

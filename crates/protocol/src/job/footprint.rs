@@ -93,7 +93,7 @@ fn header_bytes(header: &Header) -> u64 {
     let it = &header.submission;
     let texts = it.key.len() + it.claim.user.len() + it.title.len() + it.description.len() + it.spec.len();
     let output = it.output.as_ref().map_or(0, |output| output.len());
-    FIXED_BYTES + (texts + output + size_of_val(&it.blobs[..])) as u64
+    FIXED_BYTES + (texts + output + it.voids.bytes() + size_of_val(&it.blobs[..])) as u64
 }
 
 fn report_bytes(round: &SavedRound) -> u64 {

@@ -19,7 +19,7 @@ use crate::job::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 
 /// The shards whose results also have the job's reports, so that those outlast the loss of etcd. They are spread over
 /// the job, since neighbouring shards share their replicas.
-pub fn shards_with_reports(shards: u32) -> impl Iterator<Item = Shard> {
+pub fn shards_with_reports(shards: u32) -> impl Iterator<Item = Shard> + Clone {
     (0..shards).step_by(shards.div_ceil(16).max(1) as usize)
 }
 

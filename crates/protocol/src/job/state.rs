@@ -6,7 +6,7 @@ use std::time::Duration;
 use seamline_model::{InputError, Round};
 use serde::{Deserialize, Serialize};
 
-use super::ledger::Summary;
+use super::rounds::Summary;
 use crate::api::{JobId, Publication, Recomputed, Sharing, Source};
 use crate::codec::hash64;
 
@@ -82,6 +82,9 @@ pub struct State {
     /// Counts the changes. A copy of the ledger takes any state with a greater one, whole.
     pub revision: u32,
     pub outcome: Outcome,
+    /// An upgrade has failed it, only because the records that it converted had no end. Newer records may have the true one.
+    #[serde(default)]
+    pub is_stranded: bool,
     /// Why lost results of a job that has ended cannot be made again.
     pub unrepeatable: Option<InputError>,
     pub recovered: Option<Recovered>,

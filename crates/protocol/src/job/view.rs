@@ -9,6 +9,7 @@ use seamline_model::Round;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{Address, JobId, JobState, Lease, Member};
+use crate::codec::mix;
 use crate::job::plan::{RunId, SHARDS_MAX, Shard, ShardId};
 
 /// A node's place in [`View::members`].
@@ -17,8 +18,6 @@ pub type Place = u32;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
     pub runner: Option<Place>,
-    /// On distinct machines.
-    pub replicas: Vec<Place>,
     /// No copy reaches the last saved round, so the runner must make the log again.
     pub lost: bool,
 }
@@ -81,6 +80,10 @@ pub struct JobView {
     pub standing: Standing,
     /// By shard; none until the job starts.
     pub slots: Vec<Slot>,
+    /// By shard, who ran it last, as far as this copy of the view has seen. That node may still have its outputs.
+    last_runners: Vec<Option<Place>>,
+    /// By shard, each on distinct core machines. A job in the store has none.
+    pub replicas: Vec<Vec<Place>>,
     /// In the rewound run of an archived job, the report of each round so far.
     pub reports: Vec<String>,
 }
@@ -95,6 +98,13 @@ pub enum Change {
         first: Shard,
         count: u32,
         slot: Slot,
+    },
+    /// The same for their replicas.
+    Replicas {
+        job: JobId,
+        first: Shard,
+        count: u32,
+        replicas: Vec<Place>,
     },
     /// The report of an archived job's next round that was decided again.
     Report(RunId, String),
@@ -125,15 +135,25 @@ impl View {
                     job.standing.clone_from(standing);
                 }
                 _ => {
-                    let job = JobView { standing: standing.clone(), slots: Vec::new(), reports: Vec::new() };
+                    let job = JobView {
+                        standing: standing.clone(),
+                        slots: Vec::new(),
+                        last_runners: Vec::new(),
+                        replicas: Vec::new(),
+                        reports: Vec::new(),
+                    };
                     self.jobs.insert(standing.run.job, job);
                 }
             },
             Change::Slots { job, first, count, slot } => {
-                let end = *first as usize + *count as usize;
-                let Some(job) = self.jobs.get_mut(job).filter(|_| end <= SHARDS_MAX as usize) else { return };
-                job.slots.resize(job.slots.len().max(end), Slot::default());
-                job.slots[*first as usize..end].fill(slot.clone());
+                let Some(job) = self.jobs.get_mut(job) else { return };
+                fill(&mut job.slots, *first, *count, slot);
+                if slot.runner.is_some() {
+                    fill(&mut job.last_runners, *first, *count, &slot.runner);
+                }
+            }
+            Change::Replicas { job, first, count, replicas } => {
+                self.jobs.entry(*job).and_modify(|job| fill(&mut job.replicas, *first, *count, replicas));
             }
             Change::Report(run, report) => {
                 let Some(job) = self.jobs.get_mut(&run.job).filter(|job| job.standing.run == *run) else { return };
@@ -150,12 +170,14 @@ impl View {
     fn drop_member(&mut self, gone: Place) {
         self.members.swap_remove(gone as usize);
         let moved = self.members.len() as Place;
-        for slot in self.jobs.values_mut().flat_map(|job| &mut job.slots) {
-            slot.runner.take_if(|runner| *runner == gone);
-            slot.replicas.retain(|&replica| replica != gone);
-            for place in slot.runner.iter_mut().chain(&mut slot.replicas).filter(|place| **place == moved) {
-                *place = gone;
+        for JobView { slots, replicas, last_runners, .. } in self.jobs.values_mut() {
+            for last in last_runners {
+                *last = last.filter(|&place| place != gone).map(|place| if place == moved { gone } else { place });
             }
+            slots.iter_mut().for_each(|slot| _ = slot.runner.take_if(|runner| *runner == gone));
+            replicas.iter_mut().for_each(|replicas| replicas.retain(|&replica| replica != gone));
+            let places = slots.iter_mut().flat_map(|slot| &mut slot.runner).chain(replicas.iter_mut().flatten());
+            places.filter(|place| **place == moved).for_each(|place| *place = gone);
         }
     }
 
@@ -166,6 +188,7 @@ impl View {
         for (&job, view) in &self.jobs {
             changes.push(Change::Standing(view.standing.clone()));
             changes.extend(slot_changes(job, &[], &view.slots));
+            changes.extend(replica_changes(job, &[], &view.replicas));
             let run = view.standing.run;
             changes.extend(view.reports.iter().map(|report| Change::Report(run, report.clone())));
         }
@@ -177,12 +200,12 @@ impl View {
         self.members.iter().position(|member| member.profile.address == *address).map(|place| place as Place)
     }
 
-    /// Draws a node to pass packets between two others. Both must hear the leader, so now and then it is tried.
+    /// Draws a node to pass packets between two others. Both must hear the `leader`, so it is taken if it is given.
     pub fn relay(&self, ends: [&Address; 2], leader: Option<&Address>, lot: u64) -> Option<Address> {
         let up = self.members.iter().filter(|member| member.up).map(|member| &member.profile.address);
         let others: Vec<&Address> = up.filter(|address| !ends.contains(address)).collect();
-        let drawn = others.get(((lot / 4) as usize).checked_rem(others.len())?).copied();
-        leader.filter(|leader| lot.is_multiple_of(4) && !ends.contains(leader)).or(drawn).cloned()
+        let drawn = others.get((lot as usize).checked_rem(others.len())?).copied();
+        leader.filter(|leader| !ends.contains(leader)).or(drawn).cloned()
     }
 
     pub fn run(&self, run: RunId) -> Option<&JobView> {
@@ -210,23 +233,64 @@ impl View {
         self.members.get(self.slot(id)?.runner? as usize)
     }
 
+    pub fn replica_places(&self, id: ShardId) -> &[Place] {
+        self.run(id.run).and_then(|view| view.replicas.get(id.shard as usize)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn replica_members(&self, id: ShardId) -> impl Iterator<Item = &Member> {
+        self.replica_places(id).iter().filter_map(|&place| self.members.get(place as usize))
+    }
+
+    /// The node that runs a shard or was the last to, if it is still at hand.
+    pub fn last_runner(&self, id: ShardId) -> Option<Place> {
+        let place = (*self.run(id.run)?.last_runners.get(id.shard as usize)?)?;
+        self.members.get(place as usize).is_some_and(|member| member.up && !member.is_leaving).then_some(place)
+    }
+
+    /// The node that reads a shard from the store for all others: its last runner, or else one that is drawn by lot.
+    pub fn reader(&self, id: ShardId, passed_over: usize) -> Option<&Address> {
+        let last_runner = self.last_runner(id).map(|place| &self.members[place as usize]);
+        let first = (mix(id.run.job.0, id.shard.into()) as usize).checked_rem(self.members.len())?;
+        let in_turn = self.members[first..].iter().chain(&self.members[..first]);
+        let able = in_turn.filter(|member| member.up && !member.is_leaving).cycle();
+        last_runner.into_iter().chain(able).nth(passed_over).map(|member| &member.profile.address)
+    }
+
     /// A shard's replicas, `me` first if it is one, and those that stutter last.
     pub fn replicas(&self, id: ShardId, me: &Address) -> Vec<&Address> {
-        let places = self.slot(id).map_or(&[][..], |slot| &slot.replicas);
-        let mut replicas: Vec<_> = places.iter().filter_map(|&place| self.members.get(place as usize)).collect();
+        let mut replicas: Vec<_> = self.replica_members(id).collect();
         replicas.sort_by_key(|member| (member.profile.address != *me, member.stutters));
         replicas.into_iter().map(|member| &member.profile.address).collect()
     }
 }
 
-/// The changes from one list of slots to another, with equal neighbours sharing one.
-pub fn slot_changes(job: JobId, old: &[Slot], new: &[Slot]) -> Vec<Change> {
-    let mut changes = Vec::new();
+/// Gives some consecutive shards a value.
+fn fill<T: Clone + Default>(by_shard: &mut Vec<T>, first: Shard, count: u32, value: &T) {
+    let end = first as usize + count as usize;
+    if end <= SHARDS_MAX as usize {
+        by_shard.resize(by_shard.len().max(end), T::default());
+        by_shard[first as usize..end].fill(value.clone());
+    }
+}
+
+/// Where one list differs from another: the first shard of each stretch of equal values, its length, and the value.
+fn differences<T: Clone + PartialEq>(old: &[T], new: &[T]) -> Vec<(Shard, u32, T)> {
+    let mut stretches: Vec<(Shard, u32, T)> = Vec::new();
     for (shard, new) in (0..).zip(new).filter(|&(shard, new)| old.get(shard as usize) != Some(new)) {
-        match changes.last_mut() {
-            Some(Change::Slots { first, count, slot, .. }) if *first + *count == shard && slot == new => *count += 1,
-            _ => changes.push(Change::Slots { job, first: shard, count: 1, slot: new.clone() }),
+        match stretches.last_mut() {
+            Some((first, count, value)) if *first + *count == shard && value == new => *count += 1,
+            _ => stretches.push((shard, 1, new.clone())),
         }
     }
-    changes
+    stretches
+}
+
+/// The changes from one list of slots to another.
+pub fn slot_changes(job: JobId, old: &[Slot], new: &[Slot]) -> Vec<Change> {
+    differences(old, new).into_iter().map(|(first, count, slot)| Change::Slots { job, first, count, slot }).collect()
+}
+
+pub fn replica_changes(job: JobId, old: &[Vec<Place>], new: &[Vec<Place>]) -> Vec<Change> {
+    let change = |(first, count, replicas)| Change::Replicas { job, first, count, replicas };
+    differences(old, new).into_iter().map(change).collect()
 }

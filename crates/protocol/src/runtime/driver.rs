@@ -1,5 +1,6 @@
 //! What passes between a [`Node`](crate::Node) and the code that drives it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use seamline_model::{InputError, Program};
 
 use crate::api::{Address, ClusterIdentity, JobId, Reply, Request};
 use crate::compute::task::{Finished, Task};
+use crate::job::attestation::{Attestation, Ruling};
 use crate::transport::link::{Outgoing, Packet};
 use crate::transport::message::Lane;
 
@@ -33,6 +35,10 @@ pub enum Input {
     Disk(u64, Result<DiskReply, String>),
     /// The outcome of the [`Output::Etcd`] with this number. After an error a transaction may still take effect.
     Etcd(u64, Result<EtcdReply, String>),
+    /// The outcome of the [`Output::Attest`] with this number. After an error it may still take effect.
+    Ruling(u64, Result<Ruling, String>),
+    /// The outcome of the [`Output::Store`] with this number. After an error a write may still take effect.
+    Store(u64, Result<StoreReply, String>),
     /// The node's disk has this identity now. Until it has one, a node of a cluster takes no part. If it stems from a
     /// recovery, the driver must now run an [importer](crate::ImportRequest), and the node waits for that.
     Identity(ClusterIdentity),
@@ -56,6 +62,7 @@ pub enum Input {
 }
 
 /// Something for the driver to do. None of it may block the node.
+#[allow(clippy::large_enum_variant, reason = "each is started as soon as it is made")]
 pub enum Output {
     /// Send a packet, for the peer's [`Packet::decode`]. It may be lost, delayed, duplicated or overtaken, though
     /// that costs time. The node limits what is in flight, so the driver needs no more than a short queue.
@@ -79,6 +86,12 @@ pub enum Output {
     Disk(u64, DiskOp),
     /// Do this in etcd, and answer with [`Input::Etcd`]. An answer that takes too long is not waited for.
     Etcd(u64, EtcdOp),
+    /// Take [its steps](Attestation::step) in the cluster's store, and answer with [`Input::Ruling`].
+    Attest(u64, Attestation),
+    /// Do this in the cluster's [object store](crate::Config::store), in any order, and answer with [`Input::Store`].
+    Store(u64, StoreOp),
+    /// The store cannot be relied on. End the node at once, and give this reason.
+    UnfitStore(String),
     /// Etcd has another identity than this node. [`ClusterIdentity::meet`] says what to do.
     Met(ClusterIdentity),
     /// The node has too little memory for the records of the cluster's jobs. End it at once, and give this reason.
@@ -127,6 +140,38 @@ pub enum DiskReply {
     Data(Bytes),
     /// The folder is there, and has no such file.
     Missing,
+}
+
+/// An operation on the cluster's folder in an object store. A write is whole, durable and seen by all once it is confirmed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreOp {
+    /// Reads an object, or a part of it: [`StoreReply::Data`], or [`StoreReply::Missing`] if it has no such part.
+    Get(String, Option<Range<u64>>),
+    /// Writes an object of these pieces, in place of any other.
+    Put(String, Vec<Bytes>),
+    /// Writes an object unless there is one, which gives [`StoreReply::Exists`]. That may be this very write, repeated.
+    Create(String, Bytes),
+    /// The paths of all objects under a folder, from there: [`StoreReply::Names`].
+    List(String),
+    /// The names of the folders in a folder: [`StoreReply::Names`].
+    Folders(String),
+    /// Deletes some objects under a folder, if they are there.
+    Delete(String, Vec<String>),
+}
+
+/// What a [`StoreOp`] gave.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoreReply {
+    /// It was done.
+    Done,
+    /// The name is taken.
+    Exists,
+    /// The bytes read.
+    Data(Bytes),
+    /// The store has no such object, or no such bucket.
+    Missing,
+    /// What was listed.
+    Names(Vec<String>),
 }
 
 /// An operation on etcd, as a map whose swaps are linearizable. No leases, watches or revisions are needed.

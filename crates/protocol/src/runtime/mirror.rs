@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use seamline_model::Round;
 
-use crate::api::{JobId, Users, Version};
+use crate::api::{JobId, Users, UsersVersion, Version};
 use crate::codec::tagged::{decode, encode};
 use crate::job::ledger::{Delta, Ledger, Part, PartName};
 use crate::job::watermark::Watermark;
@@ -27,6 +27,8 @@ pub struct Mirror {
     packed: BTreeSet<JobId>,
     durable: BTreeMap<JobId, Version>,
     pub users: Users,
+    /// The latest version of the users that the node has heard of. Its rows may not have come yet.
+    pub latest_users: UsersVersion,
     /// Whether a leader has said, in this life of the node, that these users are the latest.
     pub has_checked_users: bool,
     /// Etcd had reached each of these, and had committed all that the mirror has. There is one, unless some have come from
@@ -116,8 +118,15 @@ impl Mirror {
         }
     }
 
+    pub fn hear_of_users(&mut self, version: UsersVersion) {
+        if version.exceeds(&self.latest_users) {
+            self.latest_users = version;
+        }
+    }
+
     pub fn merge_users(&mut self, storage: &mut Storage, users: &Users) {
         if self.users.merge(users) {
+            self.hear_of_users(self.users.version());
             self.save_users(storage);
         }
     }

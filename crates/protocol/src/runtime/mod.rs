@@ -4,6 +4,8 @@
 //! |---|---|
 //! | [`driver`], [`context`] | The node's inputs and outputs, and its clock |
 //! | [`storage`] | Its disk, as a map of immutable values |
+//! | [`store`] | Its requests to the cluster's object store |
+//! | [`logs`] | What its runners want saved or loaded |
 //! | [`mirror`], [`world`] | Its copy of what etcd has committed, and with the view all that it believes |
 //! | [`decisions`] | The large values that stay out of etcd |
 //! | [`programs`] | The programs that it has opened |
@@ -11,7 +13,9 @@
 pub mod context;
 pub mod decisions;
 pub mod driver;
+pub mod logs;
 pub mod mirror;
 pub mod programs;
 pub mod storage;
+pub mod store;
 pub mod world;

@@ -5,13 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::Round;
 
-use crate::api::{BlobId, ImportStage, JobId};
+use crate::api::{Address, BlobId, ImportStage, JobId};
 use crate::job::footprint::Footprint;
 use crate::job::ledger::Ledger;
-use crate::job::plan::{Plan, RunId};
+use crate::job::plan::{Plan, RunId, ShardId};
 use crate::job::view::{Place, Slot, View};
 use crate::runtime::decisions::Decisions;
 use crate::runtime::mirror::Mirror;
+
+/// A node reads a job of so few shards from the store by itself.
+const SHARDS_READ_HERE: u32 = 16;
 
 #[derive(Default)]
 pub struct World {
@@ -79,7 +82,7 @@ impl World {
     pub fn expected_disk(&self, job: JobId) -> u64 {
         let view = self.view.jobs.get(&job).filter(|_| self.end(job).is_none());
         let Some((view, plan)) = view.zip(self.plan(job)) else { return 0 };
-        let copies = view.slots.iter().filter(|slot| self.is_replica(slot)).map(|_| plan.copy_disk());
+        let copies = view.replicas.iter().flatten().filter(|&&place| Some(place) == self.me).map(|_| plan.copy_disk());
         let spills = view.slots.iter().filter(|slot| self.is_runner(slot)).map(|_| plan.spill_disk());
         copies.chain(spills).fold(plan.ledger_bytes(), u64::saturating_add)
     }
@@ -96,12 +99,31 @@ impl World {
         headers.flat_map(|header| header.submission.blobs.iter().copied())
     }
 
+    /// Whether a job's logs and results are in the object store.
+    pub fn is_in_store(&self, job: JobId) -> bool {
+        self.plan(job).is_some_and(|plan| plan.store.is_some())
+    }
+
+    /// The nodes to ask for what is in a shard's log, best first. Of a job in the store, many nodes would otherwise read
+    /// the same shard, each for a few tiles.
+    pub fn log_servers<'a>(&'a self, of: ShardId, me: &'a Address) -> Vec<&'a Address> {
+        let Some(plan) = self.plan(of.run.job).filter(|plan| plan.store.is_some()) else {
+            return self.view.replicas(of, me);
+        };
+        let mut servers: Vec<&Address> = self.view.reader(of, 0).into_iter().chain([me]).collect();
+        if plan.shards <= SHARDS_READ_HERE && self.view.last_runner(of).is_none() {
+            servers.reverse();
+        }
+        servers.extend(self.view.reader(of, 1));
+        servers
+    }
+
     pub fn is_verified(&self, run: RunId) -> bool {
         self.view.standing(run).is_some_and(|standing| standing.verified)
     }
 
-    pub fn is_replica(&self, slot: &Slot) -> bool {
-        self.me.is_some_and(|me| slot.replicas.contains(&me))
+    pub fn is_replica(&self, of: ShardId) -> bool {
+        self.me.is_some_and(|me| self.view.replica_places(of).contains(&me))
     }
 
     pub fn is_runner(&self, slot: &Slot) -> bool {

@@ -20,8 +20,11 @@ use serde::de::DeserializeOwned;
 use super::sampler::Sampler;
 use crate::codec::{decode, encode, tagged};
 use crate::control::leadership::Leadership;
+use crate::job::attestation::Attested;
+use crate::job::backup::Chunk;
 use crate::job::entry::{Body, Head};
 use crate::job::ledger::{DecisionBody, Delta};
+use crate::job::objects::{Indexed, StoredPage};
 use crate::job::result::ShardResult;
 use crate::job::view::Change;
 use crate::job::watermark::Terms;
@@ -145,6 +148,10 @@ fn all_that_was_stored_in_this_disk_format_is_still_read() {
     kept.check_tagged::<Users>("users");
     kept.check_tagged::<Terms>("terms");
     kept.check_tagged::<Leadership>("leadership");
+    kept.check_tagged::<StoredPage>("page");
+    kept.check_tagged::<Attested>("arbiter");
+    kept.check_tagged::<Chunk>("chunk");
+    kept.check_fixed::<Indexed>("line", encode, decode);
     kept.check_fixed::<(Head, Body)>("entry", encode, decode);
     kept.check_fixed::<Key>(
         "frame",

@@ -1,4 +1,6 @@
 //! What nodes say to each other. Any message may be lost or come twice.
+//!
+//! Whatever tells a node of jobs also names the version of the users at that time, since it may overtake a revocation.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,8 +14,9 @@ use crate::api::{
     Address, BlobId, ImportStage, JobId, Profile, Reply, Request, Uploader, Users, UsersVersion, Version,
 };
 use crate::compute::loan::{Loan, Repayment};
-use crate::job::entry::{Border, Entry, Mark};
+use crate::job::entry::{Border, Entry, Kind, Mark};
 use crate::job::ledger::{DecisionBody, Delta};
+use crate::job::objects::{Indexed, Span};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::result::ShardSet;
 use crate::job::view::Place;
@@ -43,17 +46,17 @@ pub enum Message {
     Report(Box<Report>),
     News(Box<News>),
     /// Parts of a ledger that would hold up a heartbeat if they came with the news, and the session's ticket.
-    Parcel(u64, Watermark, Delta),
+    Parcel(u64, Watermark, UsersVersion, Delta),
     /// The users, for a node that has another version, and the session's ticket.
     Users(u64, Watermark, Users),
     /// A node that has started and finds no leader asks a voter for what its mirror has beyond these versions. The
     /// number is the asker's incarnation.
     WantMirror(u64, Vec<(JobId, Version)>),
     /// Some of that, or nothing once the asker has it all.
-    Mirror(u64, Vec<Watermark>, Vec<Delta>),
+    Mirror(u64, Vec<Watermark>, UsersVersion, Vec<Delta>),
     /// A client's request that only the leader can answer: the leader's term, a number for the request, and the request.
     Ask(u64, u64, Box<Request>),
-    Answer(u64, Box<Reply>),
+    Answer(u64, UsersVersion, Box<Reply>),
 
     /// The borders that changed on a seam in a round; often none.
     Borders(SeamRound, Vec<Border>),
@@ -61,6 +64,21 @@ pub enum Message {
     WantBorders(SeamRound),
     /// A new entry, from its runner to a replica.
     Entry(ShardId, Entry),
+    /// New entries that are in the store, from whoever wrote them to the leader.
+    Stored(RunId, Vec<Indexed>),
+    /// A runner's node asks how far some shards' logs are durable: their replicas, or with a store the leader.
+    Offer(u64, RunId, Vec<Offered>),
+    /// The answer to the offer with this number.
+    Kept(u64, RunId, Vec<(Shard, Reach)>),
+    /// Asks the leader where a shard's log is in the store.
+    WantListing(ShardId),
+    Listing(ShardId, Listing),
+    /// The store lacks this entry of a shard, or without a span its result, or has it damaged.
+    Damaged(ShardId, Option<Span>),
+    /// The leader to any node: fold a log that is in the store, up to a round and into an entry of this kind.
+    Fold(ShardId, Round, Kind),
+    /// The shard's result is in the store.
+    ResultStored(ShardId),
     WantLog(LogRequest),
     Log(LogAnswer),
     /// What a replica has asked for is in a queue already, so it need not ask anybody else.
@@ -91,10 +109,13 @@ pub enum Message {
     Decision(Arc<DecisionBody>, Option<Place>),
     WantDecisions(RunId, Vec<Round>),
 
-    WantLoan(RunId),
+    /// A lender that has refused the receiver has work again.
+    HasWork(RunId),
+    WantLoan(LoanRequest),
     /// `None` if the lender has nothing left to lend.
-    Loan(Option<Loan>),
-    Repayment(Repayment),
+    Loan(RunId, Option<Loan>),
+    /// With the time that it took.
+    Repayment(Repayment, Duration),
 
     /// Keep this blob, and say so once it is on disk. The number tells this request from any other.
     KeepBlob(BlobId, Bytes, Uploader, u64),
@@ -127,6 +148,33 @@ pub struct SeamRound {
     pub of: ShardId,
     pub to: Shard,
     pub round: Round,
+}
+
+/// The rounds of a shard's log that a node still holds, and that should have arrived by now.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offered {
+    pub shard: Shard,
+    pub first: Round,
+    pub end: Round,
+}
+
+/// The first round that a copy of a log lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reach {
+    pub durable: Round,
+    /// With the entries that are being written.
+    pub taken: Round,
+}
+
+/// Where a shard's log is in the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    /// The unbroken log.
+    pub lines: Vec<Indexed>,
+    /// The rounds before this one are known to be those that were saved.
+    pub checked: Round,
+    /// Its job has failed, and the saved rounds cannot be had.
+    pub is_lost: bool,
 }
 
 /// Asks for a shard's log from a round on.
@@ -208,6 +256,19 @@ pub struct SumsRequest {
     pub shards: Vec<Shard>,
 }
 
+/// Asks for tiles to work on. Times are those of the asker as a whole, with all its threads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoanRequest {
+    pub run: RunId,
+    pub threads: u32,
+    /// What loans have lately taken it, in percent of their lenders' guesses.
+    pub slowness_percent: u32,
+    /// The work that it would do first in any case.
+    pub busy: Duration,
+    /// Its own next work for the run beyond the frontier: the round, and the time.
+    pub own_work: Option<(Round, Duration)>,
+}
+
 /// What a node does for a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
@@ -220,6 +281,10 @@ pub enum Role {
 pub enum Absent {
     NotYet,
     Folded,
+    /// They are being read from the store, so nobody else need be asked.
+    Coming,
+    /// The store does not have them, and they cannot be made again.
+    Lost,
 }
 
 /// A node to the leader: its heartbeat, and what has changed since the last report that was acknowledged.
@@ -243,6 +308,8 @@ pub struct Report {
     pub decisions: Vec<(RunId, Range<Round>)>,
     pub loads: Vec<(RunId, Load)>,
     pub appetite: Appetite,
+    /// Whether clients have lately asked it anything, so that it wants all news at once.
+    pub has_clients: bool,
     pub input_errors: Vec<(JobId, InputError)>,
     /// The shards in which it met those errors, as far as it did so in a tile's turn.
     pub failed_shards: Vec<ShardId>,
@@ -286,6 +353,8 @@ pub struct CopyReport {
     pub folded: Round,
     /// Every round before this one is durable.
     pub next: Round,
+    /// The length of its entries.
+    pub bytes: u64,
     /// The marks are those of the rounds from this one on: the first, unless it was reported before, and each change.
     pub from: Round,
     pub marks: Vec<(Round, Mark)>,
@@ -300,8 +369,18 @@ pub struct Load {
     pub frontier: Round,
     /// The tiles that have done that round.
     pub tiles_done: u32,
-    /// The time for those that have not, and could be lent.
+    /// The time for the tiles that it could lend, and whether they are of a later round.
     pub backlog: Duration,
+    pub is_ahead: bool,
+    /// One thread's time for all its tiles that wait.
+    pub work: Duration,
+    /// The same for those of the frontier round, unless it has shards that are only starting on that.
+    pub frontier_work: Duration,
+    pub is_starting: bool,
+    /// Some of those have only just come, and wait for their logs.
+    pub is_loading: bool,
+    /// The shards that will wait longest for their turn in it, each with its part of that time, the last last.
+    pub unbegun: Vec<(Shard, Duration)>,
     /// The time that a whole round has lately taken.
     pub pace: Duration,
     /// The time for one tile that is awake, if known.
@@ -324,14 +403,14 @@ pub struct Spare {
 }
 
 /// How much a node wants to help another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Appetite {
     /// It has work of a frontier round, its own or borrowed.
     #[default]
     None,
     /// It has only work that is ahead.
     Ahead,
-    /// It has nothing to do.
+    /// It has nothing to do, or soon will.
     Idle,
 }
 
@@ -355,6 +434,8 @@ pub struct News {
     pub view: Option<ViewNews>,
     /// The leader's time of day.
     pub wall: std::time::Duration,
+    /// How many nodes share the leader's time: the core nodes, and the workers that have lately had news for it.
+    pub crowd: u32,
     /// A node that could use help.
     pub lender: Option<(RunId, Place)>,
     /// Copies that are no longer needed.
@@ -404,6 +485,10 @@ pub enum Subject {
     KeepBlob(BlobId),
     Blob(BlobId),
     DeclineBlobs,
+    Stored(RunId, Option<(Shard, Round)>),
+    Offer(RunId),
+    Kept(RunId),
+    Listing(ShardId),
     Other,
 }
 
@@ -425,6 +510,8 @@ impl Message {
             self,
             WantBorders(_)
                 | WantLog(_)
+                | Offer(..)
+                | WantListing(_)
                 | WantOutputs(_)
                 | WantReports(_)
                 | WantResult(_)
@@ -448,7 +535,7 @@ impl Message {
             Message::Subtotal(sums) => Subject::Subtotal(sums.run, sums.round),
             Message::Decision(body, _) => Subject::Decision(body.run, body.round),
             Message::Ask(_, id, _) => Subject::Request(*id, 0),
-            Message::Answer(id, _) | Message::Located(id, _) => Subject::Reply(*id, 0),
+            Message::Answer(id, ..) | Message::Located(id, _) => Subject::Reply(*id, 0),
             Message::WantOutputs(request) => Subject::Request(request.id, request.of.shard),
             Message::Outputs(id, shard, _) => Subject::Reply(*id, *shard),
             Message::Borders(seam, _) => Subject::Borders(*seam),
@@ -456,13 +543,17 @@ impl Message {
                 Subject::Log(LogRequest { of: *of, from: entry.head.round, asker: Role::Replica })
             }
             Message::Log(answer) => Subject::Log(answer.request),
-            Message::Loan(Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
-            Message::Repayment(paid) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
+            Message::Loan(_, Some(loan)) => Subject::Loan(loan.of, loan.round, loan.first_tile()),
+            Message::Repayment(paid, _) => Subject::Loan(paid.of, paid.round, paid.first_tile()),
             Message::CopyResults(run, _) => Subject::CopyResults(*run),
             Message::Result(of, _) => Subject::Result(*of),
             Message::KeepBlob(id, ..) => Subject::KeepBlob(*id),
             Message::Blob(id, _) => Subject::Blob(*id),
             Message::DeclineBlobs(_) => Subject::DeclineBlobs,
+            Message::Stored(run, lines) => Subject::Stored(*run, lines.first().map(|it| (it.shard, it.head.round))),
+            Message::Offer(_, run, _) => Subject::Offer(*run),
+            Message::Kept(_, run, _) => Subject::Kept(*run),
+            Message::Listing(of, _) => Subject::Listing(*of),
             _ => Subject::Other,
         }
     }
@@ -473,7 +564,7 @@ impl Message {
             Message::Borders(seam, _) | Message::WantBorders(seam) => seam.of,
             Message::Entry(of, _) | Message::Result(of, _) => *of,
             Message::WantLog(request) | Message::Log(LogAnswer { request, .. }) => request.of,
-            Message::Loan(Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }) => *of,
+            Message::Loan(_, Some(Loan { of, .. })) | Message::Repayment(Repayment { of, .. }, _) => *of,
             Message::Sums(Sums { run, .. }) | Message::WantSums(SumsRequest { run, .. }) => return Some(run.job),
             Message::Subtotal(sums) => return Some(sums.run.job),
             Message::Decision(body, _) => return Some(body.run.job),

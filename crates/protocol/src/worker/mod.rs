@@ -5,9 +5,10 @@
 //! | `runner`, `seams`, `tiles` | One shard: its round, the borders that it exchanges, and its tiles |
 //! | `run` | All of a job's shards on this node, in the order of their urgency |
 //! | `schedule`, `turns` | Which shard gets a thread, and how memory is divided |
-//! | `spilling` | Moving tiles, entries and borders to the disk when memory is short |
-//! | `lending`, `helper`, `timesheet` | Working for other nodes, and the times by which the leader evens out the work |
-//! | `sums`, `progress` | What the leader and the live page are told |
+//! | `spilling` | Moving tiles and borders to the disk when memory is short |
+//! | `lending`, `helper`, `territory`, `takers` | Running tiles on whichever node is free, in compact batches |
+//! | `speed`, `timesheet` | What work takes here, and the times by which the leader moves shards |
+//! | `sums`, `progress`, `tally` | What the leader, the live page and the log are told |
 
 mod helper;
 mod lending;
@@ -16,8 +17,12 @@ mod run;
 mod runner;
 mod schedule;
 mod seams;
+mod speed;
 mod spilling;
 mod sums;
+mod takers;
+mod tally;
+mod territory;
 mod tiles;
 mod timesheet;
 mod turns;
@@ -32,33 +37,36 @@ use helper::Helper;
 use run::Run;
 use runner::Runner;
 use spilling::{Move, Spilled};
+use tally::Tallies;
 pub use tiles::SPILL_PREFIX;
 use turns::Turns;
 
 use crate::api::{Address, JobId};
 use crate::compute::task::{Finished, Outcome};
-use crate::job::entry::Border;
+use crate::job::entry::{Border, Draft, Entry};
 use crate::job::ledger::{Header, Ledger};
 use crate::job::plan::{RunId, Shard, ShardId};
 use crate::job::tree::Tree;
 use crate::runtime::context::Context;
 use crate::runtime::programs::Programs;
 use crate::runtime::world::World;
-use crate::transport::message::{Load, LogAnswer, LogRequest, Message, SeamRound};
+use crate::transport::message::{Appetite, Load, SeamRound};
 
 /// A task that is with the driver.
 struct RunningTask {
     of: ShardId,
     owner: Owner,
     started: Duration,
+    expected: Duration,
     is_replay: bool,
 }
 
 impl RunningTask {
-    fn retried_job(&self) -> Option<&Arc<Header>> {
+    /// Its job, unless that is one of our runners'.
+    fn foreign_job(&self) -> Option<&Arc<Header>> {
         match &self.owner {
-            Owner::Retry(header, _) => Some(header),
-            Owner::Runner(_) | Owner::Lender(_) => None,
+            Owner::Retry(header, _) | Owner::Lender(_, header) => Some(header),
+            Owner::Runner(_) => None,
         }
     }
 }
@@ -66,7 +74,7 @@ impl RunningTask {
 enum Owner {
     /// One of our runners, in this life.
     Runner(u64),
-    Lender(Address),
+    Lender(Address, Arc<Header>),
     /// Nobody wants the result. The task shows whether this program can read a job's input.
     Retry(Arc<Header>, Arc<dyn Program>),
 }
@@ -77,8 +85,11 @@ pub struct Worker {
     tasks: BTreeMap<u64, RunningTask>,
     helper: Helper,
     turns: Turns,
-    /// The last budget's share for decoded input.
+    tallies: Tallies,
+    /// What the last budget has for decoded input, for tiles, and of threads.
     cache_bytes: u64,
+    room: u64,
+    threads_max: usize,
     /// The shards whose tiles are on their way to or from the disk, by operation.
     moving: BTreeMap<u64, (ShardId, Move)>,
     /// Other nodes' requests for things that are spilled.
@@ -89,7 +100,9 @@ pub struct Worker {
     spill_error: Option<(String, Duration)>,
     /// A spill that the disk had no room for: its job, and its length.
     pub refused_spill: Option<(JobId, u64)>,
-    was_behind: bool,
+    /// What the leader was last told.
+    reported_backlog: Duration,
+    reported_appetite: Appetite,
     /// Whether the leader would want to hear of our load.
     pub changed: bool,
 }
@@ -103,10 +116,15 @@ impl Worker {
         self.run(id.run)?.with(id.shard, action)
     }
 
-    fn restart(&mut self, cx: &mut Context, world: &World, id: ShardId) {
-        if let Some(run) = self.run(id.run) {
+    /// Starts a shard again from its log, if this node runs it.
+    pub fn restart(&mut self, cx: &mut Context, world: &World, id: ShardId) {
+        if let Some(run) = self.run(id.run).filter(|run| run.runner(id.shard).is_some()) {
             run.start(cx, world, id.shard);
         }
+    }
+
+    pub fn jobs_of_tasks(&self) -> impl Iterator<Item = JobId> {
+        self.tasks.values().map(|task| task.of.run.job)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -121,9 +139,14 @@ impl Worker {
         self.spill_error.as_ref().map(|(error, _)| error)
     }
 
-    /// The bytes of tiles, borders and entries that are in memory and not out in tasks.
+    /// The bytes of tiles, borders and logs that are in memory and not out in tasks.
     pub fn bytes(&self) -> u64 {
         self.runs.values().map(|run| run.tile_bytes + run.kept_bytes).sum()
+    }
+
+    /// The memory that no job has a use for just now.
+    pub fn spare_memory(&self) -> u64 {
+        self.room.saturating_sub(self.bytes())
     }
 
     /// Follows a change in a job's slots, frontier or ledger.
@@ -145,11 +168,9 @@ impl Worker {
         }
         self.runs.retain(|_, run| run.shard_count() > 0);
         let (Some(id), Some(header)) = (id, ledger.and_then(|ledger| ledger.header.as_ref())) else { return };
-        for shard in (0..header.plan.shards).filter(|&shard| is_mine(shard)) {
-            let run = self.runs.entry(job).or_insert_with(|| Run::new(id, header.clone()));
-            if run.runner(shard).is_none() {
-                run.start(cx, world, shard);
-            }
+        let mine: Vec<Shard> = (0..header.plan.shards).filter(|&shard| is_mine(shard)).collect();
+        if !mine.is_empty() {
+            self.runs.entry(job).or_insert_with(|| Run::new(cx, id, header.clone())).take_on(cx, world, mine);
         }
         if let Some(run) = self.runs.get_mut(&job).filter(|_| header.plan.has_sums()) {
             run.tree = Some(Tree::new(slots.iter().filter_map(|slot| slot.runner), cx.config.fan_out));
@@ -172,36 +193,35 @@ impl Worker {
         self.with(seam.of, |runner| runner.seams.repeat(cx, asker, seam.of, seam.to, seam.round));
     }
 
-    /// Answers a replica. A runner that has dropped what is needed starts again.
-    pub fn want_log(&mut self, cx: &mut Context, world: &World, replica: &Address, request: LogRequest) {
-        if let Some(round) = self.with(request.of, |runner| runner.spilled_entry(request.from)).flatten() {
-            self.serve_spilled(replica.clone(), request.of, Spilled::Entry(round));
-        } else if self.with(request.of, |runner| runner.give_log(cx, world, replica, request)) == Some(false) {
-            self.restart(cx, world, request.of);
-        }
-    }
-
-    pub fn take_log(&mut self, cx: &mut Context, world: &World, replica: Address, answer: LogAnswer) {
-        self.with(answer.request.of, |runner| runner.take_log(cx, world, replica, answer));
+    /// Takes the log that a runner has asked for.
+    pub fn log_loaded(&mut self, of: ShardId, log: Vec<Entry>, draft: Option<Draft>) {
+        self.with(of, |runner| runner.take_log(log, draft));
     }
 
     pub fn finished(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, finished: Finished) {
         let Some(RunningTask { of, owner, started, .. }) = self.tasks.remove(&finished.id) else { return };
         let took = cx.since(started);
+        if let Ok(outcome) = &finished.outcome {
+            let is_borrowed = matches!(owner, Owner::Lender(..));
+            self.tallies.note_task((cx, world), of.run.job, (outcome, took), is_borrowed, self.bytes());
+        }
         let failed_turn = finished.failed_turn.map(|turn| (of, turn));
         let (life, outcome) = match (owner, finished.outcome) {
             (Owner::Retry(_, program), outcome) => return programs.retried(cx, of.run.job, outcome.map(|_| program)),
-            (Owner::Lender(lender), Ok(Outcome::Advanced(paid, _))) => {
-                return cx.send(&lender, Message::Repayment(paid));
+            (Owner::Lender(lender, _), Ok(Outcome::Advanced(paid))) => {
+                if let Some(run) = self.runs.get(&of.run.job) {
+                    self.turns.charge(run.contender(cx.config.profile.threads), took);
+                }
+                return self.helper.repay(cx, &lender, paid, took);
             }
-            (Owner::Lender(_), Err(error)) => return programs.fail(cx, of.run.job, error, failed_turn),
-            (Owner::Lender(_), Ok(_)) => return,
+            (Owner::Lender(..), Err(error)) => return programs.fail(cx, of.run.job, error, failed_turn),
+            (Owner::Lender(..), Ok(_)) => return,
             (Owner::Runner(life), outcome) => (life, outcome),
         };
         let Some(run) = self.runs.get_mut(&of.run.job).filter(|run| run.id == of.run) else { return };
         self.turns.charge(run.contender(cx.config.profile.threads), took);
         run.served += took;
-        if let Ok(Outcome::Advanced(paid, _)) = &outcome {
+        if let Ok(Outcome::Advanced(paid)) = &outcome {
             run.note_speed(took, paid);
         }
         match outcome {
@@ -216,9 +236,11 @@ impl Worker {
 
     pub fn tick(&mut self, cx: &mut Context, world: &World) {
         self.helper.tick(cx);
+        self.tallies.log_ended(cx, world);
         self.turns.keep(|job| self.runs.contains_key(job));
         self.spill_error.take_if(|(_, when)| cx.since(*when) > cx.config.failure_timeout);
         for run in self.runs.values_mut() {
+            run.review_loans(cx, world);
             for shard in run.shards() {
                 if run.with(shard, |runner| runner.tick(cx, world)) == Some(false) {
                     run.start(cx, world, shard);
@@ -227,13 +249,19 @@ impl Worker {
         }
     }
 
-    pub fn loads(&mut self, cx: &Context, world: &World) -> Vec<(RunId, Load)> {
-        let threads = self.budget(cx).threads_max as u32;
+    /// What the leader is to be told.
+    pub fn loads(&mut self, cx: &Context, world: &World) -> (Vec<(RunId, Load)>, Appetite) {
+        let (threads, memory_is_short) = (self.budget(cx).threads_max as u32, self.memory_is_short());
         let ages = self.tasks.values().filter(|task| !task.is_replay).map(|task| cx.since(task.started));
         let task_age = ages.max().unwrap_or_default();
         let load = |run: &mut Run| {
-            Some((run.id, Load { task_age, ..run.load(cx, world.view.standing(run.id)?.frontier, threads) }))
+            let (frontier, horizon) =
+                (world.view.standing(run.id)?.frontier, schedule::horizon(cx, world, run, memory_is_short));
+            Some((run.id, Load { task_age, ..run.load(cx, frontier, horizon, threads) }))
         };
-        self.runs.values_mut().filter_map(load).collect()
+        let loads: Vec<_> = self.runs.values_mut().filter_map(load).collect();
+        self.reported_backlog = loads.iter().map(|(_, load)| load.backlog).max().unwrap_or_default();
+        self.reported_appetite = self.appetite(cx, world);
+        (loads, self.reported_appetite)
     }
 }

@@ -6,7 +6,6 @@ use seamline_model::Round;
 
 use super::Worker;
 use super::run::Run;
-use super::runner::NextStep;
 use crate::api::{JobId, TileProgress};
 use crate::runtime::world::World;
 
@@ -23,7 +22,7 @@ fn progress_in(run: &Run, round: Round) -> TileProgress {
         let (left, _) = runner.tiles_left(round);
         let first_left = tiles.end - left;
         add(&mut progress.done, tiles.start..first_left);
-        if runner.tasks > 0 || runner.next_step() == Some(NextStep::Continue) {
+        if runner.is_busy() {
             add(&mut progress.working, first_left..tiles.end);
         }
     }

@@ -1,13 +1,16 @@
 //! The shards of one job that a node runs: which is most urgent, how much memory they hold, how long they will take.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seamline_model::{Round, TileId};
+use seamline_model::Round;
 
-use super::runner::{NextStep, Runner};
+use super::runner::{NextStep, Queue, Runner};
 use super::seams::Crossing;
+use super::speed::Speed;
+use super::takers::{Borrowers, Territories};
 use crate::api::Address;
 use crate::compute::loan::Repayment;
 use crate::job::ledger::Header;
@@ -17,9 +20,10 @@ use crate::runtime::context::Context;
 use crate::runtime::world::World;
 use crate::transport::message::{Load, Spare, Sums};
 
-/// A task stops taking further tiles after about this long.
-const TASK_TIME: Duration = Duration::from_millis(25);
 const SPARE_SHARDS: usize = 8;
+const UNBEGUN_SHARDS_MAX: usize = 256;
+/// The leader may go by a report that is about so old.
+const REPORT_AGE: Duration = Duration::from_millis(1300);
 /// A load is measured again only after this long for each shard, which is about a hundred times what measuring takes.
 const LOAD_KEPT_PER_SHARD: Duration = Duration::from_micros(30);
 
@@ -45,36 +49,34 @@ impl Account {
             kept_bytes: runner.kept_bytes(),
         }
     }
-    /// A restore goes first however far its log reaches: until it is done, no neighbour gets the frontier's borders.
-    fn place_in_line(&self, shard: Shard) -> Option<(Round, NextStep, Shard)> {
-        self.next_step.map(|next_step| (if next_step == NextStep::Restore { 0 } else { self.next }, next_step, shard))
-    }
-}
-
-/// Recent advancing: its seconds, the tiles asked and those awake. Older tasks count for less and less.
-#[derive(Clone, Copy, Default)]
-struct Speed {
-    seconds: f64,
-    asked: f64,
-    awake: f64,
-    /// The bytes of the states that came of all advancing so far, and its seconds.
-    all_state_bytes: f64,
-    all_seconds: f64,
-}
-
-/// How many tiles make a task: of all that are asked, and of those that turn out to be awake.
-#[derive(Clone, Copy)]
-pub struct TaskLimits {
-    pub asked: usize,
-    pub awake: usize,
 }
 
 pub struct Run {
     pub id: RunId,
     pub header: Arc<Header>,
     runners: BTreeMap<Shard, (Runner, Account)>,
-    /// The shards that have a step to take. The oldest round comes first, so that work done ahead never holds up the frontier.
-    pub ready: BTreeSet<(Round, NextStep, Shard)>,
+    /// The shards that have a step to take: a round to begin, tiles to advance, a quiet round to seal, or any other. The oldest round comes
+    /// first, so that work done ahead never holds up the frontier.
+    pub resting: BTreeSet<(Round, Shard)>,
+    pub queued: BTreeSet<(Round, Shard)>,
+    pub quiet: BTreeSet<(Round, Shard)>,
+    pub chores: BTreeSet<(Round, NextStep, Shard)>,
+    /// The shards that came while it had others to work on, and whose turn is after theirs.
+    pub later: BTreeSet<Shard>,
+    /// See [`Program::likely_end`](seamline_model::Program::likely_end).
+    pub likely_end: Option<Round>,
+    pub territories: Territories,
+    pub borrowers: Borrowers,
+    /// A shard that would have been lent, were it not spilled.
+    pub wanted_by_helper: Option<Shard>,
+    /// The shard that is being read back for the next task, and so must not be spilled before that.
+    pub recalled: Option<Shard>,
+    /// The frontier and the horizon when helpers were last offered work, unless more has been queued since.
+    pub last_offer: Option<(Round, Round)>,
+    pub next_offer: Duration,
+    pub loan_bytes_per_second: u64,
+    /// About what a tile keeps after round 1.
+    pub first_state_bytes: u64,
     /// Every shard, by the round that it is on.
     rounds: BTreeSet<(Round, Shard)>,
     /// The shards whose tiles are in memory.
@@ -85,6 +87,8 @@ pub struct Run {
     /// Spilled borders that a node wants to be told again, until the worker takes note.
     pub owed_borders: Vec<(Shard, Address, Crossing)>,
     pub tile_bytes: u64,
+    /// The most that any one shard has had of those.
+    pub largest_shard: u64,
     pub kept_bytes: u64,
     /// The sums of the rounds before this one have been sent up the tree.
     pub offered: Round,
@@ -101,18 +105,32 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(id: RunId, header: Arc<Header>) -> Run {
+    pub fn new(cx: &Context, id: RunId, header: Arc<Header>) -> Run {
         Run {
             id,
             header,
             runners: BTreeMap::new(),
-            ready: BTreeSet::new(),
+            resting: BTreeSet::new(),
+            queued: BTreeSet::new(),
+            quiet: BTreeSet::new(),
+            chores: BTreeSet::new(),
+            later: BTreeSet::new(),
+            likely_end: None,
+            territories: Territories::default(),
+            borrowers: Borrowers::default(),
+            wanted_by_helper: None,
+            recalled: None,
+            last_offer: None,
+            next_offer: Duration::ZERO,
+            loan_bytes_per_second: cx.config.loan_bytes_per_second,
+            first_state_bytes: 0,
             rounds: BTreeSet::new(),
             resident: BTreeSet::new(),
             waiting: BTreeSet::new(),
             loading: 0,
             owed_borders: Vec::new(),
             tile_bytes: 0,
+            largest_shard: 0,
             kept_bytes: 0,
             offered: 0,
             tree: None,
@@ -136,11 +154,25 @@ impl Run {
         self.rounds.first().map(|&(round, _)| round)
     }
 
-    /// The first tile of the shard that is the next to begin a round.
-    pub fn next_to_begin(&self, round: Round) -> Option<TileId> {
-        let &(.., shard) =
-            self.ready.range((round, NextStep::Begin, 0)..=(round, NextStep::Begin, Shard::MAX)).next()?;
-        Some(TileId(self.header.plan.tiles(shard).start))
+    /// The shards that this node's next tasks will be on, in order.
+    pub fn next_in_line(&self) -> impl Iterator<Item = Shard> {
+        let own = self.queued.first().into_iter().flat_map(|&(round, _)| self.territory(round, None));
+        let others = self.chores.iter().map(|&(.., shard)| shard).chain(own.map(|stretch| stretch.shard));
+        self.recalled.into_iter().chain(others.filter(|&shard| Some(shard) != self.recalled))
+    }
+
+    /// How far a shard has outgrown what it is counted for.
+    pub fn excess(&self) -> u64 {
+        self.header.plan.allowance.map_or(0, |allowance| self.largest_shard.saturating_sub(allowance))
+    }
+
+    pub fn tile_bytes_of(&self, shard: Shard) -> u64 {
+        self.runners.get(&shard).map_or(0, |(_, account)| account.tile_bytes)
+    }
+
+    /// For changes that leave its tiles waiting as they were.
+    pub fn queue_mut(&mut self, shard: Shard) -> Option<&mut Queue> {
+        self.runners.get_mut(&shard)?.0.queue_mut()
     }
 
     pub fn runners(&self) -> impl Iterator<Item = (Shard, &Runner)> {
@@ -162,6 +194,10 @@ impl Run {
         let new = Account::of(runner, if same_tiles { account.tile_bytes } else { runner.tiles.bytes() });
         let old = std::mem::replace(account, new);
         if old != new {
+            if new.next_step == Some(NextStep::Continue) && old.next_step != new.next_step {
+                self.last_offer = None;
+                self.last_load = None;
+            }
             self.unindex(shard, &old);
             self.index(shard, &new);
         }
@@ -169,9 +205,15 @@ impl Run {
     }
 
     fn index(&mut self, shard: Shard, account: &Account) {
-        if let Some(place) = account.place_in_line(shard) {
-            self.ready.insert(place);
-        }
+        match account.next_step {
+            Some(NextStep::Begin) => self.resting.insert((account.next, shard)),
+            Some(NextStep::SealQuietly) => self.quiet.insert((account.next, shard)),
+            Some(NextStep::Continue) => self.queued.insert((account.next, shard)),
+            // However far its log reaches: until it is restored, no neighbour gets the frontier's borders.
+            Some(NextStep::Restore) => self.chores.insert((0, NextStep::Restore, shard)),
+            Some(step) => self.chores.insert((account.next, step, shard)),
+            None => false,
+        };
         self.rounds.insert((account.next, shard));
         if account.tile_bytes > 0 {
             self.resident.insert((account.next, shard));
@@ -181,19 +223,37 @@ impl Run {
         }
         self.loading += u64::from(account.is_loading);
         self.tile_bytes += account.tile_bytes;
+        self.largest_shard = self.largest_shard.max(account.tile_bytes);
         self.kept_bytes += account.kept_bytes;
     }
 
     fn unindex(&mut self, shard: Shard, account: &Account) {
-        if let Some(place) = account.place_in_line(shard) {
-            self.ready.remove(&place);
-        }
+        match account.next_step {
+            Some(NextStep::Begin) => self.resting.remove(&(account.next, shard)),
+            Some(NextStep::SealQuietly) => self.quiet.remove(&(account.next, shard)),
+            Some(NextStep::Continue) => self.queued.remove(&(account.next, shard)),
+            Some(NextStep::Restore) => self.chores.remove(&(0, NextStep::Restore, shard)),
+            Some(step) => self.chores.remove(&(account.next, step, shard)),
+            None => false,
+        };
         self.rounds.remove(&(account.next, shard));
         self.resident.remove(&(account.next, shard));
         self.waiting.remove(&shard);
         self.loading -= u64::from(account.is_loading);
         self.tile_bytes -= account.tile_bytes;
         self.kept_bytes -= account.kept_bytes;
+    }
+
+    /// Starts those of some shards that it does not run yet.
+    pub fn take_on(&mut self, cx: &mut Context, world: &World, mut shards: Vec<Shard>) {
+        shards.retain(|shard| !self.runners.contains_key(shard));
+        if !shards.is_empty() && self.queued.iter().all(|(_, shard)| self.later.contains(shard)) {
+            self.later.clear();
+        }
+        for shard in shards {
+            self.later.extend((!self.queued.is_empty()).then_some(shard));
+            self.start(cx, world, shard);
+        }
     }
 
     /// Starts a shard from its log, whatever the node had of it.
@@ -206,12 +266,20 @@ impl Run {
     }
 
     /// Lets as many shards load their logs as would fit in some memory, and one in any case.
-    pub fn load_logs(&mut self, cx: &mut Context, world: &World, memory: u64) {
-        let most = (memory / self.header.plan.for_worst_data().copy_disk().max(1)).max(1);
+    pub fn load_logs(&mut self, cx: &mut Context, memory: u64) {
+        let most = (memory
+            / self
+                .header
+                .plan
+                .for_worst_data()
+                .copy_bytes()
+                .min(self.header.plan.allowance.unwrap_or(u64::MAX))
+                .max(1))
+        .max(1);
         while self.loading < most
             && let Some(&shard) = self.waiting.first()
         {
-            self.with(shard, |runner| runner.begin_loading(cx, world));
+            self.with(shard, |runner| runner.begin_loading(cx));
         }
     }
 
@@ -224,73 +292,85 @@ impl Run {
     }
 
     pub fn note_speed(&mut self, took: Duration, paid: &Repayment) {
-        let speed = &mut self.speeds[paid.round.min(2) as usize];
-        let state_bytes: usize =
-            paid.steps.iter().filter_map(|(_, step)| step.as_ref()).map(|step| step.state.len()).sum();
-        speed.all_state_bytes += state_bytes as f64;
-        speed.all_seconds += took.as_secs_f64();
-        let keep = 7.0 / 8.0;
-        speed.seconds = speed.seconds * keep + took.as_secs_f64();
-        speed.asked = speed.asked * keep + paid.steps.len() as f64;
-        speed.awake = speed.awake * keep + paid.steps.iter().filter(|(_, step)| step.is_some()).count() as f64;
+        self.speeds[paid.round.min(2) as usize].note(took, paid);
+        for step in paid.steps.iter().filter_map(|(_, step)| step.as_ref()).filter(|_| paid.round == 1) {
+            self.first_state_bytes = (7 * self.first_state_bytes + step.state.len() as u64) / 8;
+        }
     }
 
-    /// The speed in a round, or failing that in the one before.
-    fn speed(&self, round: Round) -> Option<&Speed> {
-        self.speeds[..=round.min(2) as usize].iter().rev().find(|speed| speed.asked > 0.0)
+    /// The speed in a round. Until the later rounds have their own, they go by that of round 1.
+    pub fn speed(&self, round: Round) -> Speed {
+        let own = self.speeds[round.min(2) as usize];
+        if round > 1 && !own.is_known() { self.speeds[1] } else { own }
     }
 
-    /// The time that asking a tile takes, on average.
-    pub fn ask_time(&self, round: Round) -> Duration {
-        Duration::from_secs_f64(self.speed(round).map_or(0.0, |speed| speed.seconds / speed.asked))
-    }
-
-    pub fn limits(&self, round: Round) -> TaskLimits {
-        let speed = self.speeds[round.min(2) as usize];
-        let within = |tiles: f64| ((TASK_TIME.as_secs_f64() * tiles / speed.seconds.max(1e-6)) as usize).max(1);
-        TaskLimits { asked: within(speed.asked), awake: within(speed.awake) }
-    }
-
-    /// Whether it has tiles of the frontier round, or an earlier one, that could be worked on now.
-    pub fn is_behind(&self, frontier: Round) -> bool {
-        self.ready.iter().take_while(|next_step| next_step.0 <= frontier).any(|next_step| next_step.1 != NextStep::Seal)
+    /// One thread's time for the tiles that wait in some rounds. It is counted only until it is `enough`.
+    pub fn time_for(&self, rounds: Range<Round>, enough: Duration) -> Duration {
+        let mut time = Duration::ZERO;
+        for &(round, shard) in self.queued.range((rounds.start, 0)..(rounds.end, 0)) {
+            time += self.speed(round).time(self.runner(shard).and_then(Runner::queue).map_or(0, Queue::cost));
+            if time >= enough {
+                break;
+            }
+        }
+        time
     }
 
     /// Every report has this, and a small job beside a huge one makes many reports.
-    pub fn load(&mut self, cx: &Context, frontier: Round, threads: u32) -> Load {
+    pub fn load(&mut self, cx: &Context, frontier: Round, horizon: Round, threads: u32) -> Load {
         let kept = (LOAD_KEPT_PER_SHARD * self.runners.len() as u32).min(cx.config.heartbeat / 2);
         match &self.last_load {
             Some((load, when)) if load.frontier == frontier && cx.since(*when) < kept => load.clone(),
             _ => {
-                let load = self.measure_load(cx, frontier, threads);
+                let load = self.measure_load(frontier, horizon, threads);
                 self.last_load = Some((load.clone(), cx.now));
                 load
             }
         }
     }
 
-    fn measure_load(&self, cx: &Context, frontier: Round, threads: u32) -> Load {
+    /// Notes the work that is left of the frontier round, and which of it another node could take over.
+    fn measure_frontier(&self, load: &mut Load, threads: u32) {
+        load.is_loading = self.loading > 0;
+        let (round, speed) = (load.frontier, self.speed(load.frontier));
+        let mut shards: Vec<Shard> = self.queued.range((round, 0)..=(round, Shard::MAX)).map(|it| it.1).collect();
+        shards.sort_by_key(|shard| self.later.contains(shard));
+        for (shard, runner) in shards.into_iter().filter_map(|shard| Some((shard, self.runner(shard)?))) {
+            let Some(queue) = runner.queue() else { continue };
+            let time = speed.forecast(queue.cost());
+            let is_worth_moving = !runner.is_steady() && time > runner.replay() && self.is_worth_sending(shard, time);
+            if !queue.is_begun && load.frontier_work > REPORT_AGE * threads && is_worth_moving {
+                load.unbegun.push((shard, time));
+            }
+            load.frontier_work += time;
+        }
+        load.unbegun.drain(..load.unbegun.len().saturating_sub(UNBEGUN_SHARDS_MAX));
+    }
+
+    /// Whether all a shard's tiles are quicker to send than some work on them is to do.
+    fn is_worth_sending(&self, shard: Shard, time: Duration) -> bool {
+        let bytes = self.tile_bytes_of(shard).max(self.runner(shard).map_or(0, |it| it.tiles.spilled_bytes()));
+        (bytes as f64) < time.as_secs_f64() * self.loan_bytes_per_second as f64
+    }
+
+    fn measure_load(&self, frontier: Round, horizon: Round, threads: u32) -> Load {
         let paces: Vec<Duration> = self.runners.values().filter_map(|(runner, _)| runner.pace()).collect();
         let usual_pace = paces.iter().sum::<Duration>() / paces.len().max(1) as u32;
-        let busy = self.speed(frontier).filter(|speed| speed.awake >= 1.0);
-        let tile_time = busy.map(|speed| Duration::from_secs_f64(speed.seconds / speed.awake) / threads);
-        // In round 1 a tile is lent without a state, and may come back with a dense one.
-        let rate_max = cx.config.loan_bytes_per_second as f64;
-        let returns_much = frontier == 1 && self.speeds[1].all_state_bytes > self.speeds[1].all_seconds * rate_max;
-        let ask_time = self.ask_time(frontier);
-        let mut load = Load { frontier, tile_time, ..Load::default() };
-        for (&shard, (runner, account)) in &self.runners {
+        let tile_time = self.speed(frontier).tile_time().map(|time| time / threads);
+        let (round, backlog) = self.backlog(frontier, horizon).unwrap_or_default();
+        let mut load =
+            Load { frontier, tile_time, backlog: backlog / threads, is_ahead: round > frontier, ..Load::default() };
+        load.work = self.time_for(0..horizon, Duration::MAX);
+        if self.header.plan.shares_rounds() {
+            self.measure_frontier(&mut load, threads);
+        }
+        for (&shard, (runner, _)) in &self.runners {
+            load.is_starting |= runner.is_starting(frontier);
             let (left, all) = runner.tiles_left(frontier);
             load.tiles_done += all - left;
-            let can_lend =
-                matches!(runner.next_step(), Some(NextStep::Begin | NextStep::Continue)) && runner.next == frontier;
-            // Dense states take longer to send there and back than to advance.
-            let bytes_max = (ask_time * all).as_secs_f64() * rate_max;
-            if can_lend && runner.may_lend() && account.tile_bytes as f64 <= bytes_max && !returns_much {
-                load.backlog += ask_time * left / threads;
-            }
             load.pace += runner.pace().unwrap_or(usual_pace) / threads;
-            load.spare.extend(runner.pace().map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay() }));
+            let steady_pace = runner.pace().filter(|_| runner.is_steady());
+            load.spare.extend(steady_pace.map(|pace| Spare { shard, pace: pace / threads, replay: runner.replay() }));
             load.is_settling |= runner.pace().is_none();
         }
         // A shard is the better to give away, the dearer it is to run and the cheaper to replay.

@@ -1,28 +1,33 @@
 //! Sharing a node's threads and memory among its shards.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::Bytes;
 use seamline_model::{Program, Round};
 
 use super::run::Run;
 use super::runner::NextStep;
 use super::spilling::Move;
+use super::territory::READ_AHEAD;
 use super::{Owner, RunningTask, Worker};
 use crate::api::{JobId, Profile};
+use crate::compute::loan::Loan;
 use crate::compute::task::{Task, Work};
-use crate::job::plan::{Plan, ShardId, queue_bytes};
+use crate::job::plan::{Plan, Shard, ShardId, queue_bytes};
 use crate::runtime::context::Context;
 use crate::runtime::driver::Output;
 use crate::runtime::programs::Programs;
 use crate::runtime::world::World;
 
 /// Most jobs end within so many rounds, and then work done ahead is wasted.
-const ROUNDS_FEW: Round = 2;
+pub const ROUNDS_FEW: Round = 2;
 
 /// Of the memory that a node does not need for one task, one part in so many keeps decoded input before
 /// there are more threads. Of what the threads then leave, it may have two thirds.
 const CACHE_PART: u64 = 3;
+
+/// With many threads, one is always about to be free, so tasks may be up to so many times as long.
+const TASKS_JOINED_MAX: usize = 16;
 
 /// How a node's memory is divided.
 pub(super) struct Budget {
@@ -37,15 +42,19 @@ pub(super) struct Budget {
 impl Worker {
     pub(super) fn budget(&self, cx: &Context) -> Budget {
         let Profile { disk, threads, .. } = cx.config.profile;
-        let borrowed = || self.helper.lender.iter().map(|lender| &lender.header);
-        let retried = || self.tasks.values().filter_map(RunningTask::retried_job);
-        let headers = || self.runs.values().map(|run| &run.header).chain(borrowed()).chain(retried());
+        let mut foreign: Vec<_> =
+            self.helper.headers().chain(self.tasks.values().filter_map(RunningTask::foreign_job)).collect();
+        foreign.retain(|header| !self.runs.values().any(|run| Arc::ptr_eq(&run.header, header)));
+        foreign.sort_by_key(|header| &header.submission.key);
+        foreign.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        let headers = || self.runs.values().map(|run| &run.header).chain(foreign.iter().copied());
         let plans = || headers().map(|header| &header.plan);
         let most = |need: fn(&Plan) -> u64| plans().map(need).max().unwrap_or(0);
 
         let open = plans().map(Plan::open_memory).fold(0, u64::saturating_add);
         let memory = cx.job_memory().saturating_sub(most(Plan::node_memory)).saturating_sub(open);
-        let memory = memory.saturating_sub(cx.stalled_bytes);
+        let memory =
+            memory.saturating_sub(cx.stalled_bytes + 2 * self.runs.values().map(Run::excess).max().unwrap_or(0));
         let shards: u64 = self.runs.values().map(|run| run.shard_count() * run.header.plan.shard_memory()).sum();
         let spare = memory.saturating_sub(shards).saturating_sub(most(Plan::task_memory));
         let wanted = most(|plan| plan.outline.needs.cache_bytes);
@@ -54,7 +63,14 @@ impl Worker {
         let threads = u64::from(threads.max(1)) + cx.blocked_tasks.len() as u64;
         let threads_max = (1 + for_more_threads / most(Plan::task_memory).max(1)).min(threads);
         let beside_threads = spare - (threads_max - 1) * most(Plan::task_memory);
-        let cache = wanted.min((spare / CACHE_PART).max(beside_threads / 3 * 2));
+        // A node of a cluster may have little disk, so its cache gives way to tiles that are larger than usual.
+        let overuse = if cx.config.is_alone() { 0 } else { self.bytes().saturating_sub(shards) };
+        let free = beside_threads.saturating_sub(overuse);
+        // It also gives way to a task that overtakes a long job's.
+        let overtaking = self.runs.values().filter(|run| run.may_overtake(cx.config.profile.threads));
+        let overtaking = overtaking.map(|run| run.header.plan.task_memory()).max();
+        let overtaking = overtaking.filter(|_| plans().any(|plan| plan.is_long)).unwrap_or(0);
+        let cache = wanted.min((spare / CACHE_PART).max((free / 3 * 2).min(free.saturating_sub(overtaking))));
         let memory = memory - cache;
         let room = memory.saturating_sub(threads_max * most(|plan| plan.outline.needs.workspace_bytes));
         let room = room.saturating_sub(cx.config.fragmentation_bytes).max(room / 3);
@@ -73,8 +89,12 @@ impl Worker {
     /// rounds, then ahead. Jobs go in the order of their [turns](super::turns).
     pub fn schedule(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, disk_left: u64) {
         self.retry_failed_turn(cx, world, programs);
-        let budget = self.budget(cx);
-        self.cache_bytes = budget.cache;
+        let mut budget = self.budget(cx);
+        if self.tasks.len() > budget.threads_max {
+            let briefs = self.runs.values().map(|run| &run.header.plan).filter(|plan| !plan.is_long && !plan.alone);
+            budget.room = budget.room.saturating_sub(briefs.map(Plan::task_memory).max().unwrap_or(0));
+        }
+        (self.cache_bytes, self.room, self.threads_max) = (budget.cache, budget.room, budget.threads_max);
         self.flood_bytes = budget.room + queue_bytes(cx.config.profile.memory);
         self.serve_next(cx);
         if self.bytes() > budget.room && self.spill(cx, budget.threads_max, disk_left) {
@@ -82,7 +102,7 @@ impl Worker {
         }
         let share = budget.room.saturating_sub(self.bytes()) / self.runs.len().max(1) as u64;
         for run in self.runs.values_mut() {
-            run.load_logs(cx, world, share);
+            run.load_logs(cx, share);
         }
         let place = |(&job, run): (&JobId, &Run)| (self.turns.place(run.contender(cx.config.profile.threads)), job);
         let mut jobs: Vec<_> = self.runs.iter().map(place).collect();
@@ -95,15 +115,47 @@ impl Worker {
             for (place, &(_, job)) in jobs.iter().enumerate() {
                 // A job of many short rounds would otherwise lose its turn whenever it waited for a round to be saved.
                 let standing = world.view.jobs.get(&job).map(|view| &view.standing);
-                let ahead = ahead || (place + 1 < jobs.len() && standing.is_some_and(|it| it.frontier > ROUNDS_FEW));
+                // And every job has a round 1.
+                let is_sure = |frontier| frontier == 0 || frontier > ROUNDS_FEW;
+                let ahead = ahead || (place + 1 < jobs.len() && standing.is_some_and(|it| is_sure(it.frontier)));
                 let is_blocked = cx.blocked_tasks.contains(&job);
                 let may_start =
                     |worker: &Worker| if is_blocked { has_ordinary_thread(worker) } else { has_thread(worker) };
-                while may_start(self) && self.grant(cx, world, programs, job, &budget, ahead).is_some() {}
+                while self.take_step(cx, world, programs, job).is_some()
+                    || (may_start(self) && self.grant(cx, world, programs, job, ahead).is_some())
+                {}
             }
             while has_ordinary_thread(self) && self.work_off_loan(cx, programs).is_some() {}
         }
-        self.keep_helping(cx, world, programs);
+        if !cx.config.is_alone() {
+            self.overtake(cx, world, programs, jobs.iter().map(|&(_, job)| job));
+            self.offer_work(cx, world);
+            self.keep_helping(cx, world, programs);
+        }
+    }
+
+    /// Starts one task beyond the threads, for a brief job whose turn comes before every other kind's. A long job's task cannot
+    /// be interrupted, and a small job would wait for one at each of its steps.
+    fn overtake(
+        &mut self,
+        cx: &mut Context,
+        world: &World,
+        programs: &mut Programs,
+        jobs: impl Iterator<Item = JobId>,
+    ) {
+        let is_long = |task: &RunningTask| world.plan(task.of.run.job).is_some_and(|plan| plan.is_long);
+        if self.tasks.len() + self.moving.len() != self.threads_max || !self.tasks.values().any(is_long) {
+            return;
+        }
+        for job in jobs {
+            let Some(run) = self.runs.get(&job).filter(|run| run.may_overtake(cx.config.profile.threads)) else {
+                return;
+            };
+            let has_memory = self.bytes() + run.header.plan.task_memory() <= self.room;
+            if has_memory && !cx.blocked_tasks.contains(&job) && self.grant(cx, world, programs, job, true).is_some() {
+                return;
+            }
+        }
     }
 
     /// Repeats a turn that could not read its input, if there is a thread and memory for it as for a loan.
@@ -116,71 +168,135 @@ impl Worker {
             return None;
         }
         let (program, (of, turn)) = programs.take_untried(job)?;
-        self.start(cx, of, Owner::Retry(header, program.clone()), program, Work::Retry(of.shard, turn));
+        self.start(cx, of, Owner::Retry(header, program.clone()), program, Work::Retry(of.shard, turn), Duration::ZERO);
         Some(())
     }
 
-    /// Takes a job's most urgent step, if that may be granted.
+    pub(super) fn memory_is_short(&self) -> bool {
+        self.runs.values().map(|run| run.kept_bytes).sum::<u64>() > self.room / 2
+    }
+
+    /// Takes a step of a job that needs no thread: it begins a round, or seals one in which nothing happened. So the
+    /// shards that sleep hold up no neighbour while the threads are busy.
+    fn take_step(&mut self, cx: &mut Context, world: &World, programs: &mut Programs, job: JobId) -> Option<()> {
+        let memory_is_short = self.memory_is_short();
+        let run = self.runs.get_mut(&job)?;
+        let frontier = world.view.standing(run.id).filter(|standing| standing.is_running())?.frontier;
+        let program = programs.get(cx, job, &run.header)?;
+        run.likely_end = program.likely_end();
+        if let Some(&(round, shard)) = run.resting.first()
+            && round < horizon(cx, world, run, memory_is_short)
+            && cx.logs.may_make(run.id, round, frontier)
+            && let Some(directive) = world.directive(run.id, round)
+        {
+            return run.with(shard, |runner| runner.begin(cx, world, directive));
+        }
+        let &(_, shard) = run.quiet.first().filter(|&&(round, _)| cx.logs.may_make(run.id, round, frontier))?;
+        run.with(shard, |runner| runner.seal_quietly(cx, world, &*program))
+    }
+
+    /// Gives a job a thread, if it has a use for one. Chores go first, since they are brief and hold up the neighbours.
     fn grant(
         &mut self,
         cx: &mut Context,
         world: &World,
         programs: &mut Programs,
         job: JobId,
-        budget: &Budget,
         ahead: bool,
     ) -> Option<()> {
-        let kept_bytes: u64 = self.runs.values().map(|run| run.kept_bytes).sum();
+        if let Some(run) = self.runs.get(&job).filter(|run| run.chores.is_empty() && self.helper.has_turn(cx, job)) {
+            self.turns.grant(run.contender(cx.config.profile.threads), self.threads_max as u32);
+            return self.work_off_loan(cx, programs);
+        }
+        let (memory_is_short, threads) = (self.memory_is_short(), self.threads_max);
         let run = self.runs.get_mut(&job)?;
-        let standing = world.view.standing(run.id)?;
-        let program = programs.get(cx, job, &run.header).filter(|_| standing.is_running())?;
-        let recalled =
-            |shard| self.moving.values().any(|(of, way)| *of == run.id.shard(shard) && matches!(way, Move::Recall(_)));
-        let &(round, next_step, shard) = run
-            .ready
+        let standing = world.view.standing(run.id).filter(|standing| standing.is_running())?;
+        let program = programs.get(cx, job, &run.header)?;
+        // Until then its own tiles go before borrowed ones of the same round.
+        let urgent = standing.frontier.max(self.helper.round_of(job).unwrap_or(0));
+        let horizon = horizon(cx, world, run, memory_is_short);
+        let round = run.queued.first().map(|&(round, _)| round).filter(|&it| it < horizon && (ahead || it <= urgent));
+        if let Some(round) = round {
+            run.claim(cx.now, round, None, run.speed(round).cost(READ_AHEAD * threads as u32).max(1));
+        }
+        let is_free = |shard: Shard| {
+            !self.moving.values().any(|(of, way)| *of == run.id.shard(shard) && matches!(way, Move::Recall(_)))
+        };
+        let has_room =
+            |&&(round, step, _): &&_| step != NextStep::Seal || cx.logs.may_make(run.id, round, standing.frontier);
+        let chore = run
+            .chores
             .iter()
-            .find(|&&(.., shard)| !recalled(shard))
-            .filter(|next_step| ahead || next_step.0 <= standing.frontier)?;
+            .take_while(has_room)
+            .find(|&&(.., shard)| is_free(shard))
+            .map(|&(.., shard)| (shard, None));
+        let tiles = || {
+            let stretch = run.territory(round?, None).find(|stretch| is_free(stretch.shard))?;
+            Some((stretch.shard, Some((round?, stretch.tiles))))
+        };
+        let (shard, tiles) = chore.or_else(tiles)?;
         let of = run.id.shard(shard);
-        if next_step == NextStep::Begin {
-            let directive = directive_if_due(world, run, round, kept_bytes > budget.room / 2)?;
-            return run.with(shard, |runner| runner.begin(cx, world, directive));
-        }
-        if next_step == NextStep::Seal && run.with(shard, |runner| runner.seal_if_quiet(cx, world, &*program))? {
-            return Some(());
-        }
-        if !self.recall(cx, of)? {
-            return Some(());
-        }
+        let is_here = self.recall(cx, of)?;
         let run = self.runs.get_mut(&job)?;
-        // Threads share a shard only when there are too few shards of this round to go round.
-        let rivals = run.ready.iter().take(budget.threads_max).take_while(|next_step| next_step.0 == round).count();
-        let (share, limits) = ((budget.threads_max - self.tasks.len()).div_ceil(rivals.max(1)), run.limits(round));
-        let beyond = run.next_to_begin(round);
-        let (work, life) =
-            run.with(shard, |runner| Some((runner.work(cx, world, share, limits, beyond)?, runner.life)))??;
-        self.turns.grant(run.contender(cx.config.profile.threads), budget.threads_max as u32);
-        self.start(cx, of, Owner::Runner(life), program, work);
+        run.recalled = (!is_here).then_some(shard);
+        if !is_here {
+            return Some(());
+        }
+        let (work, expected) = match tiles {
+            None => (run.with(shard, |runner| runner.chore(cx, world))??, Duration::ZERO),
+            Some((round, tiles)) => {
+                let (speed, runner) = (run.speed(round), run.runner(shard)?);
+                // Threads share a shard only when there are too few shards of this round to go round.
+                let rivals = run.queued.iter().take(threads).take_while(|it| it.0 == round).count();
+                let share = threads.saturating_sub(self.tasks.len()).div_ceil(rivals).max(1) as u64;
+                // While there is plenty to do, each of many threads takes several tiles, and so has a block of input to itself.
+                let task = speed.time(speed.task_cost()).max(Duration::from_micros(1));
+                let left = run.time_for(round..round + 1, task * 4 * (threads * threads.min(TASKS_JOINED_MAX)) as u32);
+                let joined =
+                    (left.div_duration_f64(task) as usize / 4 / threads).clamp(1, threads.min(TASKS_JOINED_MAX));
+                let most = speed.task_cost().saturating_mul(joined as u64).min(runner.queue()?.cost().div_ceil(share));
+                let awake_max = if runner.is_surveyed() { usize::MAX } else { speed.task_tiles() * joined };
+                let upcoming = [run.announce(round, None, threads), self.helper.announce(job)].concat();
+                let loan = run.with(shard, |runner| {
+                    let loan = runner.lend(cx, tiles, most, None)?;
+                    runner.tasks += 1;
+                    Some(loan)
+                })??;
+                let (first, expected) = (run.header.plan.tiles(shard).start, speed.time(loan.cost()));
+                (Work::Advance { first, loan: Loan { upcoming, ..loan }, awake_max }, expected)
+            }
+        };
+        let life = run.runner(shard)?.life;
+        self.turns.grant(run.contender(cx.config.profile.threads), threads as u32);
+        self.start(cx, of, Owner::Runner(life), program, work, expected);
         Some(())
     }
 
-    pub(super) fn start(&mut self, cx: &mut Context, of: ShardId, owner: Owner, program: Arc<dyn Program>, work: Work) {
+    pub(super) fn start(
+        &mut self,
+        cx: &mut Context,
+        of: ShardId,
+        owner: Owner,
+        program: Arc<dyn Program>,
+        work: Work,
+        expected: Duration,
+    ) {
         let id = cx.new_id();
         let is_replay = matches!(&work, Work::Restore { log, .. } if !log.is_empty());
-        let task = RunningTask { of, owner, started: cx.now, is_replay };
-        self.tasks.insert(id, task);
+        self.tasks.insert(id, RunningTask { of, owner, started: cx.now, expected, is_replay });
         cx.outputs.push_back(Output::Run(Task { id, program, work, cache_bytes: self.cache_bytes }));
     }
 }
 
-/// The directive for a round, if the round may begin.
-pub(super) fn directive_if_due(world: &World, run: &Run, round: Round, memory_is_short: bool) -> Option<Bytes> {
-    let (plan, frontier) = (&run.header.plan, world.view.standing(run.id)?.frontier);
+/// The first round on which no work may be done yet.
+pub(super) fn horizon(cx: &Context, world: &World, run: &Run, memory_is_short: bool) -> Round {
+    let Some(standing) = world.view.standing(run.id).filter(|standing| standing.is_running()) else { return 0 };
     // Alone, once every shard has done the frontier round its decision is a moment away, and may end the job.
-    let decision_is_near = plan.alone && run.oldest_round() > Some(frontier);
-    let window = if memory_is_short || decision_is_near { 1 } else { plan.window };
-    if round >= frontier.saturating_add(window) || world.end(run.id.job).is_some_and(|end| round >= end) {
-        return None;
-    }
-    world.directive(run.id, round)
+    let decision_is_near = cx.config.is_alone() && run.oldest_round() > Some(standing.frontier);
+    let window = if memory_is_short || decision_is_near { 1 } else { run.header.plan.window };
+    let after_likely_end = run.likely_end.filter(|&last| standing.frontier <= last).map(|last| last.saturating_add(1));
+    [after_likely_end, world.end(run.id.job)]
+        .into_iter()
+        .flatten()
+        .fold(standing.frontier.saturating_add(window), Round::min)
 }

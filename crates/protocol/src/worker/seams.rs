@@ -168,13 +168,14 @@ impl Seams {
         all
     }
 
-    /// Asks for what is missing of a round. A saved round is to be had from the neighbour's replicas.
+    /// Asks for what is missing of a round. A saved round is to be had from the neighbour's log.
     pub fn ask(&mut self, cx: &mut Context, world: &World, me: ShardId, round: Round, at_once: bool) {
         let saved = world.ledger(me.run.job).is_some_and(|ledger| round < ledger.len());
         for (&shard, seam) in &mut self.seams {
             if (at_once || seam.retry.is_due(cx)) && !self.crossings.contains_key(&Crossing::received(round, shard)) {
                 let of = me.run.shard(shard);
-                let mut sources = if saved { world.view.replicas(of, cx.address()) } else { Vec::new() };
+                let address = cx.address().clone();
+                let mut sources = if saved { world.log_servers(of, &address) } else { Vec::new() };
                 sources.extend(seam.peer.as_ref().map(|(peer, _)| peer));
                 if let Some(source) = seam.retry.source(cx, &sources) {
                     cx.send(&source, Message::WantBorders(SeamRound { of, to: me.shard, round }));

@@ -1,22 +1,22 @@
 //! Moving things to the disk when memory is short, and reading them back.
 //!
-//! Whatever grows with a job's data can be spilled: shards' [tiles](super::tiles), the entries that wait for their round
-//! to be saved, and the borders that wait at a seam. That is why admission need not count their worst sizes.
+//! Whatever grows with a job's data can be spilled: shards' [tiles](super::tiles), and the borders that wait at a seam.
+//! That is why admission need not count their worst sizes.
 
 use std::cmp::Reverse;
-
-use seamline_model::Round;
 
 use super::Worker;
 use super::run::Run;
 use super::runner::Runner;
 use super::seams::Crossing;
+use super::tiles::Transfer;
 use crate::api::Address;
+use crate::compute::shard::Tile;
 use crate::job::plan::{Shard, ShardId};
 use crate::runtime::context::Context;
 use crate::runtime::driver::DiskReply;
 use crate::runtime::world::World;
-use crate::transport::message::{LogAnswer, LogRequest, Message, Role, SeamRound};
+use crate::transport::message::{Message, SeamRound};
 
 /// Less than this is not worth a file.
 const SPILLED_BYTES_MIN: u64 = 1 << 10;
@@ -34,7 +34,6 @@ pub enum Move {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Spilled {
     Tiles,
-    Entry(Round),
     Borders(Crossing),
 }
 
@@ -61,12 +60,12 @@ impl Worker {
             return true;
         }
         let op = self.with(of, |runner| match what {
-            Spilled::Tiles => Some(runner.tiles.spill(cx)),
-            Spilled::Entry(round) => runner.spill_entry(cx, round),
+            Spilled::Tiles => Some(runner.spill_tiles(cx)),
             Spilled::Borders(crossing) => runner.seams.spill(cx, crossing),
         });
         let Some(op) = op.flatten() else { return false };
         self.moving.insert(op, (of, Move::Spill(what)));
+        self.tallies.note_spill(of.run.job, bytes);
         true
     }
 
@@ -78,21 +77,20 @@ impl Worker {
             let soon = needed_soon(run, threads_max);
             let resident = run.resident.iter().rev().filter(|(_, shard)| !soon.contains(shard));
             let mut runners = resident.filter_map(|&(_, shard)| Some((shard, run.runner(shard)?)));
-            let (shard, runner) = runners.find(|(_, runner)| !runner.is_busy())?;
-            Some((runner.tiles.bytes(), run.id.shard(shard), Spilled::Tiles))
+            let (shard, runner) = runners.find(|(_, runner)| !runner.is_busy() && !runner.tiles.is_being_read())?;
+            Some((runner.tiles.in_memory.iter().map(Tile::bytes).sum(), run.id.shard(shard), Spilled::Tiles))
         })
     }
 
-    /// The largest entries or borders. Entries and told borders have been sent already, and are seldom read again.
+    /// The largest borders. Those that have been sent are seldom read again.
     fn largest_kept(&self, threads_max: usize) -> Option<(u64, ShardId, Spilled)> {
         let mut largest = None;
         for run in self.runs.values() {
             let soon = needed_soon(run, threads_max);
             for (shard, runner) in run.runners() {
                 let of = run.id.shard(shard);
-                let entry = runner.entry_to_spill().map(|(bytes, round)| (bytes, of, Spilled::Entry(round)));
                 let borders = runner.seams.largest(soon.contains(&shard).then_some(runner.next));
-                largest = largest.max(entry).max(borders.map(|(bytes, it)| (bytes, of, Spilled::Borders(it))));
+                largest = largest.max(borders.map(|(bytes, it)| (bytes, of, Spilled::Borders(it))));
             }
         }
         largest.filter(|&(bytes, ..)| bytes >= SPILLED_BYTES_MIN)
@@ -110,12 +108,7 @@ impl Worker {
         Some(false)
     }
 
-    /// Takes a request for something that is spilled.
-    pub(super) fn serve_spilled(&mut self, asker: Address, of: ShardId, what: Spilled) {
-        self.requests.insert((of, what, asker));
-    }
-
-    /// Such things are read one at a time.
+    /// Spilled borders that other nodes have asked for are read one at a time.
     pub(super) fn serve_next(&mut self, cx: &mut Context) {
         for run in self.runs.values_mut() {
             for (shard, asker, crossing) in std::mem::take(&mut run.owed_borders) {
@@ -127,7 +120,6 @@ impl Worker {
             && let Some((of, what, asker)) = self.requests.pop_first()
         {
             let read = self.with(of, |runner| match what {
-                Spilled::Entry(round) => runner.read_entry(round),
                 Spilled::Borders(crossing) => runner.seams.read(crossing),
                 Spilled::Tiles => None,
             });
@@ -145,44 +137,28 @@ impl Worker {
             self.spill_error = outcome.clone().err().map(|error| (error, cx.now));
         }
         let reply = outcome.as_ref().ok();
-        let is_whole = self.with(of, |runner| match way {
+        let over_if = |is_whole: bool| if is_whole { Transfer::Over } else { Transfer::Lost };
+        let transfer = self.with(of, |runner| match &way {
             Move::Spill(Spilled::Tiles) | Move::Recall(Spilled::Tiles) => runner.tiles.disk_done(cx, op, reply),
-            Move::Spill(Spilled::Entry(round)) => {
-                runner.entry_written(cx, round, reply.is_some());
-                true
-            }
-            Move::Spill(Spilled::Borders(_)) => reply.is_some(),
-            Move::Recall(Spilled::Borders(crossing)) => runner.seams.recall(cx, crossing, reply),
-            Move::Serve(asker, Spilled::Entry(round)) => send_entry(cx, runner, of, &asker, round, reply),
-            Move::Serve(asker, Spilled::Borders(crossing)) => send_borders(cx, runner, of, &asker, crossing, reply),
-            Move::Recall(Spilled::Entry(_)) | Move::Serve(_, Spilled::Tiles) => true,
+            Move::Spill(Spilled::Borders(_)) => over_if(reply.is_some()),
+            Move::Recall(Spilled::Borders(crossing)) => over_if(runner.seams.recall(cx, *crossing, reply)),
+            Move::Serve(asker, Spilled::Borders(it)) => over_if(send_borders(cx, runner, of, asker, *it, reply)),
+            Move::Serve(_, Spilled::Tiles) => Transfer::Over,
         });
-        if is_whole == Some(false) {
-            self.restart(cx, world, of);
+        self.run(of.run).into_iter().for_each(|run| run.last_offer = None);
+        match transfer {
+            Some(Transfer::GoesOn(op)) => _ = self.moving.insert(op, (of, way)),
+            Some(Transfer::Lost) => self.restart(cx, world, of),
+            Some(Transfer::Over) | None => {}
         }
     }
 }
 
 fn needed_soon(run: &Run, threads_max: usize) -> Vec<Shard> {
-    run.ready.iter().take(threads_max).map(|&(.., shard)| shard).collect()
+    run.next_in_line().take(threads_max).collect()
 }
 
 /// Says whether the runner still has all that it should.
-fn send_entry(
-    cx: &mut Context,
-    runner: &Runner,
-    of: ShardId,
-    to: &Address,
-    round: Round,
-    read: Option<&DiskReply>,
-) -> bool {
-    let Some(entry) = runner.entry_read(round, read) else { return runner.spilled_entry(round).is_none() };
-    let request = LogRequest { of, from: round, asker: Role::Replica };
-    cx.send_log(to, LogAnswer { request, entries: vec![entry], more: round + 1 < runner.sent_until });
-    true
-}
-
-/// The same.
 fn send_borders(
     cx: &mut Context,
     runner: &Runner,

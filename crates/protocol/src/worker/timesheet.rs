@@ -10,7 +10,7 @@ use crate::job::entry::Kind;
 #[derive(Default)]
 pub struct Timesheet {
     /// Spent on the round under way.
-    present: Duration,
+    pub present: Duration,
     /// Spent on the last rounds, the latest first.
     past: [Option<Duration>; 4],
     /// For the last saved round and each later one.

@@ -18,6 +18,7 @@ use crate::api::{Claim, JobId, Priority};
 const USER_CREDIT: Duration = Duration::from_millis(500);
 const JOB_CREDIT: Duration = Duration::from_millis(50);
 const FRESH_MAX: Duration = Duration::from_secs(1);
+const OVERTAKING_MAX: Duration = Duration::from_secs(10);
 
 /// Together, a user's fresh jobs count as so many of the others.
 const FRESH_WEIGHT: u32 = 4;
@@ -37,6 +38,11 @@ pub struct Contender<'a> {
 }
 
 impl Run {
+    /// Whether it may have a task beside a long job's, when that has the last thread.
+    pub fn may_overtake(&self, threads: u32) -> bool {
+        !self.header.plan.is_long && self.served < OVERTAKING_MAX * threads
+    }
+
     pub fn contender(&self, threads: u32) -> Contender<'_> {
         let is_fresh = !self.header.plan.is_long && self.served < FRESH_MAX * threads;
         let (claim, submitted) = (&self.header.submission.claim, self.header.submitted);

@@ -219,8 +219,8 @@ impl Installer<'_> {
             kept = suffixed(&disk.layout.kept(KeptId { key: random() as u32, ..id }), suffix);
         }
         disk.make_shared(&kept.parent())?;
-        if let Some(permissions) = Permissions::of(path_of(self.out))? {
-            permissions.restrict(&disk.pin(&kept.parent())?)?;
+        if let Some(permissions) = Permissions::of(path_of(self.out))?.or(Permissions::of(path_of(entry))?) {
+            permissions.restrict(&disk.pin(&kept.parent())?, true)?;
         }
         disk.rename(entry, &kept)?;
         disk.sync_name(&kept)

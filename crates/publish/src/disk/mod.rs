@@ -105,12 +105,16 @@ impl Disk {
         if self.make_plain(folder)? {
             let mut permissions = Permissions::of_folder(path_of(&top))?;
             // Pieces go wherever their index goes, and that may be out of a private folder.
-            if !path_of(folder).starts_with(path_of(&self.layout.hidden())) {
+            if !self.is_hidden(folder) {
                 permissions.add_readers_of(path_of(folder))?;
             }
             permissions.give_to(&self.pin(folder)?)?;
         }
         Ok(())
+    }
+
+    fn is_hidden(&self, folder: &Place) -> bool {
+        path_of(folder).starts_with(path_of(&self.layout.hidden()))
     }
 
     /// Makes one folder durably, and says whether it is new.
@@ -188,7 +192,7 @@ impl Disk {
         for top in areas.chain([self.layout.all_kept()]) {
             for name in self.entries(&top)? {
                 // One that has just gone, or is another user's, is not ours to close.
-                let _ = old.restrict(&self.pin(&top.join(&name))?);
+                let _ = old.restrict(&self.pin(&top.join(&name))?, self.is_hidden(&top));
             }
         }
         Ok(())
@@ -303,8 +307,12 @@ impl Storage for Disk {
             return Ok(());
         }
         self.make_shared(folder)?;
-        if let Some(old) = Permissions::of(path_of(&self.layout.out))? {
-            old.restrict(&self.pin(folder)?)?;
+        match Permissions::of(path_of(&self.layout.out))? {
+            Some(old) => old.restrict(&self.pin(folder)?, self.is_hidden(folder))?,
+            None if self.is_hidden(folder) => {
+                Permissions::of_folder(path_of(folder))?.restrict(&self.pin(folder)?, true)?
+            }
+            None => {}
         }
         let mut inner = folder.clone();
         for (depth, name) in within.split('/').skip(1).enumerate() {
@@ -321,6 +329,15 @@ impl Storage for Disk {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
             written => written,
         }
+    }
+
+    fn link(&self, file: &Place, part: &Place) -> bool {
+        let link = || fs::hard_link(&*self.pin(file)?, &*self.pin(part)?);
+        link().err().is_none_or(|error| error.kind() == ErrorKind::AlreadyExists)
+    }
+
+    fn sync_links(&self, part: &Place) -> io::Result<()> {
+        self.sync_name(part)
     }
 
     fn sign(&self, _: DraftId, content: Bytes) -> Bytes {
@@ -362,7 +379,10 @@ impl Storage for Disk {
         Ok(Vec::from_iter(permissions::is_protected(path_of(&self.layout.out))?.then_some(Obstacle::Protected)))
     }
 
-    fn plan(&self, Staging { draft, mut parts, metadata, found, like }: Staging) -> io::Result<(Plan, Option<Stamps>)> {
+    fn plan(
+        &self,
+        Staging { draft, mut parts, metadata, found, like, .. }: Staging,
+    ) -> io::Result<(Plan, Option<Stamps>)> {
         let staged = self.layout.staged(draft, SHARED);
         for (suffix, content) in metadata {
             let folders = suffix.match_indices('/').skip(1).map(|(end, _)| suffixed(&staged, &suffix[..end]));

@@ -17,6 +17,7 @@ const OWNER: u32 = 0o700;
 const GROUP: u32 = 0o070;
 const OTHERS: u32 = 0o007;
 const READ: u32 = 0o444;
+const WRITE: u32 = 0o222;
 const ENTER: u32 = 0o111;
 
 pub(super) struct Permissions {
@@ -72,9 +73,11 @@ impl Permissions {
         set_mode(&file, if is_same_group { self.mode } else { self.mode & (!GROUP | (self.mode & OTHERS) << 3) })
     }
 
-    /// Closes a folder to the group and to the others, if they may not read this map.
-    pub fn restrict(&self, folder: &Path) -> io::Result<()> {
-        let closed: u32 = [GROUP, OTHERS].into_iter().filter(|class| self.mode & class & READ == 0).sum();
+    /// Closes a folder to the group and to the others, if they may not read this map. One that `is_hidden` is only for
+    /// the map's writers, since a later `chmod` of the map would not reach it.
+    pub fn restrict(&self, folder: &Path, is_hidden: bool) -> io::Result<()> {
+        let needed = if is_hidden { READ | WRITE } else { READ };
+        let closed: u32 = [GROUP, OTHERS].into_iter().filter(|class| !self.mode & class & needed != 0).sum();
         let Some(folder) = (if closed == 0 { None } else { open(folder)? }) else { return Ok(()) };
         let _ =
             fchown(&folder, Some(self.owner), Some(self.group)).or_else(|_| fchown(&folder, None, Some(self.group)));

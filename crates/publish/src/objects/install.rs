@@ -11,19 +11,20 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Read};
 
 use bytes::Bytes;
+use seamline_io::pulse;
 use seamline_store::{Place, Tagged, Upload};
 
-use super::{BLANK, Objects, WHOLE_BYTES_MAX, tombstone, zarr};
-use crate::files::{self, AUXILIARY, Files};
+use super::{BLANK, Objects, WHOLE_BYTES_MAX, unless_unconfirmed, zarr};
+use crate::files::{self, AUXILIARY};
 use crate::layout::suffixed;
 use crate::state::{KeptId, Version};
-use crate::storage::{Installed, IsPending, Plan, Step, Storage, each};
+use crate::storage::{Installed, IsPending, MANY, Plan, Step, Storage, both, each};
 
 /// How often one object is tried, if something else is written there each time or the store confirms no copy.
 const TRIES: usize = 64;
 
-/// So many objects pass through this process at once. Each is held whole.
-const RELAYED_AT_ONCE: usize = 8;
+/// So many bytes pass through this process at once. Each object is held whole.
+const RELAYED_BYTES_MAX: u64 = 64 << 20;
 
 pub(super) struct Installer<'a> {
     pub objects: &'a Objects,
@@ -52,20 +53,26 @@ impl Installer<'_> {
     pub fn run(&self) -> io::Result<Installed> {
         let Installer { objects, version, plan, .. } = self;
         let layout = &objects.layout;
-        let width = objects.width().min(if objects.copies(0)? { usize::MAX } else { RELAYED_AT_ONCE });
+        let parts = plan.steps.iter().flat_map(|step| step.parts.values().copied());
+        let largest = parts.chain(plan.replaced.values().map(|it| it.size)).fold(1, u64::max).min(WHOLE_BYTES_MAX);
+        let (copies, relayed) = (objects.copies(0)?, objects.width().min((RELAYED_BYTES_MAX / largest) as usize));
+        // An upload copies only to a free name.
+        let width =
+            |are_free: bool| if copies || (are_free && self.copies_by_uploads()) { objects.width() } else { relayed };
         let remove = |suffixes: Vec<&String>| each(objects.width(), suffixes, |suffix| self.replace(suffix, None));
 
         let mut displaced = plan.replaced.clone();
         displaced.retain(|suffix, file| file.size > 0 && !plan.strays.contains(suffix));
+        pulse::expect(displaced.len() + plan.steps.iter().map(|step| step.parts.len()).sum::<usize>());
         let keep = |&(suffix, file): &(&String, &Tagged)| {
             Ok(self.keep(suffix, file.size, &layout.kept(version.displaces()))?.map(|kept| (suffix.clone(), kept)))
         };
-        let kept = each(width, &displaced, keep)?.into_iter().flatten().collect();
+        let kept = each(width(true), &displaced, keep)?.into_iter().flatten().collect();
         let (indexes, others) = plan.remove_first.iter().partition(|suffix| zarr::is_index(suffix));
         remove(indexes)?;
         remove(others)?;
 
-        let mut installed = Files::new();
+        let mut installed = plan.placed.clone();
         for step in &plan.steps {
             let staged = layout.staged(version.draft, &step.source);
             let put = |&(suffix, &size): &(&String, &u64)| {
@@ -74,7 +81,15 @@ impl Installer<'_> {
                     .replace(&name, Some((&suffixed(&staged, suffix), size)))?
                     .map(|tag| (name, Tagged { size, tag })))
             };
-            installed.extend(each(width, &step.parts, put)?.into_iter().flatten());
+            let is_free =
+                |(suffix, _): &(&String, &u64)| !plan.replaced.contains_key(&zarr::name_at_out(suffix, &step.renamed));
+            let (free, taken): (Vec<_>, Vec<_>) = step.parts.iter().partition(is_free);
+            let (free, taken) = both(
+                objects.width(),
+                || each(width(true), free.clone(), put),
+                || each(width(false), taken.clone(), put),
+            )?;
+            installed.extend(free.into_iter().chain(taken).flatten());
         }
         let gone: BTreeSet<_> = installed.keys().chain(&plan.remove_first).collect();
         let (metadata, chunks) =
@@ -84,12 +99,18 @@ impl Installer<'_> {
         Ok(Installed { stamps: Some(files::stamps(&installed)), displaced, kept })
     }
 
+    fn copies_by_uploads(&self) -> bool {
+        let steps = self.plan.steps.iter().map(|step| step.parts.len());
+        steps.chain([self.plan.replaced.len()]).any(|objects| objects >= MANY) && self.objects.copies_by_uploads()
+    }
+
     /// Copies an object at OUT to a kept map, unless that has it. It gives the copy, if the object was still there.
     fn keep(&self, suffix: &str, mut size: u64, map: &Place) -> io::Result<Option<Tagged>> {
         let bucket = &self.objects.bucket;
         let (object, kept) = (suffixed(&self.objects.layout.out, suffix), suffixed(map, suffix));
         for _ in 0..TRIES {
             if let Some(tag) = self.transfer((&object, size), &kept, None, Fence::Condition)? {
+                pulse::advance();
                 return Ok(Some(Tagged { size, tag }));
             }
             match (bucket.head(&object)?, bucket.head(&kept)?) {
@@ -112,7 +133,8 @@ impl Installer<'_> {
             suffix.get(..suffix.match_indices('/').nth(1).map_or(0, |(end, _)| end + 1)).filter(|it| !it.is_empty());
         let has_array = |step: &Step| array.is_some_and(|array| step.parts.contains_key(&format!("{array}.zarray")));
         let is_signed = suffix == AUXILIARY || files::is_json(suffix) || self.plan.steps.iter().any(has_array);
-        for attempt in 0..TRIES {
+        // Each attempt sets aside into a folder of its own, and the removal has had the first ones.
+        for attempt in (usize::from(is_removed) * TRIES..).take(TRIES) {
             let tag = expected.as_ref().map(|it| it.tag.as_str());
             let may_return = expected.as_ref().is_some_and(|it| it.size > 0 && (!is_signed || Some(it) != recorded));
             let fence = match suffix.starts_with('/') && !files::is_json(suffix) {
@@ -123,6 +145,7 @@ impl Installer<'_> {
             match (part, tag) {
                 (Some(part), _) => {
                     if let Some(tag) = self.transfer(part, &object, tag, fence)? {
+                        pulse::advance();
                         return Ok(Some(tag));
                     }
                 }
@@ -139,7 +162,7 @@ impl Installer<'_> {
             if self.is_same(part.or(own.as_ref().map(|(place, size)| (place, *size))), &object, found)? {
                 return Ok(Some(found.tag.clone()));
             }
-            if !self.is_tombstone(suffix, found)? {
+            if !self.is_tombstone(suffix, found)? && !self.is_litter(suffix)? {
                 let id = KeptId { key: self.key.wrapping_add(attempt as u32), ..self.version.displaces() };
                 self.keep(suffix, found.size, &layout.kept(id))?;
             }
@@ -176,23 +199,21 @@ impl Installer<'_> {
         Ok(found.size == 0 || (found.size == self.blank().len() as u64 && read()? == Some(self.blank())))
     }
 
+    /// Whether an object that has turned up is a chunk of a writer of ours who is late.
+    fn is_litter(&self, suffix: &str) -> io::Result<bool> {
+        let own = self.version.draft.claim;
+        Ok(zarr::array_of(suffix).is_some() && self.objects.signer(own.log, suffix)?.is_some_and(|it| it <= own.number))
+    }
+
     /// Says whether the object with this tag is gone. If that tag `may_return`, the object first gets one that will not.
     fn delete(&self, suffix: &str, tag: &str, may_return: bool) -> io::Result<bool> {
-        let Objects { bucket, layout, .. } = self.objects;
-        let object = suffixed(&layout.out, suffix);
+        let object = suffixed(&self.objects.layout.out, suffix);
         let blank = self.blank();
         let mut tag = Some(tag.to_owned());
         if may_return {
             tag = self.upload(&object, (&mut &*blank, blank.len() as u64), tag.as_deref(), &|| Ok(true))?;
         }
-        let Some(tag) = &tag else { return Ok(false) };
-        match tombstone(suffix) {
-            Some(blank) if !self.objects.conditions()?.on_deletions => {
-                let blank = self.objects.sign(self.version.draft, blank);
-                Ok(unless_unconfirmed(bucket.put(&object, blank, Some(tag)))?.is_some())
-            }
-            _ => bucket.delete(&object, tag),
-        }
+        tag.map_or(Ok(false), |tag| self.objects.delete(self.version.draft.claim, suffix, &tag))
     }
 
     /// Copies an object, and gives the new tag if the store has confirmed that.
@@ -206,6 +227,10 @@ impl Installer<'_> {
         let objects @ Objects { bucket, .. } = self.objects;
         if objects.copies(size)? && fence != Fence::Upload {
             return unless_unconfirmed(bucket.copy(source, target, expected));
+        }
+        if fence == Fence::Condition && expected.is_none() && bucket.can_copy(target, size) && self.copies_by_uploads()
+        {
+            return unless_unconfirmed(bucket.copy_by_upload(source, target));
         }
         if size <= WHOLE_BYTES_MAX && fence == Fence::Condition {
             return unless_unconfirmed(
@@ -235,12 +260,4 @@ impl Installer<'_> {
         };
         if is_as_expected()? { unless_unconfirmed(bucket.upload(target, content, expected, &watch)) } else { Ok(None) }
     }
-}
-
-/// A request that has found an object gone, or whose answer says nothing, calls for a look as one that was refused does.
-fn unless_unconfirmed<T>(outcome: io::Result<Option<T>>) -> io::Result<Option<T>> {
-    use ErrorKind::{Interrupted, NotFound, UnexpectedEof};
-    outcome.or_else(
-        |error| if matches!(error.kind(), NotFound | Interrupted | UnexpectedEof) { Ok(None) } else { Err(error) },
-    )
 }

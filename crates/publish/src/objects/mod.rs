@@ -1,6 +1,7 @@
 //! An output in an object store.
 
 mod install;
+mod placing;
 mod zarr;
 
 use std::io::{self, ErrorKind, Read};
@@ -12,8 +13,10 @@ use seamline_store::{Bucket, Place, Upload};
 use crate::files::{self, AUXILIARY, Files, Metadata, SIDECARS};
 use crate::layout::{Layout, STAGED, suffixed};
 use crate::nonce;
-use crate::state::{DraftId, Stamps, Version};
-use crate::storage::{Detail, Installed, IsPending, Obstacle, Plan, Staging, Step, Storage, each, unless_absent};
+use crate::state::{DraftId, Position, Stamps, Version};
+use crate::storage::{
+    Detail, Installed, IsPending, Obstacle, Placing, Plan, Staging, Step, Storage, each, unless_absent,
+};
 
 /// A larger object is sent and read in parts.
 const WHOLE_BYTES_MAX: u64 = 8 << 20;
@@ -46,6 +49,7 @@ pub(crate) struct Objects {
     layout: Layout,
     bucket: Arc<dyn Bucket>,
     conditions: OnceLock<Conditions>,
+    copies_by_uploads: OnceLock<bool>,
 }
 
 /// Reads an object from its start to its end.
@@ -69,7 +73,7 @@ impl Read for Download<'_> {
 
 impl Objects {
     pub fn new(layout: Layout, bucket: Arc<dyn Bucket>) -> Objects {
-        Objects { layout, bucket, conditions: OnceLock::new() }
+        Objects { layout, bucket, conditions: OnceLock::new(), copies_by_uploads: OnceLock::new() }
     }
 
     /// Tries each kind of request with a condition that does not hold. The objects for that stay, so that it takes
@@ -79,7 +83,7 @@ impl Objects {
             return Ok(known);
         }
         let bucket = &self.bucket;
-        let probes = ["put", "copy", "delete"].map(|name| self.layout.hidden().join(".probes").join(name));
+        let probes = ["put", "copy", "delete"].map(|name| self.probe(name));
         let [put, copy, delete] = &probes;
         let create = |probe: &Place| bucket.put(probe, "probe".into(), None);
         let is_refused = |&kind: &usize| {
@@ -107,6 +111,16 @@ impl Objects {
     /// Whether the store can be left to copy an object. Otherwise that passes through this process.
     fn copies(&self, size: u64) -> io::Result<bool> {
         Ok(self.conditions()?.on_copies && self.bucket.can_copy(&self.layout.out, size))
+    }
+
+    /// Whether it can otherwise be left to copy one to a free name. That takes three requests to find out.
+    fn copies_by_uploads(&self) -> bool {
+        let is_refused = || matches!(self.bucket.copy_by_upload(&self.probe("put"), &self.probe("copy")), Ok(None));
+        *self.copies_by_uploads.get_or_init(is_refused)
+    }
+
+    fn probe(&self, name: &str) -> Place {
+        self.layout.hidden().join(".probes").join(name)
     }
 
     /// Writes a part. It `is_fenced` if its condition at OUT may hold again, so that only the want of its source stops a
@@ -146,21 +160,50 @@ impl Objects {
         noted.map_or(Ok(()), |(path, upload)| self.bucket.abort(&self.layout.out.parent().join(&path), &upload))
     }
 
-    /// Whether a chunk at OUT has been [signed](Storage::sign) under an earlier claim.
-    fn is_signed_before(&self, DraftId { claim, .. }: DraftId, suffix: &str) -> io::Result<bool> {
-        let head = unless_absent(self.bucket.get(&suffixed(&self.layout.out, suffix), Some(0..TIME.end as u64)))?;
+    /// The number of the claim in this log under which a chunk at OUT has been [signed](Storage::sign). For anybody
+    /// else's chunk it is any number, or none.
+    fn signer(&self, log: u32, suffix: &str) -> io::Result<Option<u64>> {
+        let head = match self.bucket.get(&suffixed(&self.layout.out, suffix), Some(0..TIME.end as u64)) {
+            // A store refuses any range of an object that has been emptied meanwhile.
+            Err(error) if error.kind() == ErrorKind::Unsupported => None,
+            head => unless_absent(head)?,
+        };
         let signature = head.filter(|it| it.starts_with(&GZIP)).and_then(|it| it.get(TIME)?.try_into().ok());
-        Ok(signature.is_some_and(|it| u64::from(u32::from_le_bytes(it).wrapping_sub(claim.log)) < claim.number))
+        Ok(signature.map(|it| u32::from_le_bytes(it).wrapping_sub(log).into()))
+    }
+
+    /// Deletes an object at OUT whose tag will not return, or else empties it. Says whether it had that tag.
+    fn delete(&self, claim: Position, suffix: &str, tag: &str) -> io::Result<bool> {
+        let object = suffixed(&self.layout.out, suffix);
+        match tombstone(suffix) {
+            Some(blank) if !self.conditions()?.on_deletions => {
+                let blank = self.sign(DraftId { claim, ..DraftId::default() }, blank);
+                Ok(unless_unconfirmed(self.bucket.put(&object, blank, Some(tag)))?.is_some())
+            }
+            _ => self.bucket.delete(&object, tag),
+        }
     }
 
     /// The files at OUT by which a new version's metadata is compared with the old.
     fn old_metadata(&self, found: &Files, new: &Metadata) -> io::Result<Metadata> {
         let is_telling =
             |suffix: &&String| zarr::is_telling(suffix, new) || (*suffix == AUXILIARY && new.contains_key(*suffix));
+        self.read_at_out(found.keys().filter(is_telling))
+    }
+
+    fn read_at_out<'a>(&self, suffixes: impl Iterator<Item = &'a String>) -> io::Result<Metadata> {
         let read =
             |&suffix: &&String| Ok(self.read(&suffixed(&self.layout.out, suffix))?.map(|it| (suffix.clone(), it)));
-        Ok(each(self.width(), found.keys().filter(is_telling), read)?.into_iter().flatten().collect())
+        Ok(each(self.width(), suffixes, read)?.into_iter().flatten().collect())
     }
+}
+
+/// A request that has found an object gone, or whose answer says nothing, calls for a look as one that was refused does.
+fn unless_unconfirmed<T>(outcome: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    use ErrorKind::{Interrupted, NotFound, UnexpectedEof};
+    outcome.or_else(
+        |error| if matches!(error.kind(), NotFound | Interrupted | UnexpectedEof) { Ok(None) } else { Err(error) },
+    )
 }
 
 /// What can take the place of a file that cannot be deleted safely, if anything can.
@@ -274,12 +317,31 @@ impl Storage for Objects {
         Ok(obstacles.into_iter().filter_map(|(is_there, obstacle)| is_there.then_some(obstacle)).collect())
     }
 
-    fn plan(&self, Staging { draft, mut parts, metadata, found, .. }: Staging) -> io::Result<(Plan, Option<Stamps>)> {
+    fn plan(
+        &self,
+        Staging { draft, mut parts, metadata, found, is_first, placed, has_late_placers, .. }: Staging,
+    ) -> io::Result<(Plan, Option<Stamps>)> {
         let (old, mut metadata) = (self.old_metadata(found, metadata)?, metadata.clone());
         let is_alike = zarr::is_alike(&old, &metadata);
-        if is_alike {
+        for (gaps, blank) in zarr::gaps_to_fill(&parts.parts, &metadata, (found, &old), [is_first, has_late_placers]) {
+            let (staged, blank) = (self.layout.staged(draft, &parts.source), self.sign(draft, blank));
+            each(self.width(), &gaps, |suffix| self.bucket.put(&suffixed(&staged, suffix), blank.clone(), None))?;
+            parts.parts.extend(gaps.into_iter().map(|suffix| (suffix, blank.len() as u64)));
+        }
+        if is_alike || !placed.own.is_empty() {
             parts.renamed = zarr::take_free_names(&old, &mut metadata);
         }
+        let (mut replaced, mut in_use, mut strays) = (found.clone(), Files::new(), placed.litter);
+        for (part, suffix) in placed.own {
+            if zarr::name_at_out(&part, &parts.renamed) != suffix {
+                return Err(io::Error::other("another program has changed it while the new version was written"));
+            } else if parts.parts.remove(&part).is_some() {
+                in_use.extend(replaced.remove_entry(&suffix));
+            } else {
+                strays.insert(suffix);
+            }
+        }
+        strays.retain(|suffix| found[suffix].size > 0);
         // No map ever lies beside the sidecar of another. If the two have the same, the map is never without it.
         let text =
             |metadata: &Metadata, suffix: &str| metadata.get(suffix).map(|it| it.slice(..it.trim_ascii_end().len()));
@@ -301,20 +363,28 @@ impl Storage for Objects {
         let mut steps = vec![parts];
         steps.extend([others, last].map(|parts| Step { source: source.clone(), parts, renamed: Vec::new() }));
         steps.retain(|step| !step.parts.is_empty());
-        let unread = files::essential(found).map(|(suffix, _)| suffix).filter(|suffix| zarr::is_unread(suffix, &old));
-        let strays = each(self.width(), unread, |&it| Ok(self.is_signed_before(draft, it)?.then(|| it.clone())))?;
-        let strays = strays.into_iter().flatten().collect();
-        Ok((Plan { replaced: found.clone(), strays, remove_first, steps, ..Plan::default() }, None))
+        let unread = files::essential(&replaced).map(|(suffix, _)| suffix);
+        let unread = Vec::from_iter(unread.filter(|&suffix| !strays.contains(suffix) && zarr::is_unread(suffix, &old)));
+        let if_earlier = |&suffix: &&String| {
+            Ok(self.signer(draft.claim.log, suffix)?.filter(|&it| it < draft.claim.number).map(|_| suffix.clone()))
+        };
+        strays.extend(each(self.width(), unread, if_earlier)?.into_iter().flatten());
+        Ok((Plan { replaced, strays, remove_first, steps, placed: in_use, ..Plan::default() }, None))
     }
 
     fn has_parts(&self, version: &Version, plan: &Plan) -> io::Result<bool> {
         let found = self.files(&self.layout.draft(version.draft), Detail::Sizes)?;
         let has_all =
             |step: &Step| step.parts.keys().all(|it| found.contains_key(&format!("/{}/{STAGED}{it}", step.source)));
-        Ok(plan.steps.iter().all(has_all))
+        let at_out = if plan.placed.is_empty() { Files::new() } else { self.map(&self.layout.out, Detail::Sizes)? };
+        Ok(plan.steps.iter().all(has_all) && plan.placed.keys().all(|suffix| at_out.contains_key(suffix)))
     }
 
     fn install(&self, version: &Version, plan: &Plan, is_pending: IsPending) -> io::Result<Option<Installed>> {
         install::Installer { objects: self, version, plan, is_pending, key: crate::random() as u32 }.run().map(Some)
+    }
+
+    fn placing(&self) -> Option<&dyn Placing> {
+        self.layout.is_zarr().then_some(self)
     }
 }

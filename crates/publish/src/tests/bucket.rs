@@ -20,6 +20,7 @@ pub struct Habits {
     pub has_random_tags: bool,
     /// It loses answers, so that requests are repeated, and fails copies within a `200 OK`.
     pub is_flaky: bool,
+    pub copies_by_uploads: bool,
 }
 
 #[derive(Clone)]
@@ -175,6 +176,14 @@ impl Bucket for Client {
 
     fn copy(&self, source: &Place, target: &Place, expected: Option<&str>) -> io::Result<Option<String>> {
         self.send(Write::Copy(source.to_string()), target, Some(expected))
+    }
+
+    fn copy_by_upload(&self, source: &Place, target: &Place) -> io::Result<Option<String>> {
+        if !self.0.lock().unwrap().habits.copies_by_uploads {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        let content = self.get(source, None)?;
+        self.upload(target, (&mut &*content, content.len() as u64), None, &|_| Ok(()))
     }
 
     fn delete(&self, object: &Place, expected: &str) -> io::Result<bool> {

@@ -186,6 +186,7 @@ fn run(seed: u64, is_in_a_store: bool) -> [usize; 4] {
         ignores_conditions_of_deletions: is_in_a_store && random.u8(..3) == 0,
         has_random_tags: random.u8(..3) == 0,
         is_flaky: random.bool(),
+        copies_by_uploads: seed.is_multiple_of(2),
     };
     let calls = random.choice([Calls::All, Calls::All, Calls::OnlyLinks, Calls::OnlyRenames]).unwrap();
     let site = if is_in_a_store {

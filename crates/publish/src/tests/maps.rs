@@ -16,10 +16,14 @@ use crate::disk::{Disk, FileSystem};
 use crate::layout::{Layout, suffixed};
 use crate::objects::Objects;
 use crate::storage::{Detail, Storage};
-use crate::{AUXILIARY, Area, Contents, Draft, Log, Part, Published, Terms};
+use crate::{AUXILIARY, Area, Contents, Draft, Log, Metadata, Part, Published, Terms};
 
 pub const NAMES: [&str; 3] = ["map.tif", "map.vrt", "map.zarr"];
 const PIECES: usize = 2;
+/// A Zarr has one more chunk, which odd answers leave out.
+const SEA: usize = PIECES;
+/// Its chunks are never placed, as those of a small map are not.
+const STAGED_ANSWER: u64 = 3;
 const GZIP_HEADER: &[u8] = b"\x1f\x8b\x08\0\0\0\0\0";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -145,23 +149,42 @@ impl Site {
         let chunk = |array: &Value, column| {
             out.join(&format!("labels/0{}{column}", array["dimension_separator"].as_str().unwrap()))
         };
-        arrays.iter().flatten().map(|array| (0..PIECES).map(|column| chunk(array, column)).collect()).collect()
+        arrays.iter().flatten().map(|array| (0..=SEA).map(|column| chunk(array, column)).collect()).collect()
     }
 
     /// The answer that each of those shows, which must be whole. A user's edits are passed over.
     pub fn answers(&self) -> Vec<u64> {
-        let answer = |files: Vec<Place>| {
+        let answer = |mut files: Vec<Place>| {
+            let is_blank = |text: String| text.starts_with('\0');
+            let has_sea = files.get(SEA).map(|chunk| self.read(chunk).is_none_or(is_blank));
+            files.truncate(if has_sea == Some(true) { SEA } else { usize::MAX });
             let texts = files.iter().map(|file| self.read(file).unwrap_or_else(|| panic!("{file} is missing")));
             let mut answers: Vec<u64> =
                 texts.filter(|it| !it.starts_with("by hand")).map(|it| it.parse().unwrap()).collect();
             answers.dedup();
             assert!(answers.len() <= 1, "OUT is a mixture of {answers:?}");
-            answers.pop()
+            let answer = answers.pop()?;
+            assert!(has_sea != Some(true) || answer % 2 == 1, "{answer} lacks a chunk");
+            Some(answer)
         };
         let mut answers: Vec<_> = self.views().into_iter().filter_map(answer).collect();
         answers.dedup();
         answers
     }
+}
+
+fn zarr_metadata() -> Metadata {
+    let array = json!({"shape": [1, SEA + 1], "chunks": [1, 1], "dtype": "|u1", "fill_value": 255,
+        "dimension_separator": ".", "compressor": {"id": "gzip"}});
+    let index = json!({"metadata": {"labels/.zarray": array}});
+    let files = [("/.zmetadata", index), ("/labels/.zarray", array), ("/.zgroup", json!({}))];
+    files.map(|(suffix, json)| (suffix.into(), json.to_string().into())).into()
+}
+
+/// The same draft, placing its chunks if it may.
+pub fn placing(draft: &Draft) -> Result<Draft, OutputError> {
+    let (mut draft, chunks) = (draft.clone(), [0, 1].map(|column| Part::Inner(format!("labels/0.{column}"))));
+    draft.take_free_names(&chunks, zarr_metadata).map(|()| draft)
 }
 
 /// Writes the parts of a map whose every pixel is this answer.
@@ -177,14 +200,8 @@ pub fn write(draft: &Draft, answer: u64) -> Result<Contents, OutputError> {
         }
     };
     if layout.is_zarr() {
-        (0..PIECES).try_for_each(|column| put(Part::Inner(format!("labels/0.{column}")), &text))?;
-        let array = json!({"shape": [1, PIECES], "dimension_separator": ".", "compressor": {"id": "gzip"}});
-        let files = [
-            ("/.zmetadata", json!({"metadata": {"labels/.zarray": array}})),
-            ("/labels/.zarray", array),
-            ("/.zgroup", json!({})),
-        ];
-        contents.metadata.extend(files.map(|(suffix, json)| (suffix.into(), json.to_string().into())));
+        (0..=SEA - answer as usize % 2).try_for_each(|column| put(Part::Inner(format!("labels/0.{column}")), &text))?;
+        contents.metadata = zarr_metadata();
         return Ok(contents);
     }
     if layout.is_mosaic() {
@@ -197,6 +214,7 @@ pub fn write(draft: &Draft, answer: u64) -> Result<Contents, OutputError> {
 }
 
 pub fn publish(draft: &Draft, answer: u64) -> Result<Published, OutputError> {
+    let draft = &if answer == STAGED_ANSWER { draft.clone() } else { placing(draft)? };
     let contents = if draft.is_open()? { write(draft, answer)? } else { Contents::default() };
     draft.commit(&contents, &|_| Ok(()))
 }

@@ -23,6 +23,9 @@ struct Model {
     commits: Vec<(usize, DraftId)>,
     /// The versions that were found edited.
     edited: Vec<u64>,
+    /// The writers that may yet ask to place chunks, and those that have been allowed to.
+    would_place: u8,
+    placers: u8,
 }
 
 /// What a writer takes for the number that it has read, given that and its claim.
@@ -48,6 +51,14 @@ impl Model {
                         ..self.clone()
                     });
                 }
+                let is_open = self.cancelled & bit == 0 && self.log.overtaker(seen).is_none();
+                if is_open && self.would_place & bit != 0 {
+                    let (would_place, placers) = (self.would_place & !bit, self.placers | bit);
+                    let allowed = self.log.with_placer(draft.claim.number, &self.claims());
+                    steps.extend(allowed.map(|log| Model { log, would_place, placers, ..self.clone() }));
+                }
+                let has_lost_its_chunks = self.placers & bit != 0 && !self.log.is_placer(draft);
+                assert!(!(is_open && has_lost_its_chunks), "a commit has removed the chunks of a writer that goes on");
                 let folders = vec![Folder { area: Area::Pieces, draft, stamp: String::new(), parts: 0, bytes: 0 }];
                 let committed = self.log.committed(seen, Version { draft, folders, ..Version::default() });
                 let has_seen_all = self.commits.iter().all(|(earlier, _)| known >> earlier & 1 == 1);
@@ -64,6 +75,11 @@ impl Model {
         };
         steps.push(next);
         steps
+    }
+
+    fn claims(&self) -> Vec<u64> {
+        let number = |phase: &Phase| if let Phase::HasClaimed(.., it) = phase { Some(it.claim.number) } else { None };
+        self.writers.iter().filter_map(number).collect()
     }
 
     fn installs(&self) -> impl Iterator<Item = Model> {
@@ -92,10 +108,18 @@ impl Model {
 }
 
 /// Gives the number of states.
-fn explore(writers: usize, seen: Seen) -> usize {
+fn explore(writers: usize, would_place: u8, seen: Seen) -> usize {
     let writers = vec![Phase::Idle; writers];
-    let mut waiting =
-        vec![Model { log: State::empty(1), writers, claimed: 0, cancelled: 0, commits: vec![], edited: vec![] }];
+    let mut waiting = vec![Model {
+        log: State::empty(1),
+        writers,
+        claimed: 0,
+        cancelled: 0,
+        commits: vec![],
+        edited: vec![],
+        would_place,
+        placers: 0,
+    }];
     let mut visited = HashSet::new();
     while let Some(model) = waiting.pop() {
         model.check_what_is_kept();
@@ -107,7 +131,7 @@ fn explore(writers: usize, seen: Seen) -> usize {
 
 #[test]
 fn a_commit_is_allowed_just_when_its_writer_has_seen_every_version_before_it() {
-    let states = explore(4, |read, _| read);
+    let states = explore(4, 0, |read, _| read);
     println!("{states} states");
     assert!(states > 10_000);
 }
@@ -115,5 +139,12 @@ fn a_commit_is_allowed_just_when_its_writer_has_seen_every_version_before_it() {
 #[test]
 #[should_panic = "a writer has replaced what it had not seen"]
 fn to_order_writers_by_their_claims_alone_would_lose_a_map() {
-    explore(2, |_, claim| claim);
+    explore(2, 0, |_, claim| claim);
+}
+
+#[test]
+fn no_commit_comes_between_the_placing_of_a_writers_chunks_and_its_own() {
+    let [with_placing, without] = [0b111, 0].map(|would_place| explore(3, would_place, |read, _| read));
+    println!("{with_placing} states");
+    assert!(with_placing > 2 * without);
 }

@@ -1,10 +1,13 @@
 //! What is kept, shared and refused, with one writer at a time.
 
+use std::sync::{Arc, Mutex};
+
 use fastrand::Rng;
 use seamline_io::OutputError;
 
 use super::bucket::{Habits, Server};
 use super::maps::{self, Calls, NAMES, Site};
+use super::world::World;
 use crate::layout::suffixed;
 use crate::{AUXILIARY, Area, Contents, Kept, Part};
 
@@ -198,4 +201,95 @@ fn a_store_that_ignores_conditions_takes_only_new_names() {
         assert!(matches!(maps::publish(&site.claim(), 2), Err(OutputError::Unusable(_))));
         assert_eq!(site.answers(), [1]);
     }
+}
+
+#[test]
+fn a_late_chunk_cannot_land_where_a_later_version_has_left_one_out() {
+    let server = Server::new(Habits::default(), Rng::with_seed(0));
+    let site = Site::in_store("map.zarr", server.clone());
+    let publish = |columns: &[usize]| {
+        let (draft, mut contents) = (site.claim(), Contents::default());
+        for path in columns.iter().map(|column| format!("labels/0.{column}")) {
+            draft.put_chunk(path.clone(), "{}".into()).unwrap();
+            contents.parts.push(Part::Inner(path));
+        }
+        let array =
+            r#"{"shape": [1, 3], "chunks": [1, 1], "dtype": "|u1", "fill_value": 255, "compressor": {"id": "gzip"}}"#;
+        contents.metadata.extend([("/labels/.zarray".into(), array.into()), ("/.zgroup".into(), "{}".into())]);
+        draft.commit(&contents, &|_| Ok(())).unwrap();
+    };
+    [&[0, 1][..], &[0], &[0]].into_iter().for_each(publish);
+    (0..2000).for_each(|_| server.lock().unwrap().replay());
+    let chunks =
+        [0, 1, 2].map(|column| site.read(&site.out.join(&format!("labels/0.{column}"))).map(|it| it.starts_with("{}")));
+    assert_eq!(chunks, [Some(true), Some(false), None]);
+}
+
+fn zarr_in_stores() -> [Site; 2] {
+    let habits = [false, true].map(|it| Habits { ignores_conditions_of_deletions: it, ..Habits::default() });
+    habits.map(|habits| Site::in_store("map.zarr", Server::new(habits, Rng::with_seed(0))))
+}
+
+#[test]
+fn placed_chunks_show_only_once_they_are_committed_and_go_if_they_never_are() {
+    for site in zarr_in_stores() {
+        let is_at_out = |answer: u64| site.texts_in(&site.out).contains(&answer.to_string());
+        let mut shown = Vec::new();
+        for answer in 4..10 {
+            let draft = maps::placing(&site.claim()).unwrap();
+            let contents = maps::write(&draft, answer).unwrap();
+            assert!(is_at_out(answer) && site.texts_in(&draft.log.layout.drafts()).is_empty());
+            assert_eq!(site.answers(), shown);
+            assert!(site.log().parent().unwrap().is_none_or(|it| it.is_as_written().unwrap()));
+            if answer % 2 == 0 {
+                draft.withdraw().unwrap();
+                assert!(!is_at_out(answer));
+            } else {
+                draft
+                    .commit(&contents, &|it| it.version.map(drop).ok_or_else(|| draft.log.unusable("it is foreign")))
+                    .unwrap();
+                shown = vec![answer];
+            }
+        }
+        assert_eq!((site.answers(), listing(&site)), (vec![9], vec![(2, Kept::Previous), (3, Kept::Current)]));
+    }
+}
+
+#[test]
+fn a_file_that_has_taken_the_place_of_a_placed_chunk_is_neither_published_nor_lost() {
+    for site in zarr_in_stores() {
+        site.publish(1);
+        let draft = maps::placing(&site.claim()).unwrap();
+        let contents = maps::write(&draft, 2).unwrap();
+        site.write(&site.out.join("labels/0/1"), "by hand", true);
+        assert_eq!(draft.stored(&contents.parts).unwrap(), [true, false, true]);
+        assert!(draft.commit(&contents, &|_| Ok(())).is_err());
+        assert!(maps::publish(&draft, 2).unwrap().set_aside.is_some());
+        assert_eq!(site.read(&site.views()[0][1]).unwrap(), "2");
+        publish_all(&site, 4..=6);
+        assert!(site.texts_in(&site.out.parent()).contains(&"by hand".into()));
+    }
+}
+
+#[test]
+fn a_sidecar_that_is_saved_twice_during_one_install_is_kept_twice() {
+    let site = Arc::new(Site::in_store("map.tif", Server::new(Habits::default(), Rng::with_seed(0))));
+    site.publish(1);
+    let (world, watched) = (World::new(Rng::with_seed(0), u32::MAX), site.clone());
+    let unsaved = Mutex::new(vec!["second", "first"]);
+    let save = move |_: &mut Rng| {
+        let (sidecar, mut unsaved) = (suffixed(&watched.out, AUXILIARY), unsaved.lock().unwrap());
+        let is_due = watched.log().tail.is_pending && (unsaved.len() == 2 || watched.read(&sidecar).is_none());
+        if let Some(text) = unsaved.pop_if(|_| is_due) {
+            watched.write(&sidecar, text, true);
+        }
+    };
+    world.interlude.get_or_init(|| Box::new(save));
+    world.run(1, 1, |_, process| {
+        let mut draft = crate::Draft::new(site.log_for(Some(process)), Default::default());
+        draft.resume(site.claim().ticket().clone());
+        maps::publish(&draft, 2).unwrap();
+    });
+    let all = site.texts_in(&site.out.parent());
+    assert_eq!(["first", "second"].map(|text| all.contains(&text.into())), [true; 2]);
 }

@@ -2,15 +2,20 @@
 
 use std::sync::Arc;
 
-use seamline_model::{Grid, Image, InputError, OFFSET_BITS, Patch, Pixels, Rect, Remainders, Shape, Steps, TOP};
+use seamline_model::planes::{Builder, SIDE, Scores, Values, blocks_of};
+use seamline_model::{Grid, Image, InputError, Isa, OFFSET_BITS, Patch, Pixels, Planes, Rect, Remainders, Shape};
+use seamline_model::{Steps, TOP, vectorised};
 
 use super::ScoredGrid;
+use crate::read::TILE_SIDE;
+use crate::rects;
 
 pub(super) struct FilteredGrid {
-    /// It gives the edges and the holes.
+    /// It gives the edges.
     pub plain: ScoredGrid,
     pub scores: Arc<dyn Image>,
     pub steps: Steps,
+    pub isa: Isa,
 }
 
 impl Grid for FilteredGrid {
@@ -58,14 +63,32 @@ impl Grid for FilteredGrid {
         self.scores.expect(rect);
     }
 
+    fn is_void(&self, rect: Rect) -> Result<bool, InputError> {
+        self.plain.is_void(rect)
+    }
+
+    fn may_have_holes(&self, rect: Rect) -> bool {
+        self.plain.may_have_holes(rect)
+    }
+
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        Planes::read_patch(self, rect, patch)
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
         let (labels, mut pixels) = (self.shape().labels, Pixels::default());
-        self.scores.read(rect, &mut pixels)?;
-        self.plain.read(rect, patch)?;
-        let both = pixels.values.chunks_exact(labels).zip(patch.scores.chunks_exact_mut(labels));
-        for ((values, scores), _) in both.zip(pixels.valid).filter(|(_, is_valid)| *is_valid) {
-            self.steps.round(values, scores);
+        let mut builder = Builder::new(rect.height, rect.width, blocks_of(rect.height, rect.width).count() * labels);
+        for part in rects::parts(Rect { top: 0, left: 0, ..rect }, SIDE, TILE_SIDE) {
+            self.scores
+                .read_bands(Rect { top: rect.top + part.top, left: rect.left + part.left, ..part }, &mut pixels)?;
+            vectorised!(self.isa, _S => builder.add_row(&pixels.values, (part.height, part.width), Some(&pixels.valid)));
         }
-        Ok(())
+        let values = Values::Floats(builder.finish(), self.steps);
+        planes.scores = Scores { labels, score_shift: self.score_shift(), values, isa: self.isa };
+        self.plain.fill_edges(rect, planes)
+    }
+
+    fn plane_bytes(&self) -> u64 {
+        Planes::pixel_bytes_max::<f32>(self.shape().labels)
     }
 }

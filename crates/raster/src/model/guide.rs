@@ -6,116 +6,141 @@
 //! This is GrabCut's contrast term with a longer tail, and like it, it does not depend on the image's units.
 
 use seamline_io::memory;
-use seamline_model::{Image, InputError, Patch, Pixels, Rect};
+use seamline_model::{Image, InputError, Pixels, Rect, vectorised};
 use serde::{Deserialize, Serialize};
 
-use super::fill_edges;
 use super::scale::{WINDOW, sample_of};
-use crate::{Raster, side_by_side};
+use super::{Edges, PATCH_PIXELS};
+use crate::{Raster, Window, rects, side_by_side};
 
 const READERS_MAX: u64 = 4;
+const FAR_APART_SIDE_MIN: u64 = 8192;
+
+/// The fewest rows whose edges are made at a time.
+const ROWS_MIN: usize = 8;
 
 /// Adding this leaves a whole number in a float's low bits. Unlike a cast, that is vectorised.
 const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
 
+/// The image at whose edges smoothing gives way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Guide {
-    pub raster: Raster,
+pub struct Guide {
+    pub(super) raster: Raster,
     /// The sharpness over `4m`.
-    sharpness: f64,
+    pub(super) sharpness: f64,
+    /// That `m`.
+    #[serde(default)]
+    pub(super) mean_square: f64,
 }
 
 impl Guide {
-    pub fn describe(name: &str, sharpness: f64, scores: &Raster) -> Result<Guide, InputError> {
+    /// Checks an image, and takes a sample of it. Its pixels must turn out to be those of the scores.
+    pub fn describe(name: &str, sharpness: f64, window: Window) -> Result<Guide, InputError> {
         if !(0.0..=1e6).contains(&sharpness) {
             return Err(InputError::Invalid(format!(
                 "the sharpness is {sharpness}; give a number from 0 up, such as 8"
             )));
         }
-        let raster = Raster::describe(name)?;
-        scores.check_same_grid(&raster)?;
-        let raster = raster.into_image()?;
-        let image = raster.open()?;
+        let raster = Raster::describe_for(name, window)?.into_image()?;
+        let image = raster.opened()?;
         let windows = sample_of(raster.header.extent());
         // The sample is read before any job is admitted.
         let reader_bytes = raster.reading_bytes.saturating_add(raster.header.pixels_bytes(WINDOW * WINDOW));
         let readers = (memory::allowance() / 2 / reader_bytes).clamp(1, READERS_MAX);
         let _reservation = memory::reserve(readers * reader_bytes, raster.name())?;
-        let sums = side_by_side(&windows, readers as usize, |&window| {
-            let mut pixels = Pixels::default();
-            image.read(window, &mut pixels)?;
-            let across = (1..window.area()).filter(|i| i % window.width != 0).map(|i| (i - 1, i));
-            let pairs = across.chain((window.width..window.area()).map(|i| (i - window.width, i)));
-            let squares = pairs.filter_map(|(first, second)| squared_distance(&pixels, image.bands(), first, second));
+        if raster.name().contains("://") {
+            windows.iter().for_each(|&window| image.expect(window));
+        }
+        let sum_in = |&window: &Rect| {
+            let (mut pixels, mut across, mut down) = (Pixels::default(), Vec::new(), Vec::new());
+            image.read_bands(window, &mut pixels)?;
+            squared_distances(&pixels, 1, &mut across);
+            squared_distances(&pixels, window.width, &mut down);
+            let has_data = |first: usize, step: usize| pixels.valid[first] && pixels.valid[first + step];
+            let across = across.iter().enumerate().filter(|&(i, _)| (i + 1) % window.width != 0 && has_data(i, 1));
+            let down = down.iter().enumerate().filter(|&(i, _)| has_data(i, window.width));
+            let squares = across.chain(down).map(|(_, square)| square);
             Ok::<_, InputError>(squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0)))
-        })?;
+        };
+        // Fresh memory is dear, so blocks that no two windows share are freed as it goes.
+        let are_far_apart =
+            raster.header.height.min(raster.header.width) >= FAR_APART_SIDE_MIN && raster.block_pixels > 0;
+        let mut sums = Vec::new();
+        for some in windows.chunks(if are_far_apart { READERS_MAX as usize } else { windows.len() }) {
+            sums.extend(side_by_side(some, readers as usize, sum_in)?);
+            image.forget_blocks();
+        }
         let (sum, count) = sums.iter().fold((0.0, 0.0), |all, it| (all.0 + it.0, all.1 + it.1));
         // Where the sample is flat, any difference is an edge.
         Ok(Guide {
             raster,
             sharpness: if sum > 0.0 { sharpness * count / (4.0 * sum) } else { f64::MAX }.min(f32::MAX.into()),
+            mean_square: if sum > 0.0 { sum / count } else { 0.0 },
         })
     }
 
-    /// Where the guide has no data, it shows no edge.
-    pub fn fill_edges(
+    /// Where the guide has no data, it shows no edge. Edges that do not lie `within` the second rectangle are left as they are.
+    pub(super) fn fill_edges(
         &self,
         image: &dyn Image,
         strength: u32,
-        rect: Rect,
-        patch: &mut Patch,
+        [rect, within]: [Rect; 2],
+        edges: Edges<'_>,
     ) -> Result<(), InputError> {
-        let rim = rect.grown(1, image.extent());
-        let bands = image.bands();
-        let mut pixels = Pixels::default();
-        image.read(rim, &mut pixels)?;
-        let [across, down] = crate::isa().run(
-            #[inline(always)]
-            || [self.strengths(&pixels, bands, 1, strength), self.strengths(&pixels, bands, rim.width, strength)],
-        );
-        fill_edges(
-            rect,
-            rim,
-            patch,
-            |_, first, second| if second - first == rim.width { down[first] } else { across[first] },
-        );
+        let ([across, along], isa, mut pixels) = (edges, crate::isa(), Pixels::default());
+        let (mut squares, mut strengths) = (Vec::new(), [Vec::new(), Vec::new()]);
+        let rows = (PATCH_PIXELS / rect.width).max(ROWS_MIN);
+        for first in (0..rect.height).step_by(rows) {
+            let part = Rect { top: rect.top + first as u64, height: rows.min(rect.height - first), ..rect };
+            let rim = part.grown(1, within);
+            image.read_bands(rim, &mut pixels)?;
+            let across = &mut across[first * (rect.width + 1)..][..part.height * (rect.width + 1)];
+            let along = &mut along[first * rect.width..][..(part.height + 1) * rect.width];
+            vectorised!(isa, _S => {
+                for (strengths, step) in strengths.iter_mut().zip([1, rim.width]) {
+                    squared_distances(&pixels, step, &mut squares);
+                    strengths.resize(squares.len(), 0);
+                    for (edge, square) in strengths.iter_mut().zip(&squares) {
+                        let unlikeness = 1.0 + square * self.sharpness;
+                        let rounded = (f64::from(strength) / (unlikeness * unlikeness)).floor();
+                        *edge = (rounded + NO_ROOM_FOR_FRACTIONS).to_bits() as u32;
+                    }
+                }
+            });
+            copy_edges(&strengths, part, rim, [across, along]);
+        }
         Ok(())
     }
+}
 
-    /// The strength between each pixel and the one `step` after it. Each loop is plain enough to be vectorised.
-    #[inline(always)]
-    fn strengths(&self, pixels: &Pixels, bands: usize, step: usize, strength: u32) -> Vec<u32> {
-        let count = pixels.valid.len().saturating_sub(step);
-        let mut squares = vec![0.0; count];
-        let (firsts, seconds) = (&pixels.values, &pixels.values[(step * bands).min(pixels.values.len())..]);
-        match bands {
-            1 => squared_distances(firsts, seconds, 1, &mut squares),
-            3 => squared_distances(firsts, seconds, 3, &mut squares),
-            4 => squared_distances(firsts, seconds, 4, &mut squares),
-            _ => squared_distances(firsts, seconds, bands, &mut squares),
+/// Fills the edges of `rect` from the strengths between each pixel of `rim` and those to its right and below it.
+fn copy_edges([right, down]: &[Vec<u32>; 2], rect: Rect, rim: Rect, [across, along]: Edges<'_>) {
+    let (first, last) = (usize::from(rim.left == rect.left), rect.width - usize::from(rim.right() == rect.right()));
+    for (y, row) in (rect.top..).zip(across.chunks_exact_mut(rect.width + 1)) {
+        row[first..last + 1].copy_from_slice(&right[rects::index(rim, y, rim.left)..][..rim.width - 1]);
+    }
+    for (y, row) in (rect.top..).zip(along.chunks_exact_mut(rect.width)) {
+        if y != rim.top && y != rim.bottom() {
+            row.copy_from_slice(&down[rects::index(rim, y - 1, rect.left)..][..rect.width]);
         }
-        let (firsts, seconds) = (&pixels.valid[..count], &pixels.valid[pixels.valid.len() - count..]);
-        let mut strengths = vec![0; count];
-        for i in 0..count {
-            let unlikeness = 1.0 + if firsts[i] & seconds[i] { squares[i] } else { 0.0 } * self.sharpness;
-            let rounded = (f64::from(strength) / (unlikeness * unlikeness)).floor();
-            strengths[i] = (rounded + NO_ROOM_FOR_FRACTIONS).to_bits() as u32;
-        }
-        strengths
     }
 }
 
+/// Those between each pixel and the one `step` after it, of pixels that are given band by band. 0 unless both have data.
 #[inline(always)]
-fn squared_distances(firsts: &[f32], seconds: &[f32], bands: usize, squares: &mut [f64]) {
-    for ((square, first), second) in squares.iter_mut().zip(firsts.chunks_exact(bands)).zip(seconds.chunks_exact(bands))
-    {
-        *square = first.iter().zip(second).map(|(&a, &b)| f64::from(a) - f64::from(b)).map(|it| it * it).sum();
+fn squared_distances(Pixels { values, valid }: &Pixels, step: usize, squares: &mut Vec<f64>) {
+    squares.clear();
+    squares.resize(valid.len().saturating_sub(step), 0.0);
+    let step = step.min(valid.len());
+    for band in values.chunks_exact(valid.len()) {
+        for ((square, &first), &second) in squares.iter_mut().zip(band).zip(&band[step..]) {
+            let difference = f64::from(first) - f64::from(second);
+            *square += difference * difference;
+        }
     }
-}
-
-#[inline(always)]
-fn squared_distance(pixels: &Pixels, bands: usize, first: usize, second: usize) -> Option<f64> {
-    let mut square = [0.0];
-    squared_distances(&pixels.values[first * bands..], &pixels.values[second * bands..], bands, &mut square);
-    (pixels.valid[first] && pixels.valid[second]).then_some(square[0])
+    if !valid.iter().fold(true, |all, valid| all & valid) {
+        for ((square, first), second) in squares.iter_mut().zip(valid).zip(&valid[step..]) {
+            *square = if first & second { *square } else { 0.0 };
+        }
+    }
 }

@@ -4,11 +4,10 @@
 //! adds nothing to a score, a bound or log Z. No other pixel of such a grid has that least score, so the
 //! holes can be found again in any copy of the grid, such as an upload.
 
-use std::sync::Arc;
+use seamline_model::planes::Rim;
+use seamline_model::{Grid, InputError, Planes, Rect};
 
-use seamline_model::{Grid, Image, InputError, Patch, Pixels, Rect};
-
-use super::{Amended, STRIPE_BYTES, fill_edges};
+use super::Edges;
 use crate::rects;
 
 const HOLE: i16 = i16::MIN;
@@ -16,36 +15,30 @@ const HOLE: i16 = i16::MIN;
 /// The holes of one tile, in a form that is small enough to travel with its output.
 pub struct Holes;
 
-/// The grid, with a hole wherever the image that it was made from has no data. No score of it may be the least `i16`,
-/// and at every pixel the score `zero` must stand for 0.
-pub fn with_holes(grid: Arc<dyn Grid>, image: Arc<dyn Image>, zero: i16) -> Arc<dyn Grid> {
-    let amend = move |rect: Rect, patch: &mut Patch| {
-        let rim = rect.grown(1, image.extent());
-        let mut pixels = Pixels::default();
-        let mut valid = Vec::with_capacity(rim.area());
-        let rows = (STRIPE_BYTES / (rim.width * image.bands() * size_of::<f32>())).max(1);
-        for top in (rim.top..rim.bottom()).step_by(rows) {
-            image.read(Rect { top, height: rows.min((rim.bottom() - top) as usize), ..rim }, &mut pixels)?;
-            valid.extend_from_slice(&pixels.valid);
-        }
-        punch(rect, (&valid, rim), zero, patch);
-        Ok(())
+/// Takes the edges of `rect` away that touch a hole.
+pub(super) fn cut_edges(rect: Rect, (valid, rim): (&[bool], Rect), edges: Edges<'_>) {
+    let [across, along] = edges;
+    let cut = |edges: &mut [u32], first: usize, second: usize| {
+        let ends = valid[first..].iter().zip(&valid[second..]);
+        edges.iter_mut().zip(ends).for_each(|(edge, (first, second))| *edge *= u32::from(first & second));
     };
-    Arc::new(Amended { grid, amend, offset: |_| Ok(0) })
+    let first = usize::from(rim.left == rect.left);
+    for (y, row) in (rect.top..).zip(across.chunks_exact_mut(rect.width + 1)) {
+        let start = rects::index(rim, y, rim.left);
+        cut(&mut row[first..][..rim.width - 1], start, start + 1);
+    }
+    for (y, row) in
+        (rect.top..).zip(along.chunks_exact_mut(rect.width)).filter(|&(y, _)| y != rim.top && y != rim.bottom())
+    {
+        cut(row, rects::index(rim, y - 1, rect.left), rects::index(rim, y, rect.left));
+    }
 }
 
-pub(super) fn punch(rect: Rect, (valid, rim): (&[bool], Rect), zero: i16, patch: &mut Patch) {
-    if valid.iter().fold(true, |all, valid| all & valid) {
-        return;
-    }
-    fill_edges(rect, rim, patch, |strength, first, second| if valid[first] && valid[second] { strength } else { 0 });
-    let labels = patch.scores.len() / rect.area();
-    for (y, row) in (rect.top..).zip(patch.scores.chunks_exact_mut(rect.width * labels)) {
-        let pixels = row.chunks_exact_mut(labels).zip(&valid[rects::index(rim, y, rect.left)..]);
-        for (scores, _) in pixels.filter(|(_, valid)| !**valid) {
-            scores.fill(HOLE);
-            scores[0] = zero;
-        }
+/// Gives the holes among some pixels their scores, in a grid whose scores keep their own size.
+pub(super) fn blank_scores(valid: &[bool], scores: &mut [i16]) {
+    for (scores, _) in scores.chunks_exact_mut(scores.len() / valid.len()).zip(valid).filter(|(_, valid)| !**valid) {
+        scores.fill(HOLE);
+        scores[0] = 0;
     }
 }
 
@@ -64,12 +57,14 @@ impl Holes {
         if !grid.may_have_holes(rect) {
             return Ok(Vec::new());
         }
-        let (mut bits, mut patch) = (vec![0u8; rect.area().div_ceil(8)], Patch::default());
-        for part in rects::parts(rect, 32, 256) {
-            grid.read(part, &mut patch)?;
-            let holes =
-                patch.scores.chunks_exact(grid.shape().labels).enumerate().filter(|(_, scores)| is_hole(scores));
-            for (i, _) in holes {
+        let (mut bits, mut planes) = (vec![0u8; rect.area().div_ceil(8)], Planes::with_rim(Rim::Unwanted));
+        let is_void = grid.is_void(rect)?;
+        if is_void {
+            (0..rect.area()).step_by(8).for_each(|i| bits[i / 8] = u8::MAX >> (i + 8).saturating_sub(rect.area()));
+        }
+        for part in rects::parts(rect, 256, 256).filter(|_| !is_void) {
+            grid.planes(part, &mut planes)?;
+            for (i, _) in planes.scores.holes().into_iter().enumerate().filter(|&(_, is_hole)| is_hole) {
                 let i = rects::index(rect, part.top + (i / part.width) as u64, part.left + (i % part.width) as u64);
                 bits[i / 8] |= 1 << (i % 8);
             }

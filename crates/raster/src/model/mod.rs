@@ -7,40 +7,51 @@
 //! The likeness of two pixels is 1, or comes from a [guide](guide). The distance of two classes is 1 where they differ,
 //! or less between classes that the [legend](Legend) makes kin. Pixels without data are [holes](holes).
 
-mod costs;
+mod area;
+mod calibration;
 mod filtered;
 mod guide;
 mod holes;
+mod kept;
 pub(crate) mod network;
+mod offsets;
 mod pins;
 mod quantise;
+mod rules;
 mod scale;
 mod scores;
-mod sparse;
+mod sheets;
 mod window;
+mod wrapping;
 
 use std::str::FromStr;
 use std::sync::Arc;
 
+use seamline_model::planes::{Rim, Sheet};
 use seamline_model::{EDGE_COST_MAX, Grid, Image, InputError, Isa, LABELS_MAX, Patch, Rect, Remainders, Shape};
-use seamline_model::{TOP, power_of_two};
+use seamline_model::{Planes, power_of_two};
 use serde::{Deserialize, Serialize};
 
 pub use self::network::ScoreRecipe;
 use self::network::{Filter, Network};
 use crate::read::{STRIPE_BYTES, TILE_SIDE};
-use crate::{Legend, Raster, rects};
+use crate::{Legend, Raster};
+pub use area::Area;
+pub use calibration::Calibration;
 use filtered::FilteredGrid;
-use guide::Guide;
-pub use holes::{Holes, with_holes};
+pub use guide::Guide;
+pub use holes::Holes;
+pub use kept::{Visit, kept};
 pub use pins::Pins;
 use quantise::Quantiser;
+pub use rules::{Gauge, Previous, Rules};
 use scale::Scale;
 pub(crate) use scale::sample_of;
 use scores::Scores;
+use sheets::{Converter, Form};
 pub use window::{Bounds, windowed};
 
-/// The solvers ask for no more pixels at a time than about this.
+/// About so many pixels of the guide are read at a time.
 const PATCH_PIXELS: usize = 1 << 14;
 
 /// What the bands of a raster hold.
@@ -69,6 +80,9 @@ pub struct Scored {
     scale: Scale,
     /// 0 for a labeling.
     temperature: f64,
+    /// Whether an [`Area`] will make holes in it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_clipped: bool,
 }
 
 struct ScoredGrid {
@@ -77,6 +91,8 @@ struct ScoredGrid {
     has_holes: bool,
     penalty: Option<Vec<u32>>,
     strength: u32,
+    /// Whether the guide must leave every edge some strength, for the legend's rules.
+    keeps_edges: bool,
     score_shift: u32,
     remainders: Remainders,
     guide: Option<(Guide, Arc<dyn Image>)>,
@@ -110,16 +126,15 @@ impl ScoreKind {
 }
 
 impl Scored {
-    /// Checks that the parts fit each other, and takes a sample of the guide, which comes with its sharpness.
+    /// Checks that the parts fit each other.
     /// The result has yet to be [scaled](Self::scaled_for).
     pub fn describe(
         raster: Raster,
         kind: ScoreKind,
         smoothing: f64,
         legend: Legend,
-        guide: Option<(&str, f64)>,
+        guide: Option<Guide>,
     ) -> Result<Scored, InputError> {
-        let guide = guide.map(|(name, sharpness)| Guide::describe(name, sharpness, &raster)).transpose()?;
         let scored = Scored {
             raster,
             kind,
@@ -129,6 +144,7 @@ impl Scored {
             filter: None,
             scale: Scale::Plain { bits: 0 },
             temperature: 0.0,
+            is_clipped: false,
         };
         scored.check().map(|()| scored)
     }
@@ -168,36 +184,48 @@ impl Scored {
         self.guide.as_ref().map(|guide| &guide.raster)
     }
 
+    /// The mean squared distance of neighbours in the sample of the guide, on which the strengths depend.
+    pub fn guide_mean_square(&self) -> Option<f64> {
+        self.guide.as_ref().map(|guide| guide.mean_square)
+    }
+
     /// The memory that reading takes on each thread: a block, its cells and one more, and a patch of the guide.
     pub fn reading_bytes(&self) -> u64 {
-        let guide = self.guide.as_ref().map_or(0, |guide| guide.raster.header.pixels_bytes(PATCH_PIXELS));
-        let neighbours = if self.raster.block_pixels > 0 { TILE_SIDE * TILE_SIDE } else { PATCH_PIXELS / 4 };
-        let cells = self.cells_bytes(self.raster.block_pixels.saturating_add(neighbours as u64));
+        let guide = self.guide.as_ref().map_or(0, |guide| guide.raster.header.pixels_bytes(2 * PATCH_PIXELS));
+        // What the cache has no room for is spilled, so cells of floats are counted as if they had only half their planes.
+        let cells = |pixels: u64| self.cells_bytes(pixels).min(Sheet::<i16>::bytes_max(pixels, self.shape().labels));
         // The block as it is stored has been dropped by the time its cells are made.
-        let shared = if self.is_sparse() { 0 } else { self.cells_bytes(self.raster.block_pixels) };
-        let cells = cells - shared.min(self.raster.passing_bytes);
+        let waiting = cells(self.raster.block_pixels).saturating_sub(self.raster.passing_bytes);
+        // If a block is one cell, the other is the tile's own, which a labeling has counted as its planes.
+        let tile = (TILE_SIDE * TILE_SIDE) as u64;
+        let is_counted = self.raster.block_pixels == tile && self.temperature == 0.0;
+        let cells = cells(tile) + if is_counted { 0 } else { waiting };
         let decoding = self.rasters().map(|raster| raster.reading_bytes);
         let filter =
             self.filter.and(self.guide()).map_or(0, |it| Filter::reading_bytes(self.shape().labels, it.header.bands));
         decoding.chain([guide, filter, cells, 4 * STRIPE_BYTES as u64]).fold(0, u64::saturating_add)
     }
 
-    /// The memory that a process could use besides, for the blocks that wait for their tiles.
+    /// The memory that a process could use besides, for the blocks that wait for their tiles and the planes of tiles that return.
     pub fn cache_bytes(&self) -> u64 {
+        const PLANES_BYTES_MAX: u64 = 256 << 20;
         let guide = |guide: &Guide| guide.raster.cache_bytes();
-        let own = self.cells_bytes(self.raster.waiting_pixels());
+        // An array that is lent is in memory already.
+        let pixels = if self.raster.stored_bytes > 0 { self.shape().pixels().min(PLANES_BYTES_MAX) } else { 0 };
+        let planes = (self.cells_bytes(pixels) + 2 * size_of::<u32>() as u64 * pixels).min(PLANES_BYTES_MAX);
+        let own = self.cells_bytes(self.raster.waiting_pixels()).max(planes);
         own.saturating_add(self.guide.as_ref().map_or(0, guide))
     }
 
-    fn is_sparse(&self) -> bool {
-        let header = &self.raster.header;
-        header.is_byte && header.is_whole && header.bands > 1 && self.kind == ScoreKind::Probabilities
-    }
-
+    /// The most memory that the cells of so many pixels take.
     fn cells_bytes(&self, pixels: u64) -> u64 {
-        let (shape, is_sparse) = (self.shape(), self.is_sparse());
-        let words = shape.labels + if is_sparse { 0 } else { Scores::top_words(self.scale.steps()) };
-        Scores::bytes_max(pixels.min(shape.pixels()).min(u32::MAX.into()) * words as u64, is_sparse)
+        let (header, Shape { labels, .. }, pixels) =
+            (&self.raster.header, self.shape(), pixels.min(self.shape().pixels()));
+        match self.scale.steps() {
+            None => Sheet::<i16>::bytes_max(pixels, labels),
+            Some(_) if header.is_byte && header.is_whole && header.bands > 1 => Sheet::<u8>::bytes_max(pixels, labels),
+            Some(_) => Sheet::<f32>::bytes_max(pixels, labels),
+        }
     }
 
     /// Opens the model, whose rasters must be as they were.
@@ -215,7 +243,7 @@ impl Scored {
         let quantiser = Quantiser {
             kind: self.kind,
             is_whole,
-            has_holes,
+            has_holes: has_holes || self.is_clipped,
             steps: units as f32,
             edge_cost_max: strength * farthest,
             temperature: self.temperature,
@@ -226,22 +254,25 @@ impl Scored {
             // A labeling is the same whatever type holds the values, so only marginals are told that they are whole.
             ..steps.remainders(is_whole && self.kind == ScoreKind::Logits && self.temperature > 0.0)
         });
-        let guide =
-            self.guide.as_ref().map(|guide| guide.raster.open().map(|image| (guide.clone(), image))).transpose()?;
-        let scores = Scores::new(self.raster.opened()?, quantiser, self.scale.steps());
+        let open_guide = || self.guide.as_ref().map(|it| it.raster.open().map(|image| (it.clone(), image))).transpose();
+        let (guide, raster) = seamline_store::together(open_guide, || self.raster.opened());
+        let guide = guide?;
+        let scores = Scores::new(Converter::new(raster?, quantiser, self.scale.steps()), score_shift);
         let shape = self.shape();
         let filter = self.filter.zip(guide.as_ref().map(|(_, image)| image.clone()));
-        let plain = ScoredGrid { scores, shape, has_holes, penalty, strength, score_shift, remainders, guide };
+        let keeps_edges = strength > 0 && self.legend.has_rules_for_borders();
+        let plain =
+            ScoredGrid { scores, shape, has_holes, penalty, strength, keeps_edges, score_shift, remainders, guide };
         let Some((filter, guide)) = filter else { return Ok(Arc::new(plain)) };
         let no_export = || InputError::Invalid("filtered scores cannot be exported; leave out --filter".into());
         let scores = filter.open(Network::new(self.raster.open()?, self.kind, is_whole), guide);
-        Ok(Arc::new(FilteredGrid { plain, scores, steps: self.scale.steps().ok_or_else(no_export)? }))
+        Ok(Arc::new(FilteredGrid { plain, scores, steps: self.scale.steps().ok_or_else(no_export)?, isa }))
     }
 }
 
 impl Grid for ScoredGrid {
     fn name(&self) -> &str {
-        self.scores.raster.name()
+        self.scores.converter.raster.name()
     }
 
     fn shape(&self) -> Shape {
@@ -269,7 +300,7 @@ impl Grid for ScoredGrid {
     }
 
     fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        self.scores.costs(rect)
+        self.scores.converter.costs(rect)
     }
 
     fn can_change(&self) -> bool {
@@ -277,113 +308,81 @@ impl Grid for ScoredGrid {
     }
 
     fn expect(&self, rect: Rect) {
-        let rim = rect.grown(1, self.shape.rect());
+        if self.is_void(rect).is_ok_and(|it| it) {
+            return;
+        }
         self.scores.expect(rect);
-        self.guide.iter().for_each(|(_, image)| image.expect(rim));
+        self.guide.iter().for_each(|(_, image)| image.expect(rect));
+    }
+
+    fn is_void(&self, rect: Rect) -> Result<bool, InputError> {
+        Ok(self.has_holes && self.scores.converter.raster.is_void(rect)?)
     }
 
     fn may_have_holes(&self, rect: Rect) -> bool {
-        let is_cached = self.scores.raster.block_around(rect.top, rect.left).is_some();
-        !(is_cached && self.scores.valid(rect).is_ok_and(|valid| valid.0.is_empty()))
+        !self.scores.valid(rect).is_ok_and(|valid| valid.is_none())
     }
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        let labels = self.shape.labels;
-        let rim = rect.grown(1, self.shape.rect());
-        patch.resize(rect, labels);
-        // An edge depends on whether both its ends have data.
-        let valid = self.scores.read(rect, if self.has_holes { rim } else { rect }, &mut patch.scores)?;
-        match &self.guide {
-            Some((guide, image)) => guide.fill_edges(&**image, self.strength, rect, patch)?,
-            None => fill_edges(rect, rim, patch, |_, _, _| self.strength),
+        Planes::read_patch(self, rect, patch)
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        if self.is_void(rect)? {
+            planes.scores = self.scores.of_holes(rect);
+            planes.resize_edges(rect);
+            [&mut planes.across, &mut planes.along].into_iter().for_each(|edges| edges.fill(0));
+            return Ok(());
         }
-        if self.has_holes {
-            holes::punch(rect, (&valid.0, rim), if self.scores.has_tops() { TOP } else { 0 }, patch);
+        planes.scores = self.scores.read(rect)?;
+        self.fill_edges(rect, planes)
+    }
+
+    fn plane_bytes(&self) -> u64 {
+        match self.scores.converter.form {
+            Form::Bytes(..) => Planes::pixel_bytes_max::<u8>(self.shape.labels),
+            Form::Floats(_) => Planes::pixel_bytes_max::<f32>(self.shape.labels),
+            Form::Words => Planes::pixel_bytes_max::<i16>(self.shape.labels),
+        }
+    }
+}
+
+impl ScoredGrid {
+    fn fill_edges(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        let within = if planes.rim == Rim::Unknown { self.shape.rect() } else { rect };
+        let rim = rect.grown(1, within);
+        planes.resize_edges(rect);
+        let edges = [&mut planes.across[..], &mut planes.along[..]];
+        match &self.guide {
+            Some((guide, image)) => guide.fill_edges(&**image, self.strength, [rect, within], edges)?,
+            None => edges.into_iter().for_each(|edges| edges.fill(self.strength)),
+        }
+        if self.keeps_edges {
+            planes.across.iter_mut().chain(&mut planes.along).for_each(|edge| *edge = 1.max(*edge));
+        }
+        match planes.rim {
+            Rim::Unknown => drop_outer_edges(rect, within, [&mut planes.across, &mut planes.along]),
+            _ => planes.write_rim(rect),
+        }
+        if let Some(valid) = self.scores.valid(rim)? {
+            holes::cut_edges(rect, (&valid, rim), [&mut planes.across, &mut planes.along]);
         }
         Ok(())
     }
 }
 
-/// Sets each edge of the patch of `rect` to `strength(what it was, first, second)`, with its ends numbered within `rim`.
-/// An edge that leaves `rim` leaves the grid, and gets 0.
-#[inline(always)]
-fn fill_edges(rect: Rect, rim: Rect, patch: &mut Patch, strength: impl Fn(u32, usize, usize) -> u32) {
-    let (first, last) = (usize::from(rim.left == rect.left), rect.width - usize::from(rim.right() == rect.right()));
-    for (y, row) in (rect.top..).zip(patch.across.chunks_exact_mut(rect.width + 1)) {
-        row[..first].fill(0);
-        row[last + 1..].fill(0);
-        let seconds = rects::index(rim, y, rect.left) + first..;
-        row[first..last + 1].iter_mut().zip(seconds).for_each(|(edge, i)| *edge = strength(*edge, i - 1, i));
+/// The strengths of a rectangle, as in a [`Patch`]: across, and along.
+type Edges<'a> = [&'a mut [u32]; 2];
+
+/// Gives the edges of `rect` that leave `extent` the strength 0.
+fn drop_outer_edges(rect: Rect, extent: Rect, [across, along]: Edges<'_>) {
+    for (column, is_outer) in [(0, rect.left == extent.left), (rect.width, rect.right() == extent.right())] {
+        across[column..].iter_mut().step_by(rect.width + 1).filter(|_| is_outer).for_each(|edge| *edge = 0);
     }
-    for (y, row) in (rect.top..).zip(patch.along.chunks_exact_mut(rect.width)) {
-        if y == rim.top || y == rim.bottom() {
-            row.fill(0);
-        } else {
-            let seconds = rects::index(rim, y, rect.left)..;
-            row.iter_mut().zip(seconds).for_each(|(edge, i)| *edge = strength(*edge, i - rim.width, i));
+    for (row, is_outer) in [(0, rect.top == extent.top), (rect.height, rect.bottom() == extent.bottom())] {
+        if is_outer {
+            along[row * rect.width..][..rect.width].fill(0);
         }
-    }
-}
-
-/// A grid of which something is changed as it is read.
-struct Amended<F, G> {
-    grid: Arc<dyn Grid>,
-    amend: F,
-    /// What that adds to a rectangle's [offset](Grid::offset).
-    offset: G,
-}
-
-impl<F, G> Grid for Amended<F, G>
-where
-    F: Fn(Rect, &mut Patch) -> Result<(), InputError> + Send + Sync,
-    G: Fn(Rect) -> Result<i128, InputError> + Send + Sync,
-{
-    fn name(&self) -> &str {
-        self.grid.name()
-    }
-
-    fn shape(&self) -> Shape {
-        self.grid.shape()
-    }
-
-    fn penalty(&self) -> Option<&[u32]> {
-        self.grid.penalty()
-    }
-
-    fn strength_max(&self) -> u32 {
-        self.grid.strength_max()
-    }
-
-    fn remainders(&self) -> Remainders {
-        self.grid.remainders()
-    }
-
-    fn score_shift(&self) -> u32 {
-        self.grid.score_shift()
-    }
-
-    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
-        Ok(self.grid.offset(rect)? + (self.offset)(rect)?)
-    }
-
-    fn costs(&self, rect: Rect) -> Result<Vec<f64>, InputError> {
-        self.grid.costs(rect)
-    }
-
-    fn trust(&self, rect: Rect) -> Result<Vec<u8>, InputError> {
-        self.grid.trust(rect)
-    }
-
-    fn can_change(&self) -> bool {
-        true
-    }
-
-    fn expect(&self, rect: Rect) {
-        self.grid.expect(rect);
-    }
-
-    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
-        self.grid.read(rect, patch).and_then(|()| (self.amend)(rect, patch))
     }
 }
 

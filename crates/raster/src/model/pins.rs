@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use seamline_io::CodeTable;
-use seamline_model::{Grid, Image, InputError, Label, MARKED, Patch, Pixels, Rect, TOP, UNLABELED};
-use seamline_model::{curve, in_offset_units, out_of_reach, power_of_two};
+use seamline_model::{Grid, Image, InputError, Label, MARKED, Patch, Pixels, Planes, Rect, Shape};
+use seamline_model::{TOP, UNLABELED, curve, in_offset_units, out_of_reach, power_of_two};
 use serde::{Deserialize, Serialize};
 
+use super::holes;
 use super::quantise::FLOOR;
-use super::{Amended, holes};
-use crate::{Header, Legend, Raster, rects};
+use super::wrapping::delegate;
+use crate::{Header, Legend, Raster, Stamps, rects};
 
 /// The most rows and columns whose offset is found at a time.
 const PART: (usize, usize) = (8, 64);
@@ -21,14 +22,20 @@ pub struct Pins(pub Raster);
 /// A pinned pixel's place in a rectangle, and its class. A wrong class is an error only where there is data.
 type Pin = (usize, Result<usize, InputError>);
 
-/// A grid and its pins.
-struct Pinned {
-    grid: Arc<dyn Grid>,
-    image: Arc<dyn Image>,
-    has_holes: bool,
+/// A raster that gives some pixels a class, as pins do.
+pub(super) struct ClassRaster {
+    pub image: Arc<dyn Image>,
+    labels: usize,
     /// By their codes.
     classes: Vec<Option<Label>>,
     is_255_free: bool,
+}
+
+/// A grid and its pins.
+struct Pinned {
+    grid: Arc<dyn Grid>,
+    pins: ClassRaster,
+    has_holes: bool,
     /// The least score that leaves a class at the floor without a chance.
     least: i16,
 }
@@ -48,12 +55,8 @@ impl Pins {
         legend: &Legend,
         temperature: f64,
     ) -> Result<Arc<dyn Grid>, InputError> {
-        let image = self.0.open()?;
-        let labels = grid.shape().labels;
-        let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", image.name())));
-        if image.bands() != 1 || image.extent() != grid.shape().rect() {
-            return invalid("does not fit the model; give one band of classes, with 255 where a pixel is free");
-        }
+        let pins = ClassRaster::open(&self.0, grid.shape(), legend)?;
+        let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", pins.image.name())));
         let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
         let step = power_of_two(grid.score_shift() as i32);
         let reach = out_of_reach(f64::from(grid.strength_max()) * f64::from(penalty_max) / step, temperature / step);
@@ -63,27 +66,44 @@ impl Pins {
                 "cannot hold pixels against edges so strong, or at so high a temperature; scale the model down",
             );
         };
-        let classes = legend.classes_by_code(labels);
-        let is_255_free = !matches!(classes.get(usize::from(UNLABELED)), Some(Some(_))) || labels > UNLABELED.into();
-        let pinned = Arc::new(Pinned { grid: grid.clone(), image, has_holes, classes, is_255_free, least });
-        let again = pinned.clone();
-        let amend = move |rect: Rect, patch: &mut Patch| pinned.amend(rect, patch);
-        Ok(Arc::new(Amended { grid, amend, offset: move |rect| again.offset(rect) }))
+        Ok(Arc::new(Pinned { grid, pins, has_holes, least }))
+    }
+
+    /// One for the pins in each cell of this side, for a model of so many labels.
+    pub fn stamps(&self, cell: usize, legend: &Legend, labels: usize) -> Result<Stamps, InputError> {
+        let is_255_free = is_255_free(legend, labels);
+        self.0.sparse_stamps(cell, |pin| is_free(pin, is_255_free))
     }
 }
 
-impl Pinned {
-    /// The pinned pixels of `rect`, each with its class.
-    fn find(&self, rect: Rect) -> Result<Vec<Pin>, InputError> {
+fn is_255_free(legend: &Legend, labels: usize) -> bool {
+    !matches!(legend.classes_by_code(labels).get(usize::from(UNLABELED)), Some(Some(_))) || labels > UNLABELED.into()
+}
+
+fn is_free(pin: f32, is_255_free: bool) -> bool {
+    pin < 0.0 || pin == f32::from(CodeTable::WIDE_NODATA) || (is_255_free && pin == f32::from(UNLABELED))
+}
+
+impl ClassRaster {
+    /// Opens one for a model of this shape.
+    pub fn open(raster: &Raster, shape: Shape, legend: &Legend) -> Result<ClassRaster, InputError> {
+        let (image, labels) = (raster.open()?, shape.labels);
+        if image.bands() != 1 || image.extent() != shape.rect() {
+            let fix = "give one band of classes, with 255 where a pixel is free";
+            return Err(InputError::Invalid(format!("{} does not fit the model; {fix}", image.name())));
+        }
+        let classes = legend.classes_by_code(labels);
+        Ok(ClassRaster { image, labels, classes, is_255_free: is_255_free(legend, labels) })
+    }
+
+    /// The pixels of `rect` that have a class, each with that.
+    pub fn find(&self, rect: Rect) -> Result<impl Iterator<Item = Pin>, InputError> {
         let mut pins = Pixels::default();
         self.image.read(rect, &mut pins)?;
-        let is_free = |pin: f32| {
-            pin < 0.0 || pin == f32::from(CodeTable::WIDE_NODATA) || (self.is_255_free && pin == f32::from(UNLABELED))
-        };
-        let class = |i: usize, pin: f32| {
+        let class = move |i: usize, pin: f32| {
             let class = self.classes.get(pin as usize).copied().flatten().filter(|_| pin.fract() == 0.0);
             class.map(usize::from).ok_or_else(|| {
-                let (name, labels) = (self.image.name(), self.grid.shape().labels);
+                let (name, labels) = (self.image.name(), self.labels);
                 let y = rect.top as usize + i / rect.width;
                 let x = rect.left as usize + i % rect.width;
                 InputError::Invalid(format!(
@@ -91,8 +111,18 @@ impl Pinned {
                 ))
             })
         };
-        let pinned = pins.values.iter().enumerate().filter(|&(i, &pin)| pins.valid[i] && !is_free(pin));
-        Ok(pinned.map(|(i, &pin)| (i, class(i, pin))).collect())
+        let pinned = pins
+            .values
+            .into_iter()
+            .enumerate()
+            .filter(move |&(i, pin)| pins.valid[i] && !is_free(pin, self.is_255_free));
+        Ok(pinned.map(move |(i, pin)| (i, class(i, pin))))
+    }
+}
+
+impl Pinned {
+    fn find(&self, rect: Rect) -> Result<Vec<Pin>, InputError> {
+        self.pins.find(rect).map(Iterator::collect)
     }
 
     /// The score that stands for this one as it is, unless its pixel is marked.
@@ -100,9 +130,9 @@ impl Pinned {
         if score == MARKED && self.grid.remainders().has_marks { TOP } else { score }
     }
 
-    /// The score that a pinned class is given for its own.
+    /// The score that a pinned class is given for its own. On the curve every pixel's best class has the same.
     fn held(&self, own: i16) -> i16 {
-        self.unmarked(own.max(self.least))
+        if self.grid.remainders().is_curved { TOP } else { self.unmarked(own.max(self.least)) }
     }
 
     fn amend(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
@@ -121,7 +151,7 @@ impl Pinned {
 
     /// What the pinned classes score in the model beyond what they are [held](Self::held) at. One that is ruled out
     /// altogether, as by a probability of 0, counts as its pixel's best.
-    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
+    fn own_offset(&self, rect: Rect) -> Result<i128, InputError> {
         let (shape, mut patch, mut sum) = (self.grid.shape(), Patch::default(), 0);
         let is_ruled_out = |cost: f64| in_offset_units(cost, shape.pixels()).is_none();
         for part in rects::parts(rect, PART.0, PART.1) {
@@ -146,5 +176,56 @@ impl Pinned {
             }
         }
         Ok(sum)
+    }
+}
+
+impl Grid for Pinned {
+    delegate!(name, shape, penalty, strength_max, remainders, score_shift, costs);
+    delegate!(trust, is_void, may_have_holes);
+
+    fn offset(&self, rect: Rect) -> Result<i128, InputError> {
+        Ok(self.grid.offset(rect)? + self.own_offset(rect)?)
+    }
+
+    fn has_pins(&self) -> bool {
+        true
+    }
+
+    fn pins(&self, rect: Rect) -> Result<Vec<Option<Label>>, InputError> {
+        let mut pins = vec![None; rect.area()];
+        self.pins.find(rect)?.for_each(|(i, class)| pins[i] = class.ok().map(|class| class as Label));
+        Ok(pins)
+    }
+
+    fn can_change(&self) -> bool {
+        true
+    }
+
+    fn expect(&self, rect: Rect) {
+        self.grid.expect(rect);
+    }
+
+    fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        self.grid.read(rect, patch).and_then(|()| self.amend(rect, patch))
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        if !self.remainders().is_curved {
+            return planes.read_from(self, rect);
+        }
+        self.grid.planes(rect, planes)?;
+        let mut pins = self.find(rect)?;
+        if self.has_holes && !pins.is_empty() {
+            let holes = planes.scores.holes();
+            pins.retain(|&(i, _)| !holes[i]);
+        }
+        let pins = pins.into_iter().map(|(i, class)| Ok((i, class? as Label)));
+        planes.scores.pin(&pins.collect::<Result<Vec<_>, InputError>>()?);
+        Ok(())
+    }
+
+    fn plane_bytes(&self) -> u64 {
+        // The blocks that change are copied.
+        (2 * self.grid.plane_bytes()).max(Planes::pixel_bytes_max::<i16>(self.shape().labels))
     }
 }

@@ -19,7 +19,7 @@ pub(super) const FLOOR: i16 = i16::MIN + 1;
 const PROBABILITY_MAX: f32 = 1.001;
 
 /// In an integer type, 0 stands for anything up to a half.
-pub(super) const WHOLE_ZERO: f32 = 0.25;
+const WHOLE_ZERO: f32 = 0.25;
 
 pub(super) struct Quantiser {
     pub kind: ScoreKind,
@@ -54,20 +54,6 @@ impl Quantiser {
         )
     }
 
-    /// The same if every value is allowed and fits, as no NaN does. Says whether they did.
-    pub fn try_row(&self, values: &[f32], scores: &mut [i16]) -> bool {
-        self.isa.run(
-            #[inline(always)]
-            || self.clamp_all(values, scores),
-        )
-    }
-
-    /// The score of each of these values, if all of them are allowed and fit, so that no pixel needs the rule.
-    pub fn table(&self, values: &[f32; 256]) -> Option<[i16; 256]> {
-        let mut scores = [0; 256];
-        self.clamp_all(values, &mut scores).then_some(scores)
-    }
-
     /// To clamp a class that is ruled out was right, so long as the pixel's best class is well within the range.
     #[inline(always)]
     fn mend(&self, values: &[f32], valid: &[bool], scores: &mut [i16]) -> Result<bool, (usize, f32)> {
@@ -99,6 +85,17 @@ impl Quantiser {
     #[inline(always)]
     pub fn allows(&self, value: f32) -> bool {
         self.kind == ScoreKind::Logits || (value >= 0.0) & (self.is_whole | (value <= PROBABILITY_MAX))
+    }
+
+    pub fn logit(&self, value: f32) -> f32 {
+        if self.kind == ScoreKind::Logits { value } else { self.log_of(value) }
+    }
+
+    /// The logit of a probability.
+    #[inline(always)]
+    pub fn log_of(&self, probability: f32) -> f32 {
+        let log = ln_f32(if self.is_whole & (probability == 0.0) { WHOLE_ZERO } else { probability });
+        if !self.is_whole & (probability == 0.0) { f32::MIN } else { log }
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use seamline_io::Purpose;
 use seamline_model::{InputError, Pixels, Rect, Steps};
 use serde::{Deserialize, Serialize};
 
-use super::{ScoreKind, Scored};
+use super::{Gauge, ScoreKind, Scored};
 use crate::rects;
 
 /// How scores become whole numbers.
@@ -26,6 +26,7 @@ impl Scale {
 /// Edges that are not whole steps, and curved costs, have a finer unit, of which the strongest costs up to so many.
 pub(super) const EDGE_UNITS_WANTED: u32 = 1 << 24;
 const SCORE_SHIFT_WANTED: u32 = 10;
+const SCORE_SHIFT_WITH_RULES: u32 = 14;
 /// No probability in a byte costs more nats than this.
 const BYTE_COST_MAX: f64 = 6.93;
 
@@ -78,6 +79,14 @@ impl Scored {
         Ok(Scored { scale, temperature: purpose.temperature, ..self })
     }
 
+    /// Chooses them for a model that [rules](super::Rules) will be added to.
+    pub fn scale_for_rules(&mut self) -> Gauge {
+        let dearest = self.legend.dearest_border(self.smoothing);
+        let steps = Steps::fit(dearest, self.temperature, f64::INFINITY);
+        self.scale = Scale::Costs(steps);
+        Gauge { steps, edge_cost_max: self.smoothing, score_shift: self.score_shift() }
+    }
+
     fn bits_for_export(&self) -> Result<u32, InputError> {
         let wanted = bits_for(self.smoothing, EDGE_STEPS_WANTED);
         let is_weak = self.smoothing > 0.0 && self.smoothing * f64::from(1 << USUAL_BITS) < EDGE_STEPS_MIN;
@@ -100,7 +109,9 @@ impl Scored {
     /// See [`Grid::score_shift`](seamline_model::Grid::score_shift).
     pub(super) fn score_shift(&self) -> u32 {
         self.scale.steps().map_or(0, |steps| {
-            let wanted = if steps.is_curved() || (self.smoothing > 0.0 && !self.has_whole_edges(steps.in_one())) {
+            let wanted = if self.legend.has_rules_for_borders() {
+                SCORE_SHIFT_WITH_RULES
+            } else if steps.is_curved() || (self.smoothing > 0.0 && !self.has_whole_edges(steps.in_one())) {
                 SCORE_SHIFT_WANTED
             } else {
                 0

@@ -4,10 +4,11 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use seamline_model::{Grid, InputError, Patch, Rect, Remainders, Shape};
+use seamline_model::{Grid, InputError, Label, Patch, Planes, Rect, Shape};
 use serde::{Deserialize, Serialize};
 
-use super::fill_edges;
+use super::drop_outer_edges;
+use super::wrapping::delegate;
 use crate::Georef;
 use crate::georef::PIXELS_APART_MAX;
 
@@ -52,28 +53,10 @@ impl Windowed {
 }
 
 impl Grid for Windowed {
-    fn name(&self) -> &str {
-        self.grid.name()
-    }
+    delegate!(name, penalty, strength_max, remainders, score_shift, can_change, has_pins);
 
     fn shape(&self) -> Shape {
         Shape { height: self.window.height as u64, width: self.window.width as u64, ..self.grid.shape() }
-    }
-
-    fn penalty(&self) -> Option<&[u32]> {
-        self.grid.penalty()
-    }
-
-    fn strength_max(&self) -> u32 {
-        self.grid.strength_max()
-    }
-
-    fn remainders(&self) -> Remainders {
-        self.grid.remainders()
-    }
-
-    fn score_shift(&self) -> u32 {
-        self.grid.score_shift()
     }
 
     fn offset(&self, rect: Rect) -> Result<i128, InputError> {
@@ -88,12 +71,16 @@ impl Grid for Windowed {
         self.grid.trust(self.in_whole(rect))
     }
 
-    fn can_change(&self) -> bool {
-        self.grid.can_change()
+    fn pins(&self, rect: Rect) -> Result<Vec<Option<Label>>, InputError> {
+        self.grid.pins(self.in_whole(rect))
     }
 
     fn expect(&self, rect: Rect) {
         self.grid.expect(self.in_whole(rect));
+    }
+
+    fn is_void(&self, rect: Rect) -> Result<bool, InputError> {
+        self.grid.is_void(self.in_whole(rect))
     }
 
     fn may_have_holes(&self, rect: Rect) -> bool {
@@ -102,8 +89,18 @@ impl Grid for Windowed {
 
     fn read(&self, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
         self.grid.read(self.in_whole(rect), patch)?;
-        fill_edges(rect, rect.grown(1, self.shape().rect()), patch, |strength, _, _| strength);
+        drop_outer_edges(rect, self.shape().rect(), [&mut patch.across, &mut patch.along]);
         Ok(())
+    }
+
+    fn planes(&self, rect: Rect, planes: &mut Planes) -> Result<(), InputError> {
+        self.grid.planes(self.in_whole(rect), planes)?;
+        drop_outer_edges(rect, self.shape().rect(), [&mut planes.across, &mut planes.along]);
+        Ok(())
+    }
+
+    fn plane_bytes(&self) -> u64 {
+        self.grid.plane_bytes()
     }
 }
 

@@ -3,11 +3,9 @@
 
 use seamline_model::InputError;
 
+use super::doubts::UNSET_ALPHA;
 use super::view::{Frame, View};
 use super::{Header, Raster, SIDE_MAX, lent};
-
-/// The options of `gdal_translate` that make a plain band of a fourth one that is called alpha.
-pub(super) const UNSET_ALPHA: &str = "-colorinterp gray,undefined,undefined,undefined";
 
 impl Header {
     /// The row and column at which a raster with the same pixels begins, or how its pixels differ.

@@ -2,17 +2,18 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use bytes::Bytes;
-use seamline_io::{Blob, Element, ahead};
+use seamline_io::{Blob, Element};
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::{Place, ReadAt};
 
-use super::guarded;
-use super::scratch::{BlockStore, ROOM_BYTES_MIN, ScratchBlock};
-use crate::cache::{Room, Value};
+use super::copies::{self, Origins};
+pub(super) use super::prefetch::Packed;
+use super::scratch::{BlockStore, ScratchBlock, Writer};
+use super::unread::{Read, Unread};
+use super::{Band, guarded, prefetch};
+use crate::cache::{self, Class, Room, Value};
 use crate::interleave::interleave;
 use crate::rects;
 
@@ -30,8 +31,8 @@ pub(crate) const TILE_SIDE: usize = 256;
 /// A longer block, such as a strip across a wide image, belongs to too many tiles to wait for them in memory.
 const CACHED_SIDE_MAX: usize = 1024;
 
-/// A fetch that could not begin within this time has probably been overtaken by its reader.
-const HINT_LIFETIME: Duration = Duration::from_millis(100);
+/// A smaller block has no [`Frame`], and stays whole for as long as there is room.
+const FRAMED_SIDE_MIN: usize = 64;
 
 thread_local!(static IS_READING_ONCE: Cell<bool> = const { Cell::new(false) });
 
@@ -52,18 +53,60 @@ pub(super) struct Decoded {
     pub steps: [usize; 3],
 }
 
-/// A block's chunks as they are stored, each if the file has it.
-pub(super) type Packed = Vec<Option<Bytes>>;
-
+/// A block, or a line of one.
 struct Cached {
+    rect: Rect,
     decoded: Decoded,
     /// The pixels that are still to be [read once](reading_once).
-    unread: AtomicUsize,
+    left_to_read: AtomicUsize,
+    unread: Unread,
+    origins: Origins,
 }
 
-impl Value for Cached {}
+/// The first and last rows and columns of a block. The tiles beside it want those long after its own are done.
+struct Frame {
+    lines: [Arc<Cached>; 4],
+    was_spent: AtomicBool,
+}
 
-impl Value for Packed {}
+impl Value for Cached {
+    fn spill(&self) {
+        self.origins.iter().for_each(|origin| origin.leave());
+    }
+}
+
+impl Value for Frame {}
+
+impl Cached {
+    fn new(rect: Rect, decoded: Decoded, origins: Origins) -> Arc<Cached> {
+        Arc::new(Cached { rect, decoded, left_to_read: rect.area().into(), unread: Unread::default(), origins })
+    }
+
+    /// Its values from a pixel on, which take so many bytes each.
+    fn values_from(&self, y: u64, x: u64, size: usize) -> &[u8] {
+        let Decoded { values, steps } = &self.decoded;
+        &values[((y - self.rect.top) as usize * steps[0] + (x - self.rect.left) as usize * steps[1]) * size..]
+    }
+
+    /// A copy of one of its rows or columns, band by band.
+    fn line(&self, line: Rect, Layout { bands, element, .. }: Layout) -> Arc<Cached> {
+        let ([down, across, band], size) = (self.decoded.steps, element.size());
+        let steps = [band, if line.height == 1 { across } else { down }, 1];
+        let values =
+            rects::interleave(self.values_from(line.top, line.left, size), size, [bands, line.area(), 1], steps);
+        Cached::new(line, Decoded { values, steps: [line.width, 1, line.area()] }, Origins::new())
+    }
+}
+
+fn frame_of(block: Rect) -> [Rect; 4] {
+    let (row, column) = (Rect { height: 1, ..block }, Rect { width: 1, ..block });
+    [row, Rect { top: block.bottom() - 1, ..row }, column, Rect { left: block.right() - 1, ..column }]
+}
+
+/// The line of a block's frame that has all of a part, if one has.
+fn line_with(block: Rect, part: Rect) -> Option<usize> {
+    frame_of(block).iter().position(|line| line.intersection(part) == Some(part))
+}
 
 /// What a format must be able to do.
 pub(super) trait Decoder: Send + Sync + 'static {
@@ -75,11 +118,41 @@ pub(super) trait Decoder: Send + Sync + 'static {
     /// The part of that which is for the block as it is stored.
     fn packed_bytes_max(&self) -> u64;
 
+    /// About what a large one takes.
+    fn usual_packed_bytes(&self) -> u64 {
+        self.packed_bytes_max()
+    }
+
     /// Does the waiting for the block whose pixels are `rect`.
     fn fetch(&self, rect: Rect) -> Result<Packed, InputError>;
 
+    /// The stored value of all pixels of these blocks, if the raster leaves them out.
+    fn left_out(&self, _rect: Rect) -> Result<Option<&[u8]>, InputError> {
+        Ok(None)
+    }
+
+    /// See [`Values::stamps`](super::Values::stamps).
+    fn stamps(&self, _of_blocks: bool) -> Result<Option<Vec<super::Stamped>>, InputError> {
+        Ok(None)
+    }
+
     /// Does the computing.
     fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError>;
+
+    /// Whether a decoded block has each row of each band in one run.
+    fn is_by_bands(&self) -> bool {
+        false
+    }
+
+    /// Whether [`Decoder::stream`] can be used.
+    fn can_stream(&self) -> bool {
+        false
+    }
+
+    /// Decodes a block a band at a time, and never holds it whole.
+    fn stream(&self, _packed: Packed, _take: &mut dyn FnMut(Band<'_>)) -> Result<(), InputError> {
+        unreachable!("it said that it cannot")
+    }
 
     /// If the values lie in a file on this machine just as they are read: that file, and where this pixel's begin.
     fn in_place(&self, _y: u64, _x: u64) -> Option<(&dyn Blob, u64)> {
@@ -123,52 +196,54 @@ impl Layout {
 
 impl<D: Decoder> Blocks<D> {
     fn decode(&self, block: Rect) -> Result<Decoded, InputError> {
-        let key = self.block_store.packed_key(block);
-        guarded(&self.place, || {
-            // This waits for a fetch that is under way, and keeps any other from beginning.
-            let packed = key.get_or_make(key, || self.decoder.fetch(block).map(Arc::new))?;
-            key.remove();
-            self.decoder.decode(block, Arc::unwrap_or_clone(packed))
-        })
+        guarded(&self.place, || self.decoder.decode(block, self.packed(block)?))
     }
 
-    /// Has another thread fetch a block, unless it is here already or on its way. If that fails, its reader will see why.
-    fn fetch_ahead(&self, block: Rect) {
-        let (key, decoded) = (self.block_store.packed_key(block), self.block_store.key(block));
-        if key.is_there_or_coming() || decoded.is_there_or_coming() {
-            return;
+    fn is_near(&self) -> bool {
+        matches!(self.place, Place::Path(_))
+    }
+
+    fn packed(&self, block: Rect) -> Result<Packed, InputError> {
+        let store = &self.block_store;
+        let _coming = store.copy_key(block).promise();
+        let here = prefetch::take(store.packed_key(block)).or_else(|| copies::find(store, block));
+        let packed = here.map_or_else(|| self.decoder.fetch(block), Ok)?;
+        if !self.is_near() && self.is_cached() {
+            copies::hold(store, block, &packed);
         }
-        let (decoder, place, block_store) = (self.decoder.clone(), self.place.clone(), self.block_store.clone());
-        let deadline = Instant::now() + HINT_LIFETIME;
-        ahead::soon(move || {
-            let _owner_of_the_key = block_store;
-            key.make_if_missing(key, || {
-                if Instant::now() > deadline || decoded.is_there_or_coming() {
-                    return;
-                }
-                let Some(room) = Room::if_spare(decoder.packed_bytes_max()) else { return };
-                let Ok(packed) = guarded(&place, || decoder.fetch(block)) else { return };
-                drop(room);
-                let bytes = packed.iter().flatten().map(Bytes::len).sum::<usize>() + size_of_val(&packed[..]);
-                key.put(Arc::new(packed), bytes as u64);
-            });
-        });
+        Ok(packed)
+    }
+
+    /// Has another thread fetch a block, unless what is wanted of it is here already or on its way.
+    fn fetch_ahead(&self, block: Rect, wanted: Rect) {
+        let store = &self.block_store;
+        let is_in_frame = block.intersection(wanted).and_then(|part| line_with(block, part)).is_some();
+        let is_decoded = (is_in_frame && store.frame_key(block).is_there()) || store.key(block).is_there_or_coming();
+        if !is_decoded && !copies::exists(store, block) {
+            let (decoder, place) = (self.decoder.clone(), self.place.clone());
+            // Its reader may begin on it between this look and the hint.
+            let copy = store.copy_key(block);
+            let fetch =
+                move || if copy.is_there_or_coming() { None } else { guarded(&place, || decoder.fetch(block)).ok() };
+            prefetch::announce(store.packed_key(block), self.decoder.usual_packed_bytes(), self.is_near(), fetch);
+        }
     }
 
     /// Decodes a block, and keeps it as `[height][width][bands]`. A little at a time, so that it is never held twice.
-    fn keep(&self, block: Rect, kept: &ScratchBlock) -> Result<(), InputError> {
+    fn keep(&self, block: Rect, kept: &mut Writer<'_>) -> Result<(), InputError> {
         let Decoded { values, steps } = self.decode(block)?;
         let Layout { bands, element, .. } = self.decoder.layout();
         let size = element.size();
         if steps == [block.width * bands, bands, 1] {
-            return kept.write_at(0, &values);
+            kept.append(&values);
+            return Ok(());
         }
         let rows = (KEPT_AT_ONCE / (block.width * bands * size)).max(1);
-        (0..block.height).step_by(rows).try_for_each(|y| {
+        for y in (0..block.height).step_by(rows) {
             let shape = [rows.min(block.height - y), block.width, bands];
-            let pixels = rects::interleave(&values[y * steps[0] * size..], size, shape, steps);
-            kept.write_at((y * block.width * bands * size) as u64, &pixels)
-        })
+            kept.append(&rects::interleave(&values[y * steps[0] * size..], size, shape, steps));
+        }
+        Ok(())
     }
 
     /// Has the disk or the store begin on these pixels.
@@ -176,7 +251,7 @@ impl<D: Decoder> Blocks<D> {
         if self.is_cached() {
             let Layout { extent, block: (height, width), .. } = self.decoder.layout();
             let blocks = rects::cells(rect, height, width).filter_map(|block| block.intersection(extent));
-            return blocks.for_each(|block| self.fetch_ahead(block));
+            return blocks.for_each(|block| self.fetch_ahead(block, rect));
         }
         let (layout, Some((file, _))) = (self.decoder.layout(), self.decoder.in_place(rect.top, rect.left)) else {
             return;
@@ -200,6 +275,14 @@ impl<D: Decoder> Blocks<D> {
         self.is_cached().then(|| rects::cell_around(y, x, layout.read_together(), layout.extent))
     }
 
+    /// See [`Decoder::left_out`], and for `nodata`, [`crate::Nodata::convert`].
+    pub fn left_out(&self, rect: Rect, nodata: Option<f64>) -> Result<Option<f32>, InputError> {
+        Ok(self
+            .decoder
+            .left_out(rect)?
+            .map(|stored| crate::Nodata::convert_one(nodata, self.decoder.layout().element, stored)))
+    }
+
     /// The most pixels in such a rectangle, or 0.
     pub fn block_pixels(&self) -> u64 {
         self.block_around(0, 0).map_or(0, |block| block.area() as u64)
@@ -218,21 +301,86 @@ impl<D: Decoder> Blocks<D> {
             && self.decoder.in_place(0, 0).is_none()
     }
 
+    /// What has a part of a block.
     fn cached(&self, block: Rect, part: Rect) -> Result<Arc<Cached>, InputError> {
-        let key = self.block_store.key(block);
+        let (key, frame_key) = (self.block_store.key(block), self.block_store.frame_key(block));
+        if let Some(line) = line_with(block, part)
+            && let Some(frame) = frame_key.get::<Frame>()
+        {
+            return Ok(frame.lines[line].clone());
+        }
         let cached = key.get_or_make(key, || {
             let room = Room::make(self.decoder.reading_bytes());
-            let decoded = self.decode(block)?;
+            let (decoded, origins) = copies::collect(|| self.decode(block));
+            let cached = Cached::new(block, decoded?, origins);
             drop(room);
-            let bytes = decoded.values.len() as u64;
-            let cached = Arc::new(Cached { decoded, unread: block.area().into() });
-            key.put(cached.clone(), bytes);
+            let was_spent = frame_key.get::<Frame>().is_some_and(|frame| frame.was_spent.load(Ordering::Relaxed));
+            if was_spent && Unread::is_fringe(block, part) {
+                cache::regret(cached.decoded.values.len() as u64);
+            } else if !IS_READING_ONCE.get() && block.height.min(block.width) >= FRAMED_SIDE_MIN {
+                let lines = frame_of(block).map(|line| cached.line(line, self.decoder.layout()));
+                let bytes = lines.iter().map(|line| line.decoded.values.len() as u64).sum();
+                frame_key.put_as(Class::Small, Arc::new(Frame { lines, was_spent: false.into() }), bytes);
+            }
+            key.put(cached.clone(), cached.decoded.values.len() as u64);
             Ok::<_, InputError>(cached)
         })?;
-        if IS_READING_ONCE.get() && cached.unread.fetch_sub(part.area(), Ordering::Relaxed) <= part.area() {
+        let read = cached.unread.note(block, part);
+        if read != Read::Fringe {
+            copies::note(&cached.origins);
+        }
+        if IS_READING_ONCE.get() && cached.left_to_read.fetch_sub(part.area(), Ordering::Relaxed) <= part.area() {
             key.remove();
+        } else if read == Read::Rest
+            && let Some(frame) = frame_key.get::<Frame>()
+        {
+            frame.was_spent.store(true, Ordering::Relaxed);
+            key.was_read_whole();
         }
         Ok(cached)
+    }
+
+    /// Whether [`Blocks::each_band`] can be used.
+    pub fn is_by_bands(&self) -> bool {
+        self.is_cached() && self.decoder.is_by_bands()
+    }
+
+    /// Gives `take` each band of `rect`.
+    pub fn each_band(&self, rect: Rect, take: &mut dyn FnMut(Band<'_>)) -> Result<(), InputError> {
+        let Layout { extent, bands, element, block: (height, width) } = self.decoder.layout();
+        let blocks = rects::cells(rect, height, width).filter_map(|block| block.intersection(extent));
+        let (blocks, size) = (blocks.collect::<Vec<_>>(), element.size());
+        if blocks == [rect]
+            && IS_READING_ONCE.get()
+            && self.decoder.can_stream()
+            && !self.block_store.key(rect).is_there()
+        {
+            return guarded(&self.place, || self.decoder.stream(self.packed(rect)?, take));
+        }
+        let parts = blocks.into_iter().map(|block| {
+            let part = block.intersection(rect).expect("the block touches the rectangle");
+            Ok((part, self.cached(block, part)?))
+        });
+        let parts = parts.collect::<Result<Vec<_>, InputError>>()?;
+        let mut joined = vec![0; if parts.len() > 1 { rect.area() * size } else { 0 }];
+        for band in 0..bands {
+            for (part, cached) in &parts {
+                let (values, steps) = (cached.values_from(part.top, part.left, size), cached.decoded.steps);
+                let (values, stride) = (&values[band * steps[2] * size..], steps[0] * size);
+                if parts.len() == 1 {
+                    take(Band { values, stride });
+                    continue;
+                }
+                for (row, y) in (part.top..part.bottom()).enumerate() {
+                    let into = &mut joined[rects::index(rect, y, part.left) * size..][..part.width * size];
+                    into.copy_from_slice(&values[row * stride..][..into.len()]);
+                }
+            }
+            if parts.len() > 1 {
+                take(Band { values: &joined, stride: rect.width * size });
+            }
+        }
+        Ok(())
     }
 
     /// The values of `rect` as floats, and all valid. For `nodata`, see [`crate::Nodata::convert`].
@@ -276,17 +424,26 @@ impl<D: Decoder> Blocks<D> {
                     // Unlike `read_at`, this notices a cold cache, and only then are hints heeded.
                     file.read_runs(offset, 0, into.len(), into)
                 })?;
-            } else if self.is_cached() {
-                let Decoded { values, steps } = &self.cached(block, part)?.decoded;
-                let rows = if part.width == rect.width { part.height } else { 1 };
-                for y in (part.top..part.bottom()).step_by(rows) {
-                    let first = (y - block.top) as usize * steps[0] + (part.left - block.left) as usize * steps[1];
-                    interleave(&values[first * size..], size, [rows, part.width, bands], *steps, &mut into[start(y)..]);
+                continue;
+            }
+            // A long block waits in memory only if the scratch space has refused it.
+            if !self.is_cached() && !self.block_store.key(block).is_there() {
+                let start = |y: u64| (rects::index(block, y, part.left) * pixel_bytes) as u64;
+                let read = |kept: &ScratchBlock| read_rows(&|y, into| kept.read_at(start(y), into));
+                if self.block_store.read_block(
+                    number,
+                    block.area() * pixel_bytes,
+                    |kept| self.keep(block, kept),
+                    read,
+                )? {
+                    continue;
                 }
-            } else {
-                let room = (block.area() * pixel_bytes).max(ROOM_BYTES_MIN);
-                let kept = self.block_store.block(number, room, |kept| self.keep(block, kept))?;
-                read_rows(&|y, into| kept.read_at((rects::index(block, y, part.left) * pixel_bytes) as u64, into))?;
+            }
+            let cached = self.cached(block, part)?;
+            let rows = if part.width == rect.width { part.height } else { 1 };
+            for y in (part.top..part.bottom()).step_by(rows) {
+                let values = cached.values_from(y, part.left, size);
+                interleave(values, size, [rows, part.width, bands], cached.decoded.steps, &mut into[start(y)..]);
             }
         }
         // After the reads and not before: a write during them shows too.
@@ -295,7 +452,7 @@ impl<D: Decoder> Blocks<D> {
 }
 
 /// Runs `work`, which keeps what it needs of each pixel. A block leaves the cache as soon as all of it has been read so.
-pub(crate) fn reading_once<T>(work: impl FnOnce() -> T) -> T {
+pub fn reading_once<T>(work: impl FnOnce() -> T) -> T {
     IS_READING_ONCE.set(true);
     let outcome = work();
     IS_READING_ONCE.set(false);

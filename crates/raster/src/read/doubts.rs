@@ -3,6 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::class_names::ClassNames;
+/// The options of `gdal_translate` that make a plain band of a fourth one that is called alpha.
+pub(super) const UNSET_ALPHA: &str = "-colorinterp gray,undefined,undefined,undefined";
+
 /// The reader notes these, and `crate::look` judges them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -11,8 +15,13 @@ pub struct Doubts {
     pub(crate) series: Option<String>,
     /// Whether nothing names its axes, and its shape would also do for (y, x, classes).
     pub(crate) may_have_classes_last: bool,
-    /// Whether it has a palette or fewer than 8 bits, as a map of classes has.
+    /// Whether it has a palette, names for its values or fewer than 8 bits, as a map of classes has.
     pub(crate) may_hold_codes: bool,
+    /// What it calls those values. A legend may code the same classes otherwise.
+    #[serde(skip_serializing_if = "ClassNames::is_empty")]
+    pub(crate) classes: ClassNames,
+    /// Whether it says that its unit is the percent.
+    pub(crate) is_in_percent: bool,
     /// Why it has no transform, although it lies somewhere. It is then given no CRS either.
     pub(crate) unplaced: Option<Unplaced>,
     /// The least and the greatest value that it calls valid, after any scale. Arithmetic leaves those stale.
@@ -27,6 +36,15 @@ pub(crate) enum Unplaced {
     UnevenCoordinates,
     /// It states a transform, but for an array of another shape.
     StaleTransform,
+}
+
+pub(super) fn is_percent(unit: &str) -> bool {
+    ["%", "percent", "percentage", "pct"].iter().any(|name| unit.trim().eq_ignore_ascii_case(name))
+}
+
+/// Whether a band in GDAL's XML says what its values look like or mean, one by one.
+pub(super) fn names_its_values(band: roxmltree::Node) -> bool {
+    band.children().any(|node| ["ColorTable", "CategoryNames"].into_iter().any(|name| node.has_tag_name(name)))
 }
 
 impl Doubts {

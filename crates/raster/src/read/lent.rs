@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use seamline_io::Element;
 use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::{LENT_SCHEME, Place, Stamp};
 
-use super::{Source, Values, Version};
+use super::{Band, BandSink, Bytes, Source, Values, Version};
 use crate::rects::interleave;
 use crate::{Axes, Meaning};
 
@@ -80,11 +81,25 @@ pub(super) fn open(place: &Place, known: Option<&Version>) -> Result<Source, Inp
 }
 
 impl Array {
+    /// Where the first band of the first pixel of `rect` is.
+    fn corner(&self, rect: Rect) -> isize {
+        self.start as isize + rect.top as isize * self.strides[1] + rect.left as isize * self.strides[2]
+    }
+
+    /// The values of `rect`, `[height][width][bands]`. Memory is read in the order in which it lies.
+    fn by_pixel(&self, rect: Rect) -> Vec<u8> {
+        if self.strides[0].abs() < self.strides[2].abs() {
+            return self.gather(rect, [1, 2, 0]);
+        }
+        let shape = [1, rect.area(), self.shape[0]];
+        interleave(&self.gather(rect, [0, 1, 2]), self.meaning.element.size(), shape, [0, 1, rect.area()])
+    }
+
     /// The values of `rect`, with the axes in this order, the last fastest.
     fn gather(&self, rect: Rect, axes: [usize; 3]) -> Vec<u8> {
         let memory = (*self.memory).as_ref();
         let size = self.meaning.element.size();
-        let corner = self.start as isize + rect.top as isize * self.strides[1] + rect.left as isize * self.strides[2];
+        let corner = self.corner(rect);
         let [outer, middle, inner] =
             axes.map(|axis| ([self.shape[0], rect.height, rect.width][axis], self.strides[axis]));
         let places =
@@ -101,16 +116,31 @@ impl Array {
 
 impl Values for Arc<Array> {
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
-        let bands = self.shape[0];
-        let size = self.meaning.element.size();
-        // Memory is read in the order in which it lies, and only then put in ours.
-        let values = if self.strides[0].abs() < self.strides[2].abs() {
-            self.gather(rect, [1, 2, 0])
-        } else {
-            interleave(&self.gather(rect, [0, 1, 2]), size, [1, rect.area(), bands], [0, 1, rect.area()])
-        };
-        pixels.resize(rect, bands);
-        self.meaning.coding.decode(self.meaning.element, &values, pixels, bands);
+        pixels.resize(rect, self.shape[0]);
+        self.meaning.coding.decode(self.meaning.element, &self.by_pixel(rect), pixels, self.shape[0]);
         Ok(())
+    }
+
+    fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<bool, InputError> {
+        if self.meaning.element != Element::U8 {
+            return Ok(false);
+        }
+        *pixels = Bytes { values: self.by_pixel(rect), valid: vec![true; rect.area()] };
+        self.meaning.coding.holes(Element::U8, None).mark_bytes(&pixels.values, &mut pixels.valid, self.shape[0]);
+        Ok(true)
+    }
+
+    fn each_band(&self, rect: Rect, sink: &mut BandSink<'_>) -> Result<bool, InputError> {
+        let Meaning { element, coding, .. } = self.meaning;
+        let has_rows = self.strides[2] == element.size() as isize && self.strides[1] >= 0;
+        if !has_rows || !sink.accepts(element, coding.nodata) {
+            return Ok(false);
+        }
+        sink.heed(coding.holes(element, None));
+        for band in 0..self.shape[0] as isize {
+            let values = &(*self.memory).as_ref()[(self.corner(rect) + band * self.strides[0]) as usize..];
+            sink.take(Band { values, stride: self.strides[1] as usize });
+        }
+        Ok(true)
     }
 }

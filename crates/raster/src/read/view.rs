@@ -5,7 +5,7 @@ use seamline_model::{InputError, Pixels, Rect};
 use seamline_store::Place;
 use serde::{Deserialize, Serialize};
 
-use super::{Bytes, Header, Raster, Source, Values};
+use super::{BandSink, Bytes, Header, Raster, Source, Stamped, Values};
 use crate::{Nodata, rects};
 
 /// Three classes in bytes that add up to so much leave no room for a fourth that is certain.
@@ -146,7 +146,7 @@ impl Viewed {
             Some(AlphaBand::Mask) => take_alpha(values, valid, self.bands),
             Some(AlphaBand::MaskAndBand) => pixels.for_each(|(pixel, valid)| *valid &= pixel[last].into() != 0.0),
             Some(AlphaBand::Unsettled) if pixels.any(|(pixel, valid)| *valid && is_opaque_and_full(pixel)) => {
-                return Err(super::look::Mistake::AlphaAsClass.refusal(&self.place, self.bands));
+                return Err(super::mistake::Mistake::AlphaAsClass.refusal(&self.place, self.bands));
             }
             _ => {}
         }
@@ -167,6 +167,14 @@ impl Values for Viewed {
         self.values.block_around(y, x)
     }
 
+    fn left_out(&self, rect: Rect) -> Result<Option<f32>, InputError> {
+        Ok(self.values.left_out(rect)?.map(|value| if self.blank.has_value(value) { f32::NAN } else { value }))
+    }
+
+    fn stamps(&self, of_blocks: bool) -> Result<Option<Vec<Stamped>>, InputError> {
+        self.values.stamps(of_blocks)
+    }
+
     fn has_doubtful_alpha(&self) -> bool {
         self.alpha.is_none() && self.values.has_doubtful_alpha()
     }
@@ -182,6 +190,11 @@ impl Values for Viewed {
             self.blank.mark(pixels, self.bands_shown());
         }
         Ok(())
+    }
+
+    fn each_band(&self, rect: Rect, sink: &mut BandSink<'_>) -> Result<bool, InputError> {
+        sink.heed(self.blank);
+        Ok(self.alpha.is_none() && self.values.each_band(rect, sink)?)
     }
 
     fn read_bytes(&self, rect: Rect, pixels: &mut Bytes) -> Result<bool, InputError> {
@@ -204,6 +217,18 @@ impl Framed {
 }
 
 impl Values for Framed {
+    fn stamps(&self, of_blocks: bool) -> Result<Option<Vec<Stamped>>, InputError> {
+        let framed = |(rect, stamp): Stamped| {
+            let moved = |axis: usize, at: u64| at.saturating_add_signed(self.corner[axis]);
+            let (top, left) = (moved(0, rect.top), moved(1, rect.left));
+            let (height, width) = ((moved(0, rect.bottom()) - top) as usize, (moved(1, rect.right()) - left) as usize);
+            let part = Rect { top, left, height, width }.intersection(self.covered)?;
+            // Two blocks of the same bytes need not show the same part of them.
+            Some((part, if part.area() == rect.area() { stamp } else { stamp ^ (top << 24) ^ left }))
+        };
+        Ok(self.values.stamps(of_blocks)?.map(|all| all.into_iter().filter_map(framed).collect()))
+    }
+
     fn expect(&self, rect: Rect) {
         self.part_of(rect).into_iter().for_each(|(_, window)| self.values.expect(window));
     }

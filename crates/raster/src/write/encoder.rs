@@ -2,33 +2,19 @@
 
 use std::io;
 
-use bytes::Bytes;
 use seamline_model::Rect;
-use serde::{Deserialize, Serialize};
 
 use super::assembler::BlockAssembler;
 use super::pyramid::{self, Pyramid};
-use super::{Output, Product, zarr};
+use super::{Block, BlockKind, Output, zarr};
 use crate::{Format, rects};
-
-/// A part of a result, ready to be stored.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Block(pub(super) BlockKind);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum BlockKind {
-    /// A COG's block or a Zarr chunk, by its first pixel. Level 0 is the full image, and each next is half as large.
-    Compressed { level: usize, top: u64, left: u64, bytes: Bytes },
-    /// The piece's part of the first overview whose blocks it shares with other pieces.
-    Overview { rect: Rect, pixels: Bytes },
-}
 
 /// Takes each pixel of a piece once. It holds the least if they come in [Z order](super::z_order).
 pub struct Encoder {
     piece: Rect,
     /// Where the first pixel of the file that the blocks are for lies in the result.
     file_origin: (u64, u64),
-    product: Product,
+    output: Output,
     layout: Layout,
 }
 
@@ -50,13 +36,13 @@ impl Encoder {
             }
             Format::Zarr => Layout::Zarr(BlockAssembler::new(piece, product.chunk_side(), product.content)),
         };
-        Encoder { piece, file_origin, product: product.clone(), layout }
+        Encoder { piece, file_origin, output: output.clone(), layout }
     }
 
     /// Takes the pixels of `rect`, and gives the blocks that they complete. What lies outside the piece is left out.
     /// `rect` is in the coordinates of a larger image, in which the result begins at `origin`.
     pub fn add<T: bytemuck::Pod>(&mut self, rect: Rect, origin: (u64, u64), values: &[T]) -> io::Result<Vec<Block>> {
-        let pixel_bytes = self.product.content.pixel_bytes();
+        let pixel_bytes = self.output.product.content.pixel_bytes();
         let mut values: &[u8] = bytemuck::cast_slice(values);
         assert_eq!(values.len(), rect.area() * pixel_bytes, "values for each pixel");
         let piece = Rect { top: origin.0 + self.piece.top, left: origin.1 + self.piece.left, ..self.piece };
@@ -74,9 +60,11 @@ impl Encoder {
             Layout::Cog(pyramid) => pyramid.add(part, values),
             Layout::Zarr(assembler) => {
                 let mut blocks = Vec::new();
-                assembler.add(part, values, |Rect { top, left, .. }, chunk| {
-                    let bytes = zarr::encode_chunk(&chunk, &self.product).into();
-                    blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
+                assembler.add(part, values, |chunk @ Rect { top, left, .. }, values| {
+                    if chunk.intersection(self.piece).is_some_and(|chunk| self.output.is_written(chunk)) {
+                        let bytes = zarr::encode_chunk(&values, &self.output.product).into();
+                        blocks.push(Block(BlockKind::Compressed { level: 0, top, left, bytes }));
+                    }
                     Ok(())
                 })?;
                 Ok(blocks)

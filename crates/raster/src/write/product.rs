@@ -11,8 +11,9 @@ pub const NO_CLASS: u8 = 255;
 const PIECES_ALONG: usize = 32;
 const PIECE_SIDES: std::ops::RangeInclusive<usize> = 1024..=8192;
 
-/// Each chunk of a Zarr store costs a request, so in a large result they grow until there are about so many along a side.
-const CHUNKS_ALONG: usize = 128;
+/// Each chunk of a Zarr store costs requests, and each byte in it costs whoever reads a pixel. So it grows until there are
+/// about so many along a side or it has so many bytes, and in a huge result further still.
+const CHUNKS_ALONG_AND_BYTES: [(usize, usize); 2] = [(PIECES_ALONG, 16 << 20), (128, 64 << 20)];
 
 /// The most bytes in a block before it is compressed, and its usual side.
 const BLOCK_BYTES_MAX: usize = 4 << 20;
@@ -65,11 +66,12 @@ impl Content {
 
     /// The side of a COG's block.
     pub(super) fn block(self) -> usize {
-        BLOCK_SIDE.min(self.block_max())
+        BLOCK_SIDE.min(self.side_with(BLOCK_BYTES_MAX))
     }
 
-    fn block_max(self) -> usize {
-        1 << (BLOCK_BYTES_MAX / self.pixel_bytes()).isqrt().ilog2()
+    /// That of the largest square that has no more bytes.
+    fn side_with(self, bytes: usize) -> usize {
+        1 << (bytes / self.pixel_bytes()).isqrt().ilog2()
     }
 }
 
@@ -99,14 +101,17 @@ impl Product {
 
     /// The side of a Zarr store's chunk. It divides that of a piece.
     pub(super) fn chunk_side(&self) -> usize {
-        self.side_for(CHUNKS_ALONG).clamp(self.content.block(), self.content.block_max())
+        let sides =
+            CHUNKS_ALONG_AND_BYTES.map(|(along, bytes)| self.side_for(along).min(self.content.side_with(bytes)));
+        sides.into_iter().fold(self.content.block(), usize::max)
     }
 
     pub(super) fn chunks_of(&self, piece: Rect) -> impl Iterator<Item = Rect> {
         rects::parts(piece, self.chunk_side(), self.chunk_side())
     }
 
-    pub(super) fn piece_side(&self) -> usize {
+    /// The side of its [pieces](Product::pieces).
+    pub fn piece_side(&self) -> usize {
         self.side_for(PIECES_ALONG).clamp(*PIECE_SIDES.start(), *PIECE_SIDES.end())
     }
 
@@ -152,9 +157,9 @@ mod tests {
             for width in [1, 2100, 33_000, 70_000, 200_000, 5_000_000] {
                 let (georef, legend) = (Georef::default(), Legend::default());
                 let product = Product { height: 9, width, content, has_holes: false, georef, legend };
-                for side in [content.block(), product.chunk_side()] {
+                for (side, bytes_max) in [(content.block(), BLOCK_BYTES_MAX), (product.chunk_side(), 64 << 20)] {
                     assert!(product.piece_side().is_multiple_of(side));
-                    assert!(side * side * content.pixel_bytes() <= BLOCK_BYTES_MAX);
+                    assert!(side * side * content.pixel_bytes() <= bytes_max);
                 }
                 assert!(product.pieces().into_iter().all(|piece| product.has_piece(piece)));
                 assert!(!product.has_piece(Rect { left: 1, ..product.pieces()[0] }));

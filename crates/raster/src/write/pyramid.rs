@@ -72,7 +72,7 @@ impl Pyramid {
     }
 }
 
-fn halved(rect: Rect) -> Rect {
+pub(super) fn halved(rect: Rect) -> Rect {
     Rect { top: rect.top / 2, left: rect.left / 2, height: rect.height.div_ceil(2), width: rect.width.div_ceil(2) }
 }
 
@@ -81,7 +81,7 @@ pub(super) fn predictor(content: Content) -> Predictor {
 }
 
 /// Deflate, which everything reads.
-fn compress(product: &Product, values: &[u8]) -> Vec<u8> {
+pub(super) fn compress(product: &Product, values: &[u8]) -> Vec<u8> {
     let (stored, level) = match product.content {
         Content::Labels(_) => (product.legend.code_table().encode(values), 6),
         // The low bits of a probability are noise, and repay no effort.
@@ -114,12 +114,24 @@ fn predicted(values: &[u8], content: Content) -> Vec<u8> {
     stored
 }
 
+/// The inverse of that.
+pub(super) fn unpredicted(mut stored: Vec<u8>, content: Content) -> Vec<u8> {
+    let (bands, row_values) = (content.bands(), content.block() * content.bands());
+    let mut values = Vec::with_capacity(stored.len());
+    for row in stored.chunks_exact_mut(4 * row_values) {
+        (bands..row.len()).for_each(|i| row[i] = row[i].wrapping_add(row[i - bands]));
+        let value = |i: usize| u32::from_be_bytes([0, 1, 2, 3].map(|plane| row[plane * row_values + i]));
+        values.extend((0..row_values).flat_map(|i| value(i).to_ne_bytes()));
+    }
+    values
+}
+
 fn floats(values: &[u8]) -> Vec<f32> {
     values.as_chunks().0.iter().map(|&bytes| f32::from_ne_bytes(bytes)).collect()
 }
 
 /// The pixels of `part`, which are those at the top left of a block, at half their size.
-fn shrink(product: &Product, part: Rect, values: &[u8]) -> Vec<u8> {
+pub(super) fn shrink(product: &Product, part: Rect, values: &[u8]) -> Vec<u8> {
     let side = product.content.block();
     if let Content::Labels(_) = product.content {
         let blank = product.nodata().map(|_| super::NO_CLASS);

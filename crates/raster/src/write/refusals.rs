@@ -72,7 +72,7 @@ impl Extent {
 impl MapDraft {
     /// Makes sure that the product can be written there. `objection` should include [`MapDraft::check_occupant`].
     pub fn check(&self, objection: &dyn Fn(&Occupant) -> Result<(), OutputError>) -> Result<(), OutputError> {
-        let Output { ref place, format, ref product } = self.output;
+        let Output { ref place, format, ref product, .. } = self.output;
         let log = &self.draft.log;
         if format != Format::Tiff && product.georef.keys.is_some() && product.georef.to_text().is_none() {
             let fix = "write a .tif, or first wrap the input in a VRT with gdalbuildvrt, which spells the CRS out";
@@ -136,7 +136,7 @@ impl MapDraft {
 
     /// The extent of the map at OUT, if that is ours, edited or not.
     fn own_map(&self, occupant: &Occupant) -> Result<Option<Extent>, InputError> {
-        let Output { place, format, product } = &self.output;
+        let Output { place, format, product, .. } = &self.output;
         let recorded = occupant.version.and_then(|version| Extent::deserialize(&version.about).ok());
         if occupant.is_pending || has_provenance(place, *format)? {
             let known = if recorded.is_some() { recorded } else { Extent::at(place)? };

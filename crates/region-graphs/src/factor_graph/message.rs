@@ -7,13 +7,13 @@
 //! belief(b) = soft_max(all - w, same(b) + t log(1 - q))
 //! ```
 
+use super::super::width::{FORBIDDEN, Score};
 use seamline_model::Isa;
-use seamline_model::graph::{FORBIDDEN, Score};
 use seamline_model::math::{exp, ln};
 
+use super::super::lanes::{REST, align, has_rest};
+use super::super::scores::{Heat, add, distance, is_forbidden, max};
 use super::{Factor, FactorGraph, Kernel};
-use crate::lanes::{REST, align, has_rest};
-use crate::scores::{Heat, add, distance, is_forbidden, max};
 
 /// Buffers that are reused from message to message.
 #[derive(Default)]

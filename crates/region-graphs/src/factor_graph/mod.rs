@@ -21,19 +21,19 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use super::width::{FORBIDDEN, HEADROOM, Score};
 
 pub(crate) use self::message::Scratch;
 use self::robust::RobustFactor;
 pub(crate) use self::robust::{MESSAGE_BYTES_MAX, MESSAGE_WORK_MAX, Robust};
 
-use crate::lanes::align;
-use crate::projection::Projection;
+use super::lanes::align;
+use super::projection::Projection;
+use super::scores::{Heat, is_forbidden};
 use crate::ragged::Ragged;
-use crate::scores::{Heat, is_forbidden};
 
 /// No message needs to be further from 0, and so no factor's sum overflows.
-const MESSAGE_MAX: Score = 1 << 48;
+const MESSAGE_MAX: Score = 1 << (48 + HEADROOM);
 
 /// Keeps a message, or a multiplier, within its range.
 #[inline]

@@ -5,10 +5,10 @@
 //! dual over the node's messages (Hazan and Shashua's norm-product). At temperature 0 any shares do, and pushing only
 //! to the factors ahead carries evidence across a tile in one pass (Kolmogorov's TRW-S, and his SRMP).
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use super::super::width::{FORBIDDEN, Score};
 
+use super::super::scores::{Heat, argmax, is_forbidden, max};
 use super::{FactorGraph, Scratch, clamp};
-use crate::scores::{Heat, argmax, is_forbidden, max};
 
 /// What a linked node keeps for its links, against each share that it pushes. One share for each link, as if that were
 /// an edge ahead, would let a hub's copy tell its home next to nothing in a round.

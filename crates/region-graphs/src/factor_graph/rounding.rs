@@ -1,9 +1,9 @@
 //! From messages to a labeling: node by node, given the lanes already chosen and the messages of the others.
 
-use seamline_model::graph::{FORBIDDEN, Score};
+use super::super::width::{FORBIDDEN, Score};
 
+use super::super::scores::{Heat, add, argmax, is_forbidden, max};
 use super::{FactorGraph, Scratch};
-use crate::scores::{Heat, add, argmax, is_forbidden, max};
 
 impl FactorGraph<'_> {
     /// All that a node and its factors believe of it, with the best lane at 0.

@@ -16,15 +16,15 @@ use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::controller::check_limits;
 use seamline_model::graph::{Graph, Header};
 use seamline_model::{InputError, Lockstep, Needs, Record, Round, TileId};
-use serde::{Deserialize, Serialize};
 
 use self::limits::Limits;
 use self::policy::{LabelPolicy, PartialSums};
 use self::record::{Border, Note};
 use self::solve::Kept;
-use crate::cycles;
+use super::cycles;
+use super::scores::{extra_bits, spare_bits, with_room};
+use crate::LabelConfig;
 use crate::district::{District, Districts, RecentDistricts, is_read_at_once};
-use crate::scores::{extra_bits, spare_bits, with_room};
 use crate::ties::Ties;
 use crate::witness::{Excuse, Witness};
 
@@ -34,29 +34,6 @@ const LAG: Round = 4;
 /// The most memory and rounds of a labeling that only [looks for a witness](Labeling::finds_allowed).
 const TRIAL_BYTES_MAX: u64 = 128 << 20;
 const TRIAL_ROUNDS: Round = 24;
-
-/// Everything, besides the graph and its tiles, that decides a labeling job's answer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LabelConfig {
-    /// The gap at which the job may end.
-    pub tolerance: f64,
-    /// The round after which it must.
-    pub max_rounds: u32,
-    /// The rounds without progress after which it has stalled, if not as many as usual.
-    pub patience: Option<u32>,
-    // Off by default, for its cost: it took a spin glass's gap from 74% to 20% for three times the CPU time, and gains
-    // nothing without short frustrated cycles. Turn it on for a job that stalls. See
-    // journal/annealing-a-region-graph.md.
-    /// Whether to add regions over short frustrated cycles.
-    pub tighten: bool,
-}
-
-impl Default for LabelConfig {
-    fn default() -> Self {
-        LabelConfig { tolerance: 0.001, max_rounds: 3000, patience: None, tighten: false }
-    }
-}
 
 /// A region graph and the config to label it with.
 pub struct Labeling {

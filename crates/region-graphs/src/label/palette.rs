@@ -4,14 +4,14 @@
 //! and those that its links speak for. The [rest](crate::lanes) is an optimist, so as long as it does not win, nothing
 //! has been lost. Where it wins, the palette grows.
 
-use seamline_model::graph::FORBIDDEN;
+use super::super::width::FORBIDDEN;
 
-use crate::lanes::{REST, has_rest, rest_of};
-use crate::subproblem::{Source, Subproblem};
+use super::super::lanes::{REST, has_rest, rest_of};
+use super::super::subproblem::{Source, Subproblem};
 
+use super::super::scores::best;
+use super::super::seam::Seam;
 use crate::ragged::Ragged;
-use crate::scores::best;
-use crate::seam::Seam;
 
 /// A node with no more labels than this has them all in play.
 pub(super) const FEW_LABELS: u32 = 12;
@@ -58,7 +58,7 @@ impl Palettes {
         let is_fresh = subproblem.graph.messages.is_empty();
         for (node, source) in (0..).zip(&subproblem.sources).filter(|_| is_fresh) {
             if let Source::Variable(scores) = source {
-                let own = best(scores, OWN);
+                let own = crate::scores::best(scores, OWN);
                 wanted.extend(own.iter().map(|&label| (node, label)));
                 lent.extend(own.iter().take(LENT).map(|&label| (node, label)));
             }
@@ -82,7 +82,7 @@ impl Palettes {
             nearby.extend(neighbours(subproblem, node).chain([node]));
             if let Source::Variable(scores) = subproblem.sources[node] {
                 let count = graph.lanes[node].len() * 3 / 2 + OWN;
-                wanted.extend(best(scores, count).into_iter().map(|label| (node as u32, label)));
+                wanted.extend(crate::scores::best(scores, count).into_iter().map(|label| (node as u32, label)));
             }
             // A node without scores has no labels of its own to try, so it takes all of its neighbours'.
             let has_scores = matches!(subproblem.sources[node], Source::Variable(_));

@@ -1,18 +1,18 @@
 //! What a tile's round leaves behind, and the partial sums that follow from it and its neighbours' borders.
 
 use seamline_model::TileId;
-use seamline_model::graph::{Piece, Region, Score, Table, Variable};
+use seamline_model::graph::{Piece, Region, Table, Variable};
 use seamline_model::report::Digest;
 use serde::{Deserialize, Serialize};
 
+use super::super::lanes::lane_of;
+use super::super::projection::each_labeling;
+use super::super::scores::{Entry, is_forbidden};
+use super::super::seam::Seam;
+use super::super::search::entry;
+use super::super::subproblem::place;
+use super::super::vectors::Vectors;
 use super::policy::PartialSums;
-use crate::lanes::lane_of;
-use crate::projection::each_labeling;
-use crate::scores::is_forbidden;
-use crate::seam::Seam;
-use crate::search::entry;
-use crate::subproblem::place;
-use crate::vectors::Vectors;
 
 /// One tile's side of a seam.
 #[derive(Default, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub struct Note {
     /// The partial sums, but for links and for regions with ghosts.
     pub sums: PartialSums,
     pub pending: Vec<Pending>,
-    pub rows: Vec<Vec<Score>>,
+    pub rows: Vec<Vec<Entry>>,
 }
 
 /// An owned region with ghosts, whose entry waits for their labels. A dense table is cut down to the own labels' row.

@@ -7,17 +7,18 @@
 
 use std::ops::Range;
 
+use super::super::width::{HEADROOM, Score};
 use fastrand::Rng;
 use seamline_model::algorithm::Turn;
-use seamline_model::graph::{Header, Piece, Score, decode_labels};
-use seamline_model::{Round, TileId};
+use seamline_model::graph::{Header, Piece, decode_labels};
+use seamline_model::{InputError, Round, TileId};
 
+use super::super::lanes::{REST, lane_of};
+use super::super::scores::{add, max};
+use super::super::seam::Seam;
+use super::super::search::Search;
+use super::super::subproblem::{Source, Subproblem, place};
 use super::Labeling;
-use crate::lanes::{REST, lane_of};
-use crate::scores::{add, argmax, max};
-use crate::seam::Seam;
-use crate::search::Search;
-use crate::subproblem::{Source, Subproblem, place};
 
 /// Of so many rounds, the first are of descent, and in a few the messages' labels stand even where they seem worse.
 const PERIOD: Round = 16;
@@ -27,7 +28,7 @@ const FRESH_ROUNDS: Range<Round> = 8..12;
 /// The table entries that a tile may spend in a round on finding an allowed labeling.
 const FINDING: u64 = 1 << 22;
 /// What a follower's node gains by its leader's label. Only a forbidden entry outweighs it.
-const OBEDIENCE: Score = 1 << 52;
+const OBEDIENCE: Score = 1 << (52 + HEADROOM);
 
 pub(super) struct Rounding<'a> {
     pub turn: &'a Turn<'a, Labeling>,
@@ -69,7 +70,7 @@ impl Rounding<'_> {
         let (followers, free): (Vec<usize>, Vec<usize>) = (0..follows.len()).partition(|&node| follows[node]);
         let lanes = graph.round(followers.into_iter().chain(free), &heard);
         let label = |(node, lane): (usize, u32)| match (graph.lanes[node][lane as usize], subproblem.sources[node]) {
-            (REST, Source::Variable(scores)) => argmax(scores) as u32,
+            (REST, Source::Variable(scores)) => crate::scores::argmax(scores) as u32,
             (label, _) => label,
         };
         lanes.into_iter().enumerate().map(label).collect()
@@ -91,20 +92,28 @@ impl Rounding<'_> {
     }
 
     /// The best own labels that a quick look makes of a proposal and the last ones.
-    pub fn polish(&self, piece: &Piece, proposal: &[u32], header: &Header) -> Vec<u32> {
+    pub fn polish(&self, piece: &Piece, proposal: &[u32], header: &Header) -> Result<Vec<u32>, InputError> {
         let Turn { tile, round, ref record, .. } = *self.turn;
         if round == 0 {
-            return proposal[..piece.own].to_vec();
+            return Ok(proposal[..piece.own].to_vec());
         }
         let mut search = Search::new(piece, proposal.to_vec());
         if !search.is_allowed() {
             search.find_allowed(&mut Rng::with_seed(u64::from(round) << 32 | u64::from(tile.0)), FINDING);
         }
         if !self.is_fresh() {
+            let own = || piece.own_variables().iter().map(|variable| (variable.number, variable.labels));
+            let last = decode_labels(header, &record.output).filter(|last| own().eq(last.variables.iter().copied()));
+            let last = last.ok_or_else(|| {
+                InputError::Changed(format!(
+                    "the saved labels of tile {} are not those of this job; submit it again",
+                    tile.0
+                ))
+            })?;
             search.icm();
-            search.fuse(&decode_labels(header, &record.output).expect("the tile's own output").values);
+            search.fuse(&last.values);
         }
         search.labels.truncate(piece.own);
-        search.labels
+        Ok(search.labels)
     }
 }

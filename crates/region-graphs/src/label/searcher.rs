@@ -9,8 +9,8 @@
 use fastrand::Rng;
 use seamline_model::Round;
 
+use super::super::search::{Outcome, Search};
 use crate::district::District;
-use crate::search::{Outcome, Search};
 
 /// The table entries that a round may spend on large moves: so many for each region, and no fewer than so many in all.
 const IMPROVING_PER_REGION: u64 = 1 << 10;

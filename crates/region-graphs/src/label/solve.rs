@@ -1,14 +1,14 @@
 //! How long a tile passes messages in a round, and what it keeps of them for the next.
 
-use seamline_model::graph::Score;
+use super::super::width::Score;
 use seamline_model::{Round, codec};
 use serde::{Deserialize, Serialize};
 
+use super::super::momentum::Momentum;
+use super::super::seam::Seam;
+use super::super::subproblem::Subproblem;
 use super::palette::Palettes;
-use crate::momentum::Momentum;
 use crate::ragged::Ragged;
-use crate::seam::Seam;
-use crate::subproblem::Subproblem;
 use crate::ties::Ties;
 
 /// How often the palettes may grow after a sweep.

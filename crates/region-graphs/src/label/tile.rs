@@ -6,15 +6,15 @@ use seamline_model::algorithm::{Algorithm, Step, Turn};
 use seamline_model::graph::{FORBIDDEN, Piece, Table, encode_labels};
 use seamline_model::{InputError, Record, Round, TileId, codec};
 
+use super::super::seam::Seam;
+use super::super::search::Search;
+use super::super::subproblem::{Subproblem, place};
 use super::policy::PartialSums;
 use super::record::{Border, Choice, Note};
 use super::rounding::Rounding;
 use super::searcher::{self, Infeasible, Searcher};
 use super::solve::{Effort, Kept};
 use super::{Labeling, plan_cycles};
-use crate::seam::Seam;
-use crate::search::Search;
-use crate::subproblem::{Subproblem, place};
 use crate::ties::{self, Ties};
 use crate::witness::Verdict;
 
@@ -112,13 +112,13 @@ impl Labeling {
             borders[side].search_labels.clone_from(&proposal);
             borders[side].is_searching = is_hard;
             let advice = &rounding.turn.inbox[side].search_labels;
-            return Ok(Ok(if advice.is_empty() { polished() } else { advice.clone() }));
+            return Ok(Ok(if advice.is_empty() { polished()? } else { advice.clone() }));
         }
 
         let sides: Vec<usize> = rounding.district.clone().skip(1).map(side_of).collect();
         let is_searching = is_hard || sides.iter().any(|&side| rounding.turn.inbox[side].is_searching);
         if !is_searching && best.is_empty() {
-            return Ok(Ok(polished()));
+            return Ok(Ok(polished()?));
         }
         let district = &*self.recent_districts.get(&*self.graph, self.districts, piece, |district| district)?;
         // The others hear of a labeling a round late, and all must report the same one.

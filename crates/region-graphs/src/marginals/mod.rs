@@ -151,6 +151,9 @@ impl Marginals {
     /// Checks the config.
     pub fn new(graph: Arc<dyn Graph>, config: MarginalsConfig) -> Result<Marginals, InputError> {
         check_limits(config.tolerance, config.max_rounds)?;
+        if graph.header().largest.magnitude > SCORE_MAX as u64 {
+            return Err(InputError::Invalid(format!("{} was not read for marginals; submit it again", graph.name())));
+        }
         let graph = with_room(graph, config.temperature);
         let header = graph.header();
         let whole = (is_read_at_once(header) && graph.has_data())

@@ -5,10 +5,10 @@
 use fastrand::Rng;
 use seamline_model::graph::{Region, Table};
 
+use super::super::projection::each_labeling;
+use super::super::scores::forbids;
 use super::Search;
-use crate::projection::each_labeling;
 use crate::ragged::Ragged;
-use crate::scores::is_forbidden;
 
 /// The search looks at so many variables to choose one.
 const WINDOW: usize = 2048;
@@ -70,12 +70,11 @@ impl Search<'_> {
 impl<'a, 'b> Domains<'a, 'b> {
     fn new(search: &'b Search<'a>) -> Self {
         let piece = search.piece;
-        let is_hard: Vec<bool> =
-            piece.tables.iter().map(|table| table.iter().any(|&entry| is_forbidden(entry))).collect();
+        let is_hard: Vec<bool> = piece.tables.iter().map(|table| table.iter().any(|&entry| forbids(entry))).collect();
         let is_hard = |region: &Region| matches!(region.table, Table::Dense(table) if is_hard[table as usize]);
         let is_hard: Vec<bool> = piece.regions.iter().map(is_hard).collect();
         let mut is_live = Ragged::default();
-        search.scores.iter().for_each(|scores| is_live.push(scores.iter().map(|&score| !is_forbidden(score))));
+        search.scores.iter().for_each(|scores| is_live.push(scores.iter().map(|&score| !forbids(score))));
         for (ghost, &held) in piece.variables.iter().zip(&search.labels).skip(piece.own) {
             is_live.push((0..ghost.labels).map(|label| label == held));
         }
@@ -173,7 +172,7 @@ impl<'a, 'b> Domains<'a, 'b> {
         each_labeling(&sizes, |places| {
             let items = || places.iter().enumerate().map(|(i, &place)| possible.range(i).start + place as usize);
             labels.iter_mut().zip(items()).for_each(|(label, item)| *label = possible.items[item]);
-            if !is_forbidden(region.table.entry(&piece.tables, piece.sizes(region), &labels)) {
+            if !forbids(region.table.entry(&piece.tables, piece.sizes(region), &labels)) {
                 items().for_each(|item| is_supported[item] = true);
             }
             self.spent += 2 * places.len() as u64;

@@ -5,20 +5,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::super::width::{HEADROOM, Score};
 use fastrand::Rng;
-use seamline_model::graph::{Score, Table};
+use seamline_model::graph::Table;
 
 use super::{Search, entry, softened};
 
-use crate::projection::{Projection, each_labeling, entries};
-use crate::scores::{argmax, best, is_forbidden, max};
+use super::super::projection::{Projection, each_labeling, entries};
+use super::super::scores::{argmax, best, forbids, max};
 
 /// The most entries in a table of a move.
 const ENTRIES_MAX: u64 = 1 << 13;
 /// A move has at most 2^this variables.
 const VARIABLES_BITS: u32 = 9;
 /// Below this a sum of violations would no longer be safe.
-const FLOOR: Score = -(1 << 52);
+const FLOOR: Score = -(1 << (52 + HEADROOM));
 
 /// A table over some free variables, given by their turns.
 struct Function {
@@ -72,9 +73,9 @@ impl Search<'_> {
             (0..own.len() as u32).collect()
         } else {
             self.conditional(variable, &mut scores);
-            [best(&scores, count.div_ceil(2)), best(own, count / 4), proposed.to_vec()].concat()
+            [best(&scores, count.div_ceil(2)), crate::scores::best(own, count / 4), proposed.to_vec()].concat()
         };
-        labels.retain(|&label| own.get(label as usize).is_some_and(|&score| !is_forbidden(score)));
+        labels.retain(|&label| own.get(label as usize).is_some_and(|&score| !forbids(score)));
         labels.push(self.labels[variable]);
         labels.sort_unstable();
         labels.dedup();

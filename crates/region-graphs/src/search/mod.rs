@@ -8,23 +8,24 @@ mod exact;
 
 use std::collections::VecDeque;
 
-use seamline_model::graph::{Piece, Region, Score, Table};
+use super::width::{HEADROOM, Score};
+use seamline_model::graph::{Piece, Region, Table};
 
 pub(crate) use self::allowed::Outcome;
+use super::scores::{Entry, argmax, forbids, widen};
 use crate::ragged::Ragged;
-use crate::scores::{argmax, is_forbidden};
 
 /// What a forbidden entry costs here.
-const VIOLATION: Score = 1 << 50;
+const VIOLATION: Score = 1 << (50 + HEADROOM);
 
-fn softened(entry: Score) -> Score {
-    if is_forbidden(entry) { -VIOLATION } else { entry }
+fn softened(entry: Entry) -> Score {
+    if forbids(entry) { -VIOLATION } else { widen(entry, 0) }
 }
 
 /// Adds to the score of a neighbour's label, if the variable has that label too.
-fn reward(scores: &mut [Score], label: u32, gain: Score) {
+fn reward(scores: &mut [Score], label: u32, gain: Entry) {
     if let Some(score) = scores.get_mut(label as usize) {
-        *score += gain;
+        *score += widen(gain, 0);
     }
 }
 
@@ -36,7 +37,7 @@ fn mark(is_marked: &mut [bool], item: usize) -> bool {
 /// A labeling of a piece, ghosts too, on its way up.
 pub(crate) struct Search<'a> {
     piece: &'a Piece,
-    scores: Vec<&'a [Score]>,
+    scores: Vec<&'a [Entry]>,
     /// The regions that hold each variable.
     regions_of: Ragged<u32>,
     pub labels: Vec<u32>,
@@ -60,11 +61,8 @@ impl<'a> Search<'a> {
     /// Whether an own variable's label, or an entry that it takes part in, is forbidden.
     fn is_violated(&self, variable: usize) -> bool {
         let is_dense = |region: &&Region| matches!(region.table, Table::Dense(_));
-        is_forbidden(self.scores[variable][self.labels[variable] as usize])
-            || self
-                .regions(variable)
-                .filter(is_dense)
-                .any(|region| is_forbidden(entry(self.piece, region, &self.labels)))
+        forbids(self.scores[variable][self.labels[variable] as usize])
+            || self.regions(variable).filter(is_dense).any(|region| forbids(entry(self.piece, region, &self.labels)))
     }
 
     pub fn is_allowed(&self) -> bool {
@@ -85,7 +83,7 @@ impl<'a> Search<'a> {
                     let mut labels: Vec<u32> = others(region).collect();
                     labels.sort_unstable();
                     let commonest = labels.chunk_by(|a, b| a == b).map(<[u32]>::len).max().unwrap_or(0);
-                    let loss = |strays: usize| cap.min(cost.saturating_mul(strays as Score));
+                    let loss = |strays: usize| cap.min(cost.saturating_mul(strays as Entry));
                     let gain = loss(labels.len() + 1 - commonest) - loss(labels.len() - commonest);
                     for run in labels.chunk_by(|a, b| a == b).filter(|run| run.len() == commonest) {
                         reward(out, run[0], gain);
@@ -162,10 +160,10 @@ impl<'a> Search<'a> {
 }
 
 /// A region's entry, given a label for each of the piece's variables.
-pub(crate) fn entry(piece: &Piece, region: &Region, labels: &[u32]) -> Score {
+pub(crate) fn entry(piece: &Piece, region: &Region, labels: &[u32]) -> Entry {
     let label = |place: usize| labels[region.scope[place] as usize];
     match region.table {
-        Table::Potts { cost } => -cost * Score::from(label(0) != label(1)),
+        Table::Potts { cost } => -cost * Entry::from(label(0) != label(1)),
         Table::Dense(table) => {
             let at = piece.sizes(region).enumerate().fold(0, |at, (i, size)| at * size as usize + label(i) as usize);
             piece.tables[table as usize][at]

@@ -4,6 +4,8 @@
 //! and the promises to whoever calls [`Cluster::advance`].
 
 mod agreement;
+mod arbiter;
+pub mod bucket;
 mod importer;
 mod outputs;
 
@@ -46,6 +48,10 @@ pub struct Cluster<A> {
     pub network: Network,
     /// Etcd.
     pub store: Store,
+    /// The object store, if the nodes have one.
+    pub bucket: bucket::Bucket,
+    /// The arbiter, if the nodes have a store.
+    pub arbiter: arbiter::Arbiter,
     /// The latest identity, once the cluster is created.
     pub identity: Option<ClusterIdentity>,
     /// The host whose swap last succeeded, and when.
@@ -77,6 +83,8 @@ pub enum Notice<A> {
     Hangup(u64),
     /// A host has done something.
     Did(usize, Deed),
+    /// A node has deleted objects in the store.
+    DeletedInStore,
     /// An importer deletes something that it has not imported.
     NotImported(String),
     /// A host's importer may have moved these copies to the twins of their jobs.
@@ -123,6 +131,18 @@ enum Event<A> {
         host: usize,
         waiting: Option<(u64, u64)>,
     },
+    /// The same in the object store.
+    StoreEffect {
+        op: seamline_protocol::StoreOp,
+        host: usize,
+        waiting: Option<(u64, u64)>,
+    },
+    /// An attestation reaches the arbiter. A life waits for the ruling, unless it was told of an error.
+    Attestation {
+        attestation: seamline_protocol::Attestation,
+        host: usize,
+        waiting: Option<(u64, u64)>,
+    },
     /// Something for one life of one host.
     Local {
         host: usize,
@@ -153,6 +173,8 @@ impl<A> Cluster<A> {
             hosts: Vec::new(),
             network: Network::new(dice.fork()),
             store: Store::default(),
+            bucket: Default::default(),
+            arbiter: Default::default(),
             identity: None,
             last_commit: (0, 0),
             sources: BTreeMap::new(),
@@ -213,8 +235,9 @@ impl<A> Cluster<A> {
 
     /// Ends a node's process, and returns the node. What it wrote stays, synced or not.
     pub fn kill(&mut self, host: usize) -> Option<Node> {
-        let up = self.hosts.iter().filter(|host| host.process.is_some());
-        if up.map(Host::machine).collect::<BTreeSet<_>>().len() >= self.hosts[host].config.replicas() {
+        let config = &self.hosts[host].config;
+        let up = self.hosts.iter().filter(|host| host.process.is_some() && host.is_core());
+        if up.map(Host::machine).collect::<BTreeSet<_>>().len() >= config.machines_needed(config.store.is_some()) {
             self.last_enough = self.now();
         }
         let process = self.hosts[host].process.take()?;
@@ -268,6 +291,8 @@ impl<A> Cluster<A> {
                 Event::Alarm(alarm) => return Notice::Alarm(alarm),
                 Event::Arrival { from, to, lane, packet } => self.receive(from, to, lane, packet),
                 Event::Effect { op, host, waiting } => self.take_effect(op, host, waiting),
+                Event::StoreEffect { op, host, waiting } => self.affect_bucket(op, host, waiting),
+                Event::Attestation { attestation, host, waiting } => self.rule(&attestation, host, waiting),
                 Event::Local { host, life, what } => {
                     if self.hosts[host].process.as_ref().is_some_and(|process| process.life == life) {
                         self.happen(host, what);

@@ -34,7 +34,7 @@ impl<A> Cluster<A> {
             }
             Output::Close(_) => {}
             Output::Run(task) => {
-                let finished = task.run();
+                let (finished, waited) = self.hosts[host].mount.run(now, || task.run());
                 if self.sources.values().any(|source| source.take_halfway()) {
                     self.notices.push_back(Notice::Did(host, Deed::Halfway));
                 }
@@ -48,8 +48,14 @@ impl<A> Cluster<A> {
                 let process = self.process(host);
                 process.tasks += 1;
                 let (tasks, stolen) = (process.tasks, process.stolen);
-                self.schedule(host, now + length, Local::Finish { finished, stolen });
-                if tasks > threads {
+                // One task of a brief job may start beyond the threads, beside a long job's. All then share the cores.
+                let are_long: Vec<bool> = process.node.tasks_are_long().collect();
+                let overtakes = tasks == threads + 1 && are_long.contains(&true) && are_long.last() == Some(&false);
+                if overtakes {
+                    process.stolen += length / Micros::from(threads);
+                }
+                self.schedule(host, now + length + waited, Local::Finish { finished, stolen });
+                if tasks > threads && !overtakes {
                     self.breach(host, format_args!("{tasks} tasks on {threads} threads"));
                 }
             }
@@ -61,8 +67,10 @@ impl<A> Cluster<A> {
                 self.schedule(host, time, Local::Disk(number, op));
             }
             Output::Etcd(number, op) => self.use_etcd(host, number, op),
+            Output::Attest(number, attestation) => self.attest(host, number, attestation),
+            Output::Store(number, op) => self.use_bucket(host, number, op),
             Output::Met(identity) => self.meet(host, &identity),
-            Output::TooSmall(reason) => self.breach(host, reason),
+            Output::TooSmall(reason) | Output::UnfitStore(reason) => self.breach(host, reason),
             Output::Log(line) => {
                 self.chronicle.read_log(&line);
                 self.tell(format_args!("n{host}: {line}"));

@@ -36,6 +36,28 @@ fn the_worst_data_stays_within_memory_and_never_pauses_the_job() -> Result<(), V
     world.conclude()
 }
 
+/// Each shard is counted for one worst tile, and has up to fifty. One node restarts, and has to replay.
+#[test]
+fn shards_that_outgrow_their_allowance_go_on_within_memory() -> Result<(), Violation> {
+    for memory in [16 << 20, 2 << 20] {
+        let scenario = || {
+            let mut job = job("toy", Toy::in_a_row(400, 8).with_states_of(60_000).understated(), MILLI);
+            job.submission.shards = Some(8);
+            let config = Config { cautious_shards_max: 8, replay_rounds: 2, ..nodes_with(memory, 8 << 30) };
+            World::staged(config, 4, vec![job])
+        };
+        keeps_to_its_memory(6, scenario)?;
+
+        let mut world = scenario();
+        world.run_until(|world| world.known[0].round >= 4)?;
+        world.kill(2, SECOND)?;
+        world.run_until(|world| !world.has_clients())?;
+        assert!(matches!(world.known[0].ending, Some(JobState::Done(_))));
+        world.conclude()?;
+    }
+    Ok(())
+}
+
 /// Another job's result takes part of the disks, and is forgotten to make room.
 #[test]
 fn a_job_that_outgrows_its_disk_stays_paused_says_how_much_and_resumes() -> Result<(), Violation> {
@@ -46,7 +68,7 @@ fn a_job_that_outgrows_its_disk_stays_paused_says_how_much_and_resumes() -> Resu
     // Folds that were under way free a little room at first, which the job uses.
     world.run_for(70)?;
     let resumptions = world.known[1].resumptions;
-    assert!(resumptions <= 1);
+    assert!(world.cluster.chronicle.resumptions <= 1);
     world.run_for(110)?;
     assert!(world.known[0].ending.is_some() && world.known[1].ending.is_none());
     assert!(matches!(world.known[1].pauses.last(), Some(why) if why.contains("more bytes of disk")));
@@ -87,12 +109,9 @@ fn a_job_whose_surplus_copies_fill_every_disk_goes_on() -> Result<(), Violation>
     Ok(())
 }
 
-/// A62. The same outage two rounds later, which clearings do not cure. A change of the protocol may take this another
-/// way without fixing anything.
-// known_bug(A62)
+/// The same outage two rounds later, when every disk that gets room is soon full again.
 #[test]
-#[should_panic(expected = "the job stays paused")]
-fn a_job_that_fills_the_disks_again_after_a_clearing_goes_on() {
+fn a_job_that_fills_the_disks_again_once_its_surplus_has_gone_goes_on() {
     // Where the copies go depends on the job's id.
     for key in ['a', 'b', 'c', 'd', 'e', 'f'] {
         let mut world = cramped_for_disk(&key.to_string(), 1_400 << 10);

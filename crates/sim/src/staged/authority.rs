@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seamline_protocol::{Bug, Cursor, EtcdHealth, MemoryEtcd, Request};
+use seamline_protocol::{Bug, Config, Cursor, EtcdHealth, MemoryEtcd, Request};
 
 use super::{FOR_GOOD, config, job};
 use crate::agenda::{MILLI, Micros, SECOND};
@@ -19,9 +19,17 @@ use crate::world::World;
 
 /// Three nodes, and a job of slow rounds of which clients have seen two.
 fn under_way() -> Result<World, Violation> {
+    under_way_with(config(3))
+}
+
+fn with_a_store() -> Config {
+    Config { store: Some("s3://store".into()), ..config(3) }
+}
+
+fn under_way_with(config: Config) -> Result<World, Violation> {
     let mut job = job("toy", Toy::in_a_row(3, 8), 2 * SECOND);
     job.submission.window = Some(1);
-    let mut world = World::staged(config(3), 3, vec![job]);
+    let mut world = World::staged(config, 3, vec![job]);
     world.run_until(|world| world.known[0].round == 2)?;
     Ok(world)
 }
@@ -209,4 +217,31 @@ fn a_leader_that_believes_a_stale_read_is_caught() -> Result<(), Violation> {
     let tamper = Tamper::WithNodes(Arc::new(|node| node.plant(Bug::TrustAStaleRead)));
     assert_eq!(play(Some(tamper)).map_err(|violation| violation.promise), Err(Promise::Durability));
     play(None)
+}
+
+/// Nothing in the cluster knows of the later rounds.
+#[test]
+fn with_a_store_a_cluster_that_is_put_back_whole_is_halted() -> Result<(), Violation> {
+    let mut world = under_way_with(with_a_store())?;
+    let backup = world.cluster.store.content.clone();
+    let disks: Vec<_> = world.cluster.hosts.iter().map(|host| host.disk.clone()).collect();
+    world.run_until(|world| world.known[0].round == 4)?;
+    world.kill_all(SECOND)?;
+    world.put_in_etcd(backup);
+    world.cluster.hosts.iter_mut().zip(disks).for_each(|(host, disk)| host.disk = disk);
+    world.pester(30)?;
+    assert!(matches!(world.cluster.etcd_health(), EtcdHealth::Halted(_)));
+    Ok(())
+}
+
+#[test]
+fn nothing_is_confirmed_while_the_arbiter_is_out_of_reach() -> Result<(), Violation> {
+    let mut world = under_way_with(with_a_store())?;
+    world.cluster.arbiter.is_down = true;
+    world.run_for(1)?;
+    let round = world.known[0].round;
+    world.pester(40)?;
+    assert_eq!(world.known[0].round, round);
+    world.cluster.arbiter.is_down = false;
+    world.conclude()
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use seamline_model::Round;
-use seamline_protocol::{JobState, Request, Sharing, audit_etcd};
+use seamline_protocol::{JobState, Request, SharingChange, audit_etcd};
 
 use super::sources::under_way;
 use super::{config, job};
@@ -63,6 +63,11 @@ fn expected(ours: Side, theirs: Side) -> (Side, Option<Side>) {
 impl World {
     fn order(&mut self, request: Request) {
         self.employ(0, Client { job: 0, request, role: Role::Owner });
+    }
+
+    fn share(&mut self, revision: u32, users: &[&str], withdrawn: &[&str]) {
+        let [users, withdrawn] = [users, withdrawn].map(|names| names.iter().map(|&name| name.into()).collect());
+        self.order(Request::Share(self.scenario.jobs[0].id(), SharingChange { revision, users, withdrawn }));
     }
 
     fn remove_the_input(&mut self, is_gone: bool) {
@@ -274,8 +279,8 @@ fn a_long_ledger_is_imported_whole_and_gets_every_copy() -> Result<(), Violation
 #[test]
 fn a_user_who_may_no_longer_see_a_job_may_not_see_its_twin() -> Result<(), Violation> {
     let mut world = under_way(EtcdKind::Reliable, 3)?;
-    let (id, early) = (world.scenario.jobs[0].id(), world.disks());
-    world.order(Request::Share(id, Sharing { revision: 1, users: ["ada".into()].into() }));
+    let early = world.disks();
+    world.share(1, &["ada"], &[]);
     world.play(Side::Done, false)?;
     let readers = |world: &World| {
         Vec::from_iter(audit_etcd(&pairs(&world.cluster.store.content)).iter().map(|job| job.sharing.users.len()))
@@ -284,10 +289,35 @@ fn a_user_who_may_no_longer_see_a_job_may_not_see_its_twin() -> Result<(), Viola
     let their_disks = world.disks();
     world.dismiss_clients();
     world.recover_with(early)?;
-    world.order(Request::Share(id, Sharing { revision: 2, users: BTreeSet::new() }));
+    world.share(1, &[], &["ada"]);
     world.play(Side::Cancelled(3), false)?;
     world.dismiss_clients();
     world.bring_back(&their_disks, Return::Together)?;
     assert_eq!(readers(&world), [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn old_disks_undo_no_later_share_and_no_later_withdrawal() -> Result<(), Violation> {
+    for how in [Return::Together, Return::OneByOne] {
+        let mut world = under_way(EtcdKind::Reliable, 3)?;
+        let sharing = |world: &World| audit_etcd(&pairs(&world.cluster.store.content)).remove(0).sharing;
+        world.share(1, &["ada", "bob", "cy"], &[]);
+        world.play(Side::Done, false)?;
+        let early = world.disks();
+        world.share(2, &["ada", "bob", "dee"], &["cy"]);
+        world.run_for(5)?;
+        let their_disks = world.disks();
+        world.dismiss_clients();
+        world.recover_with(early.clone())?;
+        world.run_for(20)?;
+        world.share(sharing(&world).revision + 1, &["ada", "cy", "eve"], &["bob"]);
+        world.run_for(5)?;
+        world.dismiss_clients();
+        for (disks, readers) in [(&early, ["ada", "cy", "eve"]), (&their_disks, ["ada", "dee", "eve"])] {
+            world.bring_back(disks, how)?;
+            assert_eq!(Vec::from_iter(sharing(&world).users), readers);
+        }
+    }
     Ok(())
 }

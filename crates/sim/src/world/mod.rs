@@ -28,7 +28,7 @@ use crate::fault::Fault;
 use crate::hardship::Hardship;
 use crate::host::Host;
 use crate::referee::{Known, Promise, Referee, Violation, require};
-use crate::scenario::{EtcdKind, Scenario, TURNOVER_SEEDS};
+use crate::scenario::{EtcdKind, FLEET_SEEDS, Scenario, TURNOVER_SEEDS};
 
 /// How long a job may take to say that it has too few machines.
 const PAUSE_WITHIN: Micros = 30 * SECOND;
@@ -140,7 +140,11 @@ impl World {
         if scenario.has_drift {
             cluster.alarm(dice.among(5 * SECOND..=25 * SECOND), Alarm::Drift(Drift::Begin));
         }
+        if scenario.config.store.is_some() {
+            cluster.bucket.latency = dice.scale(MILLI..=150 * MILLI);
+        }
         if seed >= TURNOVER_SEEDS
+            && (seed < FLEET_SEEDS || dice.percent(25))
             && Fault::Scrap.can_strike(scenario.config.mode)
             && !scenario.is_cramped()
             && scenario.hardship.is_none_or(|it| it.allows(Fault::Scrap))
@@ -215,6 +219,7 @@ impl World {
                     self.questions.remove(&ticket);
                 }
                 Notice::Did(host, deed) => self.watch(host, deed)?,
+                Notice::DeletedInStore => (0..self.known.len()).try_for_each(|job| self.check_durable(job))?,
                 Notice::NotImported(how) => return Err(Violation { promise: Promise::Durability, how }),
                 Notice::GivenToTwins(host, holdings) => self.copies.excuse(host, holdings),
                 Notice::LostACommit(host) => {
@@ -327,9 +332,11 @@ impl World {
     /// before a request. Where machines take turns, a node cannot know at once that one has gone.
     fn must_pause(&self, host: usize, asked: Micros) -> bool {
         let Some(since) = asked.checked_sub(PAUSE_WITHIN) else { return false };
-        let seems_up = |host: &&Host| host.process.is_some() || host.down_since + NOTICE_WITHIN > asked;
+        let seems_up =
+            |host: &&Host| host.is_core() && (host.process.is_some() || host.down_since + NOTICE_WITHIN > asked);
         let machines: BTreeSet<_> = self.cluster.hosts.iter().filter(seems_up).map(Host::machine).collect();
-        let has_too_few = machines.len() < self.scenario.config.replicas() && self.cluster.last_enough <= since;
+        let needed = self.scenario.config.machines_needed(self.scenario.config.store.is_some());
+        let has_too_few = machines.len() < needed && self.cluster.last_enough <= since;
         let has_no_etcd = self.operator.last_usable + SECOND <= since;
         (has_too_few || has_no_etcd) && self.awake_for(host, since) == self.cluster.now() - since
     }
@@ -359,7 +366,7 @@ impl World {
         Ok(())
     }
 
-    /// The latest round shown is on a majority of machines. Only showing a round or deleting a file can change that.
+    /// The latest round shown is in the store, or on a majority of core machines. Only showing a round or deleting a file can change that.
     pub fn check_durable(&mut self, number: usize) -> Result<(), Violation> {
         let (Known { shards: Some(shards), round, forgetting: false, .. }, true) =
             (&self.known[number], self.known[number].round > 0 && self.scenario.config.mode != Mode::Scratch)
@@ -367,6 +374,16 @@ impl World {
             return Ok(());
         };
         let job = self.scenario.jobs[number].id();
+        if self.scenario.config.store.is_some() {
+            let saved = self.cluster.bucket.saved(job, *round);
+            let lacking = (0..*shards).find(|shard| !saved.contains(shard));
+            require!(
+                lacking.is_none(),
+                Durability,
+                "round {round} of {job} was shown, but the store lacks shard {lacking:?}"
+            );
+            return Ok(());
+        }
         for (shard, machines) in self.copies.saved(&self.cluster.hosts, job, *shards, *round).iter().enumerate() {
             let enough = machines.len() >= self.scenario.config.quorum();
             require!(enough, Durability, "round {round} of {job} was shown, but shard {shard} is only on {machines:?}");
@@ -399,6 +416,9 @@ impl World {
                     .filter(|&shard| !host.has_removed(job, shard))
             })
             .collect();
+        let is_in_store =
+            self.scenario.config.store.is_some() && !self.cluster.bucket.is_damaged() && !known.was_recovered;
+        require!(!is_in_store, Durability, "something is said to be lost, and the store has lost nothing");
         let has_result = |shard| held.contains(&shard);
         let shards = known.shards.unwrap_or(0);
         if let Request::Watch(_, cursor) = client.request {

@@ -1,7 +1,8 @@
 //! The operator, who recovers a cluster that has lost its etcd, and what clients may count on afterwards.
 //!
 //! A recovery may lose what no survivor had on disk, and nothing else. So at that moment the checks read the survivors'
-//! disks, and hold every later answer to what they find there, even where no client had seen as much.
+//! disks, and hold every later answer to what they find there, even where no client had seen as much. With a store
+//! it may lose nothing at all.
 
 use std::collections::BTreeSet;
 
@@ -65,7 +66,7 @@ impl World {
             || self.cluster.hosts.iter().map(|host| host.disk.member.as_ref().map(Data::log)).collect::<Vec<_>>();
         require!(is_needed, Progress, "etcd is not back by itself, though its members have {:?}", logs());
         // The second storm may have just cut the power everywhere, and the command needs one node to be given to.
-        if !self.cluster.hosts.iter().any(|host| host.is_awake(now)) {
+        if !self.cluster.hosts.iter().any(|host| host.is_core() && host.is_awake(now)) {
             return Ok(());
         }
         require!(self.recover(), Progress, "the cluster cannot be recovered");
@@ -105,7 +106,7 @@ impl World {
     /// A node recovers the cluster by itself. That may lose nothing, unless a survivor loses its disk before it is over.
     pub(crate) fn recover_unaided(&mut self, at: usize) {
         let cluster = &mut self.cluster;
-        if cluster.hosts[at].disk.identity != cluster.identity {
+        if cluster.hosts[at].disk.identity != cluster.identity || !cluster.hosts[at].is_core() {
             return;
         }
         let belongs = |host: usize| [&None, &cluster.identity].contains(&&cluster.hosts[host].disk.identity);
@@ -124,7 +125,11 @@ impl World {
         let cluster = &mut self.cluster;
         let is_served = cluster.has_quorum() && cluster.etcd_health() == EtcdHealth::Serving;
         let all = 0..cluster.hosts.len();
-        let Some(at) = self.dice.pick(all.clone().filter(|&host| cluster.can_call(host, host))) else { return false };
+        let Some(at) =
+            self.dice.pick(all.clone().filter(|&host| cluster.hosts[host].is_core() && cluster.can_call(host, host)))
+        else {
+            return false;
+        };
         let identities = cluster.hosts.iter().map(|host| &host.disk.identity);
         let newest = identities.flatten().max_by_key(|identity| identity.recoveries);
         let belongs = |host: usize| [None, newest].contains(&cluster.hosts[host].disk.identity.as_ref());
@@ -156,6 +161,9 @@ impl World {
     /// Holds later answers to what is in the survivors' mirrors now. Of a job's histories, the latest that any survivor
     /// knows of counts. An end in an earlier one is kept by a twin, which the check of the importers sees to.
     pub(crate) fn expect_what_survivors_hold(&mut self) {
+        if self.scenario.config.store.is_some() && !self.cluster.bucket.has_damaged_backup {
+            return self.known.iter_mut().for_each(|known| known.was_recovered = true);
+        }
         let (mut held, mut users_version) = (Vec::<(Epoch, JobStatus)>::new(), 0);
         let mut others = Vec::new();
         for &host in self.operator.survivors.iter().filter(|host| !self.operator.with_another_disk.contains(host)) {

@@ -24,7 +24,10 @@ impl World {
         let may_remove_inputs = self.known.iter().all(|known| known.ending.is_some()) && !self.blobs_lost();
         let hosts = &mut self.cluster.hosts;
         let leader = hosts.iter().position(Host::leads);
-        let staying = hosts.iter().enumerate().filter(|&(at, it)| Some(at) != leader && !it.retired && !it.leaving);
+        let staying = hosts
+            .iter()
+            .enumerate()
+            .filter(|&(at, it)| Some(at) != leader && it.is_core() && !it.retired && !it.leaving);
         let others: BTreeSet<&str> = staying.map(|(_, host)| host.machine()).collect();
         let can_be_spared = others.len() >= self.scenario.config.replicas() && !self.scenario.is_cramped();
         let weather = &mut self.cluster.network.weather;

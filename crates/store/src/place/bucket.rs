@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectMeta, ObjectStoreExt, PutResult};
+use seamline_io::pulse;
 
 use super::Place;
 use super::remote::Remote;
@@ -76,6 +77,9 @@ pub trait Bucket: Send + Sync {
     /// The error is `Interrupted` if the store has not said that the copy is made.
     fn copy(&self, source: &Place, target: &Place, expected: Option<&str>) -> io::Result<Option<String>>;
 
+    /// The same to a name that is free, as an upload whose only part is the source. Some stores heed only that condition.
+    fn copy_by_upload(&self, source: &Place, target: &Place) -> io::Result<Option<String>>;
+
     /// Gives `false` if the store has refused.
     fn delete(&self, object: &Place, expected: &str) -> io::Result<bool>;
 
@@ -88,7 +92,8 @@ pub struct Cloud;
 
 impl Bucket for Cloud {
     fn requests_max(&self) -> usize {
-        64
+        seamline_io::allow_many_files();
+        512
     }
 
     fn head(&self, object: &Place) -> io::Result<Option<Tagged>> {
@@ -110,10 +115,16 @@ impl Bucket for Cloud {
 
     fn list(&self, folder: &Place) -> io::Result<Vec<(String, Tagged)>> {
         let remote = Remote::to_read(&folder.to_string())?;
-        let prefix = format!("{}/", remote.key);
-        let objects: Vec<ObjectMeta> = remote.run(|it| it.store.list(Some(&it.key)).try_collect())?;
+        let (prefix, found) = (remote.folder(), Mutex::new(Vec::new()));
         let named = |it: &ObjectMeta| Some((it.location.as_ref().strip_prefix(&prefix)?.to_owned(), tagged(it)));
-        Ok(objects.iter().filter_map(named).collect())
+        let keep = |page: Vec<ObjectMeta>| {
+            found.lock().unwrap().extend(page.iter().filter_map(named));
+            Ok::<_, io::Error>(())
+        };
+        remote.list("", true, &keep)??;
+        let mut found = found.into_inner().unwrap();
+        found.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        Ok(found)
     }
 
     fn put(&self, object: &Place, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {
@@ -137,6 +148,7 @@ impl Bucket for Cloud {
             watch(Upload::Begun(&id))?;
             let numbers: Vec<u64> = (0..size.div_ceil(part_bytes).max(1)).collect();
             let mut parts = Vec::new();
+            pulse::expect(numbers.len() / PARTS_AT_ONCE);
             for batch in numbers.chunks(PARTS_AT_ONCE) {
                 let mut requests = Vec::new();
                 for &number in batch {
@@ -146,6 +158,9 @@ impl Bucket for Cloud {
                     requests.push(async move { store.put_part(&key, &id, number as usize, part.into()).await });
                 }
                 parts.extend(remote.run(|_| try_join_all(requests))?);
+                if batch.len() == PARTS_AT_ONCE {
+                    pulse::advance();
+                }
             }
             watch(Upload::Sent)?;
             let (store, id) = (store.clone(), id.clone());
@@ -179,8 +194,24 @@ impl Bucket for Cloud {
         let answer = Arc::new(Mutex::new(Vec::new()));
         let copy = |it: Remote| ANSWER.scope(answer.clone(), async move { it.store.copy(&source, &it.key).await });
         let Some(()) = conditionally(&to_write(target)?, expected, copy)? else { return Ok(None) };
-        let tag = tag_of_copy(&String::from_utf8_lossy(&answer.lock().unwrap()));
-        tag.map(Some).ok_or_else(|| io::Error::new(ErrorKind::Interrupted, "the store has not confirmed a copy"))
+        confirmed(&answer)
+    }
+
+    fn copy_by_upload(&self, source: &Place, target: &Place) -> io::Result<Option<String>> {
+        let (source, target) = (Remote::to_read(&source.to_string())?.key, to_write(target)?);
+        if !target.site.starts_with("s3:") {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        let answer = Arc::new(Mutex::new(Vec::new()));
+        let is_made = target.run(|it| {
+            ANSWER.scope(answer.clone(), async move {
+                match it.store.copy_if_not_exists(&source, &it.key).await {
+                    Err(Error::AlreadyExists { .. }) => Ok(false),
+                    copied => copied.map(|()| true),
+                }
+            })
+        })?;
+        if is_made { confirmed(&answer) } else { Ok(None) }
     }
 
     fn delete(&self, object: &Place, expected: &str) -> io::Result<bool> {
@@ -201,7 +232,7 @@ fn to_write(object: &Place) -> io::Result<Remote> {
     Remote::to_write(&object.to_string())
 }
 
-fn head(remote: &Remote) -> io::Result<Option<ObjectMeta>> {
+pub(super) fn head(remote: &Remote) -> io::Result<Option<ObjectMeta>> {
     match remote.run(|it| async move { it.store.head(&it.key).await }) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         found => found.map(Some),
@@ -209,12 +240,17 @@ fn head(remote: &Remote) -> io::Result<Option<ObjectMeta>> {
 }
 
 /// Some stores put quotation marks round an ETag, but not in a listing.
-fn tagged(object: &ObjectMeta) -> Tagged {
+pub(super) fn tagged(object: &ObjectMeta) -> Tagged {
     Tagged { size: object.size, tag: object.e_tag.as_deref().unwrap_or_default().trim_matches('"').into() }
 }
 
-fn new_tag(written: PutResult) -> String {
+pub(super) fn new_tag(written: PutResult) -> String {
     written.e_tag.unwrap_or_default().trim_matches('"').into()
+}
+
+fn confirmed(answer: &Mutex<Vec<u8>>) -> io::Result<Option<String>> {
+    let tag = tag_of_copy(&String::from_utf8_lossy(&answer.lock().unwrap()));
+    tag.map(Some).ok_or_else(|| io::Error::new(ErrorKind::Interrupted, "the store has not confirmed a copy"))
 }
 
 /// S3 answers `200 OK` before it has made a copy, so only the result in the body says that it has.
@@ -225,7 +261,7 @@ fn tag_of_copy(answer: &str) -> Option<String> {
 }
 
 /// Makes a request with a condition, in the words of the object's store.
-fn conditionally<T: Send + 'static, F>(
+pub(super) fn conditionally<T: Send + 'static, F>(
     remote: &Remote,
     expected: Option<&str>,
     request: impl FnOnce(Remote) -> F,
@@ -254,7 +290,7 @@ where
     })
 }
 
-fn unless_gone<T>(outcome: object_store::Result<T>) -> object_store::Result<()> {
+pub(super) fn unless_gone<T>(outcome: object_store::Result<T>) -> object_store::Result<()> {
     match outcome {
         Ok(_) | Err(Error::NotFound { .. }) => Ok(()),
         Err(error) => Err(error),

@@ -1,10 +1,15 @@
 //! A path or a URL. Every byte of a raster passes here, and so through [`seamline_io::access`].
 
 mod bucket;
+mod listing;
+mod lookups;
 mod object;
 mod once;
 mod remote;
+mod stamp;
+mod state;
 mod store;
+mod turns;
 
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -21,9 +26,12 @@ use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
 pub use bucket::{Bucket, Cloud, Tagged, Upload};
-pub use object::{Object, ReadAt, Stamp};
+pub use lookups::Lookups;
+pub use object::{Object, ReadAt};
 pub use once::WriteOnceFolder;
 use remote::{Remote, Whole};
+pub use stamp::{ListedFile, Stamp};
+pub use state::StateFolder;
 pub use store::Held;
 pub use store::{holding_stores, reread_store_settings};
 
@@ -67,12 +75,11 @@ impl Visits {
     }
 }
 
-/// One of the files under a folder.
-pub struct ListedFile {
-    /// Its path from there.
-    pub name: String,
-    pub size: u64,
+/// A whole file.
+pub struct Fetched {
     pub stamp: Stamp,
+    /// Unless it is too long.
+    pub bytes: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +190,7 @@ impl Place {
     pub fn open_sidecar(&self) -> Result<Option<Object>, InputError> {
         match self {
             Place::Path(_) => self.open(),
+            Place::Url(_) if Lookups::find(self) == Some(None) => Ok(None),
             Place::Url(url) => self.look_for(url, |remote| Object::remote(self.clone(), remote)),
         }
     }
@@ -192,8 +200,15 @@ impl Place {
         match self {
             Place::Path(_) => self.text(),
             Place::Url(url) => {
-                let found = self.look_for(url, |remote| remote.get(self.room_for_text()))?;
-                found.transpose()?.map(|(bytes, _, reservation)| self.make_text(bytes, reservation)).transpose()
+                if let Some(known) = Lookups::find(self) {
+                    let text = |bytes: Bytes| {
+                        self.room_for_text()(bytes.len() as u64).and_then(|room| self.make_text(bytes, room))
+                    };
+                    return known.map(text).transpose();
+                }
+                let found = self.look_for(url, |remote| remote.get(self.room_for_text()))?.transpose()?;
+                Lookups::note(self, found.as_ref().map(|(bytes, ..)| bytes.clone()));
+                found.map(|(bytes, _, reservation)| self.make_text(bytes, reservation)).transpose()
             }
         }
     }
@@ -245,6 +260,25 @@ impl Place {
                 found.map_err(|why| self.unreadable(why))?.transpose()
             }
         }
+    }
+
+    /// Whole files, each if it has no more than so many bytes. Those at URLs are fetched side by side.
+    pub fn get_each(files: Vec<(Place, u64)>) -> Vec<Result<Option<Fetched>, InputError>> {
+        let start = |(place, bytes_max): &(Place, u64)| match place {
+            Place::Path(_) => None,
+            Place::Url(url) => Some(Remote::to_read(url).and_then(|remote| remote.start_to_get(*bytes_max))),
+        };
+        let requests: Vec<_> = files.iter().map(start).collect();
+        let finish =
+            |((place, bytes_max), request): ((Place, u64), Option<io::Result<remote::Pending<_>>>)| match request {
+                Some(request) => request.and_then(remote::Pending::wait).map_err(|why| place.unreadable(why)),
+                None => {
+                    let Some(file) = place.open()? else { return Ok(None) };
+                    let bytes = (file.size() <= bytes_max).then(|| file.read(0..file.size())).transpose()?;
+                    Ok(Some(Fetched { stamp: file.listed_stamp(), bytes }))
+                }
+            };
+        files.into_iter().zip(requests).map(finish).collect()
     }
 
     /// The names of the folders in this one. A web server does not tell.
@@ -304,39 +338,6 @@ impl Place {
             .filter(|name| !name.starts_with('.') && !name.is_empty() && !name.contains(['/', '?', '#']))
             .map(str::to_owned)
             .collect())
-    }
-
-    /// All the files under this folder. Where it cannot be listed, those of the `possible` names that it has.
-    pub fn inventory(&self, possible: &mut dyn Iterator<Item = String>) -> io::Result<Vec<ListedFile>> {
-        /// Links are followed, and one may lead in a circle.
-        const DEPTH_MAX: usize = 16;
-        fn walk(folder: &Path, prefix: &str, visits: &mut Visits, found: &mut Vec<ListedFile>) -> io::Result<()> {
-            visits.count(folder)?;
-            for entry in fs::read_dir(access::to_read(folder)?)? {
-                let entry = entry?;
-                let name = format!("{prefix}{}", entry.file_name().to_string_lossy());
-                let file = match entry.path().metadata() {
-                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                    file => file?,
-                };
-                if !file.is_dir() {
-                    let stamp = Stamp::of_listed_file(file.len(), moment(file.mtime(), file.mtime_nsec()));
-                    found.push(ListedFile { name, size: file.len(), stamp });
-                } else if name.matches('/').count() < DEPTH_MAX {
-                    walk(&entry.path(), &format!("{name}/"), visits, found)?;
-                } else {
-                    return Err(io::Error::other("its folders lie too deep in each other"));
-                }
-            }
-            Ok(())
-        }
-        match self {
-            Place::Path(path) => {
-                let mut found = Vec::new();
-                walk(path, "", &mut Visits::default(), &mut found).map(|()| found)
-            }
-            Place::Url(url) => Remote::to_read(url)?.inventory(possible),
-        }
     }
 }
 

@@ -1,6 +1,5 @@
 //! An open file, near or far. Every read makes sure that it is still the file that was opened.
 
-use std::fmt;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -11,9 +10,9 @@ use bytes::Bytes;
 use object_store::ObjectMeta;
 use seamline_io::{Blob, Fingerprint};
 use seamline_model::InputError;
-use serde::{Deserialize, Serialize};
 
-use super::remote::{Remote, modified};
+use super::remote::Remote;
+use super::stamp::{Stamp, modified};
 use super::{Moment, Place, moment};
 
 /// So much of a far file is fetched when it is opened: all the headers of most COGs.
@@ -21,45 +20,6 @@ const HEAD_BYTES: u64 = 64 << 10;
 
 /// Fills a buffer from some position.
 pub type ReadAt<'a> = &'a dyn Fn(u64, &mut [u8]) -> Result<(), InputError>;
-
-/// Recognises a version of a file. It is short, since a mosaic has one for each of thousands of files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp(u64);
-
-impl Stamp {
-    pub fn of(marks: &impl Serialize) -> Stamp {
-        let hash = blake3::hash(&serde_json::to_vec(marks).expect("marks are JSON"));
-        // 48 bits survive any reader of JSON.
-        Stamp(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")) >> 16)
-    }
-
-    /// That of one of many small files, which a listing gives too.
-    pub(super) fn of_listed_file(size: u64, written: Moment) -> Stamp {
-        Stamp::of(&(size, written))
-    }
-
-    /// The same in a store. Some put quotation marks round an ETag, but not in a listing.
-    pub(super) fn of_listed_object(meta: &ObjectMeta) -> Stamp {
-        let tag = meta.e_tag.as_deref().map(|tag| tag.trim_matches('"'));
-        Stamp::of(&(meta.size, tag, tag.is_none().then(|| meta.last_modified.timestamp())))
-    }
-
-    fn of_remote(meta: &ObjectMeta) -> Stamp {
-        Stamp::of(&(meta.size, &meta.e_tag, meta.e_tag.is_none().then(|| modified(meta))))
-    }
-}
-
-impl From<Stamp> for u64 {
-    fn from(stamp: Stamp) -> u64 {
-        stamp.0
-    }
-}
-
-impl fmt::Display for Stamp {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{:012x}", self.0)
-    }
-}
 
 pub struct Object {
     pub place: Place,
@@ -115,7 +75,7 @@ impl Object {
         }
     }
 
-    /// Its stamp as an [inventory](Place::inventory) has it.
+    /// Its stamp as a [listing](Place::list) has it.
     pub fn listed_stamp(&self) -> Stamp {
         match &self.body {
             Body::Local(blob) => Stamp::of_listed_file(blob.size(), self.written()),

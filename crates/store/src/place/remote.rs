@@ -16,12 +16,31 @@ use seamline_io::pulse::Pulse;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::store::{Use, connect, root_cause};
-use super::{ListedFile, Moment, Stamp, moment};
+use super::turns::Turns;
+use super::{Fetched, ListedFile, Stamp};
 use crate::transport::RangeRefused;
 use crate::wire::{PULSE, cause_of_type};
 
 /// The requests that one call has under way at a time.
-const REQUESTS_MAX: usize = 8;
+const REQUESTS_MAX: usize = 64;
+
+/// The same for a web server, which may be a small one.
+const WEB_REQUESTS_MAX: usize = 8;
+
+/// The whole files that a process fetches from one store at a time.
+const GETS_MAX: usize = 512;
+
+/// The most threads that parse answers and decrypt them.
+const THREADS_MAX: usize = 8;
+
+/// A request that is under way.
+pub(super) struct Pending<T>(mpsc::Receiver<object_store::Result<T>>);
+
+impl<T> Pending<T> {
+    pub fn wait(self) -> io::Result<T> {
+        self.0.recv().map_err(|_| io::Error::other("the store's answer made no sense"))?.map_err(explain)
+    }
+}
 
 /// A file's bytes, its stamp, and whatever made room for it.
 pub(super) type Whole<T> = (Bytes, Stamp, T);
@@ -42,7 +61,8 @@ fn runtime() -> io::Result<Handle> {
     let runtime = match runtimes.entry(std::process::id()) {
         Entry::Occupied(known) => known.into_mut(),
         Entry::Vacant(new) => {
-            new.insert(Builder::new_multi_thread().worker_threads(2).thread_name("store").enable_all().build()?)
+            let threads = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2).clamp(2, THREADS_MAX);
+            new.insert(Builder::new_multi_thread().worker_threads(threads).thread_name("store").enable_all().build()?)
         }
     };
     Ok(runtime.handle().clone())
@@ -57,7 +77,7 @@ impl Remote {
         access::url_to_write(url).and_then(|()| Remote::new(url, Use::Write))
     }
 
-    fn new(url: &str, wanted: Use) -> io::Result<Remote> {
+    pub(super) fn new(url: &str, wanted: Use) -> io::Result<Remote> {
         if let Some((scheme @ ("s3" | "gs" | "az"), rest)) = url.split_once("://") {
             let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
             // The name becomes part of another URL, which must be the one that was allowed.
@@ -75,7 +95,7 @@ impl Remote {
     }
 
     /// Such a one cannot be listed.
-    fn is_web_server(&self) -> bool {
+    pub fn is_web_server(&self) -> bool {
         self.site.starts_with("http")
     }
 
@@ -84,10 +104,40 @@ impl Remote {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
+        self.start(requests)?.wait()
+    }
+
+    fn start<T: Send + 'static, F>(&self, requests: impl FnOnce(Remote) -> F) -> io::Result<Pending<T>>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
         seamline_io::pulse::beat();
         let ((sender, receiver), requests) = (mpsc::channel(), PULSE.scope(Pulse::current(), requests(self.clone())));
         runtime()?.spawn(async move { sender.send(requests.await).is_ok() });
-        receiver.recv().map_err(|_| io::Error::other("the store's answer made no sense"))?.map_err(explain)
+        Ok(Pending(receiver))
+    }
+
+    fn requests_max(&self) -> usize {
+        if self.is_web_server() { WEB_REQUESTS_MAX } else { REQUESTS_MAX }
+    }
+
+    /// See [`Place::get_each`](super::Place::get_each).
+    pub fn start_to_get(&self, bytes_max: u64) -> io::Result<Pending<Option<Fetched>>> {
+        // By process and site, so that one which hangs holds up no other.
+        static TURNS: Mutex<BTreeMap<(u32, String), Arc<Turns>>> = Mutex::new(BTreeMap::new());
+        let new = || Turns::new(if self.is_web_server() { 4 * WEB_REQUESTS_MAX } else { GETS_MAX }).into();
+        let turns = TURNS.lock().unwrap().entry((std::process::id(), self.site.clone())).or_insert_with(new).clone();
+        let line = turns.line_of(&Pulse::current());
+        self.start(|it| async move {
+            let _turn = turns.take(&line).await;
+            let answer = match it.store.get(&it.key).await {
+                Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                answer => answer?,
+            };
+            let stamp = Stamp::of_listed_object(&answer.meta);
+            let bytes = if answer.meta.size <= bytes_max { Some(answer.bytes().await?) } else { None };
+            Ok(Some(Fetched { stamp, bytes }))
+        })
     }
 
     /// The whole file, if `admit` accepts its size.
@@ -111,7 +161,7 @@ impl Remote {
             Ok((answer.bytes().await?, meta))
         };
         self.run(|it| {
-            stream::iter(ranges).map(move |range| get(it.clone(), range)).buffered(REQUESTS_MAX).try_collect()
+            stream::iter(ranges).map(move |range| get(it.clone(), range)).buffered(self.requests_max()).try_collect()
         })
     }
 
@@ -160,36 +210,20 @@ impl Remote {
         Ok(listing.common_prefixes.iter().filter_map(|key| key.filename().map(str::to_owned)).collect())
     }
 
-    pub fn entries(&self) -> io::Result<Vec<String>> {
-        if self.is_web_server() {
-            return Err(io::Error::other("a web server cannot be listed; name the files in a .txt, one a line"));
-        }
-        let listing = self.run(|it| async move { it.store.list_with_delimiter(Some(&it.key)).await })?;
-        let keys = listing.common_prefixes.iter().chain(listing.objects.iter().map(|file| &file.location));
-        Ok(keys.filter_map(|key| key.filename().map(str::to_owned)).collect())
-    }
-
-    /// A web server cannot be listed, so it is asked for each of the files that there may be.
-    pub fn inventory(&self, possible: &mut dyn Iterator<Item = String>) -> io::Result<Vec<ListedFile>> {
-        let folder = format!("{}/", self.key);
-        let entry = move |file: ObjectMeta| {
-            let name = file.location.as_ref().strip_prefix(&folder).unwrap_or_default().to_owned();
-            ListedFile { name, size: file.size, stamp: Stamp::of_listed_object(&file) }
-        };
-        if !self.is_web_server() {
-            return self.run(|it| it.store.list(Some(&it.key)).map_ok(entry).try_collect());
-        }
-        let keys: Vec<_> = possible.map(|name| self.child(&name)).collect();
+    /// Those of these files under it that are there.
+    pub fn look_at(&self, names: Vec<String>) -> io::Result<Vec<ListedFile>> {
+        let keys: Vec<_> = names.iter().map(|name| self.child(name)).collect();
         let look = |store: Arc<dyn ObjectStore>, key: object_store::Result<Key>| async move {
             match store.head(&key?).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => found.map(Some),
             }
         };
-        self.run(|it| {
-            let found = stream::iter(keys).map(move |key| look(it.store.clone(), key)).buffered(REQUESTS_MAX);
-            found.try_filter_map(|file| ready(Ok(file))).map_ok(entry).try_collect()
-        })
+        let found: Vec<_> = self.run(|it| {
+            let found = stream::iter(keys).map(move |key| look(it.store.clone(), key)).buffered(self.requests_max());
+            found.try_filter_map(|file| ready(Ok(file))).try_collect()
+        })?;
+        Ok(found.iter().map(|file| self.listed(file)).collect())
     }
 
     /// Writes a small object, if the store has none of that name.
@@ -206,10 +240,6 @@ impl Remote {
     pub fn child(&self, name: &str) -> object_store::Result<Key> {
         Ok(Key::parse(format!("{}/{name}", self.key))?)
     }
-}
-
-pub(super) fn modified(meta: &ObjectMeta) -> Moment {
-    moment(meta.last_modified.timestamp(), meta.last_modified.timestamp_subsec_nanos().into())
 }
 
 /// A store's complaint may quote the key's name, the session's token and the signature, so only its code is kept.

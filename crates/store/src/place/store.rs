@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use object_store::ObjectStore;
+use object_store::aws::S3CopyIfNotExists;
 use object_store::http::HttpBuilder;
+use object_store::list::PaginatedListStore;
 use object_store::multipart::MultipartStore;
 
 use crate::environment::variable;
@@ -26,17 +28,18 @@ pub(super) enum Use {
     DeleteSingly,
 }
 
-/// One client, in the two ways in which it is used. A web server takes no uploads.
+/// One client, in the ways in which it is used. A web server takes no uploads, and gives no listings.
 #[derive(Clone)]
 struct Client {
     objects: Arc<dyn ObjectStore>,
     parts: Option<Arc<dyn MultipartStore>>,
+    pages: Option<Arc<dyn PaginatedListStore>>,
 }
 
 impl Client {
-    fn of_bucket(store: impl ObjectStore + MultipartStore) -> Client {
+    fn of_bucket(store: impl ObjectStore + MultipartStore + PaginatedListStore) -> Client {
         let store = Arc::new(store);
-        Client { objects: store.clone(), parts: Some(store) }
+        Client { objects: store.clone(), parts: Some(store.clone()), pages: Some(store) }
     }
 }
 
@@ -48,6 +51,11 @@ pub(super) fn connect(site: &str, wanted: Use) -> io::Result<Arc<dyn ObjectStore
 /// The same, for multipart uploads.
 pub(super) fn connect_for_parts(site: &str) -> io::Result<Arc<dyn MultipartStore>> {
     kept_client(site, Use::Write)?.parts.ok_or(io::ErrorKind::Unsupported.into())
+}
+
+/// The same, for listings.
+pub(super) fn connect_for_pages(site: &str) -> io::Result<Arc<dyn PaginatedListStore>> {
+    kept_client(site, Use::Read)?.pages.ok_or(io::ErrorKind::Unsupported.into())
 }
 
 /// How often the settings may have changed.
@@ -156,12 +164,13 @@ fn new_client(site: &str, wanted: Use, wire: Wire) -> io::Result<Client> {
             if wanted == Use::DeleteSingly {
                 builder = builder.with_disable_bulk_delete(true);
             }
+            builder = builder.with_copy_if_not_exists(S3CopyIfNotExists::Multipart);
             Client::of_bucket(builder.with_retry(retries()).with_http_connector(connector).build()?)
         }
         _ => {
             let server =
                 HttpBuilder::new().with_url(site).with_retry(retries()).with_http_connector(connector).build()?;
-            Client { objects: Arc::new(server), parts: None }
+            Client { objects: Arc::new(server), parts: None, pages: None }
         }
     };
     Ok(store)

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use seamline_node::api::NodeView;
 use seamline_node::trust::{Credentials, Token};
-use seamline_node::{ClusterFile, Member, check_format, create_private_folder};
+use seamline_node::{ClusterFile, Member, Role, check_format, create_private_folder};
 use serde::{Deserialize, Serialize};
 
 use super::processes::Group;
@@ -26,7 +26,7 @@ use crate::failure::Failure;
 /// More nodes than this on one host are a crowd.
 const FEW_NODES: usize = 32;
 
-/// The first so many nodes are every node's seeds.
+/// The first so many core nodes are every node's seeds.
 const SEEDS_MAX: usize = 21;
 
 /// Above the ports that services usually take, and below those that the system hands out.
@@ -95,6 +95,10 @@ impl Folder {
         &self.plan.cluster.nodes
     }
 
+    pub fn nodes_of(&self, role: Role) -> impl Iterator<Item = &Member> {
+        self.nodes().iter().filter(move |node| node.role == role)
+    }
+
     pub fn node(&self, name: &str) -> Result<&Member, Failure> {
         self.nodes().iter().find(|node| node.name == name).ok_or_else(|| {
             let names: Vec<&str> = self.nodes().iter().map(|node| node.name.as_str()).collect();
@@ -103,12 +107,12 @@ impl Folder {
     }
 
     /// Plans one more node, on the next three ports that nothing else on this machine listens on.
-    pub fn add_node(&mut self) -> Result<Member, Failure> {
+    pub fn add_node(&mut self, role: Role) -> Result<Member, Failure> {
         let ip = self.plan.next_address.ip();
         let is_free = |&first: &u16| (first..first + PORTS_PER_NODE).all(|port| TcpListener::bind((ip, port)).is_ok());
         let port = (self.plan.next_address.port()..PORTS.end - PORTS_PER_NODE).find(is_free);
         let port = port.ok_or_else(|| Failure::Failed(format!("no ports in {PORTS:?} are free on {ip}")))?;
-        let node = Member { name: format!("n{}", self.plan.next_number), address: format!("{ip}:{port}") };
+        let node = Member { name: format!("n{}", self.plan.next_number), address: format!("{ip}:{port}"), role };
         self.plan.next_address.set_port(port + PORTS_PER_NODE);
         self.plan.next_number += 1;
         self.plan.cluster.nodes.push(node.clone());
@@ -166,8 +170,10 @@ impl Folder {
             // The other nodes' disks are no more a job's business than this one's.
             command.arg("--deny").arg(&self.path);
             command.args(["--cluster-id", &self.plan.cluster.id]).args(self.plan.options.as_arguments());
+            command.args((node.role == Role::Worker).then_some("--worker"));
             if self.plan.options.etcd.is_empty() {
-                command.args(self.nodes().iter().take(SEEDS_MAX).map(|seed| format!("--join={}", seed.address)));
+                let seeds = self.nodes_of(Role::Core).take(SEEDS_MAX);
+                command.args(seeds.map(|seed| format!("--join={}", seed.address)));
             }
             command.arg(format!("--nodes-on-disk={}", self.nodes().len()));
             let in_a_crowd = self.nodes().len() > FEW_NODES;

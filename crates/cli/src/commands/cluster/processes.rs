@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process, kill_process_group, setsid};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process, kill_process_group, setsid, test_kill_process_group};
 
 /// The process group that a node was last started in. Its number is the node's pid.
 #[derive(Clone, Debug)]
@@ -73,6 +74,10 @@ impl Group {
     }
 
     fn is_empty(&self) -> bool {
+        // To read all of /proc for each of a thousand nodes would take minutes.
+        if Pid::from_raw(self.pid as i32).is_some_and(|pid| test_kill_process_group(pid) == Err(Errno::SRCH)) {
+            return true;
+        }
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         !self.is_running() && !entries.filter_map(|it| it.file_name().to_str()?.parse().ok()).any(|pid| self.holds(pid))
     }

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use seamline_node::Member;
 use seamline_node::api::NodeView;
 use seamline_node::etcd::{EtcdReport, VOTERS_MAX};
+use seamline_node::{Member, Role};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +31,7 @@ pub struct Status {
     /// Its process exists, though it may be frozen.
     pub running: bool,
     pub address: String,
+    pub role: Role,
     /// It runs a voter of etcd.
     pub voter: bool,
     /// The cluster's identity, as far as it knows. Each recovery makes a new one.
@@ -84,6 +85,7 @@ impl Surveyor {
             leader: view.as_ref().is_some_and(|view| view.leader),
             running: group.is_some_and(|group| group.is_running()),
             address: node.address.clone(),
+            role: node.role,
             voter: etcd.as_ref().is_some_and(|etcd| etcd.is_voter),
             identity: etcd.and_then(|etcd| etcd.identity),
             nodes_up: view.map_or(0, |view| view.nodes_up),
@@ -105,5 +107,6 @@ pub fn lack(nodes: &[Status], has_own_etcd: bool) -> Option<String> {
         return Some("the leader has not heard from every node".into());
     }
     let voters = nodes.iter().filter(|node| node.voter).count();
-    (has_own_etcd && voters < nodes.len().min(VOTERS_MAX)).then(|| format!("etcd has only {voters} voters"))
+    let core = nodes.iter().filter(|node| node.role.is_core()).count();
+    (has_own_etcd && voters < core.min(VOTERS_MAX)).then(|| format!("etcd has only {voters} voters"))
 }

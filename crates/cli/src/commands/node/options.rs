@@ -32,6 +32,13 @@ pub struct Options {
     #[arg(long, value_name = "N")]
     pub replicas: Option<NonZero<u32>>,
 
+    // Off by default, since it needs a bucket and its keys. With it, saved work needs no room on the core nodes, and no
+    // old disk or recovery can take a confirmed change back unnoticed. Turn it on for huge jobs and for many workers. See
+    // journal/an-arbiter-in-the-store.md.
+    /// Keep what is saved in this object store, such as s3://bucket/folder; the same on every node [default: on the core nodes]
+    #[arg(long, value_name = "URL", value_parser = store_url)]
+    pub store: Option<String>,
+
     // Off by default, since it deletes results whose owners did not ask for that. It frees their disk and memory: 2,000
     // ended jobs took 78 MiB on the leader. Turn it on where jobs recur, since a cluster that keeps 10,000 refuses new
     // ones. See journal/what-ended-jobs-cost.md.
@@ -101,6 +108,7 @@ impl Options {
             memory: self.memory.or(other.memory),
             disk: self.disk.or(other.disk),
             replicas: self.replicas.or(other.replicas),
+            store: self.store.or(other.store),
             forget_after: self.forget_after.or(other.forget_after),
             allow_read: either(self.allow_read, other.allow_read),
             allow_write: either(self.allow_write, other.allow_write),
@@ -120,6 +128,7 @@ impl Options {
             self.memory.map(|size| format!("--memory={}", size.0)),
             self.disk.map(|size| format!("--disk={}", size.0)),
             self.replicas.map(|replicas| format!("--replicas={replicas}")),
+            self.store.as_ref().map(|url| format!("--store={url}")),
             self.forget_after.map(|age| format!("--forget-after={}s", age.seconds)),
             self.etcd_unprotected.then(|| "--etcd-unprotected".into()),
         ];
@@ -169,6 +178,13 @@ fn is_unprotected(url: &str) -> bool {
         host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
     };
     reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_loopback))
+}
+
+fn store_url(text: &str) -> Result<String, &'static str> {
+    match text.parse() {
+        Ok(Root::Bucket(url)) if ["s3://", "gs://", "az://"].iter().any(|scheme| url.starts_with(scheme)) => Ok(url),
+        _ => Err("write s3://BUCKET[/FOLDER], or the same with gs:// or az://"),
+    }
 }
 
 fn etcd_url(text: &str) -> Result<String, &'static str> {

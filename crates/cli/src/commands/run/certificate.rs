@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use seamline_grid_labeling::{Labeling, certify};
+use seamline_grid_labeling::{LabelConfig, Labeling, certify, certify_until};
 use seamline_io::{CertificateFile, Finished, OutputError, Size};
 use seamline_job::{Model, PlainFile, Task};
 use seamline_model::{Program, Round};
@@ -16,7 +16,11 @@ pub struct Certificate {
     file: CertificateFile,
     pub place: PlainFile,
     labeling: Labeling,
+    /// An update cannot be replayed, since the inputs of its parent are gone. Its bound is proved anew by one of these,
+    /// which have ever tighter tolerances and run only until their own bound is as good.
+    provers: Vec<Labeling>,
     fraction_bits: u32,
+    score_offset: f64,
 }
 
 impl Certificate {
@@ -27,10 +31,22 @@ impl Certificate {
         task: &Task,
         memory: Size,
     ) -> Result<Certificate, Failure> {
-        let Task::LabelGrid(config) = task else {
+        let Some(config) = task.label_config() else {
             return Err(Failure::BadInput("--certificate is for the labeling of a grid; leave it out".into()));
         };
-        let labeling = Labeling::new(open_grid(model, "--certificate")?, *config)?.with_isa(seamline_io::chosen_isa()?);
+        let (grid, isa) = (open_grid(model, "--certificate")?, seamline_io::chosen_isa()?);
+        let with = |config| Labeling::new(grid.clone(), config).map(|labeling| labeling.with_isa(isa));
+        let (labeling, LabelConfig { tolerance, tile, .. }) = (with(config)?, config);
+        let usual = LabelConfig { tolerance: 0.0, tile, ..LabelConfig::default() };
+        let tries = [
+            LabelConfig { tolerance: tolerance / 4.0, ..usual },
+            LabelConfig { tile: tile.max(LabelConfig::default().tile), ..usual },
+            usual,
+            LabelConfig { tile: (labeling.tiling().edge() * 3).div_ceil(4), ..usual },
+            // A map that has stalled in one update after another has had more rounds than any of those.
+            LabelConfig { patience: Some(usual.max_rounds), ..usual },
+        ];
+        let provers = tries.into_iter().filter(|_| matches!(task, Task::UpdateGrid(_))).map(with);
         let file = CertificateFile::create(path, labeling.tiling().shape()).map_err(Failure::from);
         let (file, ()) = Failure::both(file, check_room_to_certify(&labeling, memory))?;
         Ok(Certificate {
@@ -38,13 +54,29 @@ impl Certificate {
             file,
             place: place?,
             labeling,
+            provers: provers.collect::<Result<_, _>>()?,
+            score_offset: model.about().score_offset,
             fraction_bits: model.about().fraction_bits.unwrap_or(0),
         })
     }
 
     /// Proves the bound of a `done` event.
     pub fn finish(self, done: &Value) -> Result<(PlainFile, Finished), Failure> {
-        let proof = certify(&self.labeling, done["bound_round"].as_u64().expect("the controller names it") as Round)?;
+        let in_model = |units: f64| units / (1u64 << self.fraction_bits) as f64 + self.score_offset;
+        let is_enough = |_, report: &str| {
+            let own = &serde_json::from_str::<Value>(report).expect("the controller writes JSON")["bound"];
+            own.as_i64()
+                .zip(done["bound"].as_i64())
+                .map_or(own.as_f64().map(in_model) <= done["bound"].as_f64(), |(own, due)| own <= due)
+        };
+        let proof = match &self.provers[..] {
+            [] => certify(&self.labeling, done["bound_round"].as_u64().expect("the controller names it") as Round)?,
+            provers => provers.iter().find_map(|it| certify_until(it, is_enough).transpose()).ok_or_else(|| {
+                Failure::Failed(
+                    "no certificate was found for the update's bound; leave out --certificate or --update".into(),
+                )
+            })??,
+        };
         Ok((self.place, self.file.finish(proof.shift + self.fraction_bits, &proof.right, &proof.down)?))
     }
 }

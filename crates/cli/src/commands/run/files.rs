@@ -16,6 +16,8 @@ pub struct Files {
     pub trust_map: Option<PathBuf>,
     pub validate: Option<String>,
     pub overwrite: bool,
+    pub require_converged: bool,
+    pub update: bool,
 }
 
 impl Files {
@@ -27,6 +29,7 @@ impl Files {
             trust_map: self.trust_map.clone(),
             window: None,
             overwrite: self.overwrite,
+            require_converged: self.require_converged,
         })
     }
 }
@@ -62,6 +65,7 @@ SCENES is one of:
                          annotations.tif, and perhaps guide.tif (or .vrt, .zarr,
                          .png, .jpg, or on disk .npy). Or the three kinds of
                          file in images/, masks/ and guides/
+  a raster               One mosaic, with --annotations
   a folder of chunks     An annotated region graph, or a folder of those
   scenes:NxHxW,seed=S    N made-up scenes, of 180 classes or ,labels=L
   regions:N,seed=S       A made-up region graph of N parcels, likewise";
@@ -77,6 +81,13 @@ pub struct Label {
     /// s3://), .npy, .png, or .MAP for a region graph
     #[arg(short, long, value_name = "OUT", required_unless_present_any = NO_OUTPUT)]
     output: Option<PathBuf>,
+
+    // Off by default, since its answer depends on the map that is there, and not on the inputs alone. A correction of
+    // 512 x 512 pixels then costs under 1% of a gigapixel's job. Turn it on after any edit of the inputs or the pins. See
+    // journal/a-map-that-keeps-its-proof.md.
+    /// Start from the map at OUT, which the same command has made, and solve only where the inputs have changed since
+    #[arg(long)]
+    update: bool,
 
     // Off by default, since it reads the input again: on the synthetic survey it costs 1.4 to 1.6 times the job's CPU
     // time. It finds wrong pixels with an area under the ROC curve of 0.8. Turn it on to choose what to check or
@@ -133,7 +144,8 @@ pub struct Learn {
 
     // Off by default, since it needs held-out scenes and labels each. It changes no weight, and shows whether they
     // generalise. Turn it on whenever there are such scenes. Its gain was not measured, and no journal entry covers it.
-    /// Then label these held-out scenes, and report accuracy and IoU by class
+    /// Then label these held-out scenes, and report recall and IoU by class. With --annotations it may be other
+    /// annotations of the same mosaic
     #[arg(long, value_name = "SCENES")]
     validate: Option<String>,
 }
@@ -144,14 +156,22 @@ pub fn for_scenes(flag: Arg) -> Arg {
         "weights" => flag.help("Start from these weights, if they were learned from the same data and settings"),
         "legend" => flag.help("The classes and their codes, instead of --labels. Annotations may also name its groups"),
         "scores" => flag.help("The features are a network's logits or probabilities, one band for each class, and the guide is its image. The weights then correct the network, but only on ground like the annotated"),
-        "filter" | "smoothing" | "guide" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
+        "annotations" => flag.hide(false),
+        "guide" => flag.help("With --annotations, the image whose contrast the edges follow"),
+        "filter" | "smoothing" | "sharpness" | "pins" | "window" | "bbox" | "evidence" => flag.hide(true),
+        "aoi" | "previous" | "change_cost" | "min_area" => flag.hide(true),
         _ => flag,
     }
 }
 
+/// The same for `marginals`.
+pub fn for_marginals(flag: Arg) -> Arg {
+    if flag.get_id() == "min_area" { flag.hide(true) } else { flag }
+}
+
 impl From<Label> for Files {
-    fn from(Label { model, output, confidence, trust_map, certificate }: Label) -> Files {
-        Files { model, output, confidence, trust_map, certificate, ..Files::default() }
+    fn from(Label { model, output, update, confidence, trust_map, certificate }: Label) -> Files {
+        Files { model, output, update, confidence, trust_map, certificate, ..Files::default() }
     }
 }
 

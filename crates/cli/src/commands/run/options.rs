@@ -67,6 +67,12 @@ struct Trial {
     /// Print the memory, disk and time that the job would need, and start nothing
     #[arg(long)]
     dry_run: bool,
+
+    // Off by default, since a job that stalls just above its tolerance usually has a good map. It gains no time. Turn it
+    // on where nobody looks at the summary before OUT is used. See journal/a-result-by-its-address.md.
+    /// Unless the job converges, leave OUT as it is and exit with 1
+    #[arg(long)]
+    require_converged: bool,
 }
 
 #[derive(clap::Args, Default, Deserialize)]
@@ -191,7 +197,11 @@ impl<GoalFiles: clap::Args + Into<Files>, GoalSettings: clap::Args + Serialize> 
     pub fn into_options(self, goal: Goal) -> JobOptions {
         JobOptions {
             goal,
-            files: Files { overwrite: self.replacing.overwrite, ..self.files.into() },
+            files: Files {
+                overwrite: self.replacing.overwrite,
+                require_converged: self.trial.require_converged,
+                ..self.files.into()
+            },
             settings: settings::given(&self.settings),
             dry_run: self.trial.dry_run,
             reading: self.reading,
@@ -270,12 +280,21 @@ impl JobOptions {
             refuse_any(&needs_the_client, "cannot be used with --detach; leave it out")?;
         }
         if files.output.is_none() {
+            refuse_any(&[("update", files.update)], "starts from the map at OUT; give --output too")?;
+            refuse_any(
+                &[("require-converged", files.require_converged && !self.dry_run)],
+                "guards OUT; give --output too",
+            )?;
             refuse_any(
                 &[("confidence", files.confidence.is_some()), ("trust-map", files.trust_map.is_some())],
                 "is written with the result; give --output too",
             )?;
         }
         Ok(())
+    }
+
+    pub(super) fn threads(&self) -> usize {
+        threads_or_all(self.resources.threads)
     }
 
     pub(super) fn memory(&self) -> Size {
@@ -293,9 +312,9 @@ impl JobOptions {
         }
     }
 
-    pub(super) fn request(&self, model: &Model) -> JobRequest {
+    pub(super) fn request(&self, model: &Model, settings: &Settings) -> JobRequest {
         let JobOptions { resources, on, .. } = self;
-        let usual = JobRequest::new(self.goal, Input::Described(model.clone().into()), self.settings.clone());
+        let usual = JobRequest::new(self.goal, Input::Described(model.clone().into()), settings.clone());
         JobRequest {
             key: on.key.clone().unwrap_or(usual.key),
             name: on.name.clone(),

@@ -67,6 +67,12 @@ pub struct Marginals {
     #[arg(long, value_name = "R", value_parser = positive)]
     row_share: Option<f64>,
 
+    // Unset by default, since most users of marginals want every class. With 180 classes, 4 make the result 22 times
+    // smaller. Set it for a large map. See journal/marginals-with-a-margin.md.
+    /// Write only each pixel's K likeliest classes: K bands of their codes, and then K of their probabilities
+    #[arg(long, value_name = "K")]
+    top: Option<usize>,
+
     #[command(flatten)]
     #[serde(flatten)]
     common: Common,
@@ -118,6 +124,12 @@ pub struct Learn {
     /// to 12 for scenes, by their size; 4 for a region graph]
     #[arg(long, value_name = "ROUNDS")]
     lag: Option<u32>,
+
+    // Unset by default, since the scenes' size chooses well: turns took twelve scenes of 180 classes from 1,318 CPU seconds
+    // to 21, with no worse maps. Set 1 for a full gradient in every round. See journal/tiles-that-take-turns.md.
+    /// Each tile of a scene is awake in one of so many rounds; 1 keeps all awake [default: 1 to 64, by the scenes' size]
+    #[arg(long, value_name = "N")]
+    turns: Option<u32>,
 
     /// Sweeps of inference in each round [default: 1]
     #[arg(long, value_name = "N")]

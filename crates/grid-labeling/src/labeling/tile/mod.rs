@@ -3,46 +3,92 @@
 //! The runtime makes two calls. `advance` takes the tile's last record and its *inbox*, which holds the latest border
 //! from each neighbour, and returns a new record, or `None` if the tile sleeps. Once the neighbours' borders of that
 //! same round have come, `partial_sums` evaluates the seams between the new records. It also works out the tile's
-//! `Surroundings`, from which the next `advance` chooses its action. A tile that works does so in one of two ways:
+//! `Surroundings`, from which the next `advance` chooses its action.
 //!
-//! | Module | The round |
+//! | Module | Purpose |
 //! |---|---|
-//! | `visit` | On the pixels. It reads the model, and makes new labels and a new term of the bound |
-//! | `attempt` | On cells, in a flat area. It reads no scores, and changes neither the labels nor the bound |
+//! | `visit` | A round on the pixels. It reads the model, and makes new labels and a new term of the bound |
+//! | `lift` | What a visit does with the cells of a flat area |
+//! | `proving` | What a map keeps of a record, and what an update makes of that |
 
-pub(crate) mod attempt;
+mod lift;
+mod proving;
 mod visit;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use seamline_model::report::Digest;
-use seamline_model::{Grid, InputError, Isa, Label, Needs, Rect, Side, TileId, Tiling, algorithm};
+use seamline_model::{Grid, InputError, Isa, Label, Needs, Rect, Round, Side, TileId, Tiling};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::proving::{Prover, Survey};
+use self::visit::Visit;
+use crate::cells::cell_side;
 use crate::certificate::Certificate;
+use crate::directive::Directive;
+use crate::flats::Scale;
 use crate::guesses::Guesses;
 use crate::limits::Limits;
 use crate::policy::{PartialSums, TileGap};
-use crate::pyramid::Scale;
 use crate::schedule::{Schedule, share};
 use crate::seam::{Border, End, Seam};
 use crate::seam_messages::{Detail, SeamMessages};
 use crate::simd::{LANES, Lanes, Word};
-use crate::subproblem::Subproblem;
-use crate::units::Units;
-use crate::wake::{Action, Allowance, Balance, Situation, Standing, Surroundings};
-use crate::{LabelConfig, Labeling, opening};
+use crate::subproblem::along;
+use crate::units::{Units, Wavefront};
+use crate::wake::{Action, Balance, Situation, Standing, Surroundings};
+use crate::{LabelConfig, opening};
 
-pub(crate) type Turn<'a> = algorithm::Turn<'a, Labeling>;
-pub(crate) type Record = algorithm::RecordOf<Labeling>;
-pub(crate) type Step = algorithm::Step<Labeling>;
+/// The part of a tile's record that its visits make. It has a border for each seam.
+pub(crate) type Record = seamline_model::Record<Border, Note>;
+
+/// The record of round 0.
+pub(crate) fn blank_record(seams: usize) -> Record {
+    Record { borders: vec![Border::default(); seams], ..Record::default() }
+}
+
+/// All that a round of a tile's pixels may depend on, besides the model.
+pub(crate) struct Turn<'a> {
+    pub tile: TileId,
+    pub round: Round,
+    pub directive: Directive,
+    pub record: Record,
+    /// The messages that its last visit kept.
+    pub kept: &'a [u8],
+    pub inbox: Vec<Border>,
+    pub surroundings: Surroundings,
+    pub advice: Option<Bytes>,
+    /// In an update, the sides beyond which the tile is dormant, so that its end and its labels are given.
+    pub held: [bool; 4],
+}
+
+/// What a round leaves, unless the tile sleeps.
+pub(crate) struct Step {
+    pub record: Record,
+    pub kept: Bytes,
+    /// That of its flat areas, for its parent in the tree.
+    pub summary: Option<Bytes>,
+    pub is_lift: bool,
+}
+
+impl Turn<'_> {
+    /// The step that changes nothing.
+    pub fn wait(&self) -> Step {
+        Step { record: self.record.clone(), kept: Bytes::copy_from_slice(self.kept), summary: None, is_lift: false }
+    }
+}
 
 /// [`TileSolver`] without its type parameter, the integer in which messages are held.
-pub(crate) trait Solver: Send + Sync {
+pub(crate) trait Solver: Prover + Send + Sync {
     /// The job's costs are in units of `2^-shift` of the model's.
     fn shift(&self) -> u32;
     fn needs(&self) -> Needs;
+    fn scale(&self) -> &Scale;
+    fn schedule(&self) -> &Schedule;
+    fn action(&self, turn: &Turn<'_>) -> Action;
+    /// Announces what a first visit reads of its neighbours. Those that have left their guess are done with their input.
+    fn expect_strips(&self, tile: TileId);
     /// A tile that visits its pixels also writes its multipliers into `certificate`.
     fn advance(&self, turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError>;
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Border]) -> PartialSums;
@@ -50,7 +96,7 @@ pub(crate) trait Solver: Send + Sync {
 
 /// The few numbers that a tile keeps in its record for itself: for its partial sums and its next round. Energies are in
 /// the job's fixed-point units, and are those of the last visit.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Note {
     standing: Standing,
     input_hash: u64,
@@ -59,7 +105,7 @@ pub struct Note {
     offset: i128,
     bound: i64,
     /// Inside the tile, without its seams.
-    inside: Balance,
+    pub(crate) inside: Balance,
     /// What its labels may lose besides, through the rounding of the model. `inside` has only the [owed] part of it.
     remainder: i64,
     owed_remainder: i64,
@@ -67,6 +113,8 @@ pub struct Note {
     border_bytes: u64,
     pixel_sweeps: u64,
     digest: Digest,
+    /// See [`FlatBlocks::encode`](crate::flats::FlatBlocks::encode).
+    flat_blocks: Bytes,
 }
 
 /// The part of a remainder that counts in a tile's debt. No work lessens a remainder, so it may take only some of what
@@ -82,14 +130,6 @@ struct Neighbour {
     other: Border,
 }
 
-impl Neighbour {
-    /// The end of the seam that belongs to its left or upper tile. Only that one has the edges' strengths, and the
-    /// labels that the first guess suggests.
-    fn first_end(&self) -> End {
-        End::decode(if self.side.is_first() { &self.own.pixels } else { &self.other.pixels })
-    }
-}
-
 pub(crate) struct TileSolver<W> {
     grid: Arc<dyn Grid>,
     tiling: Tiling,
@@ -97,6 +137,8 @@ pub(crate) struct TileSolver<W> {
     schedule: Schedule,
     units: Units<W>,
     scale: Scale,
+    /// The side of a cell, in pixels.
+    cell: usize,
     guesses: Guesses,
 }
 
@@ -105,11 +147,9 @@ struct Task<'a, W> {
     solver: &'a TileSolver<W>,
     turn: &'a Turn<'a>,
     rect: Rect,
-    note: Note,
+    note: &'a Note,
     situation: Situation<'a>,
     neighbours: Vec<Neighbour>,
-    /// Whether its square of the chessboard has this round.
-    is_its_turn: bool,
 }
 
 impl<W: Word> Solver for TileSolver<W> {
@@ -118,41 +158,70 @@ impl<W: Word> Solver for TileSolver<W> {
     }
 
     fn needs(&self) -> Needs {
-        Limits::new(&self.units, self.tiling).needs()
+        Limits::new(&self.units, self.tiling, self.grid.plane_bytes()).needs()
+    }
+
+    fn scale(&self) -> &Scale {
+        &self.scale
+    }
+
+    fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    fn expect_strips(&self, tile: TileId) {
+        let has_data = |tile| self.is_void(self.tiling.rect(tile)) == Ok(false);
+        for (side, other) in self.tiling.neighbours(tile).filter(|&(_, other)| has_data(tile) && has_data(other)) {
+            let (first, side) = if side.is_first() { (tile, side) } else { (other, side.opposite()) };
+            if !self.guesses.has(first, side) {
+                self.grid.expect(opening::strip(self.grid.shape(), self.tiling.rect(first), side, false).0);
+            }
+        }
+    }
+
+    fn action(&self, turn: &Turn<'_>) -> Action {
+        let (row, column) = self.tiling.position(turn.tile);
+        let is_its_turn = (row + column + u64::from(turn.round)).is_multiple_of(2) || self.tiling.tiles() == 1;
+        let situation = self.situation(turn.record.note.standing, turn.surroundings);
+        situation.action(
+            turn.round,
+            turn.directive.tolerance(self.config.tolerance),
+            turn.advice.is_some(),
+            is_its_turn,
+        )
     }
 
     fn advance(&self, mut turn: Turn<'_>, certificate: Option<&mut Certificate>) -> Result<Option<Step>, InputError> {
-        if turn.round == 0 {
-            let borders = self.tiling.neighbours(turn.tile).map(|_| Border::default()).collect();
-            return Ok(Some(Step { record: Record { borders, ..Record::default() }, ..Step::default() }));
-        }
-        if turn.round == 1 {
-            self.open(&mut turn)?;
-        }
-        let note = turn.record.note;
-        let situation = self.situation(note.standing, turn.partial_sums.surroundings);
-        let (row, column) = self.tiling.position(turn.tile);
-        let is_its_turn = (row + column + u64::from(turn.round)).is_multiple_of(2) || self.tiling.tiles() == 1;
-        let task = || Task {
+        let mut is_void = false;
+        let visit = match self.action(&turn) {
+            Action::Sleep => return Ok(None),
+            Action::Wait => return Ok(Some(turn.wait())),
+            Action::Lift => Visit::Lift,
+            Action::Visit if turn.record.note.standing.visits > 0 => Visit::Later,
+            Action::Visit => {
+                is_void = self.is_void(self.tiling.rect(turn.tile))?;
+                if !is_void {
+                    self.open(&mut turn)?;
+                }
+                Visit::First
+            }
+        };
+        let task = Task {
             solver: self,
             turn: &turn,
             rect: self.tiling.rect(turn.tile),
-            note,
-            situation,
+            note: &turn.record.note,
+            situation: self.situation(turn.record.note.standing, turn.surroundings),
             neighbours: self.neighbours(turn.tile, &turn.record, &turn.inbox),
-            is_its_turn,
         };
-        let step = match situation.action(turn.directive.allowance(self.config.tolerance), is_its_turn) {
-            Action::Sleep => return Ok(None),
-            Action::Wait => Step { record: turn.record.clone(), state: turn.state(), ..Step::default() },
-            Action::SolveCells { countdown } => task().solve_cells(countdown)?,
-            Action::Visit => task().visit(certificate)?,
-        };
-        Ok(Some(step))
+        if is_void {
+            return task.skip().map(Some);
+        }
+        task.visit(visit, certificate).map(Some)
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Border]) -> PartialSums {
-        let note = record.note;
+        let note = &record.note;
         if note.standing.visits == 0 {
             return PartialSums::default();
         }
@@ -163,8 +232,10 @@ impl<W: Word> Solver for TileSolver<W> {
         let mut seams = Balance::default();
         let mut neighbours = Balance::default();
         let mut progress_round = 0;
-        let mut countdown = None;
-        for Neighbour { side, own, other } in self.neighbours(tile, record, inbox) {
+        let mut has_waiting_neighbour = false;
+        let joined = self.neighbours(tile, record, inbox);
+        let is_alone = joined.is_empty();
+        for Neighbour { side, own, other } in joined {
             let seam = Seam::new(&self.units, side, &End::decode(&own.pixels), &End::decode(&other.pixels));
             let (sums, seam_remainder) = (seam.sums(), self.remainder_on(&seam));
             // Both tiles evaluate the seam, but only the left or upper one adds it to the job's energy and bound.
@@ -175,17 +246,17 @@ impl<W: Word> Solver for TileSolver<W> {
             }
             let owed = owed(seam_remainder, self.config.tolerance, sums.energy);
             let (gap, energy) = (sums.local_gap + owed, sums.energy + owed);
-            seams = seams + Balance { gap, energy, flat_pixels: 0 };
+            seams = seams + Balance { gap, energy };
             neighbours = neighbours + other.balance;
             progress_round = progress_round.max(other.progress_round);
-            countdown = countdown.max(other.coarse.map(|coarse| coarse.countdown));
+            has_waiting_neighbour |= other.is_waiting;
         }
         let own = note.inside + seams.part(2);
         // A tile closes its own gap first, which would leave the last errors lined up along the seams. So under a tight
         // tolerance the seams' gap counts several times over.
         let seams = Balance { gap: seams.gap * self.schedule.seam_weight, ..seams };
-        let shared = if inbox.is_empty() { own } else { (note.inside + neighbours + seams).part(2) };
-        let surroundings = Surroundings { own, shared, progress_round, countdown };
+        let shared = if is_alone { own } else { (note.inside + neighbours + seams).part(2) };
+        let surroundings = Surroundings { own, shared, progress_round, has_waiting_neighbour };
         let situation = self.situation(note.standing, surroundings);
         let has_retired = situation.has_retired();
         PartialSums {
@@ -196,15 +267,9 @@ impl<W: Word> Solver for TileSolver<W> {
             remainder: remainder.into(),
             retired_tiles: has_retired.into(),
             retired_gap: if has_retired { own.gap.into() } else { 0 },
-            is_attempt_owed: situation.is_owed_attempt(),
-            flat_pixels: note.inside.flat_pixels as u64,
-            surplus: if shared.flat_pixels > 0 {
-                0
-            } else {
-                (-shared.debt(Allowance::plain(self.config.tolerance))).into()
-            },
+            is_lift_owed: situation.is_owed_lift(),
             worst: TileGap { tile, local_gap: own.gap + unowed, bound: own.energy - own.gap },
-            steps: u64::from(note.standing.visits + note.standing.coarse_rounds),
+            steps: note.standing.visits.into(),
             border_bytes: note.border_bytes,
             pixel_sweeps: note.pixel_sweeps,
             digest: note.digest,
@@ -215,9 +280,20 @@ impl<W: Word> Solver for TileSolver<W> {
 
 impl<W: Word> TileSolver<W> {
     pub fn new(grid: Arc<dyn Grid>, tiling: Tiling, config: LabelConfig, isa: Isa) -> Self {
-        let units = Units::new(&*grid, isa);
-        let scale = Scale::new(&*grid, isa);
-        TileSolver { grid, tiling, config, schedule: Schedule::new(&config), units, scale, guesses: Guesses::default() }
+        let mut units = Units::new(&*grid, isa);
+        units.wavefront = Wavefront::choose(&*grid, &units, &config);
+        let scale = Scale::new(&*grid, &units);
+        let cell = cell_side(tiling.edge());
+        TileSolver {
+            grid,
+            tiling,
+            config,
+            schedule: Schedule::new(&config, tiling),
+            units,
+            scale,
+            cell,
+            guesses: Guesses::default(),
+        }
     }
 
     fn situation(&self, standing: Standing, surroundings: Surroundings) -> Situation<'_> {
@@ -237,12 +313,16 @@ impl<W: Word> TileSolver<W> {
         (remainder.min(1 << (56 - self.units.shift)) as i64) << self.units.shift
     }
 
+    /// Whether it is known, without a read, that a rectangle has no data, and so no edges.
+    fn is_void(&self, rect: Rect) -> Result<bool, InputError> {
+        Ok(!self.grid.remainders().in_zeros && self.grid.is_void(rect)?)
+    }
+
+    /// A seam without any edge has empty ends, and is left out.
     fn neighbours(&self, tile: TileId, record: &Record, inbox: &[Border]) -> Vec<Neighbour> {
-        let mut neighbours = Vec::new();
-        for ((side, _), (own, other)) in self.tiling.neighbours(tile).zip(record.borders.iter().zip(inbox)) {
-            neighbours.push(Neighbour { side, own: own.clone(), other: other.clone() });
-        }
-        neighbours
+        let seams = self.tiling.neighbours(tile).zip(record.borders.iter().zip(inbox));
+        let joined = seams.filter(|(_, (own, other))| !own.pixels.is_empty() || !other.pixels.is_empty());
+        joined.map(|((side, _), (own, other))| Neighbour { side, own: own.clone(), other: other.clone() }).collect()
     }
 
     /// Makes the borders that round 1 starts from: each seam's guess, as if its first tile had sent it.
@@ -251,6 +331,9 @@ impl<W: Word> TileSolver<W> {
         // A seam's two tiles need the same guess, and share it if they can. Right and below come first, since another
         // thread may be making the guesses for the left and the top just now.
         for (i, (side, other)) in seams.into_iter().rev() {
+            if turn.held[side as usize] || self.is_void(self.tiling.rect(other))? {
+                continue;
+            }
             let (first, side, border) = match side.is_first() {
                 true => (turn.tile, side, &mut turn.record.borders[i]),
                 false => (other, side.opposite(), &mut turn.inbox[i]),
@@ -263,26 +346,22 @@ impl<W: Word> TileSolver<W> {
     /// The first guess at an end, for the seam to the right of a tile or below it.
     fn guess(&self, tile: TileId, side: Side) -> Result<Bytes, InputError> {
         let (mut end, [highs, lows]) =
-            opening::guess(&*self.grid, &self.units, self.tiling.rect(tile), side, &self.schedule)?;
-        end.messages =
-            self.pack(&self.units, highs, &end.strengths, Detail { bits: self.schedule.guess_bits, lows: &lows });
+            opening::guess(&*self.grid, &self.units, &self.scale, self.tiling.rect(tile), side, &self.schedule)?;
+        if !self.grid.remainders().in_zeros && end.strengths.iter().all(|&strength| strength == 0) {
+            return Ok(Bytes::new());
+        }
+        end.messages = self.pack(highs, &end.strengths, Detail { bits: self.schedule.guess_bits, lows: &lows });
         Ok(end.encode())
     }
 
-    fn pack<V: Word>(
-        &self,
-        units: &Units<V>,
-        mut messages: Vec<Lanes<V>>,
-        strengths: &[u32],
-        detail: Detail<'_, V>,
-    ) -> SeamMessages {
+    fn pack(&self, mut messages: Vec<Lanes<W>>, strengths: &[u32], detail: Detail<'_, W>) -> SeamMessages {
         if !self.config.multipliers {
-            messages.fill([V::ZERO; LANES]);
+            messages.fill([W::ZERO; LANES]);
         }
-        SeamMessages::new(units, &messages, strengths, detail)
+        SeamMessages::new(&self.units, &messages, strengths, detail)
     }
 }
 
-fn labels_along<V: Word>(subproblem: &Subproblem<'_, V>, labels: &[Label], side: Side) -> Vec<Label> {
-    subproblem.along(side).map(|(y, x)| labels[y * subproblem.rect.width + x]).collect()
+fn labels_along(rect: Rect, labels: &[Label], side: Side) -> Vec<Label> {
+    along(rect, side).map(|(y, x)| labels[y * rect.width + x]).collect()
 }

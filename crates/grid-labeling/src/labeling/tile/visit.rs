@@ -1,143 +1,285 @@
-//! A *visit*, which is a round on a tile's pixels. It has four steps:
+//! A *visit*, which is a round on a tile's pixels. It has three steps:
 //!
-//! 1. Compute each seam's multipliers from the two tiles' last borders.
-//! 2. Load the subproblem from the model, with any messages that the last visit kept, or that were found on cells.
-//! 3. Solve it, with those multipliers held fixed.
-//! 4. Leave a *record*, with the labels and new messages for the seams, and a *state*, with whatever is worth keeping
-//!    for a later round.
+//! 1. `plan`: its seams' multipliers, from the two tiles' last borders, or from advice where a flat area crosses.
+//! 2. `solve` the inside, with those multipliers held fixed. It starts from any messages that the last visit kept, or in
+//!    a flat area from flows that are found on cells.
+//! 3. `leave` a *record*, with the labels and new messages for the seams, and a *state*, with any messages that are worth
+//!    keeping for a later round.
 
-use seamline_model::codec::Packed;
-use seamline_model::report::Digest;
-use seamline_model::{InputError, Label, Rect, Side};
+use bytes::Bytes;
+use seamline_model::planes::Rim;
+use seamline_model::{InputError, Label, Planes, Rect, Side};
 
-use super::attempt::{Coarse, Solution};
-use super::{Neighbour, Note, Step, Task, labels_along, owed};
+use super::{Neighbour, Note, Record, Step, Task, labels_along, owed};
+use crate::cells::Advice;
 use crate::certificate::Certificate;
-use crate::codec::Compressed;
-use crate::flats::Flats;
-use crate::pyramid::{Pyramid, Resolution, places};
+use crate::flats::{FlatBlocks, Openings};
+use crate::interior::{Interior, Solved, Start};
+use crate::output::{self, History};
 use crate::schedule::{Effort, Moves, share};
-use crate::seam::{Border, CoarseBorder, End, Seam, Share, Trust};
-use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS};
+use crate::seam::{Border, End, Seam, Share, Trust};
+use crate::seam_messages::{COARSE_BITS, Detail, EXACT_BITS, FINE_BITS};
 use crate::simd::Word;
-use crate::solve::{Solved, solve};
-use crate::subproblem::{Beyond, Kept, Loader, Subproblem};
-use crate::wake::{Balance, Progress, Standing};
-use crate::{codec, decode_labels, limits, output};
+use crate::solve::Aim;
+use crate::subproblem::{Beyond, Kept};
+use crate::wake::{Balance, Flat, Progress, Standing};
+use crate::{decode_labels, limits};
 
-/// A tile that ends round 1 within this many times the tolerance will probably never wake again.
+/// A tile that ends a visit within this many times the tolerance will probably never wake again.
 const NEAR: f64 = 2.0;
 
+/// A visit may lower the bound by this part of what the tolerance allows its tile. Its messages are still news to the
+/// neighbours.
+const SETBACK: f64 = 0.1;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Visit {
+pub(super) enum Visit {
     First,
-    /// The one that ends an attempt.
+    /// The one that follows advice.
     Lift,
     Later,
 }
 
-impl<W: Word> Task<'_, W> {
-    pub(super) fn visit(self, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
-        let Task { solver, rect, turn, .. } = self;
-        let schedule = &solver.schedule;
-        let tolerance = turn.directive.allowance(solver.config.tolerance).tolerance;
-        let visit = match self.note.standing {
-            Standing { visits: 0, .. } => Visit::First,
-            Standing { countdown: Some(_), .. } => Visit::Lift,
-            _ => Visit::Later,
+/// All that is settled before the model is read.
+pub(super) struct Plan<W> {
+    visit: Visit,
+    tolerance: f64,
+    pub beyond: [Option<Beyond<W>>; 4],
+    /// Where a flat area crosses a seam, until the tile has had its lift.
+    pub openings: Openings,
+    advice: Option<Advice>,
+    /// The seams' strengths come from the borders, so that no neighbour's input is read.
+    pub rim: Rim,
+}
+
+impl<W> Plan<W> {
+    fn is_open(&self) -> bool {
+        self.openings.iter().any(|edges| !edges.is_empty())
+    }
+}
+
+/// What solving has left.
+struct Outcome<'a, W> {
+    inside: Interior<'a, W>,
+    solved: Solved,
+    blocks: FlatBlocks,
+    flat: Flat,
+}
+
+/// A tile's term of the bound, and the ends of its seams that it rests on.
+struct Proof {
+    bound: i64,
+    ends: Vec<End>,
+    /// Whether these are not those of an earlier visit.
+    is_new: bool,
+}
+
+impl<'a, W: Word> Task<'a, W> {
+    pub(super) fn visit(self, visit: Visit, certificate: Option<&mut Certificate>) -> Result<Step, InputError> {
+        let plan = self.plan(visit)?;
+        let mut outcome = if visit == Visit::First { self.solve_first(&plan)? } else { self.solve_again(&plan)? };
+        let proof = self.proof(&plan, &outcome);
+        if let Some(certificate) = certificate.filter(|_| proof.is_new) {
+            outcome.inside.certify(certificate)?;
+        }
+        self.leave(&plan, outcome, proof)
+    }
+
+    /// What a first visit would leave of a tile that is known to have no data.
+    pub(super) fn skip(&self) -> Result<Step, InputError> {
+        let mut hole = Planes::default();
+        self.solver.grid.planes(Rect { height: 1, width: 1, ..self.rect }, &mut hole)?;
+        let ceiling = (hole.ceiling() << self.solver.units.score_shift()) * self.rect.area() as i64;
+        let note = Note { standing: self.standing_after(Visit::First), ceiling, ..Note::default() };
+        let record = self.seal(self.turn.record.borders.clone(), note, 0.0, &vec![0; self.rect.area()], None)?;
+        Ok(Step { record, kept: Bytes::new(), summary: None, is_lift: false })
+    }
+
+    fn plan(&self, visit: Visit) -> Result<Plan<W>, InputError> {
+        let tolerance = self.turn.directive.tolerance(self.solver.config.tolerance);
+        let lattice = self.pixels().merged(self.solver.cell);
+        let advice = self.turn.advice.as_ref().filter(|_| visit == Visit::Lift);
+        let advice = advice.map(|bytes| Advice::decode(bytes, lattice).ok_or_else(|| self.damaged())).transpose()?;
+        let mut plan = Plan {
+            visit,
+            tolerance,
+            beyond: Default::default(),
+            openings: Default::default(),
+            advice,
+            rim: Rim::Unknown,
         };
+        let mut strengths: [Vec<u32>; 4] = Default::default();
+        for neighbour @ &Neighbour { side, .. } in &self.neighbours {
+            let ends = [&neighbour.own, &neighbour.other].map(|border| End::decode(&border.pixels));
+            let mut seam = Seam::new(&self.solver.units, side, &ends[0], &ends[1]);
+            // A neighbour that has had its lift has more to say than the advice.
+            let advice = plan.advice.as_ref().filter(|_| !ends[1].is_open.is_empty());
+            advice.inspect(|advice| self.follow(advice, &ends[1].is_open, &mut seam));
+            strengths[side as usize] = seam.strengths.clone();
+            let blur = if advice.is_some() { self.solver.cell } else { 0 };
+            plan.beyond[side as usize] = Some(seam.update(Share::All, self.trust(visit, side), blur));
+            // Before round 1 only the first end of a seam has anything.
+            let [own, other] = ends;
+            plan.openings[side as usize] = if own.messages.is_empty() { other.is_open } else { own.is_open };
+        }
+        let unit = self.solver.units.penalty.step << self.solver.units.shift;
+        if unit > 0 && (visit != Visit::First || self.turn.held == [false; 4]) {
+            strengths.iter_mut().flatten().for_each(|strength| *strength /= unit);
+            plan.rim = Rim::Known(strengths.into());
+        }
+        Ok(plan)
+    }
 
-        // Set the subproblem up, from the neighbours' messages and from what this tile has kept.
-        let (mut coarse, kept): (Coarse, _) = codec::decode_front(turn.packed_state);
-        let solution = coarse.solution.as_ref().map(Compressed::decompress);
-        let mut labels = if visit == Visit::First { None } else { Some(self.last_labels()?) };
-        if let (Visit::Lift, Some(labels), Some(pyramid), Some(solution)) =
-            (visit, &mut labels, &coarse.pyramid, &solution)
-        {
-            lift_labels(labels, rect, &pyramid.flats, solution);
+    fn open<'b>(&'b self, plan: &'b Plan<W>, start: Start<'b, '_>) -> Result<Interior<'b, W>, InputError> {
+        let start = Start { rim: plan.rim.clone(), ..start };
+        let inside = Interior::open(&*self.solver.grid, &self.solver.units, self.rect, &plan.beyond, start)?;
+        if plan.visit != Visit::First && inside.input_hash() != self.note.input_hash {
+            return Err(InputError::changed_near(&*self.solver.grid, self.rect));
         }
-        let mut beyond: [Option<Beyond<W>>; 4] = Default::default();
-        for neighbour in &self.neighbours {
-            beyond[neighbour.side as usize] = Some(self.update_seam(neighbour, self.trust(visit, neighbour.side)));
-        }
-        let flat_edges = if visit == Visit::First { self.flat_edges() } else { Vec::new() };
-        let mut loader = Loader::new(&*solver.grid, &solver.units, rect, &beyond);
-        loader.counts_ties = coarse.pyramid.is_some() || !flat_edges.is_empty();
-        let mut subproblem = loader.load(kept, labels.as_deref())?;
-        if visit != Visit::First && subproblem.input_hash() != self.note.input_hash {
-            return Err(InputError::changed_near(&*solver.grid, rect));
-        }
-        let flats = match &coarse.pyramid {
-            Some(pyramid) => pyramid.flats.clone(),
-            None => Flats::find(&subproblem, &flat_edges),
-        };
-        if let Some(solution) = solution {
-            subproblem.lift(&solution.flows, Resolution::of_pixels(&solver.units), rect, |block| flats.is_near[block]);
-        }
+        Ok(inside)
+    }
 
-        // Solve it.
-        let is_wide = flats.is_wide(schedule.wide_blocks);
-        let effort = self.effort(visit, is_wide);
-        let solved =
-            solve(&mut subproblem, &mut loader, labels.unwrap_or_default(), self.left_by_rounding(tolerance), effort)?;
-        if let Some(certificate) = certificate {
-            certificate.take_in(&subproblem);
-        }
-
-        // Only a tile that expects another visit from these very messages pays for keeping them, and for exact borders.
-        let starts_attempt = visit == Visit::First && is_wide && !solved.has_met_aim;
-        let has_pyramid = coarse.pyramid.is_some() || is_wide || flat_edges.len() >= schedule.flat_edges;
-        let keeps_messages = match visit {
-            Visit::First => {
-                let is_near = solved.local_gap.total() <= share(NEAR * tolerance, solved.local_gap.energy());
-                if schedule.is_tight { !starts_attempt } else { !is_near && !has_pyramid }
+    fn solve_first<'b>(&'b self, plan: &'b Plan<W>) -> Result<Outcome<'b, W>, InputError> {
+        let schedule = &self.solver.schedule;
+        // In an update they are those of the parent, and stay unless better ones are found.
+        let labels = decode_labels(&self.turn.record.output, self.rect);
+        let mut inside =
+            self.open(plan, Start { labels: labels.as_deref(), counts_ties: plan.is_open(), ..Start::default() })?;
+        let blocks = FlatBlocks::new(self.rect, inside.flat_blocks());
+        let is_wide = blocks.is_wide(schedule.wide_blocks);
+        // More sweeps would be wasted on an area that is about to be solved on cells.
+        let effort = if is_wide { schedule.glance } else { schedule.first_visit };
+        let solved = inside.solve(labels.unwrap_or_default(), self.aim(plan), effort)?;
+        let flat = match (is_wide, plan.is_open()) {
+            (false, false) => Flat::None,
+            (false, true) => Flat::Some,
+            (true, true) => Flat::Waiting { is_owed: !solved.has_met_aim },
+            (true, false) if solved.has_met_aim => Flat::Some,
+            // The area ends within this tile, which needs nobody's advice.
+            (true, false) => {
+                drop(inside);
+                let mut outcome = self.solve_from_cells(plan, blocks, solved.labels, schedule.lift)?;
+                outcome.solved.pixel_sweeps += solved.pixel_sweeps;
+                return Ok(outcome);
             }
-            Visit::Lift => false,
-            Visit::Later => true,
         };
+        Ok(Outcome { inside, solved, blocks, flat })
+    }
+
+    fn solve_again<'b>(&'b self, plan: &'b Plan<W>) -> Result<Outcome<'b, W>, InputError> {
+        let labels = decode_labels(&self.turn.record.output, self.rect).ok_or_else(|| self.damaged())?;
+        let (blocks, flat) = (FlatBlocks::decode(self.rect, &self.note.flat_blocks), self.note.standing.flat);
+        if plan.visit == Visit::Lift {
+            return self.solve_from_cells(plan, blocks, labels, self.solver.schedule.lift);
+        } else if self.turn.kept.is_empty() && blocks.is_wide(self.solver.schedule.wide_blocks) {
+            return self.solve_from_cells(plan, blocks, labels, self.later_effort());
+        }
+        let start =
+            Start { labels: Some(&labels), kept: self.turn.kept, counts_ties: flat != Flat::None, ..Start::default() };
+        let mut inside = self.open(plan, start)?;
+        let solved = inside.solve(labels, self.aim(plan), self.later_effort())?;
+        Ok(Outcome { inside, solved, blocks, flat })
+    }
+
+    fn solve_from_cells<'b>(
+        &'b self,
+        plan: &'b Plan<W>,
+        blocks: FlatBlocks,
+        labels: Vec<Label>,
+        effort: Effort,
+    ) -> Result<Outcome<'b, W>, InputError> {
+        let (labels, flows) =
+            self.start_on_cells(plan, &blocks, labels, plan.advice.as_ref(), plan.visit == Visit::First)?;
+        let mut inside = self.open(plan, Start { labels: Some(&labels), counts_ties: true, ..Start::default() })?;
+        inside.start_from(&flows)?;
+        // A flat area has little energy, and its gap is the dearest to close. Ordinary ground will probably make up for it.
+        let flat_pixels = flows.cells.areas.iter().map(|&area| i64::from(area)).sum::<i64>();
+        let lent = if plan.visit == Visit::Lift { self.solver.schedule.lent_energy } else { 0.0 };
+        let leeway = share(plan.tolerance * lent, flat_pixels * i64::from(self.solver.units.cap_max));
+        drop(flows);
+        let solved = inside.solve(labels, Aim { leeway, ..self.aim(plan) }, effort)?;
+        Ok(Outcome { inside, solved, blocks, flat: Flat::Some })
+    }
+
+    /// Only a tile that expects another visit from these very messages pays for keeping them, and for exact borders.
+    fn keeps_messages(&self, plan: &Plan<W>, Outcome { solved, flat, .. }: &Outcome<'_, W>) -> bool {
+        let is_tight = self.solver.schedule.is_tight;
+        let is_near = solved.gap <= share(NEAR * plan.tolerance, solved.energy) && !is_tight;
+        match plan.visit {
+            Visit::First => !is_near && !matches!(flat, Flat::Waiting { .. }),
+            Visit::Lift => self.solver.schedule.keeps_lifts,
+            Visit::Later => true,
+        }
+    }
+
+    /// That of this visit, unless the last one's is clearly better beside what the neighbours have told since.
+    fn proof(&self, plan: &Plan<W>, outcome @ Outcome { inside, solved, .. }: &Outcome<'_, W>) -> Proof {
+        let is_exact = self.keeps_messages(plan, outcome) || plan.visit == Visit::Lift;
+        let end = |neighbour: &Neighbour| self.end(inside, &solved.labels, neighbour.side, is_exact);
+        let new = Proof { bound: inside.bound(), ends: self.neighbours.iter().map(end).collect(), is_new: true };
+        // From kept messages the other kernel's bound never falls, and its certificate rests on the last visit's.
+        if plan.visit != Visit::Later || !inside.has_pixels_in_lanes() {
+            return new;
+        }
+        let old_end = |(neighbour, new): (&Neighbour, &End)| End {
+            labels: new.labels.clone(),
+            ..End::decode(&neighbour.own.pixels)
+        };
+        let old = Proof {
+            bound: self.note.bound,
+            ends: self.neighbours.iter().zip(&new.ends).map(old_end).collect(),
+            is_new: false,
+        };
+        let worth = |Proof { bound, ends, .. }: &Proof| {
+            let seam = |(it, own): (&Neighbour, _)| {
+                Seam::new(&self.solver.units, it.side, own, &End::decode(&it.other.pixels))
+            };
+            bound + self.neighbours.iter().zip(ends).map(|end| seam(end).sums().bound).sum::<i64>()
+        };
+        if worth(&new) + share(SETBACK * plan.tolerance, solved.energy) < worth(&old) { old } else { new }
+    }
+
+    fn leave(&self, plan: &Plan<W>, outcome: Outcome<'_, W>, proof: Proof) -> Result<Step, InputError> {
+        let keeps_messages = self.keeps_messages(plan, &outcome);
+        let Outcome { inside, solved, blocks, flat } = outcome;
         let mut kept = Kept::default();
         if keeps_messages {
-            kept = subproblem.keep(&solved.labels, &flats.is_near, &solved.local_gap, limits::kept_bytes(rect.area()));
-            coarse.solution = None;
+            kept = inside.keep(&solved.labels, &blocks.near(), limits::kept_bytes(self.rect.area()));
         }
-        let standing = Standing {
-            has_pyramid,
-            is_wide,
-            countdown: starts_attempt.then(|| schedule.attempt_rounds()),
-            ..self.standing_after(visit)
-        };
-        let mut record = self.record(&subproblem, &solved, &flats, standing, keeps_messages || visit == Visit::Lift)?;
-        // The output's receipt does not cover this, since an upload gives the whole grid's offset to its first tile.
-        record.note.offset = if visit == Visit::First { solver.grid.offset(rect)? } else { self.note.offset };
-
-        if has_pyramid && coarse.pyramid.is_none() {
-            coarse.pyramid = Some(Pyramid::new(&subproblem, flats, &solver.scale));
+        let standing = Standing { flat, ..self.standing_after(plan.visit) };
+        let record = self.record(
+            plan,
+            &inside,
+            &solved,
+            Note { standing, flat_blocks: blocks.encode(), ..Note::default() },
+            proof,
+        )?;
+        drop(inside);
+        if keeps_messages || (plan.visit == Visit::First && plan.is_open()) {
+            self.solver.grid.expect_again();
         }
-        drop(subproblem);
-        let mut state = Packed::default();
-        if has_pyramid || keeps_messages {
-            state = Packed(codec::encode_front(&coarse, &kept.join()));
+        let mut summary = None;
+        if plan.visit == Visit::First && plan.is_open() {
+            summary = Some(self.summary(plan, &blocks, &solved.labels, matches!(flat, Flat::Waiting { .. }))?);
         }
-        Ok(Step { record, state, ..Step::default() })
+        Ok(Step { record, kept: kept.join().into(), summary, is_lift: plan.visit == Visit::Lift })
     }
 
-    /// The part of a tolerance that the rounding of the model leaves to the solver. A first visit must guess.
-    fn left_by_rounding(&self, tolerance: f64) -> f64 {
+    /// It is the part of the tolerance that the rounding of the model leaves to the solver. A first visit must guess.
+    fn aim(&self, &Plan { tolerance, .. }: &Plan<W>) -> Aim {
         if self.note.standing.visits == 0 {
-            return if self.solver.grid.remainders().in_costs { 0.7 * tolerance } else { tolerance };
+            let rounds_costs = self.solver.grid.remainders().in_costs && self.solver.units.wavefront.is_none();
+            return Aim::within(if rounds_costs { 0.7 * tolerance } else { tolerance });
         }
         let energy = self.note.inside.energy;
-        tolerance - owed(self.note.remainder, tolerance, energy) as f64 / energy.max(1) as f64
+        Aim::within(tolerance - owed(self.note.remainder, tolerance, energy) as f64 / energy.max(1) as f64)
     }
 
-    /// The labels that the last visit left in the tile's output.
-    fn last_labels(&self) -> Result<Vec<Label>, InputError> {
-        decode_labels(&self.turn.record.output, self.rect).ok_or_else(|| {
-            let Rect { top, left, .. } = self.rect;
-            let why =
-                format!("the saved labels at row {top}, column {left} are not those of this job; submit it again");
-            InputError::Changed(why)
-        })
+    fn damaged(&self) -> InputError {
+        let Rect { top, left, .. } = self.rect;
+        InputError::Changed(format!(
+            "the saved labels at row {top}, column {left} are not those of this job; submit it again"
+        ))
     }
 
     /// Counts a visit, and the progress that led up to it.
@@ -159,23 +301,18 @@ impl<W: Word> Task<'_, W> {
         standing
     }
 
-    fn effort(&self, visit: Visit, is_wide: bool) -> Effort {
+    fn later_effort(&self) -> Effort {
         let schedule = &self.solver.schedule;
-        match visit {
-            // More sweeps would be wasted on an area that is about to be solved on cells.
-            Visit::First if is_wide => Effort { sweeps: schedule.first_visit.opening_sweeps, ..schedule.first_visit },
-            Visit::First => schedule.first_visit,
-            Visit::Lift => schedule.lift,
-            Visit::Later if self.situation.progress().idle == 0 => schedule.later_visit,
-            // In a flat area, a gap that has stood still needs messages from far away, and a wrong label covers many
-            // blocks. So the visit keeps its full number of sweeps.
-            Visit::Later if self.note.standing.has_pyramid => {
-                let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
-                let moves = if is_descent { Moves::Expansions } else { Moves::Lines };
-                Effort { sweeps: schedule.later_visit.sweeps, moves, ..schedule.stuck_visit }
-            }
-            Visit::Later => schedule.stuck_visit,
+        if self.situation.progress().idle == 0 {
+            return schedule.later_visit;
+        } else if self.note.standing.flat == Flat::None {
+            return schedule.stuck_visit;
         }
+        // In a flat area, a gap that has stood still needs messages from far away, and a wrong label covers many blocks.
+        // So the visit keeps its full number of sweeps.
+        let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
+        let moves = if is_descent { Moves::Expansions } else { Moves::Lines };
+        Effort { sweeps: schedule.later_visit.sweeps, moves, ..schedule.stuck_visit }
     }
 
     /// Whether the tile's area is about to retire.
@@ -187,7 +324,9 @@ impl<W: Word> Task<'_, W> {
     fn trust(&self, visit: Visit, side: Side) -> Trust {
         let schedule = &self.solver.schedule;
         let Standing { visits, lifted_at, .. } = self.note.standing;
-        if visit == Visit::Lift || lifted_at.is_some_and(|lift| visits < lift + schedule.held_visits) {
+        if self.turn.held[side as usize] {
+            Trust::FULL
+        } else if visit == Visit::Lift || lifted_at.is_some_and(|lift| visits < lift + schedule.held_visits) {
             schedule.held_trust
         } else if self.is_ending() {
             // It is about to retire, and should leave the best labels that fit its neighbours'.
@@ -197,128 +336,86 @@ impl<W: Word> Task<'_, W> {
         }
     }
 
-    /// A seam's multipliers. In a flat area, what the neighbour has found on cells is a better guide than its pixels.
-    fn update_seam(&self, neighbour: &Neighbour, trust: Trust) -> Beyond<W> {
-        let units = &self.solver.units;
-        let ends = [&neighbour.own, &neighbour.other].map(|border| End::decode(&border.pixels));
-        let mut seam = Seam::new(units, neighbour.side, &ends[0], &ends[1]);
-        if neighbour.other.cells().is_some() {
-            let n = units.vectors();
-            let lifted =
-                self.resampled(neighbour, &neighbour.other, Resolution::of_pixels(units), units, &seam.strengths);
-            for edge in 0..seam.strengths.len() {
-                if ends.iter().any(|end| end.is_flat.get(edge) == Some(&true)) {
-                    seam.other.messages[edge * n..][..n].copy_from_slice(&lifted.messages[edge * n..][..n]);
-                    seam.other.labels[edge] = lifted.labels[edge];
-                }
-            }
-        }
-        seam.update(Share::All, trust, neighbour.other.cells().map_or(0, |(cell, _)| *cell))
-    }
-
-    /// The pixels whose edge across a seam the first guess found to be flat.
-    fn flat_edges(&self) -> Vec<(usize, usize)> {
-        let (bottom, right) = (self.rect.height - 1, self.rect.width - 1);
-        let mut pixels = Vec::new();
-        for neighbour in &self.neighbours {
-            let hints = neighbour.first_end().hints;
-            pixels.extend((0..hints.len()).filter(|&i| hints[i].is_none()).map(|i| match neighbour.side {
-                Side::Left => (i, 0),
-                Side::Top => (0, i),
-                Side::Right => (i, right),
-                Side::Bottom => (bottom, i),
-            }));
-        }
-        pixels
-    }
-
     /// The record that a visit leaves: its messages to the seams, its terms of the job's sums, and its labels.
     fn record(
         &self,
-        subproblem: &Subproblem<'_, W>,
+        plan: &Plan<W>,
+        inside: &Interior<'_, W>,
         solved: &Solved,
-        flats: &Flats,
-        standing: Standing,
-        is_exact: bool,
-    ) -> Result<super::Record, InputError> {
-        let grid = &*self.solver.grid;
-        let remainder = self.solver.in_units(grid.remainders().within(grid, self.rect, &solved.labels)?);
-        let tolerance = self.turn.directive.allowance(self.solver.config.tolerance).tolerance;
-        let owed_remainder = owed(remainder, tolerance, solved.local_gap.energy());
-        let energy = solved.local_gap.energy() + owed_remainder;
-        let flat_pixels = if standing.has_pyramid { self.rect.area() as i64 } else { 0 };
-        let mut inside = Balance { gap: energy - subproblem.bound(), energy, flat_pixels };
+        note: Note,
+        proof: Proof,
+    ) -> Result<Record, InputError> {
+        let remainder = self.solver.in_units(inside.remainder(&solved.labels)?);
+        let owed_remainder = owed(remainder, plan.tolerance, solved.energy);
+        let energy = solved.energy + owed_remainder;
+        let mut balance = Balance { gap: energy - proof.bound, energy };
         let mut ends = Vec::new();
-        for &Neighbour { side, .. } in &self.neighbours {
-            let (end, sent) = self.end(subproblem, &solved.labels, flats, side, is_exact);
-            inside.gap -= sent;
-            ends.push(end);
+        for (&Neighbour { side, .. }, mut end) in self.neighbours.iter().zip(proof.ends) {
+            if plan.visit != Visit::Lift {
+                end.is_open = plan.openings[side as usize].clone();
+            }
+            balance.gap -= end.unpack(&self.solver.units, &inside.strengths(side)).sent();
+            ends.push((side, end.encode()));
         }
-        let mut borders = Vec::new();
-        for end in &ends {
-            let is_flat = !end.is_flat.is_empty();
-            let told = |countdown| CoarseBorder { countdown: if is_flat { countdown } else { 0 }, cells: None };
-            borders.push(Border {
-                pixels: end.encode(),
-                balance: inside.part(ends.len() as i64),
-                progress_round: standing.progress_round,
-                is_flat,
-                coarse: standing.countdown.map(told),
-            });
-        }
-        let note = Note {
-            standing,
-            input_hash: subproblem.input_hash(),
-            ceiling: subproblem.ceiling(),
-            offset: 0,
-            bound: subproblem.bound(),
-            inside,
-            remainder,
-            owed_remainder,
-            border_bytes: self.note.border_bytes + borders.iter().map(seamline_model::codec::size).sum::<u64>(),
-            pixel_sweeps: self.note.pixel_sweeps + solved.pixel_sweeps,
-            digest: Digest::of(&codec::encode(&self.rect), &solved.labels),
+        let border = |(_, pixels): &(Side, Bytes)| Border {
+            pixels: pixels.clone(),
+            balance: balance.part(ends.len() as i64),
+            progress_round: note.standing.progress_round,
+            is_waiting: matches!(note.standing.flat, Flat::Waiting { .. }),
         };
-        let gap = solved.local_gap.total() as f32 / (energy - solved.local_gap.total()).max(1) as f32;
-        Ok(output::record(self.turn.round, &self.turn.directive, borders, note, gap, &solved.labels))
+        let seams = self.solver.tiling.neighbours(self.turn.tile);
+        let borders = seams.map(|(side, _)| ends.iter().find(|end| end.0 == side).map(border).unwrap_or_default());
+        let mut note =
+            Note { ceiling: inside.ceiling(), bound: proof.bound, inside: balance, remainder, owed_remainder, ..note };
+        // A tile that has no seam and nothing to gain is never visited again, and its record is that of one without data.
+        if !ends.is_empty() || energy > 0 || balance.gap > 0 {
+            note.input_hash = inside.input_hash();
+            note.border_bytes =
+                self.note.border_bytes + ends.iter().map(|end| seamline_model::codec::size(&border(end))).sum::<u64>();
+            note.pixel_sweeps = self.note.pixel_sweeps + solved.pixel_sweeps;
+        }
+        let gap = solved.gap as f32 / (energy - solved.gap).max(1) as f32;
+        let advice = self.turn.advice.clone().filter(|_| plan.visit == Visit::Lift);
+        self.seal(borders.collect(), note, gap, &solved.labels, advice)
     }
 
-    /// The tile's end of a seam, and the sum of its messages at its labels.
-    fn end(
+    /// Adds the output, with its receipt.
+    fn seal(
         &self,
-        subproblem: &Subproblem<'_, W>,
+        borders: Vec<Border>,
+        note: Note,
+        gap: f32,
         labels: &[Label],
-        flats: &Flats,
-        side: Side,
-        is_exact: bool,
-    ) -> (End, i64) {
-        let units = &self.solver.units;
-        let strengths = subproblem.strengths(subproblem.along(side), side);
-        let lows = if is_exact { Vec::new() } else { subproblem.least_seam_messages(side) };
-        let detail = Detail { bits: if is_exact { EXACT_BITS } else { COARSE_BITS }, lows: &lows };
+        advice: Option<Bytes>,
+    ) -> Result<Record, InputError> {
+        let note = Note { digest: output::digest_of(self.rect, labels), ..note };
+        let before = output::history(&self.turn.record.output).unwrap_or_default();
+        let history = History::after(before, self.turn.round, &self.turn.directive, advice);
+        let mut record = output::record(history, borders, note, gap, labels);
+        // The receipt does not cover this, since an upload gives the whole grid's offset to its first tile.
+        record.note.offset =
+            if self.note.standing.visits == 0 { self.solver.grid.offset(self.rect)? } else { self.note.offset };
+        Ok(record)
+    }
+
+    /// The tile's end of a seam.
+    fn end(&self, inside: &Interior<'_, W>, labels: &[Label], side: Side, is_exact: bool) -> End {
+        let strengths = inside.strengths(side);
+        let (bits, lows) = match (is_exact, inside.has_pixels_in_lanes()) {
+            (true, _) => (EXACT_BITS, Vec::new()),
+            (false, true) => (FINE_BITS, Vec::new()),
+            // The other kernel's messages list dozens of labels, most of which a neighbour will never need.
+            (false, false) => (COARSE_BITS, inside.least_seam_messages(side)),
+        };
+        let detail = Detail { bits, lows: &lows };
         let mut end = End {
-            messages: self.solver.pack(units, subproblem.seam_messages(side), &strengths, detail),
-            labels: labels_along(subproblem, labels, side),
-            is_flat: subproblem.along(side).map(|pixel| flats.covers(pixel)).collect(),
+            messages: self.solver.pack(inside.seam_messages(side), &strengths, detail),
+            labels: labels_along(self.rect, labels, side),
             ..End::default()
         };
-        if !end.is_flat.contains(&true) {
-            end.is_flat.clear();
-        }
-        let sent = end.unpack(units, &strengths).sent();
         if side.is_first() {
             end.strengths = strengths;
         }
-        (end, sent)
-    }
-}
-
-/// Gives the pixels in and beside a tile's flat areas the labels of their cells.
-fn lift_labels(labels: &mut [Label], tile: Rect, flats: &Flats, solution: &Solution) {
-    let lifted = labels.iter_mut().zip(solution.labels(tile, 1));
-    for (pixel, (label, lifted)) in places(tile.height, tile.width).zip(lifted) {
-        if flats.covers(pixel) {
-            *label = lifted;
-        }
+        end
     }
 }

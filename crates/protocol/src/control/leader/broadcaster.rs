@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::commit::Committer;
 use super::jobs::Jobs;
-use super::nodes::{Board, Nodes, Peer};
+use super::nodes::{Board, Nodes, Peer, Urgent};
 use super::scheduler::Backlogs;
 use crate::api::{Address, JobId};
 use crate::control::follower::gap;
@@ -31,9 +31,16 @@ pub struct Broadcaster {
     /// Those whose large views had to be put off, and when they get their next chance.
     put_off: BTreeSet<Place>,
     next_chance: Duration,
-    last_broadcast: Duration,
-    /// The version of the view at the last broadcast, unless something else has been committed since.
-    broadcast_version: Option<u64>,
+    may_have_updates_out: bool,
+    /// The earliest time for the next broadcast.
+    next_broadcast: Duration,
+    /// Core nodes serve clients and run small jobs, so they do not wait for that. This is the version of the view that they
+    /// were last sent, unless a ledger has grown since, and the earliest time for their next news.
+    told_to_core: Option<u64>,
+    next_for_core: Duration,
+    /// As of the last tick.
+    pub crowd: usize,
+    pub core: usize,
 }
 
 /// What there is to tell, besides the view.
@@ -51,8 +58,12 @@ impl Broadcaster {
             addressees: BTreeSet::new(),
             put_off: BTreeSet::new(),
             next_chance: cx.now,
-            last_broadcast: cx.now,
-            broadcast_version: Some(0),
+            may_have_updates_out: false,
+            next_broadcast: cx.now,
+            told_to_core: None,
+            next_for_core: cx.now,
+            crowd: 0,
+            core: 0,
         }
     }
 
@@ -61,8 +72,9 @@ impl Broadcaster {
         self.addressees.insert(place);
     }
 
-    pub fn broadcast_soon(&mut self) {
-        self.broadcast_version = None;
+    /// Has every node sent news soon.
+    pub fn broadcast_soon(&mut self, nodes: &mut Nodes) {
+        (nodes.board.urgent.is_due, nodes.board.urgent.is_for_all) = (true, true);
     }
 
     /// A job's ledger has grown.
@@ -70,31 +82,59 @@ impl Broadcaster {
         for peer in nodes.up.values_mut() {
             peer.unequal.insert(id);
         }
-        self.broadcast_soon();
+        self.told_to_core = None;
+        nodes.board.urgent.is_due = true;
+        nodes.board.urgent.jobs.insert(id);
     }
 
     /// When there is next something to send, if ever.
-    pub fn due(&self, cx: &Context, nodes: &Nodes) -> Option<Duration> {
+    pub fn due(&self, nodes: &Nodes) -> Option<Duration> {
         let next_chance = (!self.put_off.is_empty()).then_some(self.next_chance);
-        self.broadcast_due(cx, nodes).into_iter().chain(next_chance).min()
+        let broadcast = nodes.board.urgent.is_due.then_some(self.next_broadcast);
+        [next_chance, broadcast, self.due_for_core(nodes)].into_iter().flatten().min()
     }
 
-    fn broadcast_due(&self, cx: &Context, nodes: &Nodes) -> Option<Duration> {
-        let has_news = self.broadcast_version < Some(nodes.board.urgent_version);
-        has_news.then(|| self.last_broadcast + gap(cx, nodes.up.len()))
+    fn due_for_core(&self, nodes: &Nodes) -> Option<Duration> {
+        (nodes.board.urgent.is_due && self.told_to_core != Some(nodes.board.version)).then_some(self.next_for_core)
+    }
+
+    fn tell_core(&mut self, cx: &Context, nodes: &Nodes) {
+        self.addressees.extend(nodes.core().map(|(place, _)| place));
+        self.told_to_core = Some(nodes.board.version);
+        self.next_for_core = cx.now + gap(cx, self.core);
+    }
+
+    fn broadcast(&mut self, cx: &Context, nodes: &mut Nodes) {
+        let Urgent { is_for_all, jobs, nodes: named, .. } = std::mem::take(&mut nodes.board.urgent);
+        let view = nodes.view();
+        let mut runs = vec![false; view.members.len()];
+        let slots = jobs.iter().filter_map(|job| view.jobs.get(job)).flat_map(|job| &job.slots);
+        slots.filter_map(|slot| slot.runner).for_each(|runner| runs[runner as usize] = true);
+        let is_concerned = |&(&place, peer): &(&Place, &Peer)| {
+            let profile = nodes.profile(place);
+            let has_work = runs[place as usize] || peer.loads.keys().any(|run| jobs.contains(&run.job));
+            is_for_all || profile.role.is_core() || peer.has_clients || has_work || named.contains(&profile.address)
+        };
+        let concerned: Vec<Place> = nodes.up.iter().filter(is_concerned).map(|(&place, _)| place).collect();
+        self.next_broadcast = cx.now + gap(cx, concerned.len());
+        self.addressees.extend(concerned);
     }
 
     pub fn send(&mut self, cx: &mut Context, nodes: &mut Nodes, situation: &Situation) {
-        if self.broadcast_due(cx, nodes).is_some_and(|due| due <= cx.now) {
-            self.broadcast_version = Some(nodes.board.version);
-            self.last_broadcast = cx.now;
-            self.addressees.extend(nodes.up.keys());
+        if nodes.board.urgent.is_due && self.next_broadcast <= cx.now {
+            self.broadcast(cx, nodes);
+            self.tell_core(cx, nodes);
+        } else if self.due_for_core(nodes).is_some_and(|due| due <= cx.now) {
+            self.tell_core(cx, nodes);
         }
         let has_chance = !self.put_off.is_empty() && self.next_chance <= cx.now;
         if self.addressees.is_empty() && !has_chance {
             return;
         }
-        let on_the_way = nodes.up.values().filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
+        // Every report is answered here, and must not cost a look at every node.
+        let peers = nodes.up.values().take_while(|_| self.may_have_updates_out);
+        let on_the_way: usize = peers.filter_map(|peer| peer.update).map(|(bytes, _)| bytes).sum();
+        self.may_have_updates_out = on_the_way > 0;
         // A leader that is behind gets few chances, and makes up for some of those that it has missed.
         let missed = if has_chance { cx.since(self.next_chance).div_duration_f64(UPDATE_PAUSE) as usize } else { 0 };
         let parts = (1 + missed).min(PARTS_AT_ONCE_MAX);
@@ -116,7 +156,10 @@ impl Broadcaster {
             {
                 self.put_off.insert(place);
             }
-            send_news(cx, peer, &nodes.board.view.members[place as usize].profile.address, view, situation);
+            self.may_have_updates_out |= peer.update.is_some();
+            let profile = &nodes.board.view.members[place as usize].profile;
+            let crowd = if profile.role.is_core() { self.core } else { self.crowd };
+            send_news(cx, peer, &profile.address, view, situation, crowd);
         }
     }
 }
@@ -138,7 +181,14 @@ fn view_news(cx: &Context, peer: &mut Peer, board: &mut Board, room: &mut usize)
     Some(update)
 }
 
-fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewNews>, situation: &Situation) {
+fn send_news(
+    cx: &mut Context,
+    peer: &mut Peer,
+    to: &Address,
+    view: Option<ViewNews>,
+    situation: &Situation,
+    crowd: usize,
+) {
     let Situation { jobs, committer, backlogs, .. } = situation;
     let lender = backlogs.lender_for(peer);
     peer.has_lender = lender.is_some();
@@ -161,6 +211,7 @@ fn send_news(cx: &mut Context, peer: &mut Peer, to: &Address, view: Option<ViewN
         knows_every_job,
         view,
         wall: cx.wall,
+        crowd: crowd as u32,
         lender,
         discard: std::mem::take(&mut peer.discard),
         rejected: peer.rejected.clone(),
@@ -196,7 +247,7 @@ fn ledger_news(cx: &mut Context, peer: &mut Peer, to: &Address, jobs: &Jobs, wat
             room = left;
         } else {
             peer.parcels.insert(id, (known, cx.now));
-            cx.send(to, Message::Parcel(peer.ticket, watermark, delta));
+            cx.send(to, Message::Parcel(peer.ticket, watermark, jobs.users.version(), delta));
         }
     }
     deltas

@@ -252,9 +252,13 @@ impl Committer {
             _ => return Some(Event::Deposed),
         };
         self.stored = transaction.leadership;
+        Some(Event::Committed(transaction.changes))
+    }
+
+    /// Others may now hear of the transaction that has been committed.
+    pub fn confirm(&mut self) {
         self.confirmed_watermark = self.leadership.watermark;
         self.confirmed_serial = self.leadership.serial;
-        Some(Event::Committed(transaction.changes))
     }
 
     /// What a process alone has to write to its mirror. It is given once.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | There is none | It is copied, with all its rounds |
 //! | It has not ended, and is no further than the offer | It takes the further rounds, and the end |
+//! | An upgrade has stranded it, and the offer has its true end | The same |
 //! | It has the same end, or is forgotten | Nothing |
 //! | Any other | A cancel or a forgetting is repeated. Its rounds and its end stay as they are |
 //!
@@ -32,6 +33,21 @@ pub struct JobOffer {
     pub state: State,
     /// Its header and its rounds, as far as they were asked for.
     pub delta: Delta,
+}
+
+impl JobOffer {
+    /// That of a ledger, with the header and the rounds that one of some version lacks, if any are asked for.
+    pub fn of(ledger: &Ledger, known: Option<Version>) -> JobOffer {
+        let lacking = |known: Version| ledger.since(&Version { revision: u32::MAX, ..known });
+        let delta = known.map_or(Delta { job: ledger.job, parts: Vec::new() }, lacking);
+        let digest = ledger.last_round().map(|last| last.digest);
+        JobOffer { rounds: ledger.len(), digest, state: ledger.state().clone(), delta }
+    }
+}
+
+/// Drafts a whole ledger that a recovery has read by itself.
+pub fn take_whole(cx: &mut Context, jobs: &mut Jobs, source: Source, ledger: &Ledger) {
+    Import { source, offer: JobOffer::of(ledger, Some(Version::default())), is_recovering: true }.take(cx, jobs);
 }
 
 /// Drafts what an importer asks for.
@@ -141,15 +157,10 @@ impl Import {
         }
     }
 
-    /// Who may see the job. If two histories have each said so, either may have withdrawn a user last, so both must agree.
+    /// Who may see the job, after all that both sides have shared and withdrawn.
     fn sharing_beside(&self, cx: &Context, ours: &Sharing) -> Sharing {
-        let theirs = &self.offer.state.sharing;
-        let mut sharing = ours.clone();
-        sharing.merge(theirs);
-        let is_one_history = self.is_recovering && self.is_from_the_last_epoch(cx);
-        if ours.revision > 0 && theirs.revision > 0 && !is_one_history {
-            sharing.users = &ours.users & &theirs.users;
-        }
+        let mut sharing = ours.as_of(cx.epoch());
+        sharing.merge(&self.offer.state.sharing.as_of(self.source.epoch));
         sharing
     }
 
@@ -165,6 +176,9 @@ impl Import {
             }
             (Outcome::Running, false) => return self.source.is_mirror && self.offer.rounds > ledger.len(),
             (&Outcome::Importing(Some(giver)), false) => giver,
+            (Outcome::Failed(_), true) if ledger.takes_rounds() => {
+                return !self.offer.state.is_stranded && self.offer.rounds >= ledger.len();
+            }
             _ => return false,
         };
         if self.source.is_mirror || self.source.epoch != giver.epoch {
@@ -179,6 +193,9 @@ impl Import {
         let JobOffer { rounds, digest, ref state, .. } = self.offer;
         // Round 0 has no answer.
         if rounds < 2 || ledger.is_forgotten() || self.continues(ledger) {
+            return false;
+        }
+        if state.is_stranded && rounds <= ledger.len() {
             return false;
         }
         if state.outcome.has_ended() {
@@ -254,5 +271,61 @@ impl Import {
         let recovered = may_have_gone_further.then(|| recovered_with(cx, *rounds)).or(state.recovered);
         // Each history has a clock of its own, so the job's lifetime starts again.
         State { outcome, recovered, ended_at: None, ..state.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seamline_model::{Decision, InputError};
+
+    use super::*;
+    use crate::api::{Config, Mode, Outline, Profile};
+    use crate::job::ledger::SavedRound;
+    use crate::job::plan::Plan;
+
+    const JOB: JobId = JobId(7);
+
+    fn ledger(cx: &Context, rounds: Round, is_done: bool) -> Ledger {
+        let (key, claim, title, description, spec, blobs) = Default::default();
+        let outline = Outline { tiles: 1, lag: 1, needs: Default::default(), sample: None };
+        let (shards, window, output, voids) = Default::default();
+        let submission =
+            Submission { key, claim, title, description, spec, outline, blobs, shards, window, output, voids };
+        let plan = Plan::new(&submission, &cx.config, &[&cx.config.profile]);
+        let mut ledger = Ledger::new(JOB);
+        ledger.apply(&Delta { job: JOB, parts: vec![Part::Header(Header::new(submission, plan, cx.now).into())] });
+        for round in 0..rounds {
+            let ending = (is_done && round + 1 == rounds).then(String::new);
+            let decision = Decision { ending, ..Decision::default() };
+            ledger.push(Arc::new(SavedRound { decision, digest: round.into(), elapsed: cx.now, wire_bytes: 0 }));
+        }
+        if !is_done {
+            let failed = Outcome::Failed(InputError::Invalid("its engine is gone".into()));
+            ledger.update(|state| (state.outcome, state.is_stranded) = (failed, true));
+        }
+        ledger
+    }
+
+    #[test]
+    fn a_job_that_was_done_before_an_upgrade_is_done_and_has_no_twin_whichever_records_come_first() {
+        let profile = Profile { threads: 1, memory: 1 << 30, disk: 1 << 30, ..Profile::default() };
+        let mut cx = Context::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1));
+        let (stale, done) = (ledger(&cx, 3, false), ledger(&cx, 6, true));
+        for (order, is_recovering) in
+            [[&stale, &done], [&done, &stale]].into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
+            let (mut jobs, mut mirror) = (Jobs::default(), Ledger::new(JOB));
+            for ledger in order {
+                let (rounds, digest) = (ledger.len(), ledger.last_round().map(|last| last.digest));
+                let (state, delta) = (ledger.state().clone(), ledger.since(&Version::default()));
+                let offer = JobOffer { rounds, digest, state, delta };
+                Import { source: Source::default(), offer, is_recovering }.take(&mut cx, &mut jobs);
+                mirror.apply(&jobs[JOB].draft.since(&mirror.version()));
+            }
+            assert_eq!(jobs.ids(|_| true), [JOB]);
+            for copy in [&jobs[JOB].draft, &mirror] {
+                assert_eq!((copy.len(), &copy.state().outcome), (6, &Outcome::Done));
+            }
+        }
     }
 }

@@ -10,7 +10,7 @@ use super::nodes::Nodes;
 
 /// The number that the cluster should go by, given the one that it has gone by so far.
 pub fn due(nodes: &Nodes, so_far: Option<u32>) -> Option<u32> {
-    let numbers: BTreeSet<u32> = nodes.up.values().map(|peer| peer.replicas).collect();
+    let numbers: BTreeSet<u32> = nodes.core().map(|(_, peer)| peer.replicas).collect();
     if numbers.iter().all(|&number| Some(number) == so_far) {
         return so_far;
     }

@@ -20,7 +20,7 @@ use crate::job::plan::ShardId;
 use crate::job::result::{ShardSet, report_key, rescued_reports, shards_with_reports};
 use crate::runtime::context::Context;
 use crate::runtime::driver::{EtcdOp, EtcdReply};
-use crate::transport::message::{Message, ReportsRequest};
+use crate::transport::message::{Absent, Message, ReportsRequest};
 
 /// One transaction takes no further report once it has so many, or so many bytes of them.
 const REPORTS_PER_COMMIT: usize = 64;
@@ -33,6 +33,8 @@ pub struct ReportRestorer {
     last_turn: Option<JobId>,
     /// For each archived job that has been looked at, whether etcd has every report.
     is_complete: BTreeMap<JobId, bool>,
+    /// The results that the store has lost for good.
+    lost: BTreeSet<ShardId>,
     current: Option<Restoration>,
 }
 
@@ -48,8 +50,8 @@ enum Step {
     /// The operation with this number is reading the job's last report from etcd.
     Checking(u64),
     ChoosingSource,
-    /// A node has been asked for the next reports, under this number.
-    Reading(u64),
+    /// A node has been asked for the next reports, under this number and from this result.
+    Reading(u64, ShardId),
     /// The next reports, of which the first few may be in the transaction that is out.
     Writing {
         reports: VecDeque<Bytes>,
@@ -67,6 +69,7 @@ impl ReportRestorer {
 
     pub fn forget(&mut self, job: JobId) {
         self.is_complete.remove(&job);
+        self.lost.retain(|of| of.run.job != job);
     }
 
     /// Takes the present job a step further, or begins with the next.
@@ -114,16 +117,16 @@ impl ReportRestorer {
         match it.step {
             Step::ChoosingSource => {
                 self.is_complete.insert(it.job, false);
-                let sources = sources(nodes, &jobs[it.job].committed);
+                let sources = sources(nodes, &jobs[it.job].committed, &self.lost);
                 let id = cx.new_nonce();
                 // With no source the job leaves the queue. It is noticed again when a node reports one of its results.
                 let (source, of) = sources[(id as usize).checked_rem(sources.len())?];
                 cx.log(format!("job {}: restoring its reports from {source}", it.job));
                 cx.send(source, Message::WantReports(ReportsRequest { id, of, after: it.restored }));
-                it.step = Step::Reading(id);
+                it.step = Step::Reading(id, of);
                 it.step_began = cx.now;
             }
-            Step::Checking(_) | Step::Reading(_) if cx.since(it.step_began) > cx.config.failure_timeout => {
+            Step::Checking(_) | Step::Reading(..) if cx.since(it.step_began) > cx.config.failure_timeout => {
                 self.notice(cx, it.job);
                 return None;
             }
@@ -145,19 +148,24 @@ impl ReportRestorer {
     }
 
     /// Takes some reports, if they are those that we asked for.
-    pub fn take(&mut self, id: u64, reports: &[Bytes]) {
-        if let Some(it) = &mut self.current
-            && matches!(it.step, Step::Reading(request) if request == id)
-            && !reports.is_empty()
-        {
-            it.step = Step::Writing { reports: reports.iter().cloned().collect(), in_flight: 0 };
+    pub fn take(&mut self, id: u64, answer: &Result<Vec<Bytes>, Absent>) {
+        let Some(it) = &mut self.current else { return };
+        match (&it.step, answer) {
+            (&Step::Reading(request, _), Ok(reports)) if request == id && !reports.is_empty() => {
+                it.step = Step::Writing { reports: reports.iter().cloned().collect(), in_flight: 0 };
+            }
+            (&Step::Reading(request, of), Err(Absent::Lost)) if request == id => {
+                self.lost.insert(of);
+                it.step = Step::ChoosingSource;
+            }
+            _ => {}
         }
     }
 
     /// Whether etcd is known to lack some of a job's reports, and no node that is up has them.
     pub fn lacks_reports(&self, cx: &Context, nodes: &Nodes, ledger: &Ledger) -> bool {
         let etcd_lacks_some = cx.config.is_alone() || self.is_complete.get(&ledger.job) == Some(&false);
-        etcd_lacks_some && sources(nodes, ledger).is_empty()
+        etcd_lacks_some && sources(nodes, ledger, &self.lost).is_empty()
     }
 
     pub fn has_reports_to_commit(&self) -> bool {
@@ -198,10 +206,14 @@ impl ReportRestorer {
 }
 
 /// The nodes that are up and have an archived job's reports, each with the name of a result that holds them.
-fn sources<'a>(nodes: &'a Nodes, ledger: &Ledger) -> Vec<(&'a Address, ShardId)> {
+fn sources<'a>(nodes: &'a Nodes, ledger: &Ledger, lost: &BTreeSet<ShardId>) -> Vec<(&'a Address, ShardId)> {
     let shards = ledger.header.as_ref().map_or(0, |header| header.plan.shards);
     let results = shards_with_reports(shards).map(|shard| ledger.run_with_results().shard(shard));
     let mut sources = Vec::new();
+    if ledger.header.as_ref().is_some_and(|header| header.plan.store.is_some()) {
+        let stored = results.clone().filter(|of| !lost.contains(of));
+        sources.extend(stored.filter_map(|of| Some((nodes.view().reader(of, 0)?, of))));
+    }
     for of in results.chain([rescued_reports(ledger)]) {
         let holders = nodes.up.iter().filter(|(_, peer)| peer.holds_result(of));
         sources.extend(holders.map(|(&place, _)| (nodes.address(place), of)));

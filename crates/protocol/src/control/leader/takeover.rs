@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::jobs::Jobs;
+use super::jobs::{Jobs, Rewind};
 use super::nodes::Nodes;
 use super::sessions::mark_down;
 use crate::api::Address;
@@ -15,27 +15,25 @@ use crate::runtime::world::{Clocks, World};
 pub struct Takeover {
     /// When the leadership was won, and later when etcd had been read.
     pub began: Duration,
-    /// How many nodes to wait for, if that is known.
+    /// How many core nodes to wait for, if that is known.
     expected: Option<usize>,
     /// The last leader, which is not waited for.
     predecessor: Address,
-    clocks: Clocks,
+    pub clocks: Clocks,
 }
 
-/// How many nodes a new leader should hear from, if anything says so.
+/// How many core nodes a new leader should hear from, if anything says so.
 fn expected_nodes(cx: &Context, last: &Leadership, view: &View) -> Option<usize> {
     if cx.config.is_alone() {
         return Some(1);
     }
     // The last leader is known to be silent.
     let is_awaited = |address| address != &last.address || address == cx.address();
-    let awaited = view.members.iter().filter(|member| member.up && is_awaited(&member.profile.address)).count();
+    let core = view.members.iter().filter(|member| member.profile.role.is_core());
+    let awaited = core.filter(|member| member.up && is_awaited(&member.profile.address)).count();
+    let counted = last.nodes.saturating_sub(last.workers) as usize;
     // Our view may date from a time when we were cut off, so it can only add to what etcd says.
-    let nodes = if view.members.is_empty() {
-        last.nodes as usize
-    } else {
-        awaited.max((last.nodes as usize).saturating_sub(1))
-    };
+    let nodes = if view.members.is_empty() { counted } else { awaited.max(counted.saturating_sub(1)) };
     (nodes > 0).then_some(nodes)
 }
 
@@ -61,7 +59,7 @@ impl Takeover {
         }
     }
 
-    /// A node that the last leader counted on has died.
+    /// A core node that the last leader counted on has died.
     pub fn do_not_wait_for(&mut self, address: &Address) {
         if let Some(expected) = self.expected.as_mut().filter(|_| *address != self.predecessor) {
             *expected = expected.saturating_sub(1).max(1);
@@ -69,14 +67,21 @@ impl Takeover {
     }
 
     /// Whether enough nodes have shown what they have. To lead sooner would be safe, but would take
-    /// the copies of those that are late for lost.
+    /// the copies of those that are late for lost, and move the work of late workers.
     pub fn has_gathered(&self, cx: &Context, nodes: &Nodes, jobs: &Jobs) -> bool {
         let (view, up) = (&nodes.board.view, &nodes.up);
         let mut absent = (0..).zip(&view.members).filter(|(place, member)| member.up && !up.contains_key(place));
-        let is_only_the_last_leader = absent.all(|(_, member)| member.profile.address == self.predecessor);
-        let all_came = self.expected.is_some_and(|expected| up.len() >= expected) && is_only_the_last_leader;
+        // Workers hold no copies, and among many there is always one that has just vanished.
+        let lull = cx.since(nodes.absence().last_turnover.max(self.began));
+        let have_workers_come = up.len() * 2 > view.members.iter().filter(|member| member.up).count()
+            && lull >= if up.len() > CROWD { 2 * cx.config.heartbeat } else { cx.config.heartbeat / 2 };
+        let is_none_awaited = absent.all(|(_, member)| {
+            member.profile.address == self.predecessor || (have_workers_come && !member.profile.role.is_core())
+        });
+        let core = nodes.core().count();
+        let all_came = self.expected.is_some_and(|expected| core >= expected) && is_none_awaited;
         let most_came = match self.expected {
-            Some(expected) => up.len() * 2 > expected,
+            Some(expected) => core * 2 > expected,
             None => nodes.machines() >= cx.config.replicas(),
         };
         let is_new_cluster = jobs.iter().next().is_none() && self.expected.is_none();
@@ -113,13 +118,11 @@ pub fn resume(cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
     for id in jobs.ids(|_| true) {
         let folded = jobs.copies(jobs[id].draft.run()).map_or(0, |copies| copies.most_folded());
         let Some(job) = jobs.edit(id) else { continue };
-        // How far the last leader had come in deciding the rounds again is not known for sure.
-        let is_half_decided = job.draft.is_rewound() && job.draft.drops_decisions();
-        // Damage may leave a process alone with less of a ledger than its logs are folded for, and then nothing joins the two.
         let has_results = nodes.up.values().any(|peer| peer.results.contains_key(&job.draft.run()));
-        let is_short = !job.draft.has_ended() && (folded > job.draft.len() || has_results);
-        if is_half_decided || is_short {
-            job.draft.rewind();
+        if job.draft.is_rewound() && job.draft.drops_decisions() {
+            job.rewind(cx, Rewind::HalfDecided);
+        } else if !job.draft.has_ended() && (folded > job.draft.len() || has_results) {
+            job.rewind(cx, Rewind::LedgerBehindLogs);
         }
     }
 }

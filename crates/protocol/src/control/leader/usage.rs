@@ -5,17 +5,20 @@ use std::time::Duration;
 use super::jobs::Jobs;
 use super::nodes::Nodes;
 use super::scheduler::Pool;
-use crate::api::Usage;
+use crate::api::{JobState, Usage};
+use crate::job::plan::{job_memory, usual_time};
 use crate::runtime::context::Context;
 
 /// A node straggles if its work takes this many times as long as the median node's, and a heartbeat more.
 const STRAGGLING: f64 = 1.5;
 
+/// A further thread is of use if it would have this much to do. A machine takes about as long to start.
+const WORK_PER_THREAD: Duration = Duration::from_secs(60);
+
 pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
     let (pool, view) = (Pool::of(nodes, jobs), &nodes.board.view);
     let mut copies = vec![0; view.members.len()];
-    let slots = view.jobs.values().flat_map(|job| &job.slots);
-    slots.flat_map(|slot| &slot.replicas).for_each(|&replica| copies[replica as usize] += 1);
+    view.jobs.values().flat_map(|job| &job.replicas).flatten().for_each(|&replica| copies[replica as usize] += 1);
     for (&place, peer) in &nodes.up {
         let archived = peer.results.iter().filter(|(run, _)| view.run(**run).is_none());
         copies[place as usize] += archived.map(|(_, shards)| shards.len()).sum::<u64>();
@@ -31,7 +34,7 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
             disk: peer.disk_used,
             // Until a round has been timed, what is left of it is the best guess.
             pace: peer.loads.values().map(|load| load.pace.max(load.backlog)).sum(),
-            is_straggling: nodes.stutters(place) || cx.since(peer.last_heard) > 2 * cx.config.heartbeat,
+            is_straggling: nodes.stutters(place) || nodes.overdue(cx, place) > cx.config.heartbeat,
         }
     });
     let mut usage: Vec<Usage> = usage.collect();
@@ -43,4 +46,31 @@ pub fn usage(cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Usage> {
         node.is_straggling |= node.pace > limit;
     }
     usage
+}
+
+/// How many workers the unfinished jobs could use, if each is like the median one that is up.
+///
+/// That is enough to hold every job in memory, and to do the work in sight within [`WORK_PER_THREAD`]. No job can use more
+/// threads than it has tiles.
+pub fn workers_wanted(nodes: &Nodes, jobs: &Jobs) -> u32 {
+    let mut profiles = nodes.profiles();
+    if profiles.iter().any(|node| !node.role.is_core()) {
+        profiles.retain(|node| !node.role.is_core());
+    }
+    profiles.sort_by_key(|node| (node.threads, node.memory));
+    let Some(worker) = profiles.get(profiles.len() / 2) else { return 0 };
+    let (mut for_time, mut for_memory) = (0.0, 0.0);
+    for (_, job) in jobs.iter().filter(|(_, job)| !job.committed.has_ended()) {
+        let Some(plan) = job.plan() else { continue };
+        let loads =
+            || nodes.up.iter().filter_map(|(&place, peer)| Some((place, peer.loads.get(&job.committed.run())?)));
+        let measured =
+            loads().map(|(place, load)| load.work.max(load.pace * nodes.profile(place).threads * plan.window));
+        let is_measured = job.state == JobState::Running && job.frontier > 0;
+        let work = if is_measured { measured.sum() } else { usual_time(&plan.outline, &[]) };
+        let threads = work.div_duration_f64(WORK_PER_THREAD).clamp(1.0, plan.outline.tiles.into());
+        for_time += threads / f64::from(worker.threads.max(1));
+        for_memory += f64::from(plan.shards) / plan.shards_in(job_memory(worker.memory)).max(1) as f64;
+    }
+    f64::max(for_time, for_memory).ceil() as u32
 }

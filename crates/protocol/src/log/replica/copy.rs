@@ -1,10 +1,11 @@
-//! What one node has on disk of one shard's log.
+//! What one node has on disk of one shard's log, or what the index has of it in the store.
 
 use std::collections::BTreeMap;
 
 use seamline_model::Round;
 
 use crate::job::entry::{Head, Kind};
+use crate::job::objects::Span;
 use crate::job::plan::{Plan, ShardId};
 use crate::job::view::Standing;
 use crate::runtime::storage::{Form, Key};
@@ -41,10 +42,27 @@ impl CopyState {
     }
 }
 
-#[derive(Default)]
-pub struct LogCopy {
-    /// Heads and lengths. Only the first can be a folded entry.
-    entries: BTreeMap<Round, (Head, u64)>,
+/// What a copy knows of an entry beside its head.
+pub trait Length {
+    fn length(&self) -> u64;
+}
+
+impl Length for u64 {
+    fn length(&self) -> u64 {
+        *self
+    }
+}
+
+impl Length for Option<Span> {
+    fn length(&self) -> u64 {
+        self.map_or(0, |span| span.length)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct LogCopy<L = u64> {
+    /// Heads, and lengths or places. Only the first can be a folded entry.
+    entries: BTreeMap<Round, (Head, L)>,
     /// The first round that is missing. `folded() <= next`.
     pub next: Round,
     /// The first round whose mark the leader may not have from us, if it has any.
@@ -61,14 +79,28 @@ pub fn key(of: ShardId, head: &Head) -> Key {
     }
 }
 
-impl LogCopy {
-    /// Adds an entry, and gives the keys that it makes unwanted.
-    pub fn insert(&mut self, of: ShardId, head: Head, bytes: u64) -> Vec<Key> {
-        let is_of_use = match (self.state(), CopyState::of(&head)) {
+impl<L: Length> LogCopy<L> {
+    fn has_room_for(&self, head: &Head) -> bool {
+        match (self.state(), CopyState::of(head)) {
             (CopyState::Unfolded | CopyState::Folded(_), CopyState::Unfolded) => head.round >= self.folded(),
             (state, next) => state.may_become(next),
-        };
-        if !is_of_use {
+        }
+    }
+
+    /// Whether an entry would add anything.
+    pub fn lacks(&self, head: &Head) -> bool {
+        let is_new = head.round >= self.next && self.entries.get(&head.round).is_none_or(|(known, _)| known != head);
+        self.has_room_for(head) && (head.kind.is_folded() || is_new)
+    }
+
+    /// All its entries, also those beyond a hole.
+    pub fn entries(&self) -> impl Iterator<Item = &(Head, L)> {
+        self.entries.values()
+    }
+
+    /// Adds an entry, and gives the keys that it makes unwanted.
+    pub fn insert(&mut self, of: ShardId, head: Head, bytes: L) -> Vec<Key> {
+        if !self.has_room_for(&head) {
             return vec![key(of, &head)];
         }
         let mut unwanted = Vec::new();
@@ -108,11 +140,6 @@ impl LogCopy {
         next.parent != last.mark.digest
     }
 
-    /// Whether the shard was asleep when the copy last heard of it.
-    pub fn is_asleep(&self) -> bool {
-        self.last_before(self.next).is_some_and(|last| last.kind == Kind::Quiet)
-    }
-
     pub fn state(&self) -> CopyState {
         self.entries.values().next().map_or(CopyState::Unfolded, |(first, _)| CopyState::of(first))
     }
@@ -126,7 +153,7 @@ impl LogCopy {
     }
 
     /// The unbroken log from a round on, beginning with the base if that round is in it.
-    pub fn log(&self, from: Round) -> impl Iterator<Item = &(Head, u64)> {
+    pub fn log(&self, from: Round) -> impl Iterator<Item = &(Head, L)> {
         self.entries.range(from.min(self.next)..self.next).map(|(_, entry)| entry)
     }
 
@@ -166,7 +193,7 @@ impl LogCopy {
         let mut bytes = 0;
         let mut point = None;
         for (rounds, (head, length)) in (1..).zip(self.log(self.folded())) {
-            bytes += length;
+            bytes += length.length();
             let is_long = bytes >= plan.log_bytes() || rounds >= 2 * plan.replay_rounds;
             if is_long && head.kind == Kind::Snapshot && head.round < standing.foldable {
                 point = Some((head.round, Kind::Base));
@@ -192,7 +219,8 @@ impl LogCopy {
             }
             last = Some(&head.mark);
         }
-        CopyReport { of, folded: self.folded(), next: self.next, from, marks, forked: self.is_forked() }
+        let bytes = self.entries.values().map(|(_, length)| length.length()).sum();
+        CopyReport { of, folded: self.folded(), next: self.next, bytes, from, marks, forked: self.is_forked() }
     }
 }
 
@@ -223,7 +251,7 @@ mod tests {
     fn a_sleep_leaves_no_entry_behind_in_whatever_order_they_come() {
         let heads = heads();
         for order in [[0, 1, 2, 3], [3, 2, 1, 0], [0, 3, 1, 2], [2, 0, 1, 3]] {
-            let mut copy = LogCopy::default();
+            let mut copy = LogCopy::<u64>::default();
             let mut unwanted: Vec<Key> = order.iter().flat_map(|&at| copy.insert(OF, heads[at].clone(), 1)).collect();
             unwanted.sort();
             assert_eq!(unwanted, [key(OF, &heads[1]), key(OF, &heads[2])]);
@@ -233,7 +261,7 @@ mod tests {
 
     #[test]
     fn a_round_in_a_gap_has_the_mark_of_the_entry_before_and_is_lost_with_the_entry_after() {
-        let mut copy = LogCopy::default();
+        let mut copy = LogCopy::<u64>::default();
         for head in heads() {
             copy.insert(OF, head, 1);
         }
@@ -245,7 +273,7 @@ mod tests {
 
     #[test]
     fn a_sleep_that_another_run_worked_through_is_a_fork() {
-        let mut copy = LogCopy::default();
+        let mut copy = LogCopy::<u64>::default();
         for head in [head(Kind::Plain, 0, 0, 0, 1), head(Kind::Plain, 1, 2, 1, 5), head(Kind::Quiet, 1, 7, 1, 1)] {
             copy.insert(OF, head, 1);
         }

@@ -2,13 +2,15 @@
 //!
 //! On the commit path, [`Replica::take`] queues an entry for the disk, and [`Replica::durable`] adds it to the node's
 //! copy once it is there. [`Replica::report`] then makes what the leader is told. Entries may come in any order and
-//! from any node, but a copy counts only as far as it reaches without a hole. A replica that lacks a round asks for it.
+//! from any node, but a copy counts only as far as it reaches without a hole. A replica asks for a round only
+//! when it knows that it has missed one: the round is saved, or its runner has [offered](super::outbox) it.
 
 mod copy;
 mod results;
 mod serve;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,6 +18,7 @@ pub use copy::{CopyState, LogCopy, key};
 pub use results::Results;
 use seamline_model::Round;
 use serve::Purpose;
+pub use serve::{make_result, send_borders, send_outputs, send_reports};
 
 use crate::api::{Address, JobId};
 use crate::job::entry::{Entry, Head, Kind};
@@ -25,7 +28,7 @@ use crate::job::result::{RESCUED_SHARD, ShardSet};
 use crate::runtime::context::{Context, Retry};
 use crate::runtime::storage::{Form, Key, Storage};
 use crate::runtime::world::World;
-use crate::transport::message::{CopyReport, LogAnswer, LogRequest, Message, Role};
+use crate::transport::message::{CopyReport, LogAnswer, LogRequest, Message, Offered, Reach, Role};
 
 /// A shard whose log this node has to keep up with.
 #[derive(Default)]
@@ -35,11 +38,21 @@ struct Duty {
     last_taken: Option<Round>,
 }
 
+/// The end of a log that a node has lately said that it has.
+struct Offer {
+    source: Address,
+    rounds: Range<Round>,
+    made: Duration,
+}
+
 #[derive(Default)]
 pub struct Replica {
     copies: BTreeMap<ShardId, LogCopy>,
     /// The shards of which this node is a replica, according to the leader's view, and whose logs may still grow.
     duties: BTreeMap<ShardId, Duty>,
+    offers: BTreeMap<ShardId, Offer>,
+    /// The copies that may lack a round which is saved or on offer.
+    behind: BTreeSet<ShardId>,
     /// Copies of which the leader has to be told.
     pub changed: BTreeSet<ShardId>,
     /// Copies that may have become foldable.
@@ -99,10 +112,11 @@ impl Replica {
             let entry = |of, round, form| Key::Entry { of, round, form };
             storage.remove_all(entry(first, 0, Form::Single), entry(last, Round::MAX, Form::Base));
         }
-        let is_mine = |id: ShardId| has_logs && world.view.slot(id).is_some_and(|slot| world.is_replica(slot));
+        let is_mine = |id: ShardId| has_logs && world.is_replica(id);
         self.duties.retain(|&id, _| id.run.job != job || is_mine(id));
-        let slots = if has_logs { world.view.slots(run) } else { &[] };
-        for id in (0..).zip(slots).filter(|(_, slot)| world.is_replica(slot)).map(|(shard, _)| run.shard(shard)) {
+        storage.forget_refused(job, |of| !is_mine(of));
+        let shards = world.view.run(run).map_or(0, |view| view.replicas.len() as Shard);
+        for id in (0..shards).map(|shard| run.shard(shard)).filter(|&id| is_mine(id)) {
             self.duties.entry(id).or_default();
             self.ask(cx, world, storage, id);
         }
@@ -119,7 +133,7 @@ impl Replica {
         if self.copies.contains_key(&of) && !self.results.holds(of) {
             self.discard_log(storage, of);
             // The duty ended if the log was whole. If the shard is marked as lost already, no new view will renew it.
-            if world.view.slot(of).is_some_and(|slot| world.is_replica(slot)) {
+            if world.is_replica(of) {
                 self.duties.entry(of).or_default();
             }
         }
@@ -130,6 +144,7 @@ impl Replica {
         storage.remove_all(first, Key::Entry { of, round: Round::MAX, form: Form::Base });
         self.copies.remove(&of);
         self.changed.insert(of);
+        self.behind.insert(of);
     }
 
     /// The first round that is neither on disk nor on its way there.
@@ -142,31 +157,42 @@ impl Replica {
         self.reach(of).max(last_taken.map_or(0, |round| round.saturating_add(1)))
     }
 
-    /// Asks for the first missing round, if it is time. The runner is asked for a round that is not saved yet, and the
-    /// other replicas for one that is.
+    /// Takes note of the rounds that a node has of a shard, and says how far the copy here reaches.
+    pub fn note_offer(
+        &mut self,
+        cx: &Context,
+        storage: &Storage,
+        source: &Address,
+        run: RunId,
+        offered: Offered,
+    ) -> Reach {
+        let of = run.shard(offered.shard);
+        if offered.end > self.reach(of) {
+            self.offers.insert(of, Offer { source: source.clone(), rounds: offered.first..offered.end, made: cx.now });
+            self.behind.insert(of);
+        }
+        Reach { durable: self.reach(of), taken: self.wanted(storage, of) }
+    }
+
+    /// Asks for the first missing round, if it is known to exist and it is time.
     fn ask(&mut self, cx: &mut Context, world: &World, storage: &Storage, of: ShardId) {
-        if !self.duties.get(&of).is_some_and(|duty| duty.retry.is_due(cx)) || storage.error().is_some() {
-            return;
-        }
-        let from = self.wanted(storage, of);
-        let Some(slot) = world.view.slot(of) else { return };
-        if world.end(of.run.job).is_some_and(|end| self.reach(of) >= end) {
+        let (reach, from, frontier) = (self.reach(of), self.wanted(storage, of), world.view.frontier(of.run));
+        if world.end(of.run.job).is_some_and(|end| reach >= end) {
             self.duties.remove(&of);
+        }
+        let offer = self.offers.get(&of);
+        let end = offer.map_or(frontier, |offer| offer.rounds.end.max(frontier));
+        let Some(duty) = self.duties.get_mut(&of).filter(|_| reach < end) else { return };
+        self.behind.insert(of);
+        if from >= end || !duty.retry.is_due(cx) || storage.error().is_some() || !has_room(cx, world, storage, of, from)
+        {
             return;
         }
-        let frontier = world.view.frontier(of.run);
-        // A runner says nothing of a sleeping shard until the frontier comes near.
-        if from > frontier && self.copies.get(&of).is_some_and(LogCopy::is_asleep) {
-            return self.duties.entry(of).or_default().retry.rest(cx);
-        }
-        if !has_room(cx, world, storage, of, from) {
-            return;
-        }
-        let unsaved = from >= frontier;
-        let runner = world.view.runner(of).map(|runner| &runner.profile.address).filter(|_| unsaved || slot.lost);
+        let offerer = offer.filter(|offer| offer.rounds.contains(&from)).map(|offer| &offer.source);
         let others = world.view.replicas(of, cx.address()).into_iter().filter(|&other| other != cx.address());
-        let sources: Vec<&Address> = runner.into_iter().chain(others.filter(|_| !unsaved)).collect();
-        if let Some(source) = self.duties.get_mut(&of).and_then(|duty| duty.retry.source(cx, &sources)) {
+        let sources: Vec<&Address> =
+            offerer.into_iter().chain(others.filter(|_| from < frontier || offerer.is_none())).collect();
+        if let Some(source) = duty.retry.source(cx, &sources) {
             cx.send(&source, Message::WantLog(LogRequest { of, from, asker: Role::Replica }));
         }
     }
@@ -276,13 +302,13 @@ impl Replica {
         if self.copies.get_mut(&of).is_some_and(|copy| copy.lose(of, key)) {
             self.changed.insert(of);
             self.duties.entry(of).or_default().retry.hurry();
+            self.behind.insert(of);
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, world: &World, storage: &mut Storage) {
-        let due: Vec<ShardId> =
-            self.duties.iter().filter(|(_, duty)| duty.retry.is_due(cx)).map(|(id, _)| *id).collect();
-        for id in due {
+        self.offers.retain(|_, offer| cx.since(offer.made) < 2 * cx.config.failure_timeout);
+        for id in std::mem::take(&mut self.behind) {
             self.ask(cx, world, storage, id);
         }
         if cx.now >= self.next_review {

@@ -147,23 +147,17 @@ impl Replica {
         let (Some(purpose), Some(log)) = (self.reads.remove(&id), log) else { return };
         match purpose {
             Purpose::Log(to, request, more) => cx.send_log(&to, LogAnswer { request, entries: log, more }),
-            Purpose::Borders(to, seam, last) => {
-                let Some((plan, mut sent)) = world.plan(seam.of.run.job).zip(entry::sent_borders(&log)) else { return };
-                for round in seam.round..=last {
-                    let mut borders = sent.remove(&round).unwrap_or_default();
-                    borders.retain(|border| plan.shard_of(border.to) == seam.to);
-                    cx.send(&to, Message::Borders(SeamRound { round, ..seam }, borders));
-                }
+            Purpose::Borders(to, seam, last) => send_borders(cx, world, &to, seam, last, &log),
+            Purpose::Outputs(to, request) => {
+                send_outputs(cx, &to, &request, entry::outputs(&log, request.round).as_ref())
             }
-            Purpose::Outputs(to, request) => send_outputs(cx, &to, &request, entry::outputs(&log, request.round)),
             Purpose::OutputsOfResult(to, request) => {
                 let Some(result) = self.open_result(cx, storage, request.of, &log[0]) else { return };
-                send_outputs(cx, &to, &request, (result.best_round == request.round).then_some(result.outputs));
+                send_outputs(cx, &to, &request, (result.best_round == request.round).then_some(&result.outputs));
             }
-            Purpose::Reports(to, ReportsRequest { id, of, after }) => {
-                let Some(result) = self.open_result(cx, storage, of, &log[0]) else { return };
-                let reports = result.reports.into_iter().skip(after as usize + 1).take(Update::REPORTS_MAX as usize);
-                cx.send(&to, Message::Outputs(id, of.shard, Ok(reports.map(Bytes::from).collect())));
+            Purpose::Reports(to, request) => {
+                let Some(result) = self.open_result(cx, storage, request.of, &log[0]) else { return };
+                send_reports(cx, &to, request, &result);
             }
             Purpose::Result(to, of) => {
                 if self.open_result(cx, storage, of, &log[0]).is_some() {
@@ -179,7 +173,11 @@ impl Replica {
             }
             Purpose::Fold { of, round, best, kind } => {
                 let folded = match kind {
-                    Kind::Results => make_result(world, of, &log, round, best),
+                    Kind::Results => entry::outputs(&log, best).and_then(|outputs| {
+                        Some(
+                            make_result(world, of, best, outputs)?.seal(of, Head { round, ..log.last()?.head.clone() }),
+                        )
+                    }),
                     _ => entry::fold(&log, best),
                 };
                 if let Some(folded) = folded.filter(|_| self.copies.contains_key(&of)) {
@@ -213,14 +211,39 @@ impl Replica {
 }
 
 /// `all` has every tile's output as of the round asked for, unless that round has been folded away.
-fn send_outputs(cx: &mut Context, to: &Address, request: &OutputsRequest, all: Option<BTreeMap<TileId, Bytes>>) {
+pub fn send_outputs(cx: &mut Context, to: &Address, request: &OutputsRequest, all: Option<&BTreeMap<TileId, Bytes>>) {
     let outputs = all.and_then(|all| request.tiles.iter().map(|tile| all.get(tile).cloned()).collect());
     cx.send(to, Message::Outputs(request.id, request.of.shard, outputs.ok_or(Absent::Folded)));
 }
 
-fn make_result(world: &World, of: ShardId, log: &[Entry], round: Round, best_round: Round) -> Option<Entry> {
+pub fn send_reports(
+    cx: &mut Context,
+    to: &Address,
+    ReportsRequest { id, of, after }: ReportsRequest,
+    result: &ShardResult,
+) {
+    let reports = result.reports.iter().skip(after as usize + 1).take(Update::REPORTS_MAX as usize);
+    cx.send(to, Message::Outputs(id, of.shard, Ok(reports.cloned().map(Bytes::from).collect())));
+}
+
+/// Tells a neighbour what an unbroken log says that it was sent, in a few rounds up to the `last`.
+pub fn send_borders(cx: &mut Context, world: &World, to: &Address, seam: SeamRound, last: Round, log: &[Entry]) {
+    let Some((plan, mut sent)) = world.plan(seam.of.run.job).zip(entry::sent_borders(log)) else { return };
+    for round in (seam.round..=last).take(BORDER_ROUNDS_MAX as usize) {
+        let mut borders = sent.remove(&round).unwrap_or_default();
+        borders.retain(|border| plan.shard_of(border.to) == seam.to);
+        cx.send(to, Message::Borders(SeamRound { round, ..seam }, borders));
+    }
+}
+
+/// `None` if the shard is to have the job's reports, and this node lacks some.
+pub fn make_result(
+    world: &World,
+    of: ShardId,
+    best_round: Round,
+    outputs: BTreeMap<TileId, Bytes>,
+) -> Option<ShardResult> {
     let has_reports = shards_with_reports(world.plan(of.run.job)?.shards).any(|shard| shard == of.shard);
     let reports = if has_reports { world.all_reports(of.run)? } else { Vec::new() };
-    let result = ShardResult { best_round, outputs: entry::outputs(log, best_round)?, reports };
-    Some(result.seal(of, Head { round, ..log.last()?.head.clone() }))
+    Some(ShardResult { best_round, outputs, reports })
 }

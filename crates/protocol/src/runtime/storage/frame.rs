@@ -36,7 +36,7 @@ pub struct Frame {
 
 /// The frame that starts at an offset, if it is whole.
 pub fn at(salt: u64, file: &Bytes, offset: usize) -> Option<Frame> {
-    let bytes = file[offset..].starts_with(MARKER).then(|| &file[offset..])?;
+    let bytes = file.get(offset..).filter(|rest| rest.starts_with(MARKER))?;
     if *bytes.get(16..24)? != salt.to_le_bytes() {
         return None;
     }

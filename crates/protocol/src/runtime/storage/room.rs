@@ -15,7 +15,7 @@ use bytes::Bytes;
 
 use super::{Key, Storage};
 use crate::api::JobId;
-use crate::job::plan::SMALL_JOB_PART;
+use crate::job::plan::{SMALL_JOB_PART, ShardId};
 use crate::runtime::context::Context;
 use crate::transport::message::Overflow;
 
@@ -42,6 +42,13 @@ impl Storage {
             self.estimates.remove(&job);
         } else {
             self.estimates.insert(job, bytes);
+        }
+    }
+
+    /// No longer waits for room for the entries of some of a job's shards, since others keep those now.
+    pub fn forget_refused(&mut self, job: JobId, is_meant: impl Fn(ShardId) -> bool) {
+        if let Some(Shortage { entries, .. }) = self.shortages.get_mut(&job).filter(|_| self.held_back.is_empty()) {
+            entries.retain(|key, _| !matches!(*key, Key::Entry { of, .. } if is_meant(of)));
         }
     }
 
@@ -150,7 +157,16 @@ mod tests {
     #[test]
     fn no_copy_is_taken_at_seven_eighths_of_the_disk_and_the_last_ones_are_those_of_small_jobs() {
         let (name, machine, address, engine) = Default::default();
-        let profile = Profile { name, machine, address, engine, threads: 1, memory: 1 << 30, disk: 3200 };
+        let profile = Profile {
+            name,
+            machine,
+            address,
+            engine,
+            threads: 1,
+            memory: 1 << 30,
+            disk: 3200,
+            role: Default::default(),
+        };
         let mut cx = Context::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1));
         let (small, large) = (JobId(1), JobId(2));
         let mut storage = Storage::default();

@@ -52,12 +52,29 @@ pub struct Link {
     pub partial: BTreeMap<u64, Partial>,
 }
 
+/// What the next fragments are cut from.
+enum Source {
+    Message(Message),
+    /// All that is kept of a message that has been withdrawn.
+    LastByte(Bytes),
+}
+
 struct Unfinished {
-    message: Message,
+    source: Source,
+    subject: Subject,
     /// That of the packet with its first fragment.
     number: u64,
     length: usize,
     sent: usize,
+}
+
+impl Unfinished {
+    fn message(&self) -> Option<&Message> {
+        match &self.source {
+            Source::Message(message) => Some(message),
+            Source::LastByte(_) => None,
+        }
+    }
 }
 
 /// A packet with large messages that is not known to have arrived.
@@ -97,14 +114,17 @@ impl Link {
     }
 
     pub fn has_message_of(&self, job: JobId) -> bool {
-        let begun = self.rest.iter().map(|rest| &rest.message);
+        let begun = self.rest.iter().filter_map(Unfinished::message);
         begun.chain(self.large.iter().map(|(message, _)| message)).any(|message| message.job() == Some(job))
     }
 
     /// Takes some large messages out of the queue, and gives their bytes. Of one that has been begun only the last byte
     /// is still sent. To the peer that is a loss of fragments, so it soon drops those that it has.
     pub fn withdraw(&mut self, is_meant: impl Fn(&Message) -> bool) -> usize {
-        if let Some(rest) = self.rest.as_mut().filter(|rest| is_meant(&rest.message)) {
+        if let Some(rest) = &mut self.rest
+            && let Some(message) = rest.message().filter(|message| is_meant(message))
+        {
+            rest.source = Source::LastByte(encode_part(message, rest.length - 1..rest.length));
             rest.sent = rest.length - 1;
         }
         let mut withdrawn = 0;
@@ -144,11 +164,15 @@ impl Link {
                 subjects.push(message.subject());
                 packet.messages.push(message);
             } else {
-                self.rest = Some(Unfinished { message, number: packet.number, length: bytes, sent: 0 });
+                let (subject, source) = (message.subject(), Source::Message(message));
+                self.rest = Some(Unfinished { source, subject, number: packet.number, length: bytes, sent: 0 });
             }
         }
         if let Some(rest) = &mut self.rest {
-            let bytes = encode_part(&rest.message, rest.sent..rest.length.min(rest.sent + room));
+            let bytes = match &rest.source {
+                Source::Message(message) => encode_part(message, rest.sent..rest.length.min(rest.sent + room)),
+                Source::LastByte(byte) => byte.slice(..room.min(1)),
+            };
             let offset = rest.sent;
             rest.sent += bytes.len();
             packed += bytes.len();
@@ -156,7 +180,7 @@ impl Link {
         }
         if let Some(finished) = self.rest.take_if(|rest| rest.sent == rest.length) {
             self.large_bytes -= finished.length;
-            subjects.push(finished.message.subject());
+            subjects.push(finished.subject);
         }
         (packed, subjects)
     }

@@ -17,6 +17,8 @@ pub struct Route {
     /// When a packet last came by the direct way, and when one last went.
     heard_directly: Option<Duration>,
     tried_directly: Duration,
+    /// How many other ways have been drawn.
+    draws: u32,
 }
 
 impl Route {
@@ -50,13 +52,14 @@ impl Route {
     }
 
     /// Takes another way if the present one has had its time.
-    pub fn review(&mut self, now: Duration, timeout: Duration, other: impl FnOnce() -> Option<Address>) {
+    pub fn review(&mut self, now: Duration, timeout: Duration, other: impl FnOnce(u32) -> Option<Address>) {
         let patience = if self.relay.is_some() { timeout / 2 } else { timeout };
         if let Some((_, since)) = &mut self.unanswered
             && now >= *since + patience
         {
             *since = now;
-            self.relay = other();
+            self.draws += 1;
+            self.relay = other(self.draws);
         }
     }
 

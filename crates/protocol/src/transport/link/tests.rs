@@ -9,7 +9,16 @@ const NOW: Duration = Duration::ZERO;
 
 fn links(address: &str, incarnation: u64) -> Links {
     let (name, machine, engine) = Default::default();
-    let profile = Profile { name, machine, address: address.into(), engine, threads: 1, memory: 1 << 30, disk: 0 };
+    let profile = Profile {
+        name,
+        machine,
+        address: address.into(),
+        engine,
+        threads: 1,
+        memory: 1 << 30,
+        disk: 0,
+        role: Default::default(),
+    };
     let links = Links::new(&Config::new(profile, Mode::Cluster { replicas: 3 }, incarnation));
     // As long on the wire as a real identity.
     Links { cluster: crate::codec::hash64(&[]), ..links }
@@ -64,7 +73,7 @@ fn send_through(bytes_per_second: f64, round_trip: Duration, frozen: u8) -> (Dur
         }
         for (from, links) in all.iter_mut().enumerate() {
             if now.as_millis().is_multiple_of(100) {
-                links.tick(now, |_| None);
+                links.tick(now, |_, _| None);
             }
             let mut outputs = VecDeque::<Outgoing>::new();
             links.flush(now, Duration::ZERO, &mut outputs);
@@ -99,9 +108,9 @@ fn a_message_is_sent_again_only_once_it_is_known_to_be_lost() {
     let _lost = packets(&mut a);
     assert_eq!(a.send(NOW, &"b".into(), message.clone()), 0);
 
-    a.tick(Duration::from_secs(1), |_| None);
+    a.tick(Duration::from_secs(1), |_, _| None);
     assert_eq!(deliver(&mut b, packets(&mut a)), []);
-    b.tick(Duration::from_secs(1), |_| None);
+    b.tick(Duration::from_secs(1), |_, _| None);
     deliver(&mut a, packets(&mut b));
     a.send(NOW, &"b".into(), message);
     assert_eq!(deliver(&mut b, packets(&mut a)), [id]);
@@ -142,12 +151,12 @@ fn a_message_that_has_lost_a_fragment_is_soon_dropped() {
                 }
                 number += 1;
             }
-            b.tick(NOW, |_| None);
+            b.tick(NOW, |_, _| None);
             deliver(&mut a, packets(&mut b));
-            a.tick(Duration::from_millis(300), |_| None);
+            a.tick(Duration::from_millis(300), |_, _| None);
         }
         assert!(a.queued_bytes == 0 && b.links.values().any(|link| !link.partial.is_empty()));
-        b.tick(Duration::from_secs(1), |_| None);
+        b.tick(Duration::from_secs(1), |_, _| None);
         assert!(b.links.values().all(|link| link.partial.is_empty()));
     }
 }
@@ -164,12 +173,12 @@ fn a_link_returns_to_the_direct_way_though_its_relay_passes_nothing_on() {
         a.send(now, &"b".into(), message.clone());
         // The trial of the direct way goes with this message, and never with the probe that the tick adds.
         a.flush(now, Duration::ZERO, &mut outputs);
-        a.tick(now, |_| Some("relay".into()));
+        a.tick(now, |_, _| Some("relay".into()));
         a.flush(now, Duration::ZERO, &mut outputs);
         for output in outputs.drain(..).filter(|output| now >= mended_at && &*output.to == "b") {
             arrived.extend(b.receive(now, Packet::decode(output.packet).unwrap()));
         }
-        b.tick(now, |_| None);
+        b.tick(now, |_, _| None);
         b.flush(now, Duration::ZERO, &mut outputs);
         for output in outputs {
             a.receive(now, Packet::decode(output.packet).unwrap());
@@ -189,7 +198,7 @@ fn a_queue_gives_back_the_room_of_a_burst() {
         flight.iter().for_each(|packet| _ = b.receive(NOW, Packet::decode(packet.clone()).unwrap()));
         deliver(&mut a, packets(&mut b));
     }
-    a.tick(NOW, |_| None);
+    a.tick(NOW, |_, _| None);
     assert_eq!(a.links.values().map(|link| link.small.capacity()).max(), Some(16));
 }
 
@@ -210,11 +219,11 @@ fn the_messages_of_a_forgotten_job_are_dropped_at_both_ends_and_no_others() {
     while let flight @ [_, ..] = &packets(&mut a)[..] {
         arrived.extend(flight.iter().flat_map(|packet| b.receive(NOW, Packet::decode(packet.clone()).unwrap())));
         a.give_up_for(NOW, forgotten);
-        b.tick(NOW, |_| None);
+        b.tick(NOW, |_, _| None);
         deliver(&mut a, packets(&mut b));
     }
     assert_eq!(arrived.iter().map(Message::job).collect::<Vec<_>>(), [Some(JobId(2))]);
-    b.tick(Duration::from_secs(1), |_| None);
+    b.tick(Duration::from_secs(1), |_, _| None);
     assert_eq!(a.queued_bytes, 0);
     assert!(a.links.values().chain(b.links.values()).all(Link::is_idle));
 }
@@ -233,7 +242,7 @@ fn a_receiver_drops_its_part_of_a_forgotten_jobs_message_at_once_and_no_other() 
                 arrived.extend(b.receive(NOW, Packet::decode(packet.clone()).unwrap()));
                 b.give_up_for(NOW, forgotten);
             }
-            b.tick(NOW, |_| None);
+            b.tick(NOW, |_, _| None);
             deliver(&mut a, packets(&mut b));
         }
         assert_eq!(arrived.iter().filter_map(Message::job).collect::<Vec<_>>(), expected);
@@ -246,7 +255,7 @@ fn round_trips_after(earlier: Duration) -> usize {
     let (mut a, mut b, mut now) = (links("a", 1), links("b", 2), NOW);
     let pass = |from: &mut Links, to: &mut Links, now: &mut Duration, latency: Duration| {
         let mut outputs = VecDeque::<Outgoing>::new();
-        from.tick(*now, |_| None);
+        from.tick(*now, |_, _| None);
         from.flush(*now, Duration::ZERO, &mut outputs);
         *now += latency;
         outputs.into_iter().flat_map(|output| to.receive(*now, Packet::decode(output.packet).unwrap())).count()
@@ -293,7 +302,7 @@ fn a_message_that_has_lost_its_last_fragment_is_soon_dropped() {
         for packet in packets(&mut a) {
             b.receive(NOW, Packet::decode(packet).unwrap());
         }
-        b.tick(Duration::from_secs(1), |_| None);
+        b.tick(Duration::from_secs(1), |_, _| None);
         assert!(has_partial(&b));
         deliver(&mut a, packets(&mut b));
         flight = packets(&mut a);
@@ -301,9 +310,9 @@ fn a_message_that_has_lost_its_last_fragment_is_soon_dropped() {
     let _lost = flight.pop().expect("the last fragment is on its way");
     assert_eq!(deliver(&mut b, flight), []);
 
-    a.tick(Duration::from_secs(1), |_| None);
+    a.tick(Duration::from_secs(1), |_, _| None);
     assert_eq!(deliver(&mut b, packets(&mut a)), []);
     assert!(has_partial(&b));
-    b.tick(Duration::from_secs(1), |_| None);
+    b.tick(Duration::from_secs(1), |_, _| None);
     assert!(!has_partial(&b));
 }

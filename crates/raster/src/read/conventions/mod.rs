@@ -14,8 +14,9 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::Header;
-use super::doubts::{Doubts, Unplaced};
+use super::doubts::{Doubts, Unplaced, is_percent};
 use crate::Georef;
+use crate::class_names::ClassNames;
 pub use axes::Axes;
 pub use coding::Coding;
 pub(super) use transform::PLACES_OF_PIXELS;
@@ -100,7 +101,9 @@ impl ArrayMetadata {
             may_have_classes_last: self.may_have_classes_last(axes),
             unplaced,
             valid_range: coding.scaled_range(),
-            may_hold_codes: false,
+            may_hold_codes: !self.attributes["flag_meanings"].is_null(),
+            classes: ClassNames::in_attributes(&self.attributes),
+            is_in_percent: self.attributes["units"].as_str().is_some_and(is_percent),
         };
         Ok(Meaning { axes, element, coding, georef, names: self.band_names(axes), doubts })
     }

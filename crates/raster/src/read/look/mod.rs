@@ -4,8 +4,8 @@
 //! sound. journal/refusing-by-look.md has the figures behind each threshold.
 
 mod alpha;
+mod collar;
 mod layout;
-mod mistake;
 mod patches;
 mod sample;
 mod scores;
@@ -13,10 +13,10 @@ mod scores;
 use seamline_model::{InputError, LABELS_MAX, Rect};
 
 use super::Raster;
+use super::mistake::Mistake;
 use super::view::{AlphaBand, Blank, View};
 use alpha::LastBand;
 use layout::StaleRange;
-pub(super) use mistake::Mistake;
 use sample::{Tally, Verdict};
 use scores::{LogitsOfClasses, OneByte, OneLogit, ProbabilitiesOfClasses, UndeclaredNodata};
 
@@ -96,6 +96,9 @@ impl Raster {
         }
         if !is_trusted {
             [last.verdict(), undeclared.verdict(), by_kind.verdict()].into_iter().try_for_each(|it| self.judge(it))?;
+        }
+        if are_logits && !is_trusted {
+            self.judge(collar::of_zeros(&self, &image, window)?)?;
         }
         let is_unsettled = is_called_alpha && !is_trusted && !is_seen_whole && matches!(last.verdict(), Verdict::Open);
         Ok(self.viewed(View { alpha: is_unsettled.then_some(AlphaBand::Unsettled), ..View::default() }))

@@ -156,6 +156,7 @@ impl Tally for ProbabilitiesOfClasses {
 pub(super) struct OneByte {
     is_whole: bool,
     may_hold_codes: bool,
+    is_in_percent: bool,
     /// The pixels with each value.
     counts: [u64; 256],
     patches: Patches,
@@ -166,6 +167,7 @@ impl OneByte {
         OneByte {
             is_whole: header.is_whole,
             may_hold_codes: header.doubts.may_hold_codes,
+            is_in_percent: header.doubts.is_in_percent,
             counts: [0; 256],
             patches: Patches::default(),
         }
@@ -195,6 +197,8 @@ impl Tally for OneByte {
             || (sure > 0 && count(81, 100) >= 16 * PIXELS_MIN);
         if !self.is_whole || count(if self.may_hold_codes { 128 } else { 101 }, 250) > 0 {
             Verdict::Sound
+        } else if self.is_in_percent && count(1, 100) > 0 {
+            Verdict::Mistaken(Mistake::Percent)
         } else if self.patches.are_classes(&self.counts) {
             Verdict::Mistaken(Mistake::LabelsAsProbability)
         } else if piles_up {

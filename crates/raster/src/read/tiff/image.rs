@@ -15,6 +15,7 @@ use tiff_reader::{ByteOrder, TiffFile, filters};
 
 use super::{explain, predictor};
 use crate::read::blocks::{Decoded, Decoder, Layout, Packed};
+use crate::read::stamps::{self, Stamped};
 use crate::rects;
 
 /// The library does not know this compression.
@@ -253,12 +254,41 @@ impl Decoder for TiffImage {
         Ok(self.object.read_all(if self.is_plain() { &ranges } else { &[] })?.into_iter().map(Some).collect())
     }
 
+    fn stamps(&self, of_blocks: bool) -> Result<Option<Vec<Stamped>>, InputError> {
+        const BATCH_BYTES: u64 = 4 << 20;
+        if !of_blocks || self.planes > 1 {
+            return Ok(None);
+        }
+        let mut all =
+            Vec::from_iter(rects::parts(self.layout.extent, self.chunk.0, self.chunk.1).map(|rect| (rect, 0)));
+        let mut stored = Vec::from_iter(self.chunks.iter().zip(&mut all).filter(|(range, _)| !range.is_empty()));
+        stored.sort_by_key(|(range, _)| range.start);
+        for batch in stored.chunk_by_mut(|a, b| a.0.start / BATCH_BYTES == b.0.start / BATCH_BYTES) {
+            let start = batch[0].0.start;
+            let bytes = self.object.read(start..batch.iter().map(|(range, _)| range.end).fold(start, u64::max))?;
+            for (range, (_, stamp)) in batch {
+                *stamp = stamps::hash(&bytes[(range.start - start) as usize..(range.end - start) as usize]);
+            }
+        }
+        Ok(Some(all))
+    }
+
+    fn left_out(&self, rect: Rect) -> Result<Option<&[u8]>, InputError> {
+        let is_left_out =
+            |chunk: Rect| (0..self.planes).all(|plane| self.chunk_at(plane, chunk.top, chunk.left).is_empty());
+        Ok(rects::cells(rect, self.chunk.0, self.chunk.1).all(is_left_out).then_some(&self.fill_value))
+    }
+
     fn decode(&self, rect: Rect, packed: Packed) -> Result<Decoded, InputError> {
         if self.is_plain() {
             return self.decode_plain(rect, packed);
         }
         let bands = self.layout.bands;
         self.decode_by_library(rect).map(|values| Decoded { values, steps: [rect.width * bands, bands, 1] })
+    }
+
+    fn is_by_bands(&self) -> bool {
+        self.layout.bands == 1 || (self.planes > 1 && self.is_plain())
     }
 
     fn in_place(&self, y: u64, x: u64) -> Option<(&dyn Blob, u64)> {

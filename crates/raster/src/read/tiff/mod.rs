@@ -11,9 +11,9 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
 use seamline_model::InputError;
-use seamline_store::{Object, Place};
+use seamline_store::{Lookups, Object, Place};
 use tiff_reader::source::TiffSource;
-use tiff_reader::{Ifd, OpenOptions, TiffError, TiffFile};
+use tiff_reader::{Ifd, OpenOptions, ParseBudgets, TiffError, TiffFile};
 
 use super::scratch::BlockStore;
 use super::{Source, Version, file};
@@ -27,7 +27,9 @@ const PAGE_BYTES: u64 = 32 << 10;
 const BYTES_PER_HEADER_BYTE: u64 = 16;
 
 pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockStore) -> Result<Source, InputError> {
-    let object = Arc::new(place.open()?.ok_or_else(|| Version::missing(place, known))?);
+    let sidecars = [".aux.xml", ".msk", ".MSK"].map(|suffix| place.with_suffix(suffix));
+    let object =
+        Arc::new(Lookups::prefetch_during(&sidecars, || place.open())?.ok_or_else(|| Version::missing(place, known))?);
     let tiff = parse(&object)?;
     check_is_one_page(&tiff, place)?;
     let metadata = {
@@ -58,7 +60,13 @@ fn check_is_one_page(tiff: &TiffFile, place: &Place) -> Result<(), InputError> {
 
 /// The file has at least one image.
 fn parse(object: &Arc<Object>) -> Result<Arc<TiffFile>, InputError> {
-    let options = OpenOptions { block_cache_bytes: 0, ..OpenOptions::default() };
+    // Each read of the header is paid for instead.
+    let parse_budgets = ParseBudgets {
+        max_tag_value_bytes: usize::MAX,
+        max_metadata_value_bytes: usize::MAX,
+        ..ParseBudgets::default()
+    };
+    let options = OpenOptions { block_cache_bytes: 0, parse_budgets, ..OpenOptions::default() };
     let paged = Arc::new(Paged {
         object: object.clone(),
         page: Mutex::default(),
@@ -76,6 +84,33 @@ fn parse(object: &Arc<Object>) -> Result<Arc<TiffFile>, InputError> {
 pub(crate) fn tiff_metadata(place: &Place) -> Result<String, InputError> {
     let tiff = parse(&Arc::new(place.open()?.ok_or_else(|| place.changed())?))?;
     Ok(tiff.ifds()[0].tag(crate::tags::GDAL_METADATA).and_then(|tag| tag.value.as_str()).unwrap_or_default().into())
+}
+
+/// A file, and where each block of each of its levels lies.
+type Levels = (Arc<Object>, Vec<Vec<std::ops::Range<u64>>>);
+
+/// Those of a file whose levels have these extents, unless it is not deflated in squares of this side with this predictor.
+pub(crate) fn deflated_blocks(
+    place: &Place,
+    extents: &[seamline_model::Rect],
+    side: usize,
+    predictor: u16,
+) -> Result<Option<Levels>, InputError> {
+    let object = Arc::new(place.open()?.ok_or_else(|| place.changed())?);
+    let tiff = parse(&object)?;
+    let level = |(number, extent): (usize, &seamline_model::Rect)| {
+        let ifd = tiff.ifds().get(number)?;
+        let sizes = [ifd.height(), ifd.width(), ifd.tile_height()?, ifd.tile_width()?].map(|it| it as usize);
+        let blocks = ifd.tile_offsets()?.into_iter().zip(ifd.tile_byte_counts()?);
+        let blocks = Vec::from_iter(blocks.map(|(start, size)| start..start.saturating_add(size)));
+        let is_such = sizes == [extent.height, extent.width, side, side]
+            && ifd.compression() == tiff_core::Compression::Deflate.to_code()
+            && ifd.raster_layout().ok()?.predictor == predictor
+            && blocks.iter().filter(|it| !it.is_empty()).count()
+                == extent.height.div_ceil(side) * extent.width.div_ceil(side);
+        is_such.then_some(blocks)
+    };
+    Ok(extents.iter().enumerate().map(level).collect::<Option<_>>().map(|levels| (object, levels)))
 }
 
 /// Tells a file that could not be read from one that is wrong.

@@ -6,7 +6,8 @@ use seamline_model::InputError;
 use seamline_store::{Object, Place};
 
 use super::plan::{Alpha, Bands, Demands, Piece, Plan};
-use super::{stream, xml};
+use super::stream;
+use super::xml::{self, not_plain};
 use crate::read::without_links;
 use crate::{Format, Nodata};
 
@@ -66,11 +67,6 @@ impl Reader {
     }
 }
 
-/// The error for a VRT that asks more of us than to lay pixels side by side. GDAL can do whatever it asks.
-pub(super) fn not_plain(vrt: &Place, why: &str) -> InputError {
-    vrt.invalid(format!("{why}, and only plain mosaics can be read; {}", vrt.how_to_convert()))
-}
-
 /// What an outer VRT's piece shows of one of the pieces in the inner VRT's `plan`.
 fn seen_through(inner: &Piece, plan: &Plan, outer: &Piece) -> Result<Option<Piece>, &'static str> {
     let Some(rect) = outer.in_mosaic(inner.rect) else { return Ok(None) };
@@ -92,6 +88,7 @@ fn seen_through(inner: &Piece, plan: &Plan, outer: &Piece) -> Result<Option<Piec
     Ok(Some(Piece {
         place: inner.place.clone(),
         stamp: None,
+        number: 0,
         rect,
         shift: [0, 1].map(|axis| inner.shift[axis] + outer.shift[axis]),
         nodata: nodata.ok_or("it and the VRTs within it have more than three nodata values")?,

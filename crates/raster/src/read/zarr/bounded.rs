@@ -24,6 +24,8 @@ use zarrs::plugin::{ExtensionAliasesV2, ExtensionAliasesV3, ExtensionName, ZarrV
 /// A chunk of strings declares no size. The only ones that we read are the names of classes.
 const TEXT_CHUNK_BYTES_MAX: u64 = 1 << 20;
 
+pub(super) const DAMAGED: &str = "a chunk is damaged, or holds more than the array's metadata says";
+
 /// From compressed bytes to at most so many, or `None`.
 type Decompress = fn(&[u8], usize) -> Option<Vec<u8>>;
 
@@ -78,7 +80,7 @@ impl BytesToBytesCodecTraits for Bounded {
         _: &CodecOptions,
     ) -> Result<ArrayBytesRaw<'a>, CodecError> {
         let values = (self.decompress)(&packed, declared.size().unwrap_or(TEXT_CHUNK_BYTES_MAX) as usize);
-        values.map(Cow::Owned).ok_or_else(|| "a chunk is damaged, or holds more than the array's metadata says".into())
+        values.map(Cow::Owned).ok_or_else(|| DAMAGED.into())
     }
 
     fn encode<'a>(&self, values: ArrayBytesRaw<'a>, options: &CodecOptions) -> Result<ArrayBytesRaw<'a>, CodecError> {

@@ -4,7 +4,7 @@ use seamline_model::InputError;
 use seamline_store::Place;
 use serde_json::Value;
 
-use super::variable::{Json, metadata, read_json};
+use super::json::{Json, metadata, read_json};
 
 /// Each with its metadata: one array, or one for each band as GDAL wrote them before version 3.8. None if there is no store.
 pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Json)>, InputError> {

@@ -9,7 +9,8 @@ use seamline_store::Place;
 use serde_json::json;
 use zarrs::array::ArraySubset;
 
-use super::variable::{Json, Variable, metadata};
+use super::json::{Json, metadata};
+use super::variable::Variable;
 use crate::read::conventions::{ArrayMetadata, Axes, Coordinate, CoordinateValues, PLACES_OF_PIXELS};
 
 /// All that is said about an array, and the memory for that.

@@ -9,6 +9,7 @@
 //! Zemel, Adams and Frey, "Fast exact inference for recursive cardinality models", 2012). A pass changes one member's
 //! message at a time, so the tree keeps every sum that does not depend on it.
 
+use super::super::super::width::Score;
 use std::ops::Range;
 
 use super::weights::{Arithmetic, Problem};
@@ -59,7 +60,7 @@ impl CountTree {
         let least = problem.weight::<A>(members);
         if self.path.is_empty() || self.temperature != problem.temperature {
             let bonus = |strays: usize| {
-                let saved = problem.robust.cap - problem.robust.cost * strays as i64;
+                let saved = problem.robust.cap - problem.robust.cost * strays as Score;
                 A::times(problem.weight::<A>(strays), A::complement(A::from_log(-saved as f64 / problem.temperature)))
             };
             let rows = (0..=problem.robust.strays_below_cap()).flat_map(|strays| vec![bonus(strays); labels]);

@@ -19,12 +19,13 @@ mod weights;
 
 use std::cell::RefCell;
 
-use seamline_model::graph::{Piece, Region, Score, Table};
+use super::super::width::Score;
+use seamline_model::graph::{Piece, Region, Table};
 
 use self::majority::CountTree;
 use self::weights::{Arithmetic, Logarithms, Plain, Problem};
+use super::super::scores::{Heat, is_forbidden, widen};
 use super::{FactorGraph, Kernel};
-use crate::scores::{Heat, is_forbidden};
 
 /// The most work in a pass of [`Method::Majority`], and in a message of the others.
 const MAJORITY_WORK_MAX: u64 = 1 << 31;
@@ -60,7 +61,13 @@ impl Robust {
     /// `None` if the region is of another kind, or no method is affordable.
     pub fn of(piece: &Piece, region: &Region, message_work_max: u64) -> Option<Robust> {
         let Table::Robust { cost, cap } = region.table else { return None };
-        Robust::new(region.scope.len(), piece.sizes(region).max()? as usize, cost, cap, message_work_max)
+        Robust::new(
+            region.scope.len(),
+            piece.sizes(region).max()? as usize,
+            widen(cost, 0),
+            widen(cap, 0),
+            message_work_max,
+        )
     }
 
     fn new(members: usize, labels: usize, cost: Score, cap: Score, message_work_max: u64) -> Option<Robust> {
@@ -164,13 +171,13 @@ impl FactorGraph<'_> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::super::width::FORBIDDEN;
     use proptest::prelude::*;
-    use seamline_model::graph::FORBIDDEN;
 
+    use super::super::super::projection::each_labeling;
+    use super::super::super::scores::add;
     use super::*;
-    use crate::projection::each_labeling;
     use crate::ragged::Ragged;
-    use crate::scores::add;
 
     proptest! {
         /// The plain twin tries every labeling. Messages change between the beliefs, as they do in a pass.
@@ -202,7 +209,8 @@ mod tests {
             for (visit, port) in visits.into_iter().map(|port| port % sizes.len()).enumerate() {
                 let mut terms = vec![Vec::new(); sizes[port] as usize];
                 each_labeling(&sizes, |labels| {
-                    let entry = Table::Robust { cost, cap }.entry(&[], sizes.iter().copied(), labels);
+                    let [cost, cap] = [cost, cap].map(|it| i128::from(it) as i64);
+                    let entry = widen(Table::Robust { cost, cap }.entry(&[], sizes.iter().copied(), labels), 0);
                     let others = (0..sizes.len()).filter(|&other| other != port);
                     let sum = others.fold(entry, |sum, other| add(sum, graph.message(other)[labels[other] as usize]));
                     terms[labels[port] as usize].push(sum);

@@ -1,10 +1,10 @@
 //! The weights that a robust region's sums are made of, as plain floats or as their logarithms.
 
-use seamline_model::graph::Score;
+use super::super::super::width::Score;
 use seamline_model::math::{exp, ln};
 
+use super::super::super::scores::{is_forbidden, max};
 use super::Robust;
-use crate::scores::{is_forbidden, max};
 
 /// A term so many nats below another does not change their sum.
 const REACH: f64 = 40.0;

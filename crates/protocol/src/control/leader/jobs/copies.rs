@@ -13,11 +13,15 @@ use crate::transport::message::CopyReport;
 /// Partial sums are added by blocks of so many shards, so that those asleep cost next to nothing.
 const BLOCK: usize = 64;
 
+/// Stands for the object store where a node's place would. A copy there is durable by itself.
+pub const STORE: Place = Place::MAX;
+
 #[derive(Clone, Copy)]
 pub struct KnownCopy {
     pub place: Place,
     pub folded: Round,
     pub next: Round,
+    pub bytes: u64,
     /// Its replica has told us the marks from this round on.
     from: Round,
 }
@@ -63,6 +67,7 @@ pub struct Copies {
     /// The sum of each block's partial sums, in the round that was last `summed`.
     blocks: Vec<Bytes>,
     summed: Option<Round>,
+    pub have_holders_changed: bool,
 }
 
 impl Copies {
@@ -97,9 +102,10 @@ impl Copies {
         self.shown.entry(place).or_default().insert(report.of.shard);
         let known = &mut self.shards[shard];
         let old = known.copies.extract_if(.., |copy| copy.place == place).next();
+        self.have_holders_changed |= old.is_none_or(|old| report.next < old.next);
         if report.next > 0 {
             let from = old.filter(|old| report.from <= old.next).map_or(report.from, |old| old.from.min(report.from));
-            known.copies.push(KnownCopy { place, folded: report.folded, next: report.next, from });
+            known.copies.push(KnownCopy { place, folded: report.folded, next: report.next, bytes: report.bytes, from });
         }
         let mut disputed = report.forked.then_some(report.next.saturating_sub(1));
         for (round, mark) in &report.marks {

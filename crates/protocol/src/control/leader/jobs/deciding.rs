@@ -10,7 +10,6 @@
 //! A rewound run of such a job needs every directive from round 0 on, so its rounds are decided again. That needs no
 //! agreement, since it can only give the same decisions. But a new leader starts the run over.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,15 +17,30 @@ use seamline_model::{Decision, Program, Round};
 
 use super::copies::Copies;
 use super::job::{Decided, Job};
+use super::loss::Rewind;
 use crate::api::JobState;
 use crate::control::leader::nodes::{Board, Nodes};
 use crate::job::ledger::{DecisionBody, SavedRound};
 use crate::job::view::{Change, View};
 use crate::runtime::context::Context;
 use crate::runtime::decisions::Decisions;
+use crate::runtime::programs::Programs;
 use crate::transport::message::Message;
+use crate::transport::message::Sums;
 
 impl Job {
+    /// Takes a node's total, if it is for a round that may be under way.
+    pub fn add_sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
+        let Some(header) = self.committed.header.as_ref().filter(|header| header.plan.has_sums()) else { return };
+        let is_near = sums.round.checked_sub(self.frontier).is_some_and(|ahead| ahead < header.plan.window);
+        let is_sound = sums.shards.is_sorted_by(|a, b| a < b) && sums.shards.last() < Some(&header.plan.shards);
+        if sums.run == self.committed.run()
+            && let Some(program) = programs.get(cx, sums.run.job, header).filter(|_| is_near && is_sound)
+        {
+            self.totals.add(&*program, sums);
+        }
+    }
+
     /// Moves the frontier of a rewound run through the rounds that are saved already.
     pub fn catch_up(
         &mut self,
@@ -46,7 +60,7 @@ impl Job {
                 if self.committed.is_archived() {
                     board.post(Change::Report(run, decided.decision.report.unwrap_or_default()));
                 }
-            } else if !self.is_durable(cx.config.quorum(), copies, board.view.slots(run), |copy| copy.next > round) {
+            } else if !self.is_durable(cx.config.quorum(), copies, &board.view, |copy| copy.next > round) {
                 return;
             }
             self.frontier = round + 1;
@@ -96,7 +110,7 @@ impl Job {
         round: Round,
     ) -> Option<Decided> {
         let (plan, run) = (self.plan()?, self.committed.run());
-        if !self.is_durable(cx.config.quorum(), copies, view.slots(run), |copy| copy.vouches_for(round)) {
+        if !self.is_durable(cx.config.quorum(), copies, view, |copy| copy.vouches_for(round)) {
             return None;
         }
         let recalled = plan.outline.needs.controller_states(round);
@@ -152,8 +166,7 @@ impl Job {
         if self.fetch_decisions(cx, nodes, decisions) || self.state != JobState::Running {
             self.decisions_lost_since = None;
         } else if nodes.absence().has_lasted(cx, *self.decisions_lost_since.get_or_insert(cx.now)) {
-            cx.log(format!("job {}: every copy of a decision is gone; rewinding to round 0", self.draft.job));
-            self.draft.rewind();
+            self.rewind(cx, Rewind::DecisionLost);
         }
     }
 
@@ -171,16 +184,17 @@ impl Job {
     }
 }
 
-/// Whether as many machines have a body on disk as it takes to save a shard's round.
+/// Whether as many core machines have a body on disk as it takes to save a shard's round.
 fn is_on_disks(cx: &Context, nodes: &Nodes, body: &DecisionBody) -> bool {
-    let holding = nodes.up.iter().filter(|(_, peer)| peer.has_decision(body.run, body.round));
-    let machines: BTreeSet<&String> = holding.map(|(&place, _)| &nodes.profile(place).machine).collect();
-    machines.len() >= cx.config.quorum()
+    nodes.machines_with(|peer| peer.has_decision(body.run, body.round)) >= cx.config.quorum()
 }
 
 /// Sends a body straight to a few nodes that lack it, since the tree has failed to.
 fn send_to_some(cx: &mut Context, nodes: &Nodes, body: &Arc<DecisionBody>) {
-    let lacks = |place: &_| nodes.up[place].disk_error.is_none() && !nodes.up[place].has_decision(body.run, body.round);
+    let lacks = |place: &_| {
+        let peer = &nodes.up[place];
+        nodes.profile(*place).role.is_core() && peer.disk_error.is_none() && !peer.has_decision(body.run, body.round)
+    };
     for place in nodes.in_random_order(cx).into_iter().filter(lacks).take(cx.config.replicas()) {
         cx.send(nodes.address(place), Message::Decision(body.clone(), None));
     }

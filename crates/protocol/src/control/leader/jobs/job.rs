@@ -12,16 +12,14 @@ use std::time::Duration;
 
 use seamline_model::{Decision, InputError, Round};
 
-use super::clearing::Clearing;
-use super::copies::{Copies, KnownCopy};
-use super::standstill::Standstill;
+use super::copies::{Copies, KnownCopy, STORE};
 use super::sums::Totals;
 use crate::api::{Claim, JobId, JobState, Recomputed, with_short_reason};
 use crate::control::leader::nodes::Board;
 use crate::job::ledger::{DecisionBody, Delta, Ledger};
 use crate::job::plan::{Plan, RunId, Shard};
 use crate::job::state::Outcome;
-use crate::job::view::{Change, Slot, Standing};
+use crate::job::view::{Change, Slot, Standing, View};
 use crate::runtime::context::Context;
 
 /// Which of the jobs behind it a waiting job keeps from starting.
@@ -42,6 +40,14 @@ pub struct Decided {
     pub at: Duration,
 }
 
+/// What the leader has found of a job's present run in the object store.
+#[derive(Default)]
+pub struct InStore {
+    /// Until then nothing is known to be lost.
+    pub is_index_read: bool,
+    pub has_results: bool,
+}
+
 pub struct Job {
     pub draft: Ledger,
     pub committed: Ledger,
@@ -54,6 +60,7 @@ pub struct Job {
     pub verified: bool,
     /// The shards before this one were ready for the next step when last looked at.
     cursor: Shard,
+    pub in_store: InStore,
     pub totals: Totals,
     /// The rounds after the draft's that are decided, and wait for their bodies to be durable.
     pub decided: VecDeque<Decided>,
@@ -70,8 +77,10 @@ pub struct Job {
     pub pins: BTreeMap<Round, Duration>,
     /// The job ended a while ago, and its logs are to be folded into results.
     pub retired: bool,
-    /// The version of the view that last changed its slots.
-    pub placed_in_version: u64,
+    /// The version of the view that last changed its replicas.
+    pub replicas_version: u64,
+    /// Some shard has too few replicas with room for its next entry.
+    pub lacks_room: bool,
     /// When it last ran, or was being fetched.
     pub last_active: Duration,
     /// When it was last given runners, having had none.
@@ -79,7 +88,6 @@ pub struct Job {
     /// The leader's own node gets no time for it.
     pub spares_leader: bool,
     pub hold: Hold,
-    pub clearing: Clearing,
     /// The job for which it was paused.
     pub yielded_to: Option<JobId>,
     pub progress: u16,
@@ -87,6 +95,23 @@ pub struct Job {
     /// What the leader's driver waits for, if it has long got no further with the job's output.
     pub publisher_waits_for: Option<String>,
     pub wire_bytes: u64,
+}
+
+/// See [`super::standstill`].
+#[derive(Default)]
+pub struct Standstill {
+    /// The next new round, and the most tiles that have been seen to have done that round.
+    pub(super) reached: (Round, u64),
+    /// The time of day since which it has been running or paused without getting further.
+    pub moved_at: Option<Duration>,
+    pub(super) reason: Option<String>,
+}
+
+impl Standstill {
+    /// Why the job stands still, unless it has got past that round since it was last looked at.
+    pub fn reason(&self, round: Round) -> Option<&String> {
+        self.reason.as_ref().filter(|_| self.reached.0 == round)
+    }
 }
 
 impl Job {
@@ -98,6 +123,7 @@ impl Job {
             frontier: 0,
             verified: false,
             cursor: 0,
+            in_store: InStore::default(),
             totals: Totals::default(),
             decided: VecDeque::new(),
             next_repair: Duration::ZERO,
@@ -107,12 +133,12 @@ impl Job {
             stuck: None,
             pins: BTreeMap::new(),
             retired: false,
-            placed_in_version: 0,
+            replicas_version: 0,
+            lacks_room: false,
             last_active: cx.now,
             running_since: cx.now,
             spares_leader: false,
             hold: Hold::None,
-            clearing: Clearing::default(),
             yielded_to: None,
             progress: 0,
             standstill: Standstill::default(),
@@ -150,6 +176,7 @@ impl Job {
         if ledger.run() != run {
             self.frontier = 0;
             self.verified = false;
+            self.in_store = InStore::default();
             self.retired = false;
             self.stuck = None;
             self.decisions_lost_since = None;
@@ -166,6 +193,7 @@ impl Job {
     pub fn begin_import(&mut self) {
         self.draft.update(|state| state.outcome = Outcome::Importing(None));
         self.verified = false;
+        self.in_store = InStore::default();
         self.totals = Totals::default();
         self.decided.clear();
     }
@@ -254,17 +282,19 @@ impl Job {
         self.plan().is_some_and(|plan| (0..plan.shards).all(|shard| copies.reach(shard) > 0))
     }
 
-    /// Whether a quorum of every shard's replicas have a copy that passes a test.
+    /// Whether the store, or a quorum of its replicas, has a copy of every shard that passes a test.
     pub fn is_durable(
         &mut self,
         quorum: usize,
         copies: &Copies,
-        slots: &[Slot],
+        view: &View,
         test: impl Fn(&KnownCopy) -> bool,
     ) -> bool {
-        self.all(slots.len() as Shard, |shard| {
-            let held = copies.of(shard).iter().filter(|copy| slots[shard as usize].replicas.contains(&copy.place));
-            held.filter(|copy| test(copy)).count() >= quorum
+        let run = self.committed.run();
+        self.all(view.slots(run).len() as Shard, |shard| {
+            let mut holders = copies.of(shard).iter().filter(|copy| test(copy)).map(|copy| copy.place);
+            let replicas = holders.clone().filter(|place| view.replica_places(run.shard(shard)).contains(place));
+            replicas.count() >= quorum || holders.any(|place| place == STORE)
         })
     }
 

@@ -11,7 +11,31 @@ use crate::job::plan::Shard;
 use crate::job::view::Slot;
 use crate::runtime::context::Context;
 
+/// Why a job runs again from round 0. No loss of workers is among these, and nothing else can make up for any of them.
+#[derive(Clone, Copy)]
+pub enum Rewind {
+    ResultsLost,
+    FoldedLogLost,
+    DecisionLost,
+    /// Damage, or a recovery, has left less of the ledger than its logs are folded for.
+    LedgerBehindLogs,
+    /// A new leader cannot tell how far its predecessor had come in deciding a rewound run's rounds again.
+    HalfDecided,
+}
+
 impl Job {
+    pub fn rewind(&mut self, cx: &mut Context, cause: Rewind) {
+        let why = match cause {
+            Rewind::ResultsLost => "every copy of some results is gone",
+            Rewind::FoldedLogLost => "the neighbours' logs are folded",
+            Rewind::DecisionLost => "every copy of a decision is gone",
+            Rewind::LedgerBehindLogs => "its logs are folded beyond its saved round",
+            Rewind::HalfDecided => "the last leader was deciding its rounds again",
+        };
+        cx.log(format!("job {}: {why}; rewinding to round 0", self.draft.job));
+        self.draft.update(|state| state.rewinds += 1);
+    }
+
     /// Rewinds an archived job if some of its results have long been lost, and a client wants them.
     pub fn rewind_if_missed(&mut self, cx: &mut Context, is_lost: bool, absence: Absence) {
         if !is_lost || self.pins.is_empty() || self.draft.failure().is_some() {
@@ -20,8 +44,7 @@ impl Job {
         }
         let missed_since = self.note_reach(cx, 0);
         if absence.has_lasted(cx, missed_since) {
-            cx.log(format!("job {}: every copy of some results is gone; rewinding to round 0", self.draft.job));
-            self.draft.rewind();
+            self.rewind(cx, Rewind::ResultsLost);
         }
     }
 
@@ -63,8 +86,7 @@ impl Job {
         let is_beyond_repair = folded() > 0 || self.committed.drops_decisions();
         let has_waited = absence.has_lasted(cx, stuck_since);
         if has_waited && is_beyond_repair && self.draft.run() == self.committed.run() {
-            cx.log(format!("job {}: the neighbours' logs are folded; rewinding to round 0", self.committed.job));
-            self.draft.rewind();
+            self.rewind(cx, Rewind::FoldedLogLost);
         }
     }
 

@@ -3,21 +3,20 @@
 //! A job can only be changed through [`Jobs::edit`], which puts it in two queues: to be advanced, and to be committed.
 //! So whoever changes a job need not know what follows from the change.
 
-mod clearing;
 mod copies;
 mod deciding;
 mod job;
 mod loss;
 mod pages;
-mod standstill;
+pub mod standstill;
 mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 
-pub use clearing::Impasse;
-pub use copies::{Copies, KnownCopy};
+pub use copies::{Copies, KnownCopy, STORE};
 pub use job::{Hold, Job};
+pub use loss::Rewind;
 use seamline_model::Round;
 
 use super::budget::Budget;
@@ -93,6 +92,11 @@ impl Jobs {
 
     pub fn copies(&self, run: RunId) -> Option<&Copies> {
         self.copies.get(&run)
+    }
+
+    /// Whether a node has gained or lost a copy of a run since this was last asked.
+    pub fn have_holders_changed(&mut self, run: RunId) -> bool {
+        self.copies.get_mut(&run).is_some_and(|copies| std::mem::take(&mut copies.have_holders_changed))
     }
 
     /// Brings the budget up to date with the drafts. A mark that is being packed counts once.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use seamline_model::Round;
 
 use super::copies::Copies;
-use super::job::Job;
+use super::job::{Job, Standstill};
 use crate::api::JobState;
 use crate::control::leader::nodes::Nodes;
 use crate::job::view::Place;
@@ -26,22 +26,6 @@ const NAMED_MAX: usize = 3;
 
 /// What a job waits for that is paused, or has just been taken over.
 const RESTART: &str = "its work to start again";
-
-#[derive(Default)]
-pub struct Standstill {
-    /// The next new round, and the most tiles that have been seen to have done that round.
-    reached: (Round, u64),
-    /// The time of day since which it has been running or paused without getting further.
-    pub moved_at: Option<Duration>,
-    reason: Option<String>,
-}
-
-impl Standstill {
-    /// Why the job stands still, unless it has got past that round since it was last looked at.
-    pub fn reason(&self, round: Round) -> Option<&String> {
-        self.reason.as_ref().filter(|_| self.reached.0 == round)
-    }
-}
 
 impl Job {
     /// How many tiles have done the frontier round.
@@ -131,10 +115,13 @@ impl Job {
             );
         }
 
+        if self.in_store.is_index_read && (0..slots.len()).any(|shard| copies.reach(shard as u32) <= round) {
+            return format!("the store to take round {round}");
+        }
         let mut lagging = Vec::new();
-        for (shard, slot) in (0..).zip(slots) {
+        for shard in 0..slots.len() as u32 {
             let has_round = |place: Place| copies.of(shard).iter().any(|copy| copy.place == place && copy.next > round);
-            lagging.extend(slot.replicas.iter().filter(|&&place| !has_round(place)));
+            lagging.extend(nodes.view().replica_places(run.shard(shard)).iter().filter(|&&place| !has_round(place)));
         }
         if lagging.is_empty() || cx.config.is_alone() {
             return format!("round {round} to be decided and saved");
@@ -147,11 +134,11 @@ fn limit(cx: &Context) -> Duration {
     TIMEOUTS * cx.config.failure_timeout
 }
 
-fn is_long_ago(cx: &Context, time: Duration) -> bool {
+pub fn is_long_ago(cx: &Context, time: Duration) -> bool {
     cx.wall.saturating_sub(time) > limit(cx)
 }
 
-fn reason(cx: &Context, awaited: &str) -> String {
+pub fn reason(cx: &Context, awaited: &str) -> String {
     format!("it has made no progress for {} s, and waits for {awaited}", limit(cx).as_secs())
 }
 

@@ -6,11 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use seamline_model::{Program, Round};
 
-use super::Job;
 use crate::job::plan::{RunId, Shard};
 use crate::job::view::View;
 use crate::runtime::context::Context;
-use crate::runtime::programs::Programs;
 use crate::transport::message::{Message, Sums, SumsRequest};
 
 /// The sums of some shards in one round.
@@ -31,7 +29,7 @@ pub struct Totals {
 
 impl Totals {
     /// A total cannot be taken apart, so one that has a shard which is counted already is of no use.
-    fn add(&mut self, program: &dyn Program, sums: Sums) {
+    pub fn add(&mut self, program: &dyn Program, sums: Sums) {
         let total = self.rounds.entry(sums.round).or_default();
         if sums.shards.iter().all(|shard| !total.shards.contains(shard)) {
             total.shards.extend(sums.shards);
@@ -61,19 +59,5 @@ impl Totals {
             }
         }
         None
-    }
-}
-
-impl Job {
-    /// Takes a node's total, if it is for a round that may be under way.
-    pub fn add_sums(&mut self, cx: &mut Context, programs: &mut Programs, sums: Sums) {
-        let Some(header) = self.committed.header.as_ref().filter(|header| header.plan.has_sums()) else { return };
-        let is_near = sums.round.checked_sub(self.frontier).is_some_and(|ahead| ahead < header.plan.window);
-        let is_sound = sums.shards.is_sorted_by(|a, b| a < b) && sums.shards.last() < Some(&header.plan.shards);
-        if sums.run == self.committed.run()
-            && let Some(program) = programs.get(cx, sums.run.job, header).filter(|_| is_near && is_sound)
-        {
-            self.totals.add(&*program, sums);
-        }
     }
 }

@@ -1,14 +1,16 @@
 //! Evening out the work. There are two ways for a node to be behind, and a remedy for each.
 //!
-//! Within a round it has a *backlog*. The leader only names it to nodes that have none, and they borrow its tiles.
+//! Within a round it has a *backlog*. Unless that is [worth whole shards](super::deal), the leader only names it to nodes
+//! that have none, and they borrow its tiles.
 //! Over many rounds it has a slow *pace*. Then shards move: the new runner starts from the log, with no handover.
 //!
 //! Neither helps a node that finishes no task at all. That happens to a slow leader, since leading goes first.
 
 use std::time::Duration;
 
-use super::placement::is_spared;
+use super::deal::hand_over;
 use super::pool::Pool;
+use super::readiness::{is_prompt, settled};
 use crate::api::{JobId, JobState};
 use crate::codec::mix;
 use crate::control::leader::jobs::{Job, Jobs};
@@ -57,7 +59,9 @@ impl Draw {
 impl Backlogs {
     /// Whom a node should help, if anyone.
     pub fn lender_for(&self, peer: &Peer) -> Option<(RunId, Place)> {
+        let has_new_shards = peer.view < Some(peer.reassigned) || peer.loads.values().any(|load| load.is_loading);
         let draw = match peer.appetite {
+            _ if has_new_shards => return None,
             Appetite::None => return None,
             Appetite::Ahead => &self.for_ahead,
             Appetite::Idle => &self.for_idle,
@@ -77,14 +81,15 @@ impl Balancer {
     /// Finds the nodes that have a backlog, and gives those that could help them and have not been told.
     pub fn find_helpers(&mut self, cx: &Context, nodes: &Nodes, jobs: &Jobs) -> Vec<Place> {
         let mut backlogs = Backlogs::default();
-        for (&place, peer) in nodes.up.iter().filter(|(_, peer)| is_prompt(cx, peer)) {
+        for (&place, peer) in nodes.up.iter().filter(|&(&place, _)| is_prompt(cx, nodes, place)) {
             for (&run, load) in peer.loads.iter().filter(|(_, load)| load.backlog > BACKLOG_PER_HELPER) {
-                let is_current = |job: &&Job| job.frontier == load.frontier && job.state == JobState::Running;
+                let is_current = |job: &&Job| job.state == JobState::Running;
                 let Some(job) = jobs.get(run.job).filter(is_current) else { continue };
                 backlogs.for_idle.add(load.backlog, run, place);
                 // Most jobs end within a round or two of the first guess, and then work done ahead is wasted. In a
                 // long job it is not, and it is what lets a brief freeze pass unnoticed.
-                if matches!(job.frontier, 1 | 2) || load.backlog > 2 * cx.config.heartbeat {
+                let is_behind = !load.is_ahead && load.frontier == job.frontier;
+                if is_behind && (matches!(job.frontier, 1 | 2) || load.backlog > 2 * cx.config.heartbeat) {
                     backlogs.for_ahead.add(load.backlog, run, place);
                 }
             }
@@ -99,13 +104,17 @@ impl Balancer {
         untold
     }
 
-    /// Once a heartbeat, takes shards from the nodes that are slow.
+    /// Gives shards to the nodes that are running out, and once a heartbeat takes some from those that are slow.
     pub fn move_shards(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
+        let is_at_work = |job: &Job| job.state == JobState::Running && !job.draft.has_ended();
+        let at_work = nodes.view().jobs.keys().copied().filter(|&id| jobs.get(id).is_some_and(is_at_work));
+        let at_work: Vec<JobId> = at_work.collect();
+        at_work.iter().for_each(|&id| _ = hand_over(cx, nodes, jobs, &jobs[id]));
         if cx.since(self.last_paced) < cx.config.heartbeat || nodes.up.len() < 2 {
             return;
         }
         self.last_paced = cx.now;
-        for id in jobs.ids(|job| job.state == JobState::Running && !job.draft.has_ended()) {
+        for id in at_work {
             spare_if_starved(cx, nodes, jobs, id);
             if jobs[id].frontier > 3 {
                 even_pace(cx, nodes, jobs, id);
@@ -122,7 +131,10 @@ fn spare_if_starved(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, id: JobId)
     let others = nodes.up.iter().filter(|(place, _)| *place != me);
     let mut times: Vec<Duration> = others.filter_map(|(_, peer)| peer.loads.get(&run)?.tile_time).collect();
     times.sort_unstable();
-    if times.len() >= OTHERS_MIN && task_age > (times[times.len() / 2] * STARVED_TILES).max(2 * cx.config.heartbeat) {
+    // The first tasks on a raster wait for its manifest and its store.
+    let is_opening = job.frontier == 0 && job.plan().is_some_and(|plan| plan.shares_input());
+    let least = if is_opening { 2 * cx.config.failure_timeout } else { 2 * cx.config.heartbeat };
+    if times.len() >= OTHERS_MIN && task_age > (times[times.len() / 2] * STARVED_TILES).max(least) {
         cx.log(format!("job {id}: leading leaves this node no time to compute"));
         job.spares_leader = true;
     }
@@ -158,7 +170,7 @@ fn even_pace(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, id: JobId) -> Option<
             let slot = Slot { runner: Some(loads[taker].0), ..slot.clone() };
             (loads[taker].1.pace, replays[taker]) = (after(taker), replay(taker));
             loads[giver].1.pace = loads[giver].1.pace.saturating_sub(spare.pace);
-            pool.add_runner(&plan, loads[taker].0);
+            pool.add_runner(&plan, loads[taker].0, 1);
             nodes.board.post(Change::Slots { job: id, first: spare.shard, count: 1, slot });
             for place in [loads[giver].0, loads[taker].0] {
                 nodes.up.get_mut(&place)?.reassigned = nodes.board.version;
@@ -168,13 +180,10 @@ fn even_pace(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, id: JobId) -> Option<
     Some(())
 }
 
-/// The loads of the nodes that could give or take a shard and know of all moves so far, slowest first.
+/// The loads of the nodes that are [settled], slowest first.
 fn settled_loads(cx: &Context, nodes: &Nodes, job: &Job) -> Vec<(Place, Load)> {
-    let run = job.committed.run();
-    let is_able = |peer: &Peer| is_prompt(cx, peer) && peer.can_run(run.job);
-    let settled = nodes.up.iter().filter(|(_, peer)| peer.view >= Some(peer.reassigned) && is_able(peer));
-    let settled = settled.filter(|(place, _)| !is_spared(cx, nodes, job, **place));
-    let load = |(&place, peer): (&Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());
+    let (run, settled) = (job.committed.run(), settled(cx, nodes, job));
+    let load = |(place, peer): (Place, &Peer)| (place, peer.loads.get(&run).cloned().unwrap_or_default());
     let mut loads: Vec<(Place, Load)> = settled.map(load).collect();
     loads.sort_by_key(|(_, load)| std::cmp::Reverse(load.pace));
     loads
@@ -187,9 +196,4 @@ fn convert(time: Duration, from: &Load, to: &Load) -> Duration {
         (Some(from), Some(to)) if !from.is_zero() => time.mul_f64(to.div_duration_f64(from).clamp(0.5, 100.0)),
         _ => time,
     }
-}
-
-/// Whether a node is answering just now.
-fn is_prompt(cx: &Context, peer: &Peer) -> bool {
-    cx.since(peer.last_heard) < cx.config.heartbeat * 3 / 2
 }

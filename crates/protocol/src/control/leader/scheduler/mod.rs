@@ -10,8 +10,10 @@
 
 mod admission;
 mod balance;
+mod deal;
 mod placement;
 mod pool;
+mod readiness;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,19 +21,22 @@ use std::time::Duration;
 
 pub use admission::{fewest_nodes, plan};
 pub use balance::{Backlogs, Balancer};
-pub use placement::GROUP;
 use placement::{lack_of_disk, place_job};
 pub use pool::Pool;
+use readiness::is_too_late_for;
 
 use super::jobs::{Hold, Job, Jobs};
 use super::nodes::Nodes;
 use crate::api::{Claim, JobId, JobState, Version};
-use crate::control::follower::gap;
 use crate::job::view::{Place, Slot};
 use crate::runtime::context::Context;
 
 /// A job that was thought brief and has run for so long is not about to end.
 const PASSING_MAX: Duration = Duration::from_secs(20);
+
+/// The pause after a pass, for each node and each shard that it has looked at: about ten times what that takes.
+const PAUSE_PER_NODE: Duration = Duration::from_micros(5);
+const PAUSE_PER_SHARD: Duration = Duration::from_nanos(500);
 
 /// Only so many of the waiting jobs are examined at a time, since each takes a pass over all shards.
 const EXAMINED_MAX: usize = 16;
@@ -66,9 +71,12 @@ pub struct Scheduler {
     placed: BTreeMap<JobId, Basis>,
     /// The jobs to place in the next pass.
     queue: BTreeSet<JobId>,
+    /// When the last of each user's long jobs ended, and the last brief one.
+    last_ends: BTreeMap<(Claim, bool), Duration>,
     /// The generation of the nodes at the last pass.
     generation: u64,
     last_pass: Duration,
+    next_pass: Duration,
     last_resync: Duration,
 }
 
@@ -76,6 +84,11 @@ impl Scheduler {
     /// A job may have changed.
     pub fn notice(&mut self, jobs: &Jobs, id: JobId) {
         let job = &jobs[id];
+        if let Some(header) = job.committed.header.as_ref().filter(|_| job.committed.has_ended()) {
+            let elapsed = job.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed);
+            let last_end = self.last_ends.entry((header.submission.claim.clone(), job.is_long())).or_default();
+            *last_end = (*last_end).max(header.submitted + elapsed);
+        }
         if job.plan().is_none() || job.is_over() {
             self.placed.remove(&id);
             self.queue.remove(&id);
@@ -88,8 +101,13 @@ impl Scheduler {
         }
     }
 
-    /// Queues all jobs, if that was last done a heartbeat ago.
-    pub fn resync(&mut self, cx: &Context) {
+    /// Queues the brief jobs that wait for a silent worker, and all jobs if that was last done a heartbeat ago.
+    pub fn resync(&mut self, cx: &Context, nodes: &Nodes, jobs: &Jobs) {
+        let is_held_up = |job: &Job| {
+            let mut runners = slots(nodes, job).iter().filter_map(|slot| slot.runner);
+            !job.is_long() && !job.committed.has_ended() && runners.any(|place| is_too_late_for(cx, nodes, job, place))
+        };
+        self.queue.extend(self.placed.keys().filter(|&&id| is_held_up(&jobs[id])));
         if cx.since(self.last_resync) >= cx.config.heartbeat {
             self.last_resync = cx.now;
             self.queue.extend(self.placed.keys());
@@ -97,17 +115,21 @@ impl Scheduler {
     }
 
     /// When the next pass is due. It takes time for every shard, so there is not one for every report.
-    pub fn due(&self, cx: &Context, nodes: &Nodes) -> Option<Duration> {
+    pub fn due(&self, nodes: &Nodes) -> Option<Duration> {
         let is_wanted = !self.queue.is_empty() || self.generation != nodes.generation();
-        is_wanted.then(|| self.last_pass + gap(cx, nodes.up.len()))
+        is_wanted.then_some(self.next_pass)
     }
 
     /// Places the jobs that are queued, in the order of the line, if it is time.
     pub fn run(&mut self, cx: &mut Context, nodes: &mut Nodes, jobs: &mut Jobs) {
-        if self.due(cx, nodes).is_none_or(|due| cx.now < due && cx.now != self.last_pass) {
+        if self.due(nodes).is_none_or(|due| cx.now < due && cx.now != self.last_pass) {
             return;
         }
+        let shards: usize = nodes.view().jobs.values().map(|job| job.slots.len()).sum();
+        let pause = PAUSE_PER_NODE * nodes.up.len() as u32 + PAUSE_PER_SHARD * shards as u32;
         self.last_pass = cx.now;
+        self.next_pass =
+            cx.now + if cx.config.is_alone() { Duration::ZERO } else { pause.min(cx.config.heartbeat / 2) };
         if self.generation != nodes.generation() {
             self.generation = nodes.generation();
             self.queue.extend(self.placed.keys());
@@ -141,25 +163,21 @@ impl Scheduler {
 
     /// The jobs that have not ended, and any others that are queued.
     fn line(&self, nodes: &Nodes, jobs: &Jobs) -> Vec<JobId> {
-        let mut jobs: Vec<_> =
-            jobs.iter().filter_map(|(id, job)| Some((job.committed.header.as_ref()?, job, id))).collect();
-        jobs.sort_unstable_by_key(|(header, job, id)| (!job.committed.has_ended(), header.submitted, *id));
-        // For each user's long jobs, and brief ones: how many are in line so far, and when the last one ended.
-        let mut users: BTreeMap<(&Claim, bool), (u32, Duration)> = BTreeMap::new();
+        let known = self.placed.keys().chain(self.queue.iter().filter(|id| !self.placed.contains_key(id)));
+        let known = known.filter(|id| !jobs[**id].committed.has_ended() || self.queue.contains(id));
+        let mut known: Vec<_> = known.filter_map(|&id| Some((jobs[id].committed.header.as_ref()?, id))).collect();
+        known.sort_unstable_by_key(|(header, id)| (!jobs[*id].committed.has_ended(), header.submitted, *id));
+        // How many of each user's long jobs, and brief ones, are in line so far.
+        let mut turns: BTreeMap<(Claim, bool), u32> = BTreeMap::new();
         let mut line = Vec::new();
-        for (header, job, id) in jobs {
-            let (claim, has_ended) = (&header.submission.claim, job.committed.has_ended());
-            let (turn, last_end) = users.entry((claim, job.is_long())).or_default();
-            if has_ended {
-                let elapsed = job.committed.last_round().map_or(Duration::ZERO, |round| round.elapsed);
-                *last_end = (*last_end).max(header.submitted + elapsed);
-            } else {
-                *turn += 1;
-            }
-            if !has_ended || self.queue.contains(&id) {
-                let is_new = !has_ended && !has_started(nodes, job);
-                line.push((Reverse(claim.priority), is_new, *turn, header.submitted.max(*last_end), id));
-            }
+        for (header, id) in known {
+            let (job, claim) = (&jobs[id], &header.submission.claim);
+            let (kind, has_ended) = ((claim.clone(), job.is_long()), job.committed.has_ended());
+            let last_end = self.last_ends.get(&kind).copied().unwrap_or_default();
+            let turn = turns.entry(kind).or_default();
+            *turn += u32::from(!has_ended);
+            let is_new = !has_ended && !has_started(nodes, job);
+            line.push((Reverse(claim.priority), is_new, *turn, header.submitted.max(last_end), id));
         }
         line.sort_unstable();
         line.into_iter().map(|(.., id)| id).collect()
@@ -217,7 +235,7 @@ fn has_memory(nodes: &Nodes, jobs: &Jobs, id: JobId, is_gone: impl Fn(&Job) -> b
     let Some(plan) = job.plan().map(|plan| plan.as_placed(has_started(nodes, job))) else { return false };
     let able: Vec<Place> = nodes.up.iter().filter(|(_, peer)| peer.can_run(id)).map(|(&place, _)| place).collect();
     let mut pool = Pool::without(nodes, jobs, is_gone);
-    pool.turn_to(nodes, id);
+    pool.turn_to(id);
     pool.has_room(&plan, &able, plan.shards as usize)
 }
 

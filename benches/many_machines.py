@@ -1,0 +1,301 @@
+#!/usr/bin/env python3
+"""The watershed on a fleet of many machines, and where every rented second goes. It needs only Python and curl.
+
+    many_machines.py store  DATA --host H --stores S,T        on those machines: MinIO, for the cluster's objects and the map
+    many_machines.py nodes  DATA LOGS --host H --core A,B,C --stores S,T --sheets DIR --size HxW --machines M
+    many_machines.py job    DATA LOGS --core A,B,C [flags of `seamline label`]       on any machine that has nodes
+    many_machines.py users  DATA LOGS --core A,B,C --seconds T    likewise: 30 users, who each label 64 megapixels within T
+    many_machines.py report FOLDER                            once all machines' LOGS are somewhere under it
+
+`nodes` runs on each machine until it is killed. It starts one node for each core, and a tools/store.py with that machine's
+share of the rate, and notes once a second who has used the cores. The first node of each of the `--core` machines is a core
+node, and all others are workers. Every machine needs the same `--credentials`, and the core machines need etcd. The keys of
+the store are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. With --lifetime, single workers vanish, and
+empty ones come three minutes later. Faults of whole machines are the caller's business.
+"""
+
+import argparse
+import contextlib
+import json
+import math
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import Counter
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from cluster_job import PROGRAM
+
+TOOLS = Path(__file__).resolve().parent.parent / "tools"
+FIRST_PORT, SURVEY_PORT, MINIO_PORT, PORTS_PER_NODE = 7400, 9000, 9001, 3
+SURVEY = f"http://127.0.0.1:{SURVEY_PORT}"
+REQUESTS_A_SECOND = 5500
+USERS, USER_SIDE, CHUNK_SIDE = 30, 8192, 512
+ABSENCE_SECONDS = 180
+TICKS = os.sysconf("SC_CLK_TCK")
+SHARES = ("solvers", "nodes", "stores", "kernel", "stolen", "other", "idle")
+
+Threads = dict[str, tuple[str, float, float]]
+"""By id, the name of each thread that was ever seen, and its seconds outside the kernel and inside."""
+
+
+def get(path: str) -> Any:
+    with urllib.request.urlopen(f"{SURVEY}/{path}", timeout=5) as answer:
+        return json.load(answer)
+
+
+def store(a: argparse.Namespace) -> None:
+    key, secret = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+    settings = {"MINIO_ROOT_USER": key, "MINIO_ROOT_PASSWORD": secret, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
+    disks = [str(a.data / "minio")]
+    if len(a.stores) > 1:
+        # An object then lies on two machines and has no spare copy, which gives the most room and requests.
+        settings |= {"MINIO_ERASURE_SET_DRIVE_COUNT": "2", "MINIO_STORAGE_CLASS_STANDARD": "EC:0"}
+        disks = [f"http://{host}:{MINIO_PORT}{disks[0]}" for host in a.stores]
+    command = ["minio", "server", *disks, "--address", f":{MINIO_PORT}", "--certs-dir", a.data / "none"]
+    with subprocess.Popen(command, env=os.environ | settings | {"MINIO_CI_CD": "on"}):
+        signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{key}:{secret}"]
+        signing += ["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
+        patience = ["--retry", "30", "--retry-delay", "1", "--retry-all-errors", "--max-time", "5"]
+        if a.host == a.stores[0]:
+            subprocess.run(["curl", "-fsS", "-X", "PUT", *signing, *patience, f"http://127.0.0.1:{MINIO_PORT}/maps"])
+
+
+def user_seconds(pid: int | str) -> tuple[float, float]:
+    """Of a process, and of its children that have ended."""
+    with contextlib.suppress(OSError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        return int(fields[11]) / TICKS, int(fields[13]) / TICKS
+    return 0, 0
+
+
+def note_threads(pid: int | str, role: str, threads: Threads) -> None:
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/task").glob("*/stat"):
+            name, _, rest = path.read_text().partition("(")[2].rpartition(")")
+            user, system = (int(it) / TICKS for it in rest.split()[11:13])
+            threads[path.parent.name] = f"{role} {name.rstrip('0123456789-')}", user, system
+
+
+def by_name(threads: Iterable[tuple[str, float, float]]) -> list[tuple[str, float, float]]:
+    """The busiest come first."""
+    outside, inside = Counter[str](), Counter[str]()
+    for name, user, system in threads:
+        outside[name] += user
+        inside[name] += system
+    return [(name, outside[name], inside[name]) for name, _ in (outside + inside).most_common()]
+
+
+def sample(nodes: list[int], survey: int, threads: Threads) -> dict[str, float]:
+    """Totals since the start, but for the memory."""
+    user, nice, system, idle, waiting, *others, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+    spent = Counter[str](idle=(idle + waiting) / TICKS, kernel=(system + sum(others)) / TICKS, stolen=stolen / TICKS)
+    spent["stores"] = user_seconds(survey)[0]
+    for node in nodes:
+        own, ended = user_seconds(node)
+        spent.update(nodes=own, solvers=ended)
+        note_threads(node, "node", threads)
+        for path in Path(f"/proc/{node}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                for child in path.read_text().split():
+                    is_etcd = Path(f"/proc/{child}/comm").read_text().strip() == "etcd"
+                    spent["nodes" if is_etcd else "solvers"] += user_seconds(child)[0]
+                    note_threads(child, "child", threads)
+    spent["other"] = (user + nice) / TICKS - spent["solvers"] - spent["nodes"] - spent["stores"]
+    total, _, available = (int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()[:3])
+    counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    spent.update(page_faults=int(counts["pgfault"]), written=1024 * int(counts["pgpgout"]))
+    return {**spent, "at": time.time(), "memory": 1024 * (total - available)}
+
+
+class Node:
+    def __init__(self, flags: list[str], data: Path, log: Path) -> None:
+        self.flags, self.data, self.log = flags, data, log
+        self.start()
+
+    def start(self) -> None:
+        self.replaced_at = math.inf
+        with self.log.open("a") as log:
+            command = [PROGRAM, "node", *self.flags, f"--data={self.data}"]
+            self.process = subprocess.Popen(command, stderr=log, preexec_fn=os.setpgrp)
+
+    def pass_a_second(self, lifetime: float) -> None:
+        """A worker that vanishes is frozen, so that its connections stay open and silent."""
+        if time.time() > self.replaced_at:
+            os.killpg(self.process.pid, signal.SIGKILL)
+            self.process.wait()
+            shutil.rmtree(self.data)
+            self.start()
+        elif self.replaced_at == math.inf and "--worker" in self.flags and random.random() < 1 / lifetime:
+            os.killpg(self.process.pid, signal.SIGSTOP)
+            self.replaced_at = time.time() + ABSENCE_SECONDS
+            print(f"{time.time():.0f}: {self.log.stem} vanishes", flush=True)
+
+
+def nodes(a: argparse.Namespace) -> None:
+    survey = [sys.executable, TOOLS / "store.py", a.sheets, f"--size={a.size}", f"--port={SURVEY_PORT}"]
+    store_host = random.Random(a.host).choice(a.stores)
+    survey += [f"--rate={REQUESTS_A_SECOND // a.machines}", f"--forward=http://{store_host}:{MINIO_PORT}"]
+    with subprocess.Popen(survey, stdout=subprocess.PIPE) as server:
+        assert server.stdout and server.stdout.readline(), "the survey is not served"
+        if a.host == a.core[0] and not (a.data / "0").exists():
+            subprocess.run([PROGRAM, "cluster", "create", "--data", a.data / "0"], check=True)
+        flags = [f"--credentials={a.credentials}", f"--join={','.join(f'{it}:{FIRST_PORT}' for it in a.core)}"]
+        flags += [f"--advertise={a.host}", f"--machine={a.host}", "--threads=1", f"--memory={a.memory}"]
+        flags += ["--allow-read=s3://survey", "--allow-write=s3://maps/out", "--store=s3://maps/cluster"]
+        flags += [f"--replicas={min(3, len(a.core))}"]
+        count, own = a.nodes or os.cpu_count() or 1, []
+        for number in range(count):
+            more = [f"--listen=0.0.0.0:{FIRST_PORT + PORTS_PER_NODE * number}", f"--nodes-on-disk={count}"]
+            more += ["--worker"] * (number > 0 or a.host not in a.core)
+            own.append(Node([*flags, *more], a.data / str(number), a.logs / f"node-{number}.log"))
+        threads: Threads = {}
+        with (a.logs / f"seconds-{int(time.time())}.jsonl").open("w") as seconds:
+            while True:
+                for node in own:
+                    node.pass_a_second(a.lifetime)
+                now = sample([node.process.pid for node in own], server.pid, threads)
+                (a.logs / "threads.json").write_text(json.dumps(by_name(threads.values())) + "\n")
+                with contextlib.suppress(OSError):
+                    stats = get("stats")
+                    now |= stats["requests"] | {"read": stats["bytes_served"], "refused": stats["refusals"]}
+                print(json.dumps({key: round(it, 2) for key, it in now.items()}), file=seconds, flush=True)
+                time.sleep(1)
+
+
+def as_operator(a: argparse.Namespace) -> list[str]:
+    addresses = ",".join(f"https://{host}:{FIRST_PORT}" for host in a.core)
+    return ["--cluster", addresses, "--json", "--token-file", str(a.credentials / "operator.token")]
+
+
+def job(a: argparse.Namespace, flags: list[str]) -> None:
+    """Submits the survey, and notes each event with its time until the map is published."""
+    about, began = get("survey/about.json"), time.time()
+    with (a.logs / f"job-{int(began)}.jsonl").open("w") as log:
+
+        def run(*words: str) -> Any:
+            with subprocess.Popen([PROGRAM, *words, *as_operator(a)], stdout=subprocess.PIPE) as process:
+                for line in process.stdout or ():
+                    print(json.dumps((event := json.loads(line)) | {"at": time.time()}), file=log, flush=True)
+                    if event["event"] in ("submitted", "round", "done", "paused"):
+                        print(f"{time.time() - began:7.1f} {line.decode().strip():.300}", flush=True)
+            if process.returncode:
+                raise SystemExit(f"seamline {words[0]} exited with {process.returncode}")
+            return event
+
+        print(json.dumps({"event": "began", "at": began, **about}), file=log, flush=True)
+        submitted = run("label", *about["arguments"], "-o", f"s3://maps/out/{int(began)}.zarr", "--detach", *flags)
+        run("watch", submitted["job"])
+        print(json.dumps({"event": "published", "at": time.time()}), file=log)
+    print(f"published after {time.time() - began:.1f} s")
+
+
+def users(a: argparse.Namespace) -> None:
+    """Each comes at a random time for a window whose corners have data, and waits until its map is on their own disk."""
+    about, draw, began = get("survey/about.json"), random.Random(), time.time()
+    rows, columns = ((side - USER_SIDE) // CHUNK_SIDE for side in get("survey/image.zarr/.zarray")["shape"][1:])
+
+    def has_data(row: int, column: int) -> bool:
+        try:
+            urllib.request.urlopen(f"{SURVEY}/survey/image.zarr/0.{row}.{column}", timeout=30).close()
+        except OSError:
+            return False
+        return True
+
+    def visit(number: int) -> dict[str, Any]:
+        name, last = f"user-{int(began)}-{number}", USER_SIDE // CHUNK_SIDE - 1
+        added = subprocess.run([PROGRAM, "user", "add", name, *as_operator(a)], stdout=subprocess.PIPE, check=True)
+        (token := a.data / f"{name}.token").touch(0o600)
+        token.write_text(json.loads(added.stdout)["token"])
+        time.sleep(draw.uniform(0, a.seconds))
+        places = iter(lambda: (draw.randrange(rows), draw.randrange(columns)), None)
+        row, column = next((y, x) for y, x in places if has_data(y, x) and has_data(y + last, x + last))
+        window = f"--window={row * CHUNK_SIDE},{column * CHUNK_SIDE},{USER_SIDE}x{USER_SIDE}"
+        words = [*about["arguments"], window, "-o", a.data / f"{name}.tif", *as_operator(a)[:-1], token]
+        start = time.time()
+        ended = subprocess.run([PROGRAM, "label", *words], capture_output=True, text=True)
+        error = ended.stderr[-500:] if ended.returncode else None
+        return {"at": start, "seconds": time.time() - start, "window": window, "error": error}
+
+    with ThreadPoolExecutor(USERS) as pool:
+        visits = list(pool.map(visit, range(USERS)))
+    (a.logs / f"users-{int(began)}.json").write_text(json.dumps(visits))
+    print("The users waited, in seconds:", *sorted(round(it["seconds"]) for it in visits))
+    print("Failures:", [it["error"] for it in visits if it["error"] is not None])
+
+
+def lines(path: Path) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in path.read_text().splitlines(keepends=True) if line.endswith("\n")]
+
+
+def between(machines: list[list[dict[str, Any]]], start: float, end: float) -> Counter[str]:
+    """What all machines have spent in a time. Each sample's increase is spread evenly over its second."""
+    spent = Counter[str]()
+    for samples in machines:
+        for before, after in zip(samples, samples[1:], strict=False):
+            share = (min(after["at"], end) - max(before["at"], start)) / (after["at"] - before["at"])
+            if share > 0:
+                spent.update({key: share * (after[key] - before[key]) for key in after.keys() & before.keys()})
+    return spent
+
+
+def report(folder: Path) -> None:
+    machines = [lines(path) for path in folder.rglob("seconds-*.jsonl")]
+    for began, *events in map(lines, sorted(folder.rglob("job-*.jsonl"))):
+        ends = [it for it in events if it["event"] in ("submitted", "round", "published")]
+        print("\n| Until | Seconds | Gap | " + " | ".join(SHARES) + " |\n" + "|---" * (3 + len(SHARES)) + "|")
+        start = began["at"]
+        for event, since in [*zip(ends, [began, *ends], strict=False), (events[-1] | {"event": "All"}, began)]:
+            spent, name = between(machines, since["at"], event["at"]), f"{event['event']} {event.get('round', '')}"
+            rented = sum(spent[share] for share in SHARES)
+            shares = " | ".join(f"{spent[share] / max(rented, 1e-9):.0%}" for share in SHARES)
+            gap = f"{event['gap']:.3%}" if event.get("gap") is not None else ""
+            print(f"| {name} | {event['at'] - since['at']:.1f} | {gap} | {shares} |")
+        pixels, seconds = began["pixels_with_data"], events[-1]["at"] - start
+        print(
+            f"\n{pixels / 1e9:.1f} gigapixels in {seconds:.0f} s: {rented / 3600 / pixels * 1e9:.2f} core-hours each."
+        )
+        requests = ", ".join(f"{spent[kind]:.0f} {kind}" for kind in ("get", "head", "list", "refused", "forwarded"))
+        print(f"The input was read {spent['read'] / began['stored_bytes']:.2f} times. Requests: {requests}.")
+        print(f"The machines wrote {spent['written'] / 1e9:.1f} GB, and had {spent['page_faults']:.0f} page faults.")
+    print(f"The most memory on a machine: {max(it['memory'] for each in machines for it in each) / 2**30:.1f} GiB.")
+    threads = (thread for path in folder.rglob("threads.json") for line in lines(path) for thread in line)
+    for name, user, system in by_name(threads)[:12]:
+        print(f"{name}: {user:.0f} s, and {system:.0f} s in the kernel")
+
+
+def main() -> None:
+    cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    cli.add_argument("step", choices=["store", "nodes", "job", "users", "report"])
+    cli.add_argument("data", type=Path)
+    cli.add_argument("logs", type=Path, nargs="?")
+    cli.add_argument("--credentials", type=Path, default=os.environ.get("SEAMLINE_CREDENTIALS"))
+    cli.add_argument("--core", type=lambda text: text.split(","))
+    cli.add_argument("--host", help="this machine's name")
+    cli.add_argument("--stores", type=lambda text: text.split(","), help="one machine, or an even number")
+    cli.add_argument("--lifetime", type=float, default=math.inf, help="of a worker, in seconds on average")
+    cli.add_argument("--seconds", type=float, default=600)
+    cli.add_argument("--sheets", type=Path, help="the folder of `watershed.py --sheets-only`")
+    cli.add_argument("--size", default="102400x102400")
+    cli.add_argument("--machines", type=int, default=1)
+    cli.add_argument("--nodes", type=int, help="on this machine; by default one for each core")
+    cli.add_argument("--memory", default="3GiB", help="of each node")
+    a, flags = cli.parse_known_args()
+    if flags and a.step != "job":
+        cli.error(f"unknown: {flags}")
+    os.environ["AWS_ENDPOINT_URL"] = SURVEY
+    steps = {"store": store, "nodes": nodes, "users": users}
+    steps |= {"job": lambda a: job(a, flags), "report": lambda a: report(a.data)}
+    steps[a.step](a)
+
+
+if __name__ == "__main__":
+    main()

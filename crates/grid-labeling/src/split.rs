@@ -1,0 +1,229 @@
+//! A seam's *split*: one sparse vector for each edge, which can stand in for both ends of the seam.
+//!
+//! Let `a` be what the first tile has sent an edge, `b` what the second has, and `m` the edge's term of the bound. A tile's
+//! own term stays true if its end is lowered. So any vector with
+//!
+//! ```text
+//! m - send(b)  <=  split + constant  <=  a
+//! ```
+//!
+//! may replace `a`, and its complement `b`, and the bound loses nothing. Where both tiles favour one label, zero will do.
+//! Elsewhere some labels are *anchored* at round fractions of the edge's cap, and each draws its kin along as far as the
+//! penalty allows. That takes a few bits for an edge, where the two ends take many bytes.
+
+use seamline_model::{LABELS_MAX, Label};
+use serde::{Deserialize, Serialize};
+
+use crate::penalty::{VECTORS_MAX, Way};
+use crate::simd::{LANES, Word, ones};
+use crate::units::Units;
+
+/// A label, and the [code](value_of) of its value.
+type Anchor = (Label, u32);
+
+/// Like numbers are kept together, so that they compress.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Split {
+    /// The anchors of each edge.
+    pub counts: Vec<u16>,
+    /// For each anchor, how many other labels the seam has anchored since this one.
+    pub ranks: Vec<u8>,
+    pub codes: Vec<u32>,
+}
+
+/// All labels, the last anchored first.
+struct Recency([Label; LABELS_MAX]);
+
+impl Default for Recency {
+    fn default() -> Recency {
+        Recency(std::array::from_fn(|label| label as Label))
+    }
+}
+
+impl Recency {
+    fn take(&mut self, rank: u8) -> Label {
+        let label = self.0[usize::from(rank)];
+        self.0.copy_within(..usize::from(rank), 1);
+        self.0[0] = label;
+        label
+    }
+
+    #[inline(always)]
+    fn rank(&self, label: Label) -> u8 {
+        (0..LABELS_MAX).fold(0, |found, rank| found | if self.0[rank] == label { rank as u8 } else { 0 })
+    }
+}
+
+/// The codes 0 and 1 stand for minus and plus the cap. The others count through the odd multiples of its halves, its
+/// quarters and so on.
+fn value_of(code: u32, cap: i32) -> i32 {
+    let Some(depth) = code.saturating_sub(1).checked_ilog2() else { return if code == 0 { -cap } else { cap } };
+    let numerator = 2 * i64::from(code - 1 - (1 << depth)) + 1 - (1 << depth);
+    ((i64::from(cap) * numerator) >> depth) as i32
+}
+
+/// The least code whose value lies in a range, or else is nearest to it.
+fn roundest(low: i32, high: i32, cap: i32) -> u32 {
+    if low <= -cap || high >= cap {
+        return u32::from(low > -cap);
+    }
+    let mut node = 1;
+    loop {
+        match value_of(node + 1, cap) {
+            value if (low..=high).contains(&value) => return node + 1,
+            value => node = 2 * node + u32::from(value < low),
+        }
+    }
+}
+
+/// Makes or reads a split, edge by edge.
+pub(crate) struct Coder<'a, W> {
+    units: &'a Units<W>,
+    pub split: Split,
+    /// The edges and the anchors so far.
+    place: (usize, usize),
+    recency: Recency,
+    anchors: Vec<Anchor>,
+    /// That of the last edge.
+    pub vector: Vec<i32>,
+}
+
+impl<'a, W: Word> Coder<'a, W> {
+    pub fn new(units: &'a Units<W>, split: Split) -> Self {
+        let (place, recency, anchors) = Default::default();
+        Coder { units, split, place, recency, anchors, vector: vec![0; units.labels] }
+    }
+
+    #[inline(always)]
+    fn cap(&self, strength: W) -> i32 {
+        self.units.penalty.cap(strength).get() as i32
+    }
+
+    #[inline(always)]
+    fn clear(&mut self) {
+        if !self.anchors.is_empty() {
+            self.vector.fill(0);
+            self.anchors.clear();
+        }
+    }
+
+    #[inline(always)]
+    fn anchor(&mut self, (label, code): Anchor, strength: W) {
+        let cap = self.cap(strength);
+        self.anchors.push((label, code));
+        if self.units.penalty.is_potts() {
+            self.vector[usize::from(label)] = value_of(code, cap);
+            return;
+        }
+        let mut charges = [[W::ZERO; LANES]; VECTORS_MAX];
+        self.units.penalty.charges(Way::Forward, strength, label, &mut charges[..self.units.vectors()]);
+        let (value, words) = (value_of(code, cap), self.vector.iter_mut().zip(charges.as_flattened()));
+        if value <= 0 {
+            words.for_each(|(word, charge)| *word = (*word).min(value.wrapping_add(charge.get() as i32)));
+        } else {
+            words.for_each(|(word, charge)| *word = (*word).max(value.wrapping_sub(charge.get() as i32)));
+        }
+        // Under a table that is no metric, one anchor may have moved another.
+        for &(label, code) in &self.anchors {
+            self.vector[usize::from(label)] = value_of(code, cap);
+        }
+    }
+
+    /// Goes on to the next edge of a split that is given.
+    #[inline(always)]
+    pub fn read(&mut self, strength: W) {
+        self.clear();
+        let (edge, first) = self.place;
+        self.place = (edge + 1, first + usize::from(self.split.counts[edge]));
+        for i in first..self.place.1 {
+            let label = self.recency.take(self.split.ranks[i]);
+            self.anchor((label, self.split.codes[i]), strength);
+        }
+    }
+
+    /// Adds an edge, from `a` and `send(b)`. The bound may lose twice the `leeway` there.
+    #[inline(always)]
+    pub fn write(&mut self, strength: W, own: &[W], sent: &[W], leeway: i32) {
+        let pairs = || own.iter().zip(sent).map(|(own, sent)| (own.get() as i32, sent.get() as i32));
+        let least = |pick: fn((i32, i32)) -> i32| pairs().map(pick).fold(i32::MAX, i32::min);
+        let (belief, least_own, least_sent) = (least(|(a, b)| a.wrapping_add(b)), least(|it| it.0), least(|it| it.1));
+        self.clear();
+        if belief - least_own - least_sent > leeway {
+            // The best label may stay at 0, or else all those that one of the two tiles favours.
+            let best = pairs().find(|(own, sent)| own + sent == belief).expect("some label has the least").0;
+            let (cap, sixteenths) = (i64::from(self.cap(strength)), 16);
+            let rounded = |by: i32| (i64::from(by) * sixteenths + cap - 1) / cap;
+            let (up, down) = (best - least_own, belief - best - least_sent);
+            let moved = ((if up > down { rounded(up) } else { -rounded(down) } * cap).div_euclid(sixteenths)) as i32;
+            let limits = |moved: i32| [belief - best + moved - leeway, moved - best + leeway];
+            self.fit(strength, own, sent, limits(0), usize::MAX);
+            if self.anchors.len() > 1 {
+                let plain = self.anchors.clone();
+                self.clear();
+                if !self.fit(strength, own, sent, limits(moved), plain.len() - 1) {
+                    self.clear();
+                    plain.into_iter().for_each(|anchor| self.anchor(anchor, strength));
+                }
+            }
+        }
+        self.split.counts.push(self.anchors.len() as u16);
+        for &(label, code) in &self.anchors {
+            let rank = self.recency.rank(label);
+            self.recency.take(rank);
+            self.split.ranks.push(rank);
+            self.split.codes.push(code);
+        }
+    }
+
+    /// Anchors the label that is furthest out, until each lies from `low - sent` to `high + own`. Says whether so many
+    /// anchors were enough.
+    #[inline(always)]
+    fn fit(&mut self, strength: W, own: &[W], sent: &[W], [low, high]: [i32; 2], mut anchors_max: usize) -> bool {
+        let range = |own: &W, sent: &W| (low.wrapping_sub(sent.get() as i32), high.wrapping_add(own.get() as i32));
+        let mut misses = [0; LABELS_MAX];
+        loop {
+            let mut worst = 0;
+            for (((miss, word), own), sent) in misses.iter_mut().zip(&self.vector).zip(own).zip(sent) {
+                let (low, high) = range(own, sent);
+                *miss = low.wrapping_sub(*word).max(word.wrapping_sub(high));
+                worst = worst.max(*miss);
+            }
+            if worst == 0 || self.anchors.len() >= anchors_max.min(own.len()) {
+                return worst == 0;
+            }
+            // Under Potts no anchor moves another label, so all that are out are anchored at once.
+            let is_potts = self.units.penalty.is_potts();
+            let (bar, mut out, mut count) = (if is_potts { 1 } else { worst }, [0; LABELS_MAX], 0);
+            for (run, misses) in misses.as_chunks::<32>().0[..own.len().div_ceil(32)].iter().enumerate() {
+                for place in ones((0..32).fold(0, |mask, i| mask | u32::from(misses[i] >= bar) << i)) {
+                    (out[count], count) = ((32 * run + place) as Label, count + 1);
+                }
+            }
+            if is_potts && count > anchors_max {
+                return false;
+            }
+            for &label in &out[..if is_potts { count } else { 1 }] {
+                let (low, high) = range(&own[usize::from(label)], &sent[usize::from(label)]);
+                self.anchor((label, roundest(low, high, self.cap(strength))), strength);
+            }
+            if is_potts {
+                anchors_max = count;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn every_value_within_the_cap_has_a_code(cap in 0..i32::MAX / 9, part in -1.0..=1.0f64, width in 0..9i32) {
+            let low = (f64::from(cap) * part) as i32;
+            prop_assert!((low..=low + width).contains(&value_of(roundest(low, low + width, cap), cap)));
+        }
+    }
+}

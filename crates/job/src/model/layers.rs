@@ -1,0 +1,67 @@
+//! What an update must know of a model: the versions of its files, and what was measured on a sample of them.
+
+use seamline_model::InputError;
+use seamline_raster::{Calibration, ImageFile, Stamps};
+use serde::{Deserialize, Serialize};
+
+use crate::Model;
+
+/// Under weights or a filter, no pixel of a model depends on one of its files that is further away than this.
+pub(crate) const FAR_REACH: u64 = 256;
+
+/// One of a model's inputs, in the rows and columns of its files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct InputLayer {
+    pub role: Role,
+    /// How far from a pixel that changes the model may change, its edges included.
+    pub reach: u64,
+    pub stamps: Stamps,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Role {
+    Model,
+    Guide,
+    Pins,
+    Area,
+    Previous,
+}
+
+impl InputLayer {
+    pub(super) fn of_image(
+        role: Role,
+        file: &ImageFile,
+        extent: seamline_model::Rect,
+    ) -> Result<InputLayer, InputError> {
+        let stamps = file.raster().map_or_else(|| Ok(Stamps::of_whole(extent, file)), |raster| raster.stamps())?;
+        Ok(InputLayer { role, reach: FAR_REACH, stamps })
+    }
+}
+
+impl Model {
+    /// Those of a grid. Pins are told apart by the cells of this side.
+    pub(crate) fn layers(&self, cell: usize) -> Result<Vec<InputLayer>, InputError> {
+        let own = match self {
+            Model::Map(map) => return map.layers(cell),
+            Model::Weighted(weighted) => weighted.layers()?,
+            _ => None,
+        };
+        let whole = || Stamps::of_whole(self.about().shape().expect("it is a grid").rect(), self);
+        Ok(own.unwrap_or_else(|| vec![InputLayer { role: Role::Model, reach: 0, stamps: whole() }]))
+    }
+
+    /// The row and the column of its files at which it begins.
+    pub(crate) fn corner(&self) -> [u64; 2] {
+        if let Model::Map(map) = self { map.corner() } else { [0; 2] }
+    }
+
+    /// Gives it the calibration of an earlier state of its files.
+    pub(crate) fn calibrate(&mut self, calibration: Calibration) {
+        match self {
+            Model::Map(map) => map.calibrate(calibration),
+            Model::Weighted(weighted) => weighted.calibrate(calibration),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The labels of a map that we have published, in any format.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use seamline_grid_labeling::{Total, digest_of};
+use seamline_io::{CodeTable, Finished, OutputError, Staged, access};
+use seamline_model::report::Digest;
+use seamline_model::{Label, Pixels, Rect, Shape, TileId};
+use seamline_publish::Parent;
+use seamline_raster::{NO_CLASS, PublishedMap, Raster, rects, side_by_side};
+
+use super::Layer;
+use super::proof::{Index, pixels_with_data};
+use crate::{About, Form, Task};
+
+pub(crate) enum PublishedLabels {
+    Raster(Box<PublishedMap>),
+    Array(LabelArray),
+}
+
+/// A `.npy` file.
+pub(crate) struct LabelArray {
+    path: PathBuf,
+    file: File,
+    shape: Shape,
+    codes: CodeTable,
+    /// Where its values begin.
+    start: u64,
+}
+
+fn failed(path: &Path, cause: io::Error) -> OutputError {
+    OutputError::Failed { path: path.display().to_string(), cause }
+}
+
+impl PublishedLabels {
+    pub fn open(parent: &Parent, index: &Index) -> Result<PublishedLabels, OutputError> {
+        let path = PathBuf::from(parent.log.place().to_string());
+        if super::is_raster(&path) {
+            let model = About { map: index.map.clone(), ..About::new(String::new(), Form::Grid(index.shape)) };
+            let output = Layer { path, window: None, measure: None }.output(&Task::LabelGrid(index.config), &model)?;
+            return Ok(PublishedLabels::Raster(PublishedMap::new(output, Some(parent.clone()))?.into()));
+        }
+        let file = access::inspect_output(|| access::open(&path)).map_err(|cause| failed(&path, cause))?;
+        let (shape, codes) = (index.shape, index.map.legend.code_table());
+        let size = file.metadata().map_err(|cause| failed(&path, cause))?.len();
+        let start = size.saturating_sub(shape.pixels() << u8::from(codes.is_wide()));
+        Ok(PublishedLabels::Array(LabelArray { path, file, shape, codes, start }))
+    }
+
+    /// Those of each of some rectangles.
+    pub fn read(&self, wanted: &[Rect], threads: usize) -> Result<Vec<Vec<Label>>, OutputError> {
+        match self {
+            PublishedLabels::Raster(map) => map.labels(wanted, threads),
+            PublishedLabels::Array(array) => side_by_side(wanted, threads, |&rect| array.read(rect)),
+        }
+    }
+}
+
+/// Refuses a map whose labels another program has changed. If only its bytes differ, as they do once GDAL has added
+/// statistics, all its labels are read to find out. `total` is that of its proof.
+pub(crate) fn check_unedited(parent: &Parent, index: &Index, total: Total, threads: usize) -> Result<(), OutputError> {
+    if parent.is_as_written()? || census(parent, index, threads) == index.digests().map(|[_, it]| (it, total.pixels)) {
+        return Ok(());
+    }
+    Err(parent.unless_replaced(OutputError::Unusable(format!(
+        "{} cannot be updated: another program has edited, replaced or removed it, so its proof no longer holds; \
+         give corrections as --pins, and leave out --update once. What is there is then kept as a version",
+        parent.log.place()
+    ))))
+}
+
+/// The digest of the labels that any reader finds at OUT, and how many pixels have one.
+fn census(parent: &Parent, index: &Index, threads: usize) -> Option<(Digest, u64)> {
+    const TILES_IN_A_RUN: u32 = 256;
+    let (name, tiling, hole) = (parent.log.place().to_string(), index.tiling(), index.map.hole(index.shape.labels));
+    let read: Box<dyn Fn(Rect) -> Option<Vec<Label>> + Sync> = if seamline_raster::is_raster(&name) {
+        let open = || Raster::describe(&name)?.open();
+        let image =
+            access::inspect_output(open).ok().filter(|it| (it.extent(), it.bands()) == (index.shape.rect(), 1))?;
+        let classes = index.map.legend.classes_by_code(index.shape.labels);
+        Box::new(move |rect| {
+            let mut pixels = Pixels::default();
+            access::inspect_output(|| image.read(rect, &mut pixels)).ok()?;
+            let label = |(&code, is_valid): (&f32, bool)| if is_valid { *classes.get(code as usize)? } else { hole };
+            pixels.values.iter().zip(pixels.valid).map(label).collect()
+        })
+    } else {
+        let labels = PublishedLabels::open(parent, index).ok()?;
+        Box::new(move |rect| labels.read(&[rect], 1).ok()?.pop())
+    };
+    let add = |a: (Digest, u64), b: (Digest, u64)| (a.0.merge(b.0), a.1 + b.1);
+    let of_run = |&first: &u32| {
+        let mut rects = (first..tiling.tiles()).take(TILES_IN_A_RUN as usize).map(|tile| tiling.rect(TileId(tile)));
+        rects.try_fold(Default::default(), |sum, rect| {
+            let mut labels = read(rect).ok_or(())?;
+            let pixels = pixels_with_data(&labels, hole);
+            fill_holes(&mut labels, hole.filter(|_| index.map.min_pixels.is_empty()));
+            Ok::<_, ()>(add(sum, (digest_of(rect, &labels), pixels.into())))
+        })
+    };
+    let firsts = Vec::from_iter((0..tiling.tiles()).step_by(TILES_IN_A_RUN as usize));
+    side_by_side(&firsts, threads, of_run).ok()?.into_iter().reduce(add)
+}
+
+/// Gives the pixels without data the label that the solver does.
+fn fill_holes(labels: &mut [Label], hole: Option<Label>) {
+    if hole.is_some() {
+        labels.iter_mut().for_each(|label| *label = if *label == NO_CLASS { 0 } else { *label });
+    }
+}
+
+impl LabelArray {
+    fn place_of(&self, y: u64, x: u64) -> u64 {
+        self.start + ((rects::index(self.shape.rect(), y, x) as u64) << u8::from(self.codes.is_wide()))
+    }
+
+    fn read(&self, rect: Rect) -> Result<Vec<Label>, OutputError> {
+        let row_bytes = rect.width << u8::from(self.codes.is_wide());
+        let mut stored = vec![0; rect.height * row_bytes];
+        for (y, row) in (rect.top..).zip(stored.chunks_exact_mut(row_bytes)) {
+            self.file.read_exact_at(row, self.place_of(y, rect.left)).map_err(|cause| failed(&self.path, cause))?;
+        }
+        Ok(self.codes.decode(stored, self.shape.labels))
+    }
+
+    /// A copy in which some rectangles have other labels.
+    pub fn revised(
+        &self,
+        patches: impl Iterator<Item = Result<(Rect, Vec<Label>), OutputError>>,
+    ) -> Result<Finished, OutputError> {
+        let staged = Staged::create(&self.path, self.place_of(self.shape.height, 0))?;
+        staged.write(|mut copy| io::copy(&mut &self.file, &mut copy))?;
+        for patch in patches {
+            let (rect, labels) = patch?;
+            for (y, row) in (rect.top..).zip(labels.chunks_exact(rect.width)) {
+                staged.write(|copy| copy.write_all_at(&self.codes.encode(row), self.place_of(y, rect.left)))?;
+            }
+        }
+        staged.finish()
+    }
+}

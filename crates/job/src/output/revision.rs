@@ -1,0 +1,183 @@
+//! The files of an update: its parent's, with the labels, the confidence and the proof of the tiles that have woken.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use seamline_grid_labeling::{ProofAssembler, Section};
+use seamline_io::OutputError;
+use seamline_model::{Label, Rect, TileId, Tiling};
+use seamline_publish::{Contents, Log, Parent};
+use seamline_raster::{Edit, MapDraft, Provenance, PublishedMap, rects, section_name, together};
+
+use super::confidence::{Confidence, Measure};
+use super::garbled;
+use super::labels::{PublishedLabels, check_unedited};
+use super::proof::{Index, pixels_with_data, tiles_of};
+use crate::update::Update;
+use crate::{About, Conditionals, Map};
+
+/// A commit records by this key which result it belongs to, so that a confidence can be told to be that of a map.
+pub(crate) const RESULT: &str = "result";
+
+pub(super) struct Revision {
+    update: Update,
+    path: PathBuf,
+    tiling: Tiling,
+    map: Map,
+    /// The outputs of the tiles that have woken, or whose small patches have changed.
+    woken: BTreeMap<TileId, Bytes>,
+    pub threads: usize,
+}
+
+/// A revision, and the version that it starts from.
+pub(super) struct Revising<'a> {
+    revision: &'a Revision,
+    pub parent: Parent,
+    index: Index,
+    labels: PublishedLabels,
+}
+
+impl Revision {
+    pub fn new(update: &Update, path: PathBuf, model: &About, tiling: Tiling) -> Revision {
+        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+        Revision { update: update.clone(), path, tiling, map: model.map.clone(), woken: BTreeMap::new(), threads }
+    }
+
+    /// The job's tiles.
+    pub fn tiles(&self) -> Vec<TileId> {
+        (0..self.update.members().count()).map(TileId).collect()
+    }
+
+    pub fn write(&mut self, member: TileId, output: &[u8]) {
+        if !output.is_empty() {
+            self.woken.insert(self.update.members().tile(member), Bytes::copy_from_slice(output));
+        }
+    }
+
+    /// Fails unless OUT still has the version that the update was made from. If the `known` log is out of date, the
+    /// commit finds that.
+    pub fn open(&self, known: &Log) -> Result<Revising<'_>, OutputError> {
+        let (origin, path) = (self.update.origin(), self.path.display().to_string());
+        let other_map =
+            || OutputError::Unusable(format!("the job is an update of another map than {path}; name that one"));
+        let is_known = known.current().is_some_and(|it| it.number == origin.version);
+        let parent = if is_known { known.clone() } else { Log::read(&self.path)? }.parent()?.ok_or_else(other_map)?;
+        if parent.version.number > origin.version {
+            return Err(OutputError::Overtaken {
+                path,
+                by: parent.version.author.to_string(),
+                since: "this update began",
+            });
+        }
+        let is_the_parent =
+            parent.version.number == origin.version && parent.version.about[RESULT] == self.update.parent();
+        let index = Index::of(&parent)?.filter(|_| is_the_parent).ok_or_else(other_map)?;
+        let labels = PublishedLabels::open(&parent, &index).map_err(|error| parent.unless_replaced(error))?;
+        Ok(Revising { revision: self, parent, index, labels })
+    }
+
+    fn labels_of(&self, tile: TileId, output: &[u8]) -> Result<(Rect, Vec<Label>), OutputError> {
+        let rect = self.tiling.rect(tile);
+        Ok((rect, self.map.decode_labels(output, rect).ok_or_else(|| garbled(&self.path, tile))?))
+    }
+
+    /// The labels of the woken tiles that touch a block.
+    fn patches(&self, block: Rect) -> impl Iterator<Item = Result<(Rect, Vec<Label>), OutputError>> {
+        let tiles = block.intersection(self.tiling.shape().rect()).into_iter().flat_map(|it| self.tiling.covering(it));
+        tiles.filter_map(|tile| Some(self.labels_of(tile, self.woken.get(&tile)?)))
+    }
+
+    fn patch(&self, block: Rect, labels: &mut [Label]) -> Result<(), OutputError> {
+        self.patches(block).try_for_each(|patch| patch.map(|(rect, new)| rects::copy((&new, rect), (labels, block), 1)))
+    }
+
+    fn rects(&self) -> Vec<Rect> {
+        self.woken.keys().map(|&tile| self.tiling.rect(tile)).collect()
+    }
+}
+
+impl Revising<'_> {
+    /// The next version of an array.
+    pub fn array(&self, version: &seamline_publish::Draft) -> Result<Contents, OutputError> {
+        let PublishedLabels::Array(array) = &self.labels else { unreachable!("its ending says that it is one") };
+        version.adopt(
+            &array.revised(self.revision.woken.iter().map(|(&tile, output)| self.revision.labels_of(tile, output)))?,
+        )
+    }
+
+    /// That of a raster of labels.
+    pub fn raster(&self, map: &MapDraft, provenance: &Provenance) -> Result<Contents, OutputError> {
+        let PublishedLabels::Raster(old) = &self.labels else { unreachable!("its ending says that it is one") };
+        let revision = self.revision;
+        let repaint = &|block, labels: &mut [u8]| revision.patch(block, labels);
+        old.revise(map, Edit { rects: &revision.rects(), repaint, threads: revision.threads }, provenance)
+    }
+
+    /// That of a raster beside the labels. All of it is painted, unless what is there belongs to the parent.
+    pub fn measure(
+        &self,
+        map: &MapDraft,
+        (measure, model): (Measure, &Conditionals),
+        provenance: &Provenance,
+    ) -> Result<Contents, OutputError> {
+        let (revision, extent) = (self.revision, self.index.shape.rect());
+        let found = Log::read(map.draft.log.place().to_string().as_ref())?.parent().ok().flatten();
+        let own = found.filter(|it| {
+            it.version.about[RESULT] == self.parent.version.about[RESULT]
+                && it.version.about["measure"] == serde_json::json!(measure)
+                && it.is_as_written().unwrap_or(false)
+        });
+        let repaint = &|block: Rect, values: &mut [u8]| {
+            let _reader = model.reader();
+            let paint = |(rect, labels): (Rect, Vec<Label>), values: &mut [u8]| {
+                let found = model.of_labels(measure, rect, &labels);
+                let found = found.map_err(|why| map.output.failed(std::io::Error::other(why)))?;
+                rects::copy((bytemuck::cast_slice(&found), rect), (values, block), size_of::<f32>());
+                Ok(())
+            };
+            if own.is_some() && model.reach() == 0 {
+                return revision.patches(block).try_for_each(|patch| paint(patch?, values));
+            }
+            let rect = block.intersection(extent).expect("a block has pixels");
+            let mut labels = self.labels.read(&[rect], 1)?.remove(0);
+            revision.patch(rect, &mut labels)?;
+            paint((rect, labels), values)
+        };
+        let near = revision.rects().into_iter().map(|rect| rect.grown(model.reach(), extent));
+        let rects = if own.is_some() { near.collect() } else { map.output.pieces() };
+        let old = PublishedMap::new(map.output.clone(), own.clone())?;
+        let mut contents = old.revise(map, Edit { rects: &rects, repaint, threads: revision.threads }, provenance)?;
+        own.iter().try_for_each(|own| own.bequeath(&map.draft, &mut contents))?;
+        Ok(contents)
+    }
+
+    /// The sections that have changed, by their names. By now all that OUT keeps of the parent has been copied, so an
+    /// edit that has come in the meantime is found too.
+    pub fn sections(&self, version: &seamline_publish::Draft) -> Result<Vec<(String, Bytes)>, OutputError> {
+        let (Revision { update, tiling, map, woken, path, threads }, index) = (self.revision, &self.index);
+        let with_firsts =
+            |&tile: &TileId| tiling.neighbours(tile).filter(|it| !it.0.is_first()).map(|it| it.1).chain([tile]);
+        let touched =
+            BTreeSet::from_iter(woken.keys().flat_map(with_firsts)).into_iter().map(|tile| index.square_of(tile));
+        let squares = BTreeMap::from_iter(touched.map(|square| (section_name(square), square)));
+        let mut proofs = BTreeMap::new();
+        let names = Vec::from_iter(squares.keys().map(String::as_str));
+        let check = || check_unedited(&self.parent, index, update.origin().total, *threads);
+        let (checked, sections) = together(check, || self.parent.read_extras(&names, u64::MAX));
+        for bytes in checked.and(sections)?.into_iter().flatten() {
+            proofs.extend(Section::decode(&bytes).ok_or_else(|| version.log.unusable("its proof is damaged"))?.tiles);
+        }
+        let mut assembler = ProofAssembler::new(update.prover().ok_or_else(|| garbled(path, TileId(0)))?, proofs);
+        for (&tile, output) in woken {
+            let pixels = pixels_with_data(&self.revision.labels_of(tile, output)?.1, map.hole(index.shape.labels));
+            let own = map.unmask(output).ok_or_else(|| garbled(path, tile))?;
+            if !own.is_empty() {
+                assembler.add(tile, own, pixels).ok_or_else(|| garbled(path, tile))?;
+            }
+            assembler.add_merged(tile, map.merged(output));
+        }
+        let encode = |(name, square)| (name, assembler.section(tiles_of(*tiling, square)).encode());
+        Ok(squares.into_iter().map(encode).collect())
+    }
+}

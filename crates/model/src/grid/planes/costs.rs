@@ -1,0 +1,445 @@
+//! The quantiser: from the values of a block to whole costs, in words of any size.
+//!
+//! A label's cost is its pixel's best score less its own. It is rounded down, and saturates, so that a bound on the words
+//! is a bound on the model. It depends on the values alone, and not on the type that holds them.
+
+use std::cell::OnceCell;
+use std::ops::{Shl, Shr};
+
+use super::bytes::{ByteCosts, ByteLogits, Tops, translated};
+use super::sheet::{AREA, NO_PIXELS, Plane, SIDE, Stack, Value, flags_of, raise};
+use super::{Scores, Values};
+use crate::grid::{KNEE, LABELS_MAX, Label, MARKED, Rect, Remainders, TOP, curve, power_of_two};
+use crate::simd::{Isa, Simd, prefetch};
+use crate::vectorised;
+
+/// Adding this leaves a whole number in a float's low bits. Unlike a cast, that is vectorised.
+const NO_ROOM_FOR_FRACTIONS: f64 = (1u64 << 52) as f64;
+
+/// The costs of some [planes](super::Planes), in words of one size.
+pub struct Costs<'a> {
+    scores: &'a Scores,
+    /// A value of 1 is 2^this words.
+    bits: i32,
+    /// For 16 bits, as soon as they are asked for.
+    of_bytes: OnceCell<ByteCosts>,
+    isa: Isa,
+}
+
+/// Those of one block. Each method writes 16 rows of 16 words, whose first words are `stride` apart.
+pub struct Block<'a> {
+    costs: &'a Costs<'a>,
+    place: Rect,
+    labels: &'a [Label],
+    values: Stacked<'a>,
+}
+
+/// A cost, in the form in which values are held against it.
+pub struct Limit {
+    /// In values.
+    span: f64,
+    of_bytes: [u8; 256],
+}
+
+enum Stacked<'a> {
+    Bytes { stack: Stack<'a, u8>, logits: &'a ByteLogits, tops: OnceCell<Box<Tops>>, held: Option<Box<Plane<u8>>> },
+    Floats(Stack<'a, f32>),
+    Words { stack: Stack<'a, i16>, remainders: Remainders },
+}
+
+/// The labels of which a plane has the least cost.
+#[derive(Clone, Copy)]
+enum Choice<'a> {
+    One(Label),
+    AnyOf(&'a [Label]),
+    AllBut(&'a [bool; LABELS_MAX]),
+}
+
+pub(super) trait Word:
+    Copy + Default + Ord + From<u16> + Shl<u32, Output = Self> + Shr<u32, Output = Self>
+{
+    const MAX: Self;
+    const BITS: u32;
+
+    fn from_low_bits(bits: u64) -> Self;
+}
+
+macro_rules! words {
+    ($($word:ty),*) => {$(
+        impl Word for $word {
+            const MAX: Self = <$word>::MAX;
+            const BITS: u32 = <$word>::BITS;
+
+            #[inline(always)]
+            fn from_low_bits(bits: u64) -> Self {
+                bits as Self
+            }
+        }
+    )*};
+}
+words!(u16, u32);
+
+impl<'a> Costs<'a> {
+    pub(super) fn new(scores: &'a Scores, shift: i32, isa: Isa) -> Costs<'a> {
+        Costs { scores, bits: scores.unit_bits() - shift, of_bytes: OnceCell::new(), isa }
+    }
+
+    /// So many words, for [`Block::contenders`].
+    pub fn limit(&self, words: u16) -> Limit {
+        let of_bytes = match &self.scores.values {
+            Values::Bytes(_, logits, _) => ByteCosts::within(logits, power_of_two(self.bits), words),
+            _ => [0; 256],
+        };
+        Limit { span: f64::from(words) * power_of_two(-self.bits), of_bytes }
+    }
+
+    /// The block in a row and a column of blocks.
+    pub fn block(&self, row: usize, column: usize) -> Block<'_> {
+        let (labels, values) = match &self.scores.values {
+            Values::Bytes(sheet, logits, _) => {
+                let stack = sheet.stack(row, column);
+                stack.prefetch();
+                let held = vectorised!(self.isa, _S => least_allowed(&stack).map(Box::new));
+                (stack.labels, Stacked::Bytes { stack, logits, tops: OnceCell::new(), held })
+            }
+            Values::Floats(sheet, _) => (sheet.stack(row, column).labels, Stacked::Floats(sheet.stack(row, column))),
+            Values::Words(sheet, remainders) => {
+                let stack = sheet.stack(row, column);
+                (stack.labels, Stacked::Words { stack, remainders: *remainders })
+            }
+        };
+        let whole = Rect { top: (row * SIDE) as u64, left: (column * SIDE) as u64, height: SIDE, width: SIDE };
+        let place = whole.intersection(self.scores.extent()).expect("the block is one of the planes'");
+        Block { costs: self, place, labels, values }
+    }
+}
+
+impl Block<'_> {
+    /// The labels in play, in ascending order. All others have the same costs.
+    pub fn labels(&self) -> &[Label] {
+        self.labels
+    }
+
+    /// Marks every label that costs less than `limit` at some pixel, and perhaps some others. That takes a tenth as long
+    /// as to write their costs.
+    pub fn contenders(&self, limit: &Limit, is_contender: &mut [bool]) {
+        vectorised!(self.costs.isa, S => match &self.values {
+            Stacked::Bytes { stack, .. } => {
+                self.mark_reaching(stack, translated::<S>(&limit.of_bytes, stack.top()), u8::MAX, is_contender);
+            }
+            Stacked::Floats(stack) => {
+                let (span, mut bars) = (limit.span as f32, *stack.top());
+                bars.iter_mut().for_each(|bar| *bar = *bar - span - (bar.abs() + span) * 4.0 * f32::EPSILON);
+                self.mark_reaching(stack, bars, f32::MAX, is_contender);
+            }
+            Stacked::Words { stack, remainders } => {
+                let steps = limit.span.min(curve::KNEE_STEPS.into());
+                let span = match remainders.is_curved {
+                    true if steps < curve::KNEE_STEPS.into() => curve::encode(steps * power_of_two(curve::FINE_BITS as i32)),
+                    true => u16::MAX,
+                    false => steps as u16,
+                };
+                let mut bars = *stack.top();
+                bars.iter_mut().for_each(|bar| *bar = (i32::from(*bar) - i32::from(span)).max(i16::MIN.into()) as i16);
+                self.mark_reaching(stack, bars, i16::MAX, is_contender);
+            }
+        })
+    }
+
+    /// No value of a pixel beyond the block's own reaches `beyond`.
+    #[inline(always)]
+    fn mark_reaching<T: Value>(&self, stack: &Stack<'_, T>, mut bars: Plane<T>, beyond: T, is_contender: &mut [bool]) {
+        if self.place.area() < AREA {
+            for (y, row) in bars.chunks_exact_mut(SIDE).enumerate() {
+                row[if y < self.place.height { self.place.width } else { 0 }..].fill(beyond);
+            }
+        }
+        if bars.iter().fold(false, |any, &bar| any | (T::ABSENT >= bar)) {
+            return is_contender.fill(true);
+        }
+        for (label, plane) in stack.planes() {
+            let is_marked = &mut is_contender[usize::from(label)];
+            *is_marked = *is_marked || plane.iter().zip(&bars).fold(false, |any, (own, bar)| any | (own >= bar));
+        }
+    }
+
+    /// The costs of any label.
+    pub fn write(&self, label: Label, out: &mut [u16], stride: usize) {
+        self.write_narrow(Choice::One(label), out, stride);
+    }
+
+    /// The least cost of some labels, which saturates if there are none.
+    pub fn write_least(&self, labels: &[Label], out: &mut [u16], stride: usize) {
+        if labels.is_empty() {
+            return copy_rows(&[u16::MAX; AREA], out, stride);
+        }
+        self.write_narrow(Choice::AnyOf(labels), out, stride);
+    }
+
+    /// The same of all labels but some.
+    pub fn write_rest(&self, named: &[Label], out: &mut [u16], stride: usize) {
+        let (mut is_named, mut count) = ([false; LABELS_MAX], 0);
+        for &label in named {
+            count += usize::from(!std::mem::replace(&mut is_named[usize::from(label)], true));
+        }
+        match count < self.costs.scores.labels {
+            true => self.write_narrow(Choice::AllBut(&is_named), out, stride),
+            false => self.write_least(&[], out, stride),
+        }
+    }
+
+    /// A label's place among those in play.
+    #[inline(always)]
+    fn slot(&self, label: Label) -> Option<usize> {
+        match self.labels.get(usize::from(label)) == Some(&label) {
+            true => Some(label.into()),
+            false => self.labels.binary_search(&label).ok(),
+        }
+    }
+
+    /// The costs of any label in 32 bits.
+    pub fn write_wide(&self, label: Label, out: &mut [u32], stride: usize) {
+        let (slot, bits) = (self.slot(label).map_or(0, |slot| slot as u16 + 1), self.costs.bits);
+        vectorised!(self.costs.isa, S => in_rows(out, stride, #[inline(always)] |costs| match &self.values {
+            Stacked::Bytes { stack, logits, held, .. } => {
+                let (mut top, mut own) = ([0.0; AREA], [0.0; AREA]);
+                logits.of_plane::<S>(stack.top(), None, &mut top);
+                logits.of_plane::<S>(plane_in(stack, slot, &[0; AREA]), held.as_deref(), &mut own);
+                of_floats(&top, &own, bits, costs);
+            }
+            Stacked::Floats(stack) => of_floats(stack.top(), plane_in(stack, slot, &[f32::MIN; AREA]), bits, costs),
+            Stacked::Words { stack, remainders } => {
+                of_words(stack.top(), plane_in(stack, slot, &[i16::MIN; AREA]), remainders, bits, costs);
+            }
+        }));
+    }
+
+    /// Each pixel's best label, and of several the lowest.
+    pub fn write_best(&self, out: &mut [Label], stride: usize) {
+        vectorised!(self.costs.isa, _S => in_rows(out, stride, #[inline(always)] |best| match &self.values {
+            Stacked::Bytes { stack, .. } => best_labels(stack, best),
+            Stacked::Floats(stack) => best_labels(stack, best),
+            Stacked::Words { stack, .. } => best_labels(stack, best),
+        }));
+    }
+
+    /// The sum of its pixels' best scores, in steps.
+    pub fn ceiling(&self) -> i64 {
+        match &self.values {
+            Stacked::Words { stack, remainders } => ceiling_of_words(stack, self.place, remainders.is_curved),
+            _ => i64::from(TOP) * self.place.area() as i64,
+        }
+    }
+
+    fn write_narrow(&self, choice: Choice<'_>, out: &mut [u16], stride: usize) {
+        let (bits, isa) = (self.costs.bits, self.costs.isa);
+        match &self.values {
+            Stacked::Bytes { stack, tops, logits, held } => {
+                let table = self
+                    .costs
+                    .of_bytes
+                    .get_or_init(|| vectorised!(isa, _S => ByteCosts::new(logits, power_of_two(bits))));
+                let tops = tops.get_or_init(|| vectorised!(isa, S => table.tops::<S>(stack.top(), held.as_deref())));
+                vectorised!(isa, S => table.of_plane::<S>(tops, self.chosen(stack, choice, &mut None), out, stride));
+            }
+            Stacked::Floats(stack) => vectorised!(isa, _S => in_rows(out, stride, #[inline(always)] |costs| {
+                of_floats(stack.top(), self.chosen(stack, choice, &mut None), bits, costs);
+            })),
+            Stacked::Words { stack, remainders } => {
+                vectorised!(isa, _S => in_rows(out, stride, #[inline(always)] |costs| {
+                    of_words(stack.top(), self.chosen(stack, choice, &mut None), remainders, bits, costs);
+                }))
+            }
+        }
+    }
+
+    /// The greatest value of some labels. If that is no plane of the stack, it is made in `room`.
+    #[inline(always)]
+    fn chosen<'p, T: Value>(
+        &self,
+        stack: &Stack<'p, T>,
+        choice: Choice<'_>,
+        room: &'p mut Option<Plane<T>>,
+    ) -> &'p Plane<T> {
+        match choice {
+            Choice::One(label) => match self.slot(label) {
+                Some(slot) => stack.plane(slot),
+                None => room.insert([T::ABSENT; AREA]),
+            },
+            Choice::AnyOf(labels) => {
+                let mut most = [T::ABSENT; AREA];
+                for &label in labels {
+                    if let Some(slot) = self.slot(label) {
+                        raise(&mut most, stack.plane(slot));
+                    }
+                }
+                room.insert(most)
+            }
+            Choice::AllBut(is_named) => {
+                let (mut slots, mut count) = ([0; LABELS_MAX + 1], 0);
+                for (&label, slot) in self.labels.iter().zip(0..=u8::MAX) {
+                    slots[count] = slot;
+                    count += usize::from(!is_named[usize::from(label)]);
+                }
+                let mut most = [T::ABSENT; AREA];
+                for &slot in &slots[..count] {
+                    raise(&mut most, stack.plane(slot.into()));
+                }
+                room.insert(most)
+            }
+        }
+    }
+}
+
+#[inline(always)]
+pub(super) fn slots_of(labels: &[Label]) -> [u16; LABELS_MAX] {
+    let mut slots = [0; LABELS_MAX];
+    labels.iter().zip(1..).for_each(|(&label, slot)| slots[usize::from(label)] = slot);
+    slots
+}
+
+#[inline(always)]
+pub(super) fn plane_in<'a, T: Value>(stack: &Stack<'a, T>, slot: u16, absent: &'a Plane<T>) -> &'a Plane<T> {
+    if slot == 0 { absent } else { stack.plane(usize::from(slot) - 1) }
+}
+
+/// If some pixels are held: the least byte that each pixel allows.
+#[inline(always)]
+pub(super) fn least_allowed(stack: &Stack<'_, u8>) -> Option<Plane<u8>> {
+    (*stack.held != NO_PIXELS).then(|| flags_of(stack.held).map(|is_held| if is_held { u8::HELD } else { 0 }))
+}
+
+pub(super) fn ceiling_of_words(stack: &Stack<'_, i16>, place: Rect, is_curved: bool) -> i64 {
+    // On the curve a mark adds nothing to a score.
+    let most = if is_curved { TOP } else { MARKED };
+    let rows = stack.top().chunks(SIDE).take(place.height);
+    rows.map(|row| row[..place.width].iter().map(|&best| i32::from(best.min(most))).sum::<i32>()).map(i64::from).sum()
+}
+
+/// Has `make` fill a plane, whose rows then lie `stride` apart in `out`.
+#[inline(always)]
+fn in_rows<W: Copy + Default>(out: &mut [W], stride: usize, make: impl FnOnce(&mut Plane<W>)) {
+    let mut plane = [W::default(); AREA];
+    make(&mut plane);
+    copy_rows(&plane, out, stride);
+}
+
+#[inline(always)]
+fn copy_rows<W: Copy>(plane: &Plane<W>, out: &mut [W], stride: usize) {
+    for (y, row) in plane.as_chunks::<SIDE>().0.iter().enumerate() {
+        out[y * stride..][..SIDE].copy_from_slice(row);
+    }
+}
+
+#[inline(always)]
+pub(super) fn of_floats<W: Word>(top: &Plane<f32>, own: &Plane<f32>, bits: i32, costs: &mut Plane<W>) {
+    let (scale, most) = (power_of_two(bits), power_of_two(W::BITS as i32) - 1.0);
+    // The next label's plane is probably wanted next.
+    (0..AREA).step_by(16).for_each(|i| prefetch(own.as_ptr().wrapping_add(AREA + i)));
+    for i in 0..AREA {
+        let words = (f64::from(top[i]) - f64::from(own[i])) * scale;
+        let words = if words < most { words } else { most };
+        costs[i] = W::from_low_bits((words.floor() + NO_ROOM_FOR_FRACTIONS).to_bits());
+    }
+}
+
+#[inline(always)]
+pub(super) fn of_words<W: Word>(
+    top: &Plane<i16>,
+    own: &Plane<i16>,
+    remainders: &Remainders,
+    bits: i32,
+    costs: &mut Plane<W>,
+) {
+    if remainders.is_curved || remainders.stretch > 1 {
+        let (scale, most, stretch) =
+            (power_of_two(bits), power_of_two(W::BITS as i32) - 1.0, remainders.stretch as f64);
+        for i in 0..AREA {
+            let code = top[i].wrapping_sub(own[i]) as u16;
+            let (steps, stretched) = if remainders.is_curved {
+                let steps = f64::from(curve::decode(code)) * power_of_two(-(curve::FINE_BITS as i32));
+                (steps, code.saturating_sub(curve::KNEE_CODE))
+            } else {
+                let stretched = top[i].min(KNEE).max(own[i]).wrapping_sub(own[i]) as u16;
+                (f64::from(code - stretched), stretched)
+            };
+            let words = (steps + f64::from(stretched) * stretch) * scale;
+            costs[i] =
+                W::from_low_bits((if words < most { words } else { most }.floor() + NO_ROOM_FOR_FRACTIONS).to_bits());
+        }
+    } else {
+        for i in 0..AREA {
+            costs[i] = shifted(W::from(top[i].wrapping_sub(own[i]) as u16), bits);
+        }
+    }
+}
+
+/// Times 2^`bits`, rounded down. It saturates.
+#[inline(always)]
+fn shifted<W: Word>(word: W, bits: i32) -> W {
+    let (by, is_beyond) = (bits.unsigned_abs().min(W::BITS - 1), bits.unsigned_abs() >= W::BITS);
+    if bits < 0 {
+        return if is_beyond { W::default() } else { word >> by };
+    }
+    if word > if is_beyond { W::default() } else { W::MAX >> by } { W::MAX } else { word << by }
+}
+
+#[inline(always)]
+fn best_labels<T: Value>(stack: &Stack<'_, T>, best: &mut Plane<Label>) {
+    let top = stack.top();
+    best.fill(0);
+    for (slot, &label) in stack.labels.iter().enumerate().rev() {
+        let plane = stack.plane(slot);
+        for i in 0..AREA {
+            best[i] = if (plane[i] == top[i]) & (top[i] != T::ABSENT) { label } else { best[i] };
+        }
+    }
+}
+
+/// What the pixels of a block cost in units, rounded up, if a value of 1 is 2^`bits` of those.
+#[inline(always)]
+pub(super) fn sum_of_floats(top: &Plane<f32>, own: &Plane<f32>, bits: i32) -> u64 {
+    const LANES: usize = 8;
+    let (scale, mut sums) = (power_of_two(bits), [0.0; LANES]);
+    for (top, own) in top.as_chunks::<LANES>().0.iter().zip(own.as_chunks::<LANES>().0) {
+        for i in 0..LANES {
+            sums[i] += ((f64::from(top[i]) - f64::from(own[i])) * scale).ceil();
+        }
+    }
+    // Below 2^52 the sum is exact.
+    let sum: f64 = sums.iter().sum();
+    (if sum < NO_ROOM_FOR_FRACTIONS { sum } else { sum * (1.0 + power_of_two(-40)) }) as u64
+}
+
+/// The logits of a block, whatever holds them.
+pub(super) enum Logits<'a> {
+    Bytes(Stack<'a, u8>, &'a ByteLogits, Option<&'a Plane<u8>>),
+    Floats(Stack<'a, f32>),
+}
+
+impl Logits<'_> {
+    #[inline(always)]
+    pub fn labels(&self) -> (&[Label], &super::Mask) {
+        match self {
+            Logits::Bytes(stack, ..) => (stack.labels, stack.holes),
+            Logits::Floats(stack) => (stack.labels, stack.holes),
+        }
+    }
+
+    #[inline(always)]
+    pub fn top<S: Simd>(&self, into: &mut Plane<f32>) {
+        match self {
+            Logits::Bytes(stack, logits, _) => logits.of_plane::<S>(stack.top(), None, into),
+            Logits::Floats(stack) => *into = *stack.top(),
+        }
+    }
+
+    /// Those of a slot as [`slots_of`] gives it.
+    #[inline(always)]
+    pub fn plane<S: Simd>(&self, slot: u16, into: &mut Plane<f32>) {
+        match self {
+            Logits::Bytes(stack, logits, held) => logits.of_plane::<S>(plane_in(stack, slot, &[0; AREA]), *held, into),
+            Logits::Floats(stack) => *into = *plane_in(stack, slot, &[f32::MIN; AREA]),
+        }
+    }
+}

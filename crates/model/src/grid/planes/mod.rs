@@ -1,0 +1,427 @@
+//! A part of a grid as a solver wants it: for each block of 16 x 16 pixels, a *plane* for each label that is in play there.
+//!
+//! Planes hold a model's own values, without any loss: bytes, floats, or 16-bit scores. Of 180 probabilities in bytes,
+//! three quarters are 0 throughout a block, and take neither memory nor time. Readers only supply values. They become
+//! whole numbers in one place, [`Costs`], at whatever precision the solver asks for, and a labeling is
+//! [scored](Planes::cost_of) on the values themselves.
+
+mod bytes;
+mod costs;
+mod dense;
+mod runs;
+mod sheet;
+#[cfg(test)]
+mod tests;
+mod transpose;
+
+use std::sync::Arc;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+pub use self::bytes::ByteLogits;
+use super::{Grid, InputError, Label, Patch, Rect, Remainders, SCORE_SHIFT_MAX, Side, Steps, TOP};
+use crate::simd::Isa;
+use crate::vectorised;
+pub use costs::{Block, Costs, Limit};
+use costs::{ceiling_of_words, least_allowed, of_floats, of_words, plane_in, slots_of, sum_of_floats};
+use sheet::pixels_of;
+pub use sheet::{
+    AREA, Builder, Mask, NO_PIXELS, Plane, SIDE, Sheet, Stack, Value, blocks_of, flags_of, holes_of, raise, square,
+};
+pub use transpose::transpose;
+
+/// The part of a model that touches one rectangle, as a [`Patch`] is.
+#[derive(Clone, Debug, Default)]
+pub struct Planes {
+    /// Those of its pixels.
+    pub scores: Scores,
+    /// As [`Patch::across`].
+    pub across: Vec<u32>,
+    /// As [`Patch::along`].
+    pub along: Vec<u32>,
+    /// Whoever asks a grid for planes may set this beforehand.
+    pub rim: Rim,
+}
+
+/// What is known of the edges that leave a rectangle. A raster must otherwise read all the files around it for those.
+/// Any grid may ignore this.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Rim {
+    /// Nothing.
+    #[default]
+    Unknown,
+    /// Their strengths, by [`Side`]. An empty side has no edges.
+    Known(Arc<[Vec<u32>; 4]>),
+    /// They will not be looked at, so they may be given as 0.
+    Unwanted,
+}
+
+/// The scores of a rectangle's pixels. A clone shares their planes.
+#[derive(Clone, Debug)]
+pub struct Scores {
+    /// Those of the grid.
+    pub labels: usize,
+    /// See [`Grid::score_shift`].
+    pub score_shift: u32,
+    /// The planes, and what they mean.
+    pub values: Values,
+    /// What they are worked on with.
+    pub isa: Isa,
+}
+
+/// The kinds of plane. With bytes and floats, each pixel's best label counts as [`TOP`] steps, and the grid's
+/// [offset](Grid::offset) has the rest.
+#[derive(Clone, Debug)]
+pub enum Values {
+    /// Bytes that stand for logits.
+    Bytes(Sheet<u8>, Arc<ByteLogits>, Steps),
+    /// Logits, all finite.
+    Floats(Sheet<f32>, Steps),
+    /// Scores as a [`Patch`] has them.
+    Words(Sheet<i16>, Remainders),
+}
+
+/// What [`Values`] are, in front of their encoding.
+#[derive(Serialize, Deserialize)]
+enum Kind {
+    Bytes(Vec<f32>, Steps),
+    Floats(Steps),
+    Words,
+}
+
+/// `with_sheet!(values, sheet => expression)` evaluates the expression for a sheet of any kind.
+macro_rules! with_sheet {
+    ($values:expr, $sheet:ident => $body:expr) => {
+        match $values {
+            Values::Bytes($sheet, ..) => $body,
+            Values::Floats($sheet, _) => $body,
+            Values::Words($sheet, _) => $body,
+        }
+    };
+}
+
+impl Default for Scores {
+    fn default() -> Scores {
+        let values = Values::Words(Builder::new(0, 0, 0).finish(), Remainders::default());
+        Scores { labels: 0, score_shift: 0, values, isa: Isa::best() }
+    }
+}
+
+impl Planes {
+    /// Those of a rectangle. An unwanted rim is 0, whatever the grid is.
+    pub fn of(grid: &dyn Grid, rect: Rect, rim: Rim) -> Result<Planes, InputError> {
+        let (is_unwanted, mut planes) = (rim == Rim::Unwanted, Planes::with_rim(rim));
+        grid.planes(rect, &mut planes)?;
+        if is_unwanted {
+            planes.write_rim(rect);
+        }
+        Ok(planes)
+    }
+
+    /// Empty ones, for a grid to fill.
+    pub fn with_rim(rim: Rim) -> Planes {
+        Planes { rim, ..Planes::default() }
+    }
+
+    /// Gives the edges that leave `rect` their known strengths, or else 0.
+    pub fn write_rim(&mut self, Rect { height, width, .. }: Rect) {
+        let known = if let Rim::Known(known) = &self.rim { known.clone() } else { Arc::default() };
+        let write = |side: Side, edges: &mut [u32], step: usize| {
+            let strengths = known[side as usize].iter().chain(std::iter::repeat(&0));
+            edges.iter_mut().step_by(step).zip(strengths).for_each(|(edge, &strength)| *edge = strength);
+        };
+        write(Side::Left, &mut self.across, width + 1);
+        write(Side::Right, &mut self.across[width..], width + 1);
+        write(Side::Top, &mut self.along[..width], 1);
+        write(Side::Bottom, &mut self.along[height * width..], 1);
+    }
+
+    /// Gives the edges the lengths that `rect` needs. What they hold is unspecified.
+    pub fn resize_edges(&mut self, rect: Rect) {
+        self.across.resize(rect.height * (rect.width + 1), 0);
+        self.along.resize((rect.height + 1) * rect.width, 0);
+    }
+
+    /// The most bytes of a pixel in planes of such values, with the edges.
+    pub fn pixel_bytes_max<T: Value>(labels: usize) -> u64 {
+        Sheet::<T>::bytes_max(AREA as u64, labels).div_ceil(AREA as u64) + 2 * size_of::<u32>() as u64
+    }
+
+    /// Fills them from a grid's dense scores, a few blocks at a time.
+    pub fn read_from<G: Grid + ?Sized>(&mut self, grid: &G, rect: Rect) -> Result<(), InputError> {
+        let (labels, isa, mut patch) = (grid.shape().labels, Isa::best(), Patch::default());
+        self.scores = Scores::default();
+        self.resize_edges(rect);
+        let mut builder = Builder::new(rect.height, rect.width, blocks_of(rect.height, rect.width).count() * labels);
+        for top in (rect.top..rect.bottom()).step_by(SIDE) {
+            for left in (rect.left..rect.right()).step_by(dense::PART_WIDTH) {
+                let part = Rect { top, left, height: SIDE, width: dense::PART_WIDTH };
+                let part = part.intersection(rect).expect("both hold the corner");
+                grid.read(part, &mut patch)?;
+                dense::add_patch(&mut builder, &patch.scores, part, labels, isa);
+                self.copy_edges(rect, [&patch.across, &patch.along], part);
+            }
+        }
+        let values = Values::Words(builder.finish(), grid.remainders());
+        self.scores = Scores { labels, score_shift: grid.score_shift(), values, isa };
+        Ok(())
+    }
+
+    /// Fills them with the part `rect` of others, which lie at the rectangles beside them and together cover it.
+    /// `None` if those are of different kinds.
+    pub fn gather(&mut self, rect: Rect, sources: &[(Rect, &Planes)]) -> Option<()> {
+        let scores: Vec<_> = sources.iter().map(|(place, planes)| (*place, &planes.scores)).collect();
+        self.scores = Scores::gather(rect, &scores)?;
+        self.resize_edges(rect);
+        sources.iter().for_each(|(place, other)| self.copy_edges(rect, [&other.across, &other.along], *place));
+        Some(())
+    }
+
+    /// Copies the edges that both `source` and their own `rect` touch.
+    pub fn copy_edges(&mut self, rect: Rect, [across, along]: [&[u32]; 2], source: Rect) {
+        let wider = |rect: Rect| Rect { width: rect.width + 1, ..rect };
+        let taller = |rect: Rect| Rect { height: rect.height + 1, ..rect };
+        copy((across, wider(source)), (&mut self.across, wider(rect)));
+        copy((along, taller(source)), (&mut self.along, taller(rect)));
+    }
+
+    /// Makes a patch of them.
+    pub fn into_patch(self, patch: &mut Patch) {
+        patch.scores.resize(self.scores.extent().area() * self.scores.labels, 0);
+        self.scores.write_dense(&mut patch.scores, self.scores.isa);
+        (patch.across, patch.along) = (self.across, self.along);
+    }
+
+    /// [`Grid::read`], for a grid that has planes itself.
+    pub fn read_patch(grid: &dyn Grid, rect: Rect, patch: &mut Patch) -> Result<(), InputError> {
+        let (across, along) = (std::mem::take(&mut patch.across), std::mem::take(&mut patch.along));
+        let mut planes = Planes { across, along, ..Planes::default() };
+        grid.planes(rect, &mut planes).map(|()| planes.into_patch(patch))
+    }
+
+    /// The sum of each pixel's best score, in steps.
+    pub fn ceiling(&self) -> i64 {
+        match &self.scores.values {
+            Values::Words(sheet, remainders) => {
+                sheet.stacks().map(|(place, stack)| ceiling_of_words(&stack, place, remainders.is_curved)).sum()
+            }
+            _ => i64::from(TOP) * self.scores.extent().area() as i64,
+        }
+    }
+
+    /// It changes with any value or edge, and does not depend on how the input is cut.
+    pub fn hash(&self) -> u64 {
+        let [across, along] = [&self.across, &self.along].map(|edges| XxHash3_64::oneshot(cast_slice(edges)));
+        XxHash3_64::oneshot(cast_slice(&[with_sheet!(&self.scores.values, sheet => sheet.hash()), across, along]))
+    }
+
+    /// Their costs in words of 2^`shift` units.
+    pub fn costs(&self, shift: i32, isa: Isa) -> Costs<'_> {
+        Costs::new(&self.scores, shift, isa)
+    }
+
+    /// The most that the pixels cost with these labels in the model as it was given, in units. It saturates.
+    /// The rows of labels begin `stride` apart.
+    pub fn cost_of(&self, labels: &[Label], stride: usize) -> u64 {
+        self.cost_with_low_bits(labels, stride, None)
+    }
+
+    /// The same. It also writes the low 16 bits of what [`Block::write_wide`] gives each pixel for its label, in units.
+    /// They lie as the labels do.
+    pub fn cost_with_low_bits(&self, labels: &[Label], stride: usize, mut low_bits: Option<&mut [u16]>) -> u64 {
+        let (Scores { values, score_shift, isa, .. }, bits) = (&self.scores, self.scores.unit_bits());
+        let (mut sum, mut top, mut own) = (0u64, [0.0; AREA], [0.0; AREA]);
+        vectorised!(*isa, S => match values {
+            Values::Bytes(sheet, logits, _) => for (place, stack) in sheet.stacks() {
+                logits.of_plane::<S>(stack.top(), None, &mut top);
+                logits.of_plane::<S>(&chosen(&stack, place, labels, stride), least_allowed(&stack).as_ref(), &mut own);
+                sum = sum.saturating_add(sum_of_floats(&top, &own, bits));
+                write_low_bits(&mut low_bits, place, stride, #[inline(always)] |costs| of_floats(&top, &own, bits, costs));
+            },
+            Values::Floats(sheet, _) => for (place, stack) in sheet.stacks() {
+                let own = chosen(&stack, place, labels, stride);
+                sum = sum.saturating_add(sum_of_floats(stack.top(), &own, bits));
+                write_low_bits(&mut low_bits, place, stride, #[inline(always)] |costs| of_floats(stack.top(), &own, bits, costs));
+            },
+            Values::Words(sheet, remainders) => for (place, stack) in sheet.stacks() {
+                let own = chosen(&stack, place, labels, stride);
+                let costs = stack.top().iter().zip(own).map(|(&best, own)| remainders.cost_max(best, own, *score_shift));
+                sum = costs.fold(sum, u64::saturating_add);
+                write_low_bits(&mut low_bits, place, stride, #[inline(always)] |costs| {
+                    of_words(stack.top(), &own, remainders, bits, costs);
+                });
+            },
+        });
+        sum
+    }
+
+    /// The memory that they keep in use.
+    pub fn bytes(&self) -> usize {
+        self.scores.values.bytes() + (self.across.capacity() + self.along.capacity()) * size_of::<u32>()
+    }
+
+    /// Appends them to `bytes`, without what their grid says of itself.
+    pub fn encode(&self, bytes: &mut Vec<u8>) {
+        let kind = match &self.scores.values {
+            Values::Bytes(_, logits, steps) => Kind::Bytes(logits.logits().to_vec(), *steps),
+            Values::Floats(_, steps) => Kind::Floats(*steps),
+            Values::Words(..) => Kind::Words,
+        };
+        bytes.extend(postcard::to_stdvec(&kind).expect("a kind can be encoded"));
+        self.scores.values.encode_sheet(bytes);
+        bytes.extend_from_slice(cast_slice(&self.across));
+        bytes.extend_from_slice(cast_slice(&self.along));
+    }
+
+    /// Takes those of a rectangle of a grid off the front of `bytes`, unless they are not such.
+    pub fn decode(bytes: &mut &[u8], grid: &dyn Grid, rect: Rect, isa: Isa) -> Option<Planes> {
+        let (Rect { height, width, .. }, labels) = (rect, grid.shape().labels);
+        let (kind, rest) = postcard::take_from_bytes(bytes).ok()?;
+        *bytes = rest;
+        let values = vectorised!(isa, _S => Some(match kind {
+            Kind::Bytes(logits, steps) => {
+                let logits = ByteLogits::new(logits.try_into().ok()?)?;
+                Values::Bytes(Sheet::decode(bytes, height, width, labels)?, logits.into(), steps)
+            }
+            Kind::Floats(steps) => Values::Floats(Sheet::decode(bytes, height, width, labels)?, steps),
+            Kind::Words => Values::Words(Sheet::decode(bytes, height, width, labels)?, grid.remainders()),
+        }))?;
+        let mut planes =
+            Planes { scores: Scores { labels, score_shift: grid.score_shift(), values, isa }, ..Planes::default() };
+        planes.resize_edges(rect);
+        for edges in [&mut planes.across, &mut planes.along] {
+            let edges = cast_slice_mut::<u32, u8>(edges);
+            edges.copy_from_slice(bytes.split_off(..edges.len())?);
+        }
+        Some(planes)
+    }
+}
+
+impl Values {
+    /// The memory that they keep in use.
+    pub fn bytes(&self) -> usize {
+        with_sheet!(self, sheet => sheet.bytes())
+    }
+
+    /// See [`Sheet::encode`].
+    pub fn encode_sheet(&self, bytes: &mut Vec<u8>) {
+        with_sheet!(self, sheet => sheet.encode(bytes));
+    }
+}
+
+impl Scores {
+    /// Their pixels, from row 0 and column 0.
+    pub fn extent(&self) -> Rect {
+        with_sheet!(&self.values, sheet => sheet.extent())
+    }
+
+    /// See [`Planes::gather`].
+    pub fn gather(rect: Rect, sources: &[(Rect, &Scores)]) -> Option<Scores> {
+        macro_rules! gathered {
+            ($kind:ident) => {{
+                let sheets = sources.iter().map(|(place, scores)| match &scores.values {
+                    Values::$kind(sheet, ..) => Some((*place, sheet)),
+                    _ => None,
+                });
+                let sheets = sheets.collect::<Option<Vec<_>>>()?;
+                vectorised!(sources[0].1.isa, _S => Sheet::gather(rect, &sheets))
+            }};
+        }
+        let first = sources.first()?.1;
+        let values = match &first.values {
+            Values::Bytes(_, logits, steps) => Values::Bytes(gathered!(Bytes), logits.clone(), *steps),
+            Values::Floats(_, steps) => Values::Floats(gathered!(Floats), *steps),
+            Values::Words(_, remainders) => Values::Words(gathered!(Words), *remainders),
+        };
+        Some(Scores { values, ..*first })
+    }
+
+    /// Copies the planes that they share with others, which can then be freed.
+    pub fn unshare(&mut self) {
+        with_sheet!(&mut self.values, sheet => *sheet = sheet.unshared());
+    }
+
+    /// Holds some pixels at a label, which then scores [`TOP`]. They are given by their places, row by row.
+    pub fn pin(&mut self, pins: &[(usize, Label)]) {
+        if !pins.is_empty() {
+            with_sheet!(&mut self.values, sheet => *sheet = sheet.pinned(pins));
+        }
+    }
+
+    /// Whether each pixel is a hole, row by row. In a grid that has holes, those of 16-bit scores are the pixels at which
+    /// the second label has the least.
+    pub fn holes(&self) -> Vec<bool> {
+        let extent = self.extent();
+        let mut holes = vec![false; extent.area()];
+        let mut mark = |place: Rect, pixel: usize| {
+            if pixel / SIDE < place.height && pixel % SIDE < place.width {
+                holes[(place.top as usize + pixel / SIDE) * extent.width + place.left as usize + pixel % SIDE] = true;
+            }
+        };
+        match &self.values {
+            Values::Words(sheet, _) => {
+                for (place, stack) in sheet.stacks() {
+                    let second = plane_in(&stack, slots_of(stack.labels)[1], &[i16::MIN; AREA]);
+                    let is_free = |pixel: usize| stack.held[pixel / SIDE] >> (pixel % SIDE) & 1 == 0;
+                    (0..AREA).filter(|&it| second[it] == i16::MIN && is_free(it)).for_each(|pixel| mark(place, pixel));
+                }
+            }
+            values => with_sheet!(values, sheet => for (place, stack) in sheet.stacks() {
+                pixels_of(stack.holes).for_each(|pixel| mark(place, pixel));
+            }),
+        }
+        holes
+    }
+
+    /// A value of 1 is 2^this units.
+    fn unit_bits(&self) -> i32 {
+        // A description may come over the network.
+        let score_shift = self.score_shift.min(SCORE_SHIFT_MAX) as i32;
+        match &self.values {
+            Values::Bytes(.., steps) | Values::Floats(_, steps) => steps.bits() + score_shift,
+            Values::Words(..) => score_shift,
+        }
+    }
+}
+
+#[inline(always)]
+fn write_low_bits(out: &mut Option<&mut [u16]>, place: Rect, stride: usize, make: impl FnOnce(&mut Plane<u32>)) {
+    let (Some(out), mut costs) = (out, [0; AREA]) else { return };
+    make(&mut costs);
+    for (y, costs) in costs.as_chunks::<SIDE>().0[..place.height].iter().enumerate() {
+        let row = &mut out[(place.top as usize + y) * stride + place.left as usize..][..place.width];
+        match <&mut [u16; SIDE]>::try_from(&mut *row) {
+            Ok(row) => (0..SIDE).for_each(|x| row[x] = costs[x] as u16),
+            Err(_) => row.iter_mut().zip(costs).for_each(|(word, &cost)| *word = cost as u16),
+        }
+    }
+}
+
+/// The value of each pixel's label. Beyond the block's own pixels it is absent, as their top is.
+#[inline(always)]
+fn chosen<T: Value>(stack: &Stack<'_, T>, place: Rect, labels: &[Label], stride: usize) -> Plane<T> {
+    let (slots, absent) = (slots_of(stack.labels), [T::ABSENT; AREA]);
+    let mut own = absent;
+    for y in 0..place.height {
+        let row = &labels[(place.top as usize + y) * stride + place.left as usize..][..place.width];
+        let plane = |label: Label| &plane_in(stack, slots[usize::from(label)], &absent)[y * SIDE..][..SIDE];
+        let own = &mut own[y * SIDE..][..SIDE];
+        if <&[Label; SIDE]>::try_from(row).is_ok_and(|row| *row == [row[0]; SIDE]) {
+            own.copy_from_slice(plane(row[0]));
+        } else {
+            row.iter().enumerate().for_each(|(x, &label)| own[x] = plane(label)[x]);
+        }
+    }
+    own
+}
+
+/// Copies where two arrays overlap. Each covers a rectangle.
+fn copy((from, source): (&[u32], Rect), (to, target): (&mut [u32], Rect)) {
+    let Some(both) = source.intersection(target) else { return };
+    let start = |rect: Rect, y: u64| (y - rect.top) as usize * rect.width + (both.left - rect.left) as usize;
+    for y in both.top..both.bottom() {
+        to[start(target, y)..][..both.width].copy_from_slice(&from[start(source, y)..][..both.width]);
+    }
+}

@@ -1,0 +1,87 @@
+//! The [arbiter](seamline_protocol::Attestation) in the cluster's store.
+
+use std::io;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use seamline_protocol::{ArbiterStep, Attestation, ClusterIdentity, Ruling};
+use seamline_store::StateFolder;
+
+/// Only a rival leader, or a late request of this one's, makes a write fail. Each does so once.
+const TRIES_MAX: usize = 8;
+
+/// An object's content and its tag.
+type Object = (Bytes, String);
+
+/// Its calls block.
+pub(crate) struct Arbiter {
+    folder: StateFolder,
+    /// What this node last wrote, and under which name. It saves the next write a read.
+    written: Mutex<Option<(String, Object)>>,
+    heeds_conditions: AtomicBool,
+}
+
+/// Clusters may share a store.
+fn name_of(cluster: &ClusterIdentity) -> String {
+    format!("arbiters/{:016x}", cluster.origin)
+}
+
+impl Arbiter {
+    pub fn new(store: &str) -> Arbiter {
+        Arbiter { folder: StateFolder::under(store), written: Mutex::default(), heeds_conditions: false.into() }
+    }
+
+    /// Carries out an attestation. The error is for people.
+    pub fn attest(&self, attestation: &Attestation) -> Result<Ruling, String> {
+        self.check_conditions().and_then(|()| self.take_steps(attestation)).map_err(|error| self.explain(&error))
+    }
+
+    /// The latest identity of this cluster that has had a leader.
+    pub fn latest_identity(&self, cluster: &ClusterIdentity) -> Result<Option<ClusterIdentity>, String> {
+        let found = self.folder.get(&name_of(cluster)).map_err(|error| self.explain(&error))?;
+        Ok(found.and_then(|(content, _)| Attestation::cluster_in(&content)))
+    }
+
+    fn explain(&self, error: &io::Error) -> String {
+        format!("the store {} cannot be used: {error}", self.folder.url())
+    }
+
+    /// Tries, once, both kinds of write that the store must refuse.
+    pub fn check_conditions(&self) -> io::Result<()> {
+        if !self.heeds_conditions.load(Relaxed) {
+            let write = |expected| self.folder.put_if("arbiters/trial", Bytes::new(), expected);
+            write(None)?;
+            if write(None)?.is_some() || write(Some(&"0".repeat(32)))?.is_some() {
+                return Err(io::Error::other("it ignores the conditions of writes (If-Match and If-None-Match)"));
+            }
+            self.heeds_conditions.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    fn take_steps(&self, attestation: &Attestation) -> io::Result<Ruling> {
+        let name = name_of(attestation.cluster());
+        let written = self.written.lock().unwrap().clone().filter(|(of, _)| *of == name).map(|(_, object)| object);
+        // A write checks what is remembered. An answer would not.
+        let mut remembered =
+            written.filter(|(content, _)| matches!(attestation.step(Some(content)), ArbiterStep::Write(..)));
+        for _ in 0..TRIES_MAX {
+            let found = if remembered.is_some() { remembered.take() } else { self.folder.get(&name)? };
+            let (content, tag) = found.unzip();
+            match attestation.step(content.as_deref()) {
+                ArbiterStep::Answer(ruling) => return Ok(ruling),
+                ArbiterStep::Damaged => return Err(io::Error::other(format!("its {name} is damaged; delete that"))),
+                ArbiterStep::Write(content, ruling) => {
+                    // It may have been deleted meanwhile, which is an error for the condition.
+                    *self.written.lock().unwrap() = None;
+                    if let Some(tag) = self.folder.put_if(&name, content.clone(), tag.as_deref())? {
+                        *self.written.lock().unwrap() = Some((name, (content, tag)));
+                        return Ok(ruling);
+                    }
+                }
+            }
+        }
+        Err(io::Error::other(format!("it refuses every write of {name}")))
+    }
+}

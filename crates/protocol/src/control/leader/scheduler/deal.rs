@@ -1,0 +1,135 @@
+//! Giving each node of a long job few and large stretches of shards. The input along a stretch's rim is read twice.
+//!
+//! Shards without a runner are *dealt* by the data in them. What that cannot foresee, such as a slow node, hard ground or a
+//! newcomer, is mended within the round: a node that will soon run out is *handed* shards that another has not begun.
+//! That takes a second or so, and what is too little for it is left to [loans](super::balance).
+
+use std::time::Duration;
+
+use super::pool::Pool;
+use super::readiness::settled;
+use crate::control::leader::jobs::{Job, Jobs};
+use crate::control::leader::nodes::{Nodes, Peer};
+use crate::job::plan::{Plan, Shard};
+use crate::job::view::Place;
+use crate::runtime::context::Context;
+
+/// Shards are handed over once some node has less work than this for each thread. Every node hears of that, so those with
+/// less than twice as much get theirs at the same time.
+const RUNNING_OUT: Duration = Duration::from_millis(1500);
+const HANDED_MIN: Duration = Duration::from_millis(1000);
+
+/// Runners for some shards, unless one of them would lack the room. Those with the least work get half a usual share or more.
+pub fn deal(
+    nodes: &Nodes,
+    pool: &mut Pool,
+    job: &Job,
+    plan: &Plan,
+    willing: &[Place],
+    shards: &[Shard],
+) -> Option<Vec<Place>> {
+    let voids = &job.committed.header.as_ref()?.submission.voids;
+    let mut takers = willing.to_vec();
+    takers.sort_by_cached_key(|place| work_of(&nodes.up[place]) / threads_of(nodes, *place));
+    takers.truncate((2 * shards.len() * willing.len()).div_ceil(plan.shards as usize));
+    let threads = |&place: &Place| std::iter::repeat_n(place, threads_of(nodes, place) as usize);
+    let threads: Vec<Place> = takers.iter().flat_map(threads).collect();
+
+    // Those without data take memory and messages all the same, and are dealt by themselves.
+    let data: Vec<u64> = shards.iter().map(|&it| voids.with_data(plan.tiles(it), plan.outline.tiles)).collect();
+    let totals = [data.iter().filter(|&&tiles| tiles == 0).count() as u64, data.iter().sum()];
+    let (mut dealt, mut runners, mut counts) = ([0; 2], Vec::new(), vec![0; nodes.view().members.len()]);
+    for tiles in data {
+        let (kind, weight) = (usize::from(tiles > 0), tiles.max(1));
+        let runner = *threads.get(((dealt[kind] + weight / 2) * threads.len() as u64 / totals[kind]) as usize)?;
+        dealt[kind] += weight;
+        counts[runner as usize] += 1;
+        runners.push(runner);
+    }
+    if takers.iter().any(|&place| pool.room(plan, place) < counts[place as usize]) {
+        return None;
+    }
+    takers.iter().for_each(|&place| pool.add_runner(&Plan { is_long: true, ..*plan }, place, counts[place as usize]));
+    pool.note_open(plan);
+    Some(runners)
+}
+
+fn threads_of(nodes: &Nodes, place: Place) -> u32 {
+    nodes.profile(place).threads.clamp(1, 4096)
+}
+
+/// One thread's time for what a node has to do in the frontier rounds of all its jobs.
+fn work_of(peer: &Peer) -> Duration {
+    peer.loads.values().map(|load| load.frontier_work).sum()
+}
+
+/// A node whose work in a job's frontier round is known.
+struct Party<'a> {
+    place: Place,
+    threads: u32,
+    work: Duration,
+    unbegun: &'a [(Shard, Duration)],
+}
+
+impl Party<'_> {
+    fn time_left(&self) -> Duration {
+        self.work / self.threads
+    }
+}
+
+fn parties<'a>(cx: &Context, nodes: &'a Nodes, job: &Job) -> Vec<Party<'a>> {
+    let party = |(place, peer): (Place, &'a Peer)| {
+        let load = peer.loads.get(&job.committed.run());
+        let unbegun = load.map_or(&[][..], |load| &load.unbegun);
+        let is_known = load.is_none_or(|load| load.frontier == job.frontier && !load.is_starting);
+        is_known.then(|| Party { place, threads: threads_of(nodes, place), work: work_of(peer), unbegun })
+    };
+    settled(cx, nodes, job).filter_map(party).collect()
+}
+
+/// Gives the nodes that are running out of work the last shards of those that have the most.
+pub fn hand_over(cx: &Context, nodes: &mut Nodes, jobs: &Jobs, job: &Job) -> Option<()> {
+    let (run, plan) = (job.committed.run(), job.plan().filter(Plan::shares_rounds)?);
+    nodes.up.values().find_map(|peer| peer.loads.get(&run)?.unbegun.first())?;
+    let mut parties = parties(cx, nodes, job);
+    parties.sort_by_key(Party::time_left);
+    parties.first().filter(|first| first.time_left() < RUNNING_OUT)?;
+    let mean = parties.iter().map(|it| it.work).sum::<Duration>() / parties.iter().map(|it| it.threads).sum();
+    let takers = parties.partition_point(|it| it.time_left() < mean.min(2 * RUNNING_OUT));
+    let (takers, givers) = parties.split_at_mut(takers);
+
+    let (mut pool, mut moves) = (None, Vec::new());
+    for taker in takers {
+        let givers = givers.iter_mut().filter(|it| !it.unbegun.is_empty());
+        let Some(giver) = givers.max_by_key(|it| it.time_left()) else { break };
+        // They are to finish together, unless the taker would then be later than the others.
+        let lead = giver.time_left().saturating_sub(taker.time_left());
+        let even = lead * (giver.threads * taker.threads) / (giver.threads + taker.threads);
+        let mut wanted = even.min(mean.max(2 * HANDED_MIN) * taker.threads);
+        if wanted < HANDED_MIN * taker.threads.min(giver.threads) {
+            break;
+        }
+        let mut room = pool.get_or_insert_with(|| Pool::of(nodes, jobs)).room(&plan, taker.place);
+        while let Some((&(shard, time), rest)) = giver.unbegun.split_last()
+            && room > 0
+            && time < 2 * wanted
+        {
+            moves.push((shard, giver.place, taker.place));
+            (giver.unbegun, giver.work) = (rest, giver.work.saturating_sub(time));
+            (wanted, room) = (wanted.saturating_sub(time), room - 1);
+        }
+    }
+
+    moves.first()?;
+    let old = nodes.view().slots(run).to_vec();
+    let mut new = old.clone();
+    for &(shard, giver, taker) in &moves {
+        let slot = new.get_mut(shard as usize).filter(|slot| slot.runner == Some(giver) && !slot.lost);
+        slot.into_iter().for_each(|slot| slot.runner = Some(taker));
+    }
+    nodes.board.post_slots(run.job, &old, &new);
+    for place in moves.into_iter().flat_map(|(_, giver, taker)| [giver, taker]) {
+        nodes.up.get_mut(&place)?.reassigned = nodes.board.version;
+    }
+    Some(())
+}

@@ -1,0 +1,149 @@
+//! What a cluster with a store keeps there of its own history, so that no old disk and no recovery can fork it.
+//!
+//! One small object, the *arbiter*, has the identity and the watermark of the last change that may have been confirmed.
+//! A leader raises it after etcd has committed a change and before anybody hears of that. It may only be raised along
+//! one history, or by a later identity. So a leader whose etcd has gone backwards, or whose cluster has been recovered
+//! elsewhere, is refused before it confirms anything.
+//!
+//! It also has the [backup](super::backup) of all that was committed up to there. A later identity takes that over in the
+//! same write with which it stops the earlier one, and keeps it until it has imported it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::backup::Backup;
+use super::watermark::{Terms, Watermark};
+use crate::api::ClusterIdentity;
+use crate::codec::tagged::{decode, encode};
+
+/// The arbiter's content.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Attested {
+    pub(crate) cluster: ClusterIdentity,
+    pub(crate) watermark: Watermark,
+    /// Those of earlier identities that a recovery still needs, oldest first, and then this identity's.
+    #[serde(default)]
+    pub(crate) backups: Vec<Backup>,
+}
+
+/// A leader's request to raise the arbiter to what its etcd has committed.
+#[derive(Clone, Debug)]
+pub struct Attestation {
+    pub(crate) attested: Attested,
+    pub(crate) terms: Terms,
+    pub(crate) is_recovering: bool,
+}
+
+/// The arbiter's answer.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ruling {
+    /// It has the attestation, and this is its content.
+    Accepted(Attested),
+    /// It has something that the leader's etcd lacks, and this says what.
+    Refused(String),
+}
+
+/// What a driver does about an attestation, given the arbiter's content.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ArbiterStep {
+    /// It writes this on the condition that the content is still the same, and then gives this answer.
+    Write(Bytes, Ruling),
+    /// It gives this answer, provided that it has just read the content.
+    Answer(Ruling),
+    /// The content is not an arbiter's.
+    Damaged,
+}
+
+impl Attestation {
+    /// The identity that makes it.
+    pub fn cluster(&self) -> &ClusterIdentity {
+        &self.attested.cluster
+    }
+
+    /// The identity in an arbiter's content.
+    pub fn cluster_in(content: &[u8]) -> Option<ClusterIdentity> {
+        decode::<Attested>(content).map(|attested| attested.cluster)
+    }
+
+    /// Applies the arbiter's rule to its content, if it has any.
+    pub fn step(&self, content: Option<&[u8]>) -> ArbiterStep {
+        let Attested { cluster, watermark, .. } = &self.attested;
+        let refused = |evidence| ArbiterStep::Answer(Ruling::Refused(evidence));
+        let Some(content) = content else { return self.write(Vec::new()) };
+        let Some(last) = decode::<Attested>(content) else { return ArbiterStep::Damaged };
+        let is_ours = last.cluster.nonce == cluster.nonce;
+        if last.cluster.succeeds(cluster) {
+            refused(format!("the store says that the cluster has been recovered elsewhere, as {}", last.cluster))
+        } else if is_ours && last.watermark == *watermark && !last.backups.is_empty() {
+            // A deposed leader gets here too, and the chunks of its own backup may be gone.
+            ArbiterStep::Answer(Ruling::Accepted(last))
+        } else if is_ours && !self.terms.include(*watermark, last.watermark) {
+            refused(format!("the store has seen it commit transaction {}", last.watermark.serial))
+        } else {
+            self.write(last.backups)
+        }
+    }
+
+    fn write(&self, mut backups: Vec<Backup>) -> ArbiterStep {
+        let Attested { cluster, watermark, backups: own } = self.attested.clone();
+        backups.retain(|backup| self.is_recovering && backup.name.epoch != cluster.epoch());
+        backups.extend(own);
+        let attested = Attested { cluster, watermark, backups };
+        ArbiterStep::Write(encode(&attested), Ruling::Accepted(attested))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::job::backup::BackupName;
+
+    fn at(term: u64, serial: u64) -> Watermark {
+        Watermark { serial, term }
+    }
+
+    fn attest(cluster: &ClusterIdentity, earlier: Option<Watermark>, watermark: Watermark) -> Attestation {
+        let (mut terms, serial) = (Terms::default(), watermark.serial);
+        earlier.into_iter().for_each(|last| terms.push(last));
+        let backups = vec![Backup { name: BackupName { epoch: cluster.epoch(), serial }, serial, chunks: Vec::new() }];
+        Attestation { attested: Attested { cluster: cluster.clone(), watermark, backups }, terms, is_recovering: true }
+    }
+
+    #[test]
+    fn the_arbiter_moves_along_one_history_or_to_a_later_identity() {
+        let first = ClusterIdentity::new(9);
+        let second = first.successor(3, Vec::new());
+        let is_refused = |step| matches!(step, ArbiterStep::Answer(Ruling::Refused(_)));
+        let ArbiterStep::Write(content, ruling) = attest(&first, None, at(7, 10)).step(None) else { panic!() };
+        let step = |attestation: Attestation| attestation.step(Some(&content));
+
+        assert_eq!(step(attest(&first, None, at(7, 10))), ArbiterStep::Answer(ruling));
+        assert!(matches!(step(attest(&first, Some(at(7, 10)), at(8, 12))), ArbiterStep::Write(..)));
+        assert!(is_refused(step(attest(&first, None, at(7, 9)))));
+        assert!(is_refused(step(attest(&first, Some(at(7, 9)), at(8, 50)))));
+
+        let ArbiterStep::Write(recovered, _) = step(attest(&second, None, at(0, 0))) else { panic!("it is later") };
+        assert!(is_refused(attest(&first, None, at(7, 11)).step(Some(&recovered))));
+        assert_eq!(attest(&first, None, at(7, 11)).step(Some(b"other")), ArbiterStep::Damaged);
+    }
+
+    #[test]
+    fn a_backup_outlasts_unfinished_recoveries_and_goes_after_a_finished_one() {
+        let first = ClusterIdentity::new(9);
+        let second = first.successor(3, Vec::new());
+        let third = second.successor(1, Vec::new());
+        let mut content = None;
+        for (cluster, serial, is_recovering, kept) in [
+            (&first, 10, false, vec![10]),
+            (&second, 0, true, vec![10, 0]),
+            (&second, 4, true, vec![10, 4]),
+            (&third, 1, true, vec![10, 4, 1]),
+            (&third, 2, false, vec![2]),
+        ] {
+            let step = Attestation { is_recovering, ..attest(cluster, None, at(7, serial)) }.step(content.as_deref());
+            let ArbiterStep::Write(written, Ruling::Accepted(attested)) = step else { panic!("{step:?}") };
+            assert_eq!(attested.backups.iter().map(|backup| backup.serial).collect::<Vec<_>>(), kept);
+            content = Some(written);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Which of a node's tiles are left to its own threads, and which to each helper.
+//!
+//! Tiles with close numbers share their input, and whoever ran a tile last may still have that decoded. So the numbers
+//! are divided into ranges, which last from round to round, and each *taker* works through its own in order. One that
+//! runs out takes the upper half of the range with the most work left, as in work stealing.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use seamline_model::{Round, TileId};
+
+use super::run::Run;
+use super::runner::Queue;
+use super::takers::Taker;
+use crate::codec::hash64;
+use crate::compute::loan::{Cost, within};
+use crate::compute::shard::Index;
+use crate::job::plan::Shard;
+
+/// A thread's input is announced so long before its turn, but never more than so many tiles before.
+pub const READ_AHEAD: Duration = Duration::from_millis(800);
+const READ_AHEAD_TILES: usize = 64;
+
+/// A new range begins with the input around it, which has to be fetched and decoded once more. That pays for work of this
+/// cost in round 1, where it cuts through tiles that all read, and of that cost later.
+const RANGE_COST_MIN: [Cost; 2] = [750_000, 200_000];
+/// Or for work that takes so many times as long. It is no less, since a store that is overrun makes all work look long.
+const RANGE_SLOWNESS: u32 = 2;
+
+/// Some tiles of one shard, of which at least one waits.
+pub struct Stretch<'a> {
+    pub shard: Shard,
+    pub tiles: Range<Index>,
+    pub queue: &'a Queue,
+}
+
+impl Run {
+    /// What a taker could be given of some tiles in a round.
+    fn stretches<'a>(&'a self, round: Round, tiles: Range<u32>, taker: Taker<'a>) -> impl Iterator<Item = Stretch<'a>> {
+        let plan = &self.header.plan;
+        let [first, last] =
+            [tiles.start, tiles.end - 1].map(|tile| plan.shard_of(TileId(tile.min(plan.outline.tiles - 1))));
+        self.queued.range((round, first)..=(round, last)).filter_map(move |&(_, shard)| {
+            let (queue, own) = (self.runner(shard)?.queue()?, plan.tiles(shard));
+            let place = |tile: u32| tile.clamp(own.start, own.end) - own.start;
+            let tiles = place(tiles.start)..place(tiles.end);
+            let may_have = queue.among(tiles.clone()).any(|it| taker.is_none() || !it.is_kept);
+            (may_have && (taker.is_none() || self.may_lend(shard))).then_some(Stretch { shard, tiles, queue })
+        })
+    }
+
+    /// What is left in a taker's own ranges, in order.
+    pub fn territory<'a>(&'a self, round: Round, taker: Taker<'a>) -> impl Iterator<Item = Stretch<'a>> {
+        let part = move |is_later: bool| {
+            let ranges = self.territories.ranges().filter(move |(_, holder)| *holder == taker);
+            let stretches = ranges.flat_map(move |(tiles, _)| self.stretches(round, tiles, taker));
+            stretches.filter(move |stretch| self.later.contains(&stretch.shard) == is_later)
+        };
+        part(false).chain((!self.later.is_empty()).then(|| part(true)).into_iter().flatten())
+    }
+
+    /// Enlarges a taker's territory, unless the work in it costs `enough`. From a helper that is away it takes a whole range.
+    pub fn claim(&mut self, now: Duration, round: Round, taker: Taker, enough: Cost) -> Option<()> {
+        let cost = |stretch: Stretch| stretch.queue.cost_among(stretch.tiles);
+        let mut has = 0;
+        for stretch in self.territory(round, taker) {
+            has += cost(stretch);
+            if has >= enough {
+                return None;
+            }
+        }
+        let others = self.territories.ranges().filter(|(_, holder)| *holder != taker);
+        let is_away = |holder: Taker| holder.is_some_and(|helper| self.borrowers.is_away(now, helper));
+        let work = |tiles: &Range<u32>| self.stretches(round, tiles.clone(), taker).map(cost).sum::<Cost>();
+        let others = others.map(|(tiles, holder)| (work(&tiles), is_away(holder), tiles));
+        let (theirs, is_away, tiles) =
+            others.max_by_key(|&(work, is_away, _)| if is_away { 2 * work } else { work })?;
+
+        let mut waiting = Vec::new();
+        for Stretch { shard, tiles, queue } in self.stretches(round, tiles.clone(), taker) {
+            let first = self.header.plan.tiles(shard).start;
+            let free = queue.among(tiles).filter(|it| taker.is_none() || !it.is_kept);
+            waiting.extend(free.map(|it| (first + it.due.index, it.due)));
+        }
+        let half = theirs.saturating_sub(has) / 2;
+        let count = within(waiting.iter().rev().map(|(_, due)| due.cost), half);
+        let taken = if is_away { &waiting[..] } else { &waiting[waiting.len() - count..] };
+        let &(first, _) = taken.first()?;
+        let cost = taken.iter().map(|(_, due)| due.cost).sum();
+        let shares_input = self.header.plan.outline.needs.cache_bytes > 0 && taken.iter().any(|(_, due)| due.reads);
+        let least = if shares_input { RANGE_COST_MIN[usize::from(round > 1)] } else { 0 };
+        let pays = cost >= least || self.speed(round).time(cost) >= Duration::from_micros(least) * RANGE_SLOWNESS;
+        // The node itself has to run whatever is left.
+        let is_last_resort = has == 0 && taker.is_none();
+        if !is_last_resort && (!pays || (has > 0 && !is_away && cost > half)) {
+            return None;
+        }
+        let first = if is_away { tiles.start } else { first };
+        self.territories.give(first, taker);
+        Some(())
+    }
+
+    /// The tiles that so many threads of a taker will soon run, and of which it has not been told yet.
+    pub fn announce(&mut self, round: Round, taker: Taker, threads: usize) -> Vec<(TileId, Round)> {
+        let name = taker.map_or(0, |helper| hash64(&[helper.as_bytes()]));
+        let (mut time, mut count, mut new) = (Duration::ZERO, 0, Vec::new());
+        let rounds = [round, round.saturating_add(1)];
+        let stretches = rounds.iter().flat_map(|&round| self.territory(round, taker).map(move |it| (round, it)));
+        let tiles = stretches.flat_map(|(round, it)| it.queue.among(it.tiles).map(move |tile| (round, it.shard, tile)));
+        for (round, shard, tile) in tiles.take(16 * READ_AHEAD_TILES * threads) {
+            if count >= READ_AHEAD_TILES * threads || (count > 2 * threads && time > READ_AHEAD * threads as u32) {
+                break;
+            }
+            time += self.speed(round).time(tile.due.cost);
+            count += usize::from(tile.due.reads);
+            if tile.due.reads && tile.announced_to != Some(name) {
+                new.push((round, shard, tile.due.index));
+            }
+        }
+        let note = |(round, shard, index)| {
+            self.queue_mut(shard)?.note_announced(index, name);
+            Some((TileId(self.header.plan.tiles(shard).start + index), round))
+        };
+        new.into_iter().filter_map(note).collect()
+    }
+}

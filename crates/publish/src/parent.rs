@@ -1,0 +1,158 @@
+//! The current version of an output, for a writer who makes the next one out of it.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+
+use bytes::Bytes;
+use seamline_io::OutputError;
+use seamline_store::Place;
+
+use crate::draft::{Contents, Draft, Part};
+use crate::files;
+use crate::log::Log;
+use crate::state::{Area, Folder, Version};
+use crate::storage::{Detail, each};
+
+/// So many files are carried over at once in a store. Each is held whole meanwhile.
+const FILES_AT_ONCE: usize = 128;
+
+/// A version, with the parts that lie in its folders.
+#[derive(Clone)]
+pub struct Parent {
+    /// That of its output.
+    pub log: Log,
+    /// What its commit has recorded.
+    pub version: Version,
+    /// For each area, by their names: the latest of the version's folders that has the part, and its size.
+    parts: [BTreeMap<String, (usize, u64)>; 2],
+}
+
+impl Log {
+    /// Its last version, once that is installed. `None` if there is none.
+    pub fn parent(&self) -> Result<Option<Parent>, OutputError> {
+        let log = self.finish_install()?;
+        let Some(version) = log.current().filter(|it| it.stamps.is_some()).cloned() else { return Ok(None) };
+        let list = |folder: &&Folder| log.storage.files(&log.place_of(folder), Detail::Sizes);
+        let listings = each(log.storage.width(), &version.folders, list).map_err(|cause| log.refused(cause))?;
+        let mut parts = [BTreeMap::new(), BTreeMap::new()];
+        for (number, (folder, found)) in version.folders.iter().zip(&listings).enumerate() {
+            // An older part of the same name must not take the place of one that is lost.
+            if files::essential(found).count() < folder.parts {
+                let gone = format!("files have been removed from {}; leave out --update", log.place_of(folder));
+                return Err(log.successor_of(&version).unwrap_or_else(|| log.unusable(gone)));
+            }
+            let named = files::essential(found).map(|(suffix, file)| (suffix[1..].to_owned(), (number, file.size)));
+            parts[folder.area as usize].extend(named);
+        }
+        Ok(Some(Parent { log, version, parts }))
+    }
+
+    /// The error for a writer who wants to start from a version, if another has been committed since.
+    fn successor_of(&self, version: &Version) -> Option<OutputError> {
+        let by = self.reread().ok()?.current().filter(|now| now.commit != version.commit)?.author.to_string();
+        Some(OutputError::Overtaken { path: self.place().to_string(), by, since: "this update began" })
+    }
+}
+
+impl Parent {
+    /// What went wrong while it was read, unless the reason is that another version has taken its place.
+    pub fn unless_replaced(&self, error: OutputError) -> OutputError {
+        self.log.successor_of(&self.version).unwrap_or(error)
+    }
+
+    /// Whether the files at OUT, and its pieces, have the very bytes that were published.
+    pub fn is_as_written(&self) -> Result<bool, OutputError> {
+        let storage = &self.log.storage;
+        let check = |folder: &Option<&Folder>| match folder {
+            Some(it) => Ok(files::stamps(&storage.files(&self.log.place_of(it), Detail::Tags)?).map == it.stamp),
+            None => {
+                let found = files::stamps(&self.log.shown(&self.log.tail, Detail::Tags)?);
+                Ok(self.version.stamps.as_ref().is_some_and(|written| written.map == found.map))
+            }
+        };
+        let pieces = self.version.folders.iter().filter(|folder| folder.area == Area::Pieces);
+        let checked = each(storage.width(), pieces.map(Some).chain([None]), check);
+        Ok(!checked.map_err(|cause| self.log.failed(cause))?.contains(&false))
+    }
+
+    /// The paths of the files in OUT, if that is a folder.
+    pub fn inner_files(&self) -> Result<Vec<String>, OutputError> {
+        let found = self.log.storage.map(self.log.place(), Detail::Sizes).map_err(|cause| self.log.failed(cause))?;
+        Ok(files::essential(&found).filter_map(|(suffix, _)| Some(suffix.strip_prefix('/')?.to_owned())).collect())
+    }
+
+    /// The names of its parts in an area.
+    pub fn names(&self, area: Area) -> impl Iterator<Item = &str> {
+        self.parts[area as usize].keys().map(String::as_str)
+    }
+
+    /// Where one of those lies.
+    pub fn find(&self, area: Area, name: &str) -> Option<Place> {
+        let &(folder, _) = self.parts[area as usize].get(name)?;
+        Some(self.log.place_of(&self.version.folders[folder]).join(name))
+    }
+
+    /// The content of each of some extras, or so many of its first bytes. One that it does not have is `None`.
+    pub fn read_extras(&self, names: &[&str], bytes_max: u64) -> Result<Vec<Option<Bytes>>, OutputError> {
+        let read = |&&name: &&&str| {
+            let Some(place) = self.find(Area::Extras, name) else { return Ok(None) };
+            let mut content = vec![0; self.parts[Area::Extras as usize][name].1.min(bytes_max) as usize];
+            self.log.storage.open(&place, content.len() as u64)?.read_exact(&mut content)?;
+            Ok(Some(content.into()))
+        };
+        each(self.log.storage.width(), names, read).map_err(|cause| self.unless_replaced(self.log.refused(cause)))
+    }
+
+    /// Makes some contents those of its successor, which keeps each piece and extra that they have no part for. Extras are
+    /// copied out of a folder that is mostly outdated, so that it can go.
+    pub fn bequeath(&self, draft: &Draft, contents: &mut Contents) -> Result<(), OutputError> {
+        let own = std::collections::HashSet::<_>::from_iter(contents.parts.clone());
+        let mut kept = vec![(Vec::new(), 0); self.version.folders.len()];
+        for area in [Area::Pieces, Area::Extras] {
+            for (name, &(folder, size)) in &self.parts[area as usize] {
+                if !own.contains(&Part::InPlace(area, name.clone())) {
+                    kept[folder].0.push(name);
+                    kept[folder].1 += size;
+                }
+            }
+        }
+        let mut copied = Vec::new();
+        for (folder, (names, bytes)) in self.version.folders.iter().zip(kept) {
+            if folder.area == Area::Extras
+                && 4 * bytes < 3 * folder.bytes
+                && bytes < folder.bytes.div_ceil(2).max(1 << 20)
+            {
+                let place = self.log.place_of(folder);
+                copied.extend(
+                    names.into_iter().map(|name| (Part::InPlace(Area::Extras, name.clone()), place.join(name))),
+                );
+            } else if !names.is_empty() {
+                contents.shared.push(folder.clone());
+            }
+        }
+        draft.carry_over(&copied)?;
+        contents.parts.extend(copied.into_iter().map(|(part, _)| part));
+        contents.parent = Some(self.version.number);
+        Ok(())
+    }
+}
+
+impl Draft {
+    /// Gives some parts of one folder the content of files that an earlier version has. On a disk they become links, if they can.
+    pub fn carry_over(&self, parts: &[(Part, Place)]) -> Result<(), OutputError> {
+        let storage = &self.log.storage;
+        let carry = |(part, source): &&(Part, Place)| {
+            if storage.link(source, &self.place_of(part)) {
+                return Ok(Ok(()));
+            }
+            let content = storage.read(source)?.ok_or(io::ErrorKind::NotFound)?;
+            Ok(match part {
+                Part::Inner(path) => self.put_chunk(path.clone(), content),
+                _ => self.put(part, &mut &*content, content.len() as u64),
+            })
+        };
+        let sync = || parts.first().map_or(Ok(()), |(part, _)| storage.sync_links(&self.place_of(part)));
+        let carried = each(storage.width().min(FILES_AT_ONCE), parts, carry).and_then(|it| sync().map(|()| it));
+        carried.map_err(|cause| self.log.failed(cause))?.into_iter().collect()
+    }
+}

@@ -1,0 +1,90 @@
+//! What a raster of codes calls them, and whether another raster or a legend agrees.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use icu_normalizer::ComposingNormalizerBorrowed;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+/// Codes with the names of their classes, as far as those are known.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClassNames(BTreeSet<(u16, String)>);
+
+/// The same for any case, and however accents are encoded.
+pub(crate) fn folded(name: &str) -> String {
+    ComposingNormalizerBorrowed::new_nfkc().normalize(name).to_lowercase()
+}
+
+/// The same for all ways to type a name. In one of a letter or two, such as a soil's or a climate's, the case may count.
+pub(crate) fn plain(name: &str) -> String {
+    if name.len() > 2 { folded(name).replace([' ', '_', '-'], "") } else { name.into() }
+}
+
+impl FromIterator<(u16, String)> for ClassNames {
+    fn from_iter<I: IntoIterator<Item = (u16, String)>>(classes: I) -> ClassNames {
+        ClassNames(classes.into_iter().filter(|(_, name)| !name.trim().is_empty()).collect())
+    }
+}
+
+impl ClassNames {
+    /// From the XML of a VRT, of an `.aux.xml` or of a TIFF's metadata: GDAL's categories, and items such as `CLASS_3`.
+    pub(crate) fn in_xml(root: roxmltree::Node, unescape: fn(&str) -> String) -> ClassNames {
+        let lists = root.descendants().filter(|node| node.has_tag_name("CategoryNames"));
+        let categories = lists.flat_map(|list| (0..=u16::MAX).zip(list.children().filter(|it| it.is_element())));
+        let items = root.descendants().filter_map(|node| {
+            let key = node.attribute("key").or(node.attribute("name"))?;
+            Some((key.strip_prefix("CLASS_")?.parse().ok()?, node))
+        });
+        categories.chain(items).map(|(code, node)| (code, unescape(node.text().unwrap_or_default()))).collect()
+    }
+
+    /// From an array's attributes: ours, or CF's flags.
+    pub(crate) fn in_attributes(attributes: &Value) -> ClassNames {
+        let (names, codes): (Vec<_>, _) = match (&attributes["class_names"], &attributes["flag_meanings"]) {
+            (Value::Array(names), _) => {
+                (names.iter().map(|name| name.as_str().unwrap_or_default()).collect(), &attributes["class_values"])
+            }
+            (_, Value::String(names)) if attributes["flag_values"].is_array() => {
+                (names.split_whitespace().collect(), &attributes["flag_values"])
+            }
+            _ => return ClassNames::default(),
+        };
+        let code = |index: usize| if codes.is_null() { index as u64 } else { codes[index].as_u64()? }.try_into().ok();
+        names.into_iter().enumerate().filter_map(|(index, name)| Some((code(index)?, name.into()))).collect()
+    }
+
+    /// Each code with its name.
+    pub fn iter(&self) -> impl Iterator<Item = &(u16, String)> {
+        self.0.iter()
+    }
+
+    /// Whether none is known.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Takes in those of another raster, or says which class has another code there.
+    pub fn join(&mut self, other: &ClassNames) -> Result<(), String> {
+        if other.0.is_subset(&self.0) {
+            return Ok(());
+        }
+        let (own, others) = (self.codes_by_name(), other.codes_by_name());
+        for (code, name) in other.iter() {
+            let key = plain(name);
+            if let Some(elsewhere) = own.get(&key).filter(|it| it.is_disjoint(&others[&key])).and_then(BTreeSet::first)
+            {
+                return Err(format!("{name:?} has the code {code} in it, and {elsewhere} in the other inputs"));
+            }
+        }
+        self.0.extend(other.iter().cloned());
+        Ok(())
+    }
+
+    fn codes_by_name(&self) -> BTreeMap<String, BTreeSet<u16>> {
+        let mut codes = BTreeMap::<_, BTreeSet<_>>::new();
+        for (code, name) in self.iter() {
+            codes.entry(plain(name)).or_default().insert(*code);
+        }
+        codes
+    }
+}

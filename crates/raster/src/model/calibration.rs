@@ -1,0 +1,41 @@
+//! What a model takes from a sample of its guide. It enters every edge, so an update keeps its parent's.
+
+use serde::{Deserialize, Serialize};
+
+use super::Scored;
+use super::network::Filter;
+
+/// The scales of contrast of one model.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Calibration {
+    /// The [guide's](super::guide) sharpness over `4m`, and that `m`.
+    guide: Option<[f64; 2]>,
+    pub(crate) filter: Option<Filter>,
+}
+
+impl Calibration {
+    pub(crate) fn of_filter(filter: Option<Filter>) -> Calibration {
+        Calibration { guide: None, filter }
+    }
+
+    /// Whether the model has none.
+    pub fn is_empty(&self) -> bool {
+        *self == Calibration::default()
+    }
+}
+
+impl Scored {
+    /// Its own.
+    pub fn calibration(&self) -> Calibration {
+        Calibration { guide: self.guide.as_ref().map(|it| [it.sharpness, it.mean_square]), filter: self.filter }
+    }
+
+    /// Takes that of a model with the same settings.
+    pub fn calibrate(&mut self, Calibration { guide, filter }: Calibration) {
+        if let Some((own, given)) = self.guide.as_mut().zip(guide) {
+            [own.sharpness, own.mean_square] = given;
+            self.filter = filter;
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Reads a raster band by band. What is stored that way is never interleaved on its way to the solver.
+
+use seamline_io::Element;
+use seamline_model::{Image, InputError, Pixels, Rect};
+
+use super::{Opened, finite};
+use crate::Nodata;
+use crate::nodata::BandTally;
+
+/// One band of a rectangle, as it is stored.
+#[derive(Clone, Copy)]
+pub(crate) struct Band<'a> {
+    pub values: &'a [u8],
+    /// The bytes from one row to the next.
+    pub stride: usize,
+}
+
+/// Which pixels have data.
+pub(crate) enum WithData {
+    These(Vec<bool>),
+    /// Whoever takes the bands skips their zeros anyway, and so finds these far sooner.
+    UnlessAllZero,
+}
+
+/// Takes the bands of a rectangle in their order.
+pub(super) struct BandSink<'a> {
+    /// The ways in which a value says that its pixel has no data. Each layer of a raster adds its own.
+    rules: Vec<Nodata>,
+    wants_bytes: bool,
+    /// The type of the values, and the nodata value in full precision.
+    stored_as: (Element, Option<f64>),
+    take: &'a mut Take<'a>,
+}
+
+type Take<'a> = dyn FnMut(Band<'_>, (Element, Option<f64>), &[Nodata]) + 'a;
+
+impl<'a> BandSink<'a> {
+    fn new(wants_bytes: bool, take: &'a mut Take<'a>) -> BandSink<'a> {
+        BandSink { rules: Vec::new(), wants_bytes, stored_as: (Element::U8, None), take }
+    }
+
+    pub fn heed(&mut self, rule: Nodata) {
+        if rule != Nodata::Unset && !self.rules.contains(&rule) {
+            self.rules.push(rule);
+        }
+    }
+
+    /// Whether it takes bands of this type, which then follow.
+    pub fn accepts(&mut self, element: Element, declared: Option<f64>) -> bool {
+        self.stored_as = (element, declared);
+        element == Element::U8 || !self.wants_bytes
+    }
+
+    pub fn take(&mut self, band: Band<'_>) {
+        (self.take)(band, self.stored_as, &self.rules);
+    }
+}
+
+impl Opened {
+    /// Gives `take` each band of a raster of bytes, and says which pixels have data. `None` if it is not stored by bands.
+    pub fn each_byte_band(&self, rect: Rect, mut take: impl FnMut(Band<'_>)) -> Result<Option<WithData>, InputError> {
+        let mut tally = None;
+        let mut both = |band: Band<'_>, _, rules: &[Nodata]| {
+            if rules != [Nodata::InAll(0.0)] {
+                let tally = tally.get_or_insert_with(|| BandTally::new(rules, rect));
+                self.isa.run(
+                    #[inline(always)]
+                    || tally.add_bytes(band.values, band.stride),
+                );
+            }
+            take(band);
+        };
+        let is_read = self.source.values.each_band(rect, &mut BandSink::new(true, &mut both))?;
+        Ok(is_read.then(|| tally.map_or(WithData::UnlessAllZero, |tally| WithData::These(tally.into_valid()))))
+    }
+
+    /// See [`Image::read_bands`].
+    pub(super) fn read_by_bands(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        pixels.resize(rect, self.bands());
+        let (mut planes, mut tally) = (pixels.values.chunks_exact_mut(rect.area()).zip(&self.source.scales), None);
+        let mut convert = |band: Band<'_>, (element, declared): (Element, Option<f64>), rules: &[Nodata]| {
+            let (plane, &[scale, offset]) = planes.next().expect("there is a plane for each band");
+            let tally = tally.get_or_insert_with(|| BandTally::new(rules, rect));
+            for (y, row) in plane.chunks_exact_mut(rect.width).enumerate() {
+                Nodata::convert(declared, element, &band.values[y * band.stride..][..rect.width * element.size()], row);
+            }
+            self.isa.run(
+                #[inline(always)]
+                || {
+                    tally.add_floats(plane, element.is_float());
+                    if self.is_scaled {
+                        plane.iter_mut().for_each(|value| *value = finite(finite(*value) * scale + offset));
+                    } else if element.is_float() {
+                        plane.iter_mut().for_each(|value| *value = finite(*value));
+                    }
+                },
+            );
+        };
+        if self.source.values.each_band(rect, &mut BandSink::new(false, &mut convert))? {
+            pixels.valid = tally.expect("a raster has a band").into_valid();
+            return Ok(());
+        }
+        let mut together = Pixels::default();
+        self.read(rect, &mut together)?;
+        together.by_bands(self.bands(), pixels, self.isa);
+        Ok(())
+    }
+}

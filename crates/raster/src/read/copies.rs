@@ -1,0 +1,112 @@
+//! The chunks that came from a store, as they were fetched, for the tiles that will want them again.
+//!
+//! No form of the input is more compact, and yet a node has room for only a part of what it reads. So a copy stays in the
+//! [cache](crate::cache) only as long as something that was decoded from it holds its [`Origin`]. It stays longer if that
+//! is pushed out unread, or if a tile expects to return. Only for such a tile is it ever written to the scratch space.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use seamline_model::Rect;
+
+use super::BlockStore;
+use super::prefetch::Packed;
+use crate::cache::{Class, Key, Value};
+
+thread_local!(static USED: RefCell<Option<Origins>> = const { RefCell::new(None) });
+
+pub(crate) type Origins = Vec<Arc<Origin>>;
+
+/// A hold on the copy of one block.
+pub(crate) struct Origin {
+    key: Key,
+    is_kept: AtomicBool,
+}
+
+struct Copy {
+    packed: Packed,
+    /// By a tile that expects to return.
+    is_wanted: AtomicBool,
+    spill: Box<dyn Fn(&Packed) + Send + Sync>,
+}
+
+/// The copy of a block, from memory or from the scratch space.
+pub(super) fn find(store: &BlockStore, block: Rect) -> Option<Packed> {
+    store.copy_key(block).get::<Copy>().map(|copy| copy.packed.clone()).or_else(|| store.read_packed(block))
+}
+
+pub(super) fn exists(store: &BlockStore, block: Rect) -> bool {
+    store.copy_key(block).is_there() || store.has_packed(block)
+}
+
+/// Holds a block that is about to be decoded, if anybody [collects](collect) its origin.
+pub(super) fn hold(store: &BlockStore, block: Rect, packed: &Packed) {
+    let (key, bytes) = (store.copy_key(block), packed.iter().flatten().map(Bytes::len).sum::<usize>());
+    if bytes > 0 && USED.with_borrow(Option::is_some) {
+        let origin = Arc::new(Origin {
+            key,
+            is_kept: key.get::<Copy>().is_some_and(|copy| copy.is_wanted.load(Ordering::Relaxed)).into(),
+        });
+        let spill = Box::new(store.keeper_of_packed(block));
+        key.put_as(
+            Class::Copy,
+            Arc::new(Copy { packed: packed.clone(), is_wanted: false.into(), spill }),
+            bytes as u64,
+        );
+        note(&[origin]);
+    }
+}
+
+/// Does some reading, and gives the origins of what that has used.
+pub(crate) fn collect<T>(read: impl FnOnce() -> T) -> (T, Origins) {
+    let outer = swap(Some(Vec::new()));
+    let outcome = read();
+    (outcome, swap(outer).unwrap_or_default())
+}
+
+/// Begins or ends the collecting on this thread. Gives what has been collected so far.
+pub(crate) fn swap(origins: Option<Origins>) -> Option<Origins> {
+    USED.replace(origins)
+}
+
+/// Says that something is being used which was decoded from these.
+pub(crate) fn note(origins: &[Arc<Origin>]) {
+    USED.with_borrow_mut(|used| {
+        let Some(used) = used else { return };
+        for origin in origins {
+            if !used.iter().any(|known| Arc::ptr_eq(known, origin)) {
+                used.push(origin.clone());
+            }
+        }
+    });
+}
+
+impl Origin {
+    /// Leaves the copy in memory while there is room.
+    pub fn leave(&self) {
+        self.is_kept.store(self.key.is_there(), Ordering::Relaxed);
+    }
+
+    /// The same, and then in the scratch space.
+    pub fn keep(&self) {
+        self.leave();
+        self.key.get::<Copy>().inspect(|copy| copy.is_wanted.store(true, Ordering::Relaxed));
+        self.key.set_class(Class::LaterCopy);
+    }
+}
+
+impl Drop for Origin {
+    fn drop(&mut self) {
+        if !*self.is_kept.get_mut() {
+            self.key.remove();
+        }
+    }
+}
+
+impl Value for Copy {
+    fn spill(&self) {
+        (self.spill)(&self.packed);
+    }
+}

@@ -1,0 +1,169 @@
+//! Which version of its files each part of a raster has, so that an update can tell where it may have changed.
+
+use std::collections::{BTreeSet, HashMap};
+
+use bytes::Bytes;
+use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_store::Stamp;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Opened, Raster};
+use crate::{rects, side_by_side};
+
+/// So many pixels of a sparse layer are read at most. Beyond that, its blocks keep the stamps of their stored bytes.
+const READ_PIXELS_MAX: usize = 1 << 28;
+const READERS: usize = 8;
+
+const STAMP_BYTES: usize = 6;
+
+/// Some pixels, and a number that changes with what a file holds of them.
+pub(super) type Stamped = (Rect, u64);
+
+/// Where two of these have the same entries, their rasters have the same pixels.
+#[derive(Clone, Debug, Default)]
+pub struct Stamps(Vec<Entry>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    /// The first row and column, the height and the width.
+    numbers: [u32; 4],
+    stamp: [u8; STAMP_BYTES],
+}
+
+impl Entry {
+    fn new(Rect { top, left, height, width }: Rect, stamp: u64) -> Entry {
+        let numbers = [top as usize, left as usize, height, width].map(|it| it.try_into().unwrap_or(u32::MAX));
+        Entry { numbers, stamp: *stamp.to_le_bytes().first_chunk().expect("it is longer") }
+    }
+
+    fn rect(&self) -> Rect {
+        let [top, left, height, width] = self.numbers;
+        Rect { top: top.into(), left: left.into(), height: height as usize, width: width as usize }
+    }
+}
+
+pub(super) fn hash(bytes: &[u8]) -> u64 {
+    twox_hash::XxHash3_64::oneshot(bytes)
+}
+
+impl Stamps {
+    fn new(mut entries: Vec<Entry>) -> Stamps {
+        entries.sort_unstable();
+        Stamps(entries)
+    }
+
+    /// Those of an input of which only the whole has a version.
+    pub fn of_whole(extent: Rect, version: &impl Serialize) -> Stamps {
+        Stamps(vec![Entry::new(extent, Stamp::of(version).into())])
+    }
+
+    fn missing_in<'a>(&'a self, other: &'a Stamps) -> impl Iterator<Item = &'a Entry> {
+        let mut others = other.0.iter().peekable();
+        self.0.iter().filter(move |entry| {
+            while others.next_if(|other| other < entry).is_some() {}
+            others.peek().is_none_or(|other| other != entry)
+        })
+    }
+
+    /// Where the two may differ.
+    pub fn differences<'a>(&'a self, other: &'a Stamps) -> impl Iterator<Item = Rect> + 'a {
+        self.missing_in(other).chain(other.missing_in(self)).map(Entry::rect)
+    }
+}
+
+impl Raster {
+    /// One for each of its files. This reads none of them.
+    pub fn stamps(&self) -> Result<Stamps, InputError> {
+        if self.version.manifest.is_none() {
+            return Ok(Stamps::of_whole(self.header.extent(), &(self.version.stamp, self.view)));
+        }
+        let opened = self.opened()?;
+        Ok(self.salted(&opened, opened.source.values.stamps(false)?))
+    }
+
+    /// One for the stored bytes of each block, whatever file holds them.
+    pub fn block_stamps(&self) -> Result<Stamps, InputError> {
+        let opened = self.opened()?;
+        Ok(self.salted(&opened, opened.source.values.stamps(true)?))
+    }
+
+    /// Lets each stamp change with the metadata too.
+    fn salted(&self, opened: &Opened, parts: Option<Vec<Stamped>>) -> Stamps {
+        let salt = u64::from(Stamp::of(&(self.view, &opened.source.scales, opened.source.values.nodata())));
+        let parts = parts.unwrap_or_else(|| vec![(self.header.extent(), self.version.stamp.into())]);
+        Stamps::new(parts.into_iter().map(|(rect, stamp)| Entry::new(rect, stamp ^ salt)).collect())
+    }
+
+    /// For a layer of one band, most of whose pixels have no data or are `free`: one for the other pixels of each `cell`,
+    /// whatever file holds them. Of blocks that are stored as the same bytes, only one is read if that has no mark.
+    pub fn sparse_stamps(&self, cell: usize, is_free: impl Fn(f32) -> bool + Sync) -> Result<Stamps, InputError> {
+        let (opened, extent) = (self.opened()?, self.header.extent());
+        let marks = |rect: &Rect| {
+            let (mut pixels, mut marks, mut limits) = (Pixels::default(), Vec::new(), [u64::MAX, u64::MAX, 0, 0]);
+            opened.read(*rect, &mut pixels)?;
+            let values = pixels.values.iter().zip(&pixels.valid).enumerate();
+            for (i, (value, _)) in values.filter(|&(_, (&value, &is_valid))| is_valid && !is_free(value)) {
+                let (y, x) = (rect.top + (i / rect.width) as u64, rect.left + (i % rect.width) as u64);
+                limits = [limits[0].min(y), limits[1].min(x), limits[2].max(y + 1), limits[3].max(x + 1)];
+                marks.push([i as u32, value.to_bits()]);
+            }
+            if marks.is_empty() {
+                return Ok(None);
+            }
+            let [top, left, bottom, right] = limits;
+            let around = Rect { top, left, height: (bottom - top) as usize, width: (right - left) as usize };
+            Ok(Some(Entry::new(around, hash(bytemuck::cast_slice(&marks)))))
+        };
+        let stored = opened.source.values.stamps(true)?;
+        let mut blocks = stored.unwrap_or_else(|| vec![(extent, self.version.stamp.into())]);
+        let mut alike = HashMap::<_, (Rect, usize)>::new();
+        for &(rect, stamp) in &blocks {
+            alike.entry((stamp, rect.height, rect.width)).or_insert((rect, 0)).1 += 1;
+        }
+        let mut repeated = Vec::from_iter(alike.into_iter().filter(|(_, (_, count))| *count > 1));
+        repeated.sort_by_key(|&(key, (_, count))| (std::cmp::Reverse(count), key));
+        repeated.truncate(READERS * READERS);
+        let is_blank = |&(key, (rect, _)): &(_, (Rect, _))| {
+            let parts = rects::parts(rect, 256, 4096).map(|part| marks(&part));
+            Ok::<_, InputError>(parts.collect::<Result<Vec<_>, _>>()?.iter().all(Option::is_none).then_some(key))
+        };
+        let blank = BTreeSet::from_iter(side_by_side(&repeated, READERS, is_blank)?.into_iter().flatten());
+        blocks.retain(|&(rect, stamp)| !blank.contains(&(stamp, rect.height, rect.width)));
+        if blocks.iter().map(|(rect, _)| rect.area()).sum::<usize>() > READ_PIXELS_MAX {
+            return Ok(self.salted(&opened, Some(blocks)));
+        }
+        let corners = blocks.iter().flat_map(|&(rect, _)| rects::cells(rect, cell, cell)).map(|it| (it.top, it.left));
+        let cells =
+            BTreeSet::from_iter(corners).into_iter().map(|(y, x)| rects::cell_around(y, x, (cell, cell), extent));
+        Ok(Stamps::new(side_by_side(&Vec::from_iter(cells), READERS, marks)?.into_iter().flatten().collect()))
+    }
+}
+
+/// Each entry's numbers are told as differences from those before, which compress to next to nothing.
+impl Serialize for Stamps {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut last, mut steps) = ([0; 4], Vec::new());
+        for Entry { numbers, .. } in &self.0 {
+            let step: [i32; 4] = std::array::from_fn(|i| numbers[i].wrapping_sub(last[i]) as i32);
+            steps = postcard::to_extend(&step, steps).expect("it is plain data");
+            last = *numbers;
+        }
+        let steps = Bytes::from(zstd::encode_all(&steps[..], 3).expect("there is memory"));
+        (steps, Bytes::from_iter(self.0.iter().flat_map(|entry| entry.stamp))).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Stamps {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Stamps, D::Error> {
+        let (steps, stamps) = <(Bytes, Bytes)>::deserialize(deserializer)?;
+        let steps = zstd::decode_all(&steps[..]).map_err(serde::de::Error::custom)?;
+        let (mut rest, mut numbers, mut entries) = (&steps[..], [0u32; 4], Vec::new());
+        for &stamp in stamps.as_chunks().0 {
+            let step: [i32; 4];
+            (step, rest) = postcard::take_from_bytes(rest).map_err(serde::de::Error::custom)?;
+            numbers = std::array::from_fn(|i| numbers[i].wrapping_add_signed(step[i]));
+            entries.push(Entry { numbers, stamp });
+        }
+        Ok(Stamps(entries))
+    }
+}

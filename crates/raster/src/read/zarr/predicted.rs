@@ -1,0 +1,51 @@
+//! Other writers leave out a chunk that is empty. Python's `predict` writes all that its plan names, so there it is lost.
+
+use std::ops::Range;
+
+use seamline_model::InputError;
+use seamline_store::Place;
+use serde::Deserialize;
+
+use super::pinned::Census;
+use super::surroundings;
+
+/// That of a run which was limited to an area of interest.
+#[derive(Deserialize)]
+struct Plan {
+    image_shape: [u64; 3],
+    window: u64,
+    /// With the windows numbered row by row, the first of each run that is made, and the first after it.
+    runs: Vec<[u64; 2]>,
+}
+
+impl Plan {
+    fn left_out(&self, [rows, columns]: &[Range<u64>; 2]) -> u64 {
+        let in_row = |row: u64| {
+            let before = row.saturating_mul(self.image_shape[2].div_ceil(self.window.max(1)));
+            let [start, end] = [columns.start, columns.end].map(|column| before.saturating_add(column));
+            let near = self.runs[self.runs.partition_point(|run| run[1] <= start)..].iter();
+            let made = near.take_while(|run| run[0] < end).map(|run| run[1].min(end).saturating_sub(run[0].max(start)));
+            made.fold(end - start, u64::saturating_sub)
+        };
+        rows.clone().map(in_row).sum()
+    }
+}
+
+pub fn check_has_all_windows(place: &Place, census: &Census) -> Result<(), InputError> {
+    if census.absent == 0 {
+        return Ok(());
+    }
+    let group = surroundings::group_of(place).filter(|_| place.file_name() == "probabilities");
+    let file = group.as_ref().unwrap_or(place).join("predict.json");
+    // A store may deny what it lacks.
+    if !matches!(file.open(), Ok(Some(_))) {
+        return Ok(());
+    }
+    let plan = file.text()?.and_then(|text| serde_json::from_str::<Plan>(&text.as_str()).ok());
+    let missing = census.absent.saturating_sub(plan.map_or(0, |plan| plan.left_out(&census.span)));
+    if missing > 0 {
+        let fix = "copy it again, or repeat the call of predict that made it";
+        return Err(place.invalid(format!("it lacks {missing} of its chunks; {fix}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! Finds the chunks in shards, so that a sharded array can be fetched and decoded as any other. Each index is read once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use seamline_io::memory::{self, Reservation};
+use seamline_model::InputError;
+use seamline_store::{Object, Place};
+use serde_json::{Value, json};
+use zarrs::array::Array;
+
+use super::store::Store;
+use crate::read::blocks::Packed;
+use crate::{manifest, side_by_side};
+
+/// An offset and a length, or twice the greatest number for a chunk that is left out.
+const ENTRY_BYTES: u64 = 16;
+const CHECKSUM_BYTES: u64 = 4;
+
+/// So many shards stay open, unless their indexes would take more than this, or one block needs more.
+const OPEN_MAX: usize = 64;
+const INDEXES_BYTES_MAX: u64 = 4 << 20;
+
+const SHARDS_AT_ONCE: usize = 16;
+
+pub(super) struct Shards {
+    /// The array as it is stored, whose chunks are the shards.
+    pub files: Arc<Array<Store>>,
+    /// The chunks along each axis of one.
+    shape: Vec<u64>,
+    index_is_first: bool,
+    has_checksum: bool,
+    /// By their indices, the newest first.
+    open: Mutex<VecDeque<(Vec<u64>, Slot)>>,
+}
+
+type Slot = Arc<Mutex<Option<Arc<Shard>>>>;
+
+struct Shard {
+    object: Object,
+    index: Bytes,
+    _reservation: Reservation,
+}
+
+impl Shards {
+    /// With the metadata of an array of the same chunks without shards. Shards that are transposed, nested or compressed
+    /// as a whole are left to `zarrs`.
+    pub fn of(files: &Arc<Array<Store>>) -> Option<(Shards, Value)> {
+        let mut metadata = json!(files.metadata());
+        let [codec] = &metadata["codecs"].as_array()?[..] else { return None };
+        let own = Some(codec["configuration"].clone()).filter(|_| codec["name"] == "sharding_indexed")?;
+        let names =
+            |key: &str| own[key].as_array().into_iter().flatten().map(|it| it.get("name").unwrap_or(it).as_str());
+        let has_checksum = match names("index_codecs").collect::<Option<Vec<_>>>()?[..] {
+            ["bytes"] => false,
+            ["bytes", "crc32c"] => true,
+            _ => return None,
+        };
+        if own["index_codecs"][0]["configuration"]["endian"] != "little"
+            || names("codecs").any(|it| it == Some("sharding_indexed"))
+        {
+            return None;
+        }
+        let sides = |shape: &Value| serde_json::from_value::<Vec<u64>>(shape.clone()).ok();
+        let outer = &mut metadata["chunk_grid"]["configuration"]["chunk_shape"];
+        let (shard, chunk) =
+            (sides(outer)?, sides(&own["chunk_shape"]).filter(|it| it.len() == files.dimensionality())?);
+        let along = |(shard, chunk): (&u64, &u64)| shard.checked_div(*chunk).filter(|count| count * chunk == *shard);
+        let shape: Vec<u64> = shard.iter().zip(&chunk).map(along).collect::<Option<_>>()?;
+        shape.iter().try_fold(2 * ENTRY_BYTES, |bytes, &side| bytes.checked_mul(side))?;
+        *outer = json!(chunk);
+        metadata["codecs"] = own["codecs"].clone();
+        let index_is_first = own["index_location"] == "start";
+        Some((Shards { files: files.clone(), shape, index_is_first, has_checksum, open: Mutex::default() }, metadata))
+    }
+
+    /// The chunks in a shard.
+    pub fn chunks(&self) -> u64 {
+        self.shape.iter().product()
+    }
+
+    /// The chunks with these indices, as they are stored. None may have more than `bytes_max`.
+    pub fn fetch(&self, store: &Store, chunks: &[Vec<u64>], bytes_max: u64) -> Result<Packed, InputError> {
+        let mut by_shard = BTreeMap::<Vec<u64>, Vec<(usize, u64)>>::new();
+        for (place, chunk) in chunks.iter().enumerate() {
+            let axes = || chunk.iter().zip(&self.shape);
+            let number = axes().fold(0, |number, (index, side)| number * side + index % side);
+            by_shard.entry(axes().map(|(index, side)| index / side).collect()).or_default().push((place, number));
+        }
+        let most = OPEN_MAX.min((INDEXES_BYTES_MAX / (self.chunks() * ENTRY_BYTES)) as usize).max(2 * by_shard.len());
+        let fetch = |(indices, wanted): &(Vec<u64>, Vec<(usize, u64)>)| {
+            let Some(shard) = self.shard(store, indices, most)? else { return Ok(Vec::new()) };
+            let stored = wanted.iter().filter_map(|&(place, number)| Some((place, shard.range(number)?)));
+            let (places, ranges): (Vec<_>, Vec<_>) = stored.unzip();
+            if ranges.iter().any(|range| range.end - range.start > bytes_max) {
+                return Err(shard
+                    .object
+                    .place
+                    .invalid("it is longer than the array's metadata allows; write the array again"));
+            }
+            Ok(places.into_iter().zip(shard.object.read_all(&ranges)?).collect())
+        };
+        let at_once = if let Place::Url(_) = store.place { SHARDS_AT_ONCE } else { 1 };
+        let mut packed = vec![None; chunks.len()];
+        for (place, bytes) in side_by_side(&Vec::from_iter(by_shard), at_once, fetch)?.into_iter().flatten() {
+            packed[place] = Some(bytes);
+        }
+        Ok(packed)
+    }
+
+    fn shard(&self, store: &Store, indices: &[u64], most: usize) -> Result<Option<Arc<Shard>>, InputError> {
+        let slot = manifest::recent(&self.open, indices.to_vec(), most);
+        let mut slot = slot.lock().unwrap();
+        if slot.is_none() {
+            let Some(object) = store.open(self.files.chunk_key(indices).as_str())? else { return Ok(None) };
+            let damaged = || object.place.invalid("the index of this shard is damaged; write the array again");
+            let entries = self.chunks() * ENTRY_BYTES;
+            let bytes = entries + if self.has_checksum { CHECKSUM_BYTES } else { 0 };
+            let last = object.size().checked_sub(bytes).ok_or_else(damaged)?;
+            let (start, _reservation) =
+                (if self.index_is_first { 0 } else { last }, memory::reserve(bytes, &object.place)?);
+            let mut index = object.read(start..start + bytes)?;
+            let checksum = index.split_off(entries as usize);
+            if self.has_checksum && checksum != crc32c::crc32c(&index).to_le_bytes()[..] {
+                return Err(damaged());
+            }
+            *slot = Some(Arc::new(Shard { object, index, _reservation }));
+        }
+        Ok(slot.clone())
+    }
+}
+
+impl Shard {
+    fn range(&self, chunk: u64) -> Option<Range<u64>> {
+        let words = self.index.as_chunks().0;
+        let [start, length] = [0, 1].map(|word| u64::from_le_bytes(words[2 * chunk as usize + word]));
+        ([start, length] != [u64::MAX; 2]).then(|| start..start.saturating_add(length))
+    }
+}

@@ -1,0 +1,106 @@
+//! The folder in an object store in which a cluster keeps what it has saved.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
+
+use super::bucket::{conditionally, head, new_tag, tagged, unless_gone};
+use super::remote::Remote;
+use super::stamp::modified;
+use super::store::Use;
+
+/// The folder has a name of its own, so that the same bucket may hold inputs and maps.
+const FOLDER: &str = "seamline-state";
+
+/// A node's own way to that folder. It is the operator's choice, so no [fence](seamline_io::access::Fence) applies.
+///
+/// Names are paths from the folder. Every call blocks, and repeats its request for a while if the store is busy.
+#[derive(Clone, Debug)]
+pub struct StateFolder(String);
+
+impl StateFolder {
+    /// The folder of a cluster that was given this URL.
+    pub fn under(url: &str) -> StateFolder {
+        StateFolder(format!("{}/{FOLDER}", url.trim_end_matches('/')))
+    }
+
+    /// Its URL, which jobs must be kept from.
+    pub fn url(&self) -> &str {
+        &self.0
+    }
+
+    fn remote(&self, name: &str) -> io::Result<Remote> {
+        Remote::new(&format!("{}/{name}", self.0), Use::Write)
+    }
+
+    /// An object and its tag, unless there is none.
+    pub fn get(&self, name: &str) -> io::Result<Option<(Bytes, String)>> {
+        let found = self.remote(name)?.run(|it| async move {
+            let answer = it.store.get(&it.key).await?;
+            let tag = tagged(&answer.meta).tag;
+            Ok((answer.bytes().await?, tag))
+        });
+        match found {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    /// Part of an object, unless there is none or it is too short.
+    pub fn get_range(&self, name: &str, range: Range<u64>) -> io::Result<Option<Bytes>> {
+        let remote = self.remote(name)?;
+        match remote.get_ranges(vec![range.clone()]) {
+            Ok(mut parts) => Ok(parts.pop().filter(|(_, object)| object.size >= range.end).map(|(bytes, _)| bytes)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) if error.kind() == ErrorKind::Unsupported => match head(&remote)? {
+                Some(object) if object.size >= range.end => Err(error),
+                _ => Ok(None),
+            },
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Writes an object of these pieces, in place of any other.
+    pub fn put(&self, name: &str, pieces: Vec<Bytes>) -> io::Result<()> {
+        self.remote(name)?.run(|it| async move { it.store.put(&it.key, PutPayload::from_iter(pieces)).await.map(drop) })
+    }
+
+    /// Writes an object on a condition, as [`Bucket::put`](super::Bucket::put) does.
+    pub fn put_if(&self, name: &str, content: Bytes, expected: Option<&str>) -> io::Result<Option<String>> {
+        let put = |it: Remote| async move { it.store.put(&it.key, content.into()).await };
+        Ok(conditionally(&self.remote(name)?, expected, put)?.map(new_tag))
+    }
+
+    /// All objects under a folder, each with the time since 1970 at which it was written, by the store's clock.
+    pub fn list(&self, folder: &str) -> io::Result<Vec<(String, Duration)>> {
+        let remote = self.remote(folder)?;
+        let prefix = format!("{}/", remote.key);
+        let objects: Vec<ObjectMeta> = remote.run(|it| it.store.list(Some(&it.key)).try_collect())?;
+        let named = |object: &ObjectMeta| {
+            let name = object.location.as_ref().strip_prefix(&prefix)?;
+            Some((name.to_owned(), Duration::from_nanos(modified(object).max(0) as u64)))
+        };
+        Ok(objects.iter().filter_map(named).collect())
+    }
+
+    /// The names of the folders in a folder.
+    pub fn folders(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.remote(folder)?.folders()
+    }
+
+    /// Deletes those of some objects that are there, in few requests.
+    pub fn delete(&self, folder: &str, names: &[String]) -> io::Result<()> {
+        self.remote(folder)?.delete_children(names)
+    }
+}
+
+impl Remote {
+    pub(super) fn delete_children(&self, names: &[String]) -> io::Result<()> {
+        let keys: Vec<_> = names.iter().map(|name| self.child(name)).collect();
+        self.run(|it| it.store.delete_stream(stream::iter(keys).boxed()).map(unless_gone).try_collect())
+    }
+}

@@ -1,0 +1,29 @@
+# The time of a dry run
+<!-- Data in and out: How a dry run predicts a job's time -->
+
+A dry run said 1 s for a job of 19. Below 4,096 tiles it took no sample, and the program's guess knows nothing of weights or of decoding.
+
+Now every labeling of more than 12 tiles is sampled for its time. Its disk is still sampled only in large jobs, so that a submission and its dry run agree.
+
+| What is timed | Outcome |
+|---|---|
+| Single tiles | About twice too much at 180 classes. A tile of 256 pixels with its rim decodes four chunks of 512, and in a job a quarter of one |
+| A tile's second run | Not tried: the planes are kept, so it would leave out the weights |
+| **The last of four tiles in a row** | It finds most of its input decoded, as in a job. This is what is done |
+
+The sample's input is fetched ahead, so a store's delay does not count. Runs without data count in the mean but not against the sample's size.
+Later rounds and the writing of the map are left out, so a job with many hard tiles or a tight tolerance takes longer than it says.
+
+**A factor of two is not shown,** since the only machine was overloaded eight times, and slowed a dry run and its job unequally.
+
+| | It said | The job took | The job's processor time |
+|---|---|---|---|
+| 8192² x 180, four threads | 48 s | 286 s | 81 s |
+| 1536² x 12 with weights, one thread | 8.8 s | 25 s | 2.3 s |
+
+Repeat `benches/object_store.py DIR dry-run --weights W.json` on a quiet machine.
+
+## Later rounds
+
+Five kinds of job took 0.8 to 2.7 times what their dry runs said, and their first rounds were 67% to 98% of their time. So the time is now multiplied by 1.4. To sample the later rounds would need each tile's neighbours solved too.
+That would have put those five between 0.55 and 1.9. But it was fitted on them, and a second try on a machine that was overloaded eight times gave 0.4 to 3.0. The factor of two is still not shown.

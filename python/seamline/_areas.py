@@ -1,0 +1,170 @@
+"""The area of each class of a map: by counting its pixels, and by a stratified sample of reference points.
+
+The estimators are the stratified ones that Olofsson and others (2014) recommend, with the map's classes as strata. Each
+point counts with its own pixel's area, so they hold where pixels differ in size too.
+"""
+
+from __future__ import annotations
+
+import math
+import os
+from typing import Any
+
+import numpy as np
+
+from ._chunks import Array, Window
+from ._errors import BadInput
+from ._ground import library
+from ._maps import CODES, NO_DATA, SQUARE_METRES_PER_HECTARE, Legend, Map, new_layer
+from ._polygons import Features, Place
+
+# A 95% interval is so many standard errors to either side.
+ERRORS_95 = 1.96
+# A rare class gets so many points, if there are enough for all.
+RARE_POINTS = 50
+# A stratum's variance needs so many.
+POINTS_MIN = 2
+
+
+def tally(source: Map, with_areas: bool = False) -> tuple[Array, Array]:
+    """The pixels of each code, and if asked their square metres."""
+    pixels, areas = np.zeros(CODES, np.int64), np.zeros(CODES)
+    varies = with_areas and source.ground.pixel_area is None
+    for part, codes in source.windows():
+        pixels += np.bincount(codes.ravel(), minlength=CODES)
+        if varies:
+            areas += np.bincount(codes.ravel(), source.ground.areas(part).ravel(), CODES)
+    pixels[NO_DATA] = 0
+    return pixels, areas if varies or not with_areas else pixels * (source.ground.pixel_area or 0)
+
+
+def areas(
+    labels: Place,
+    *,
+    reference: Place | None = None,
+    field: str = "class",
+    layer: str | None = None,
+    legend: Legend | None = None,
+) -> dict[str, Any]:
+    """Gives `classes`: each one's `value`, `name`, `pixels` and `hectares`, which are None if the map has no CRS.
+
+    `reference` is a file of points with their true class in `field`, drawn at random within each of the map's classes,
+    as by `sample`. Each class then also gets `estimated_pixels` and `estimated_hectares`, which allow for the map's
+    mistakes, with `margin_pixels` and `margin_hectares` to either side at 95%, and its `users_accuracy` and
+    `producers_accuracy`. The whole gets `accuracy` and `margin_accuracy`.
+    """
+    source = Map(labels, legend)
+    points = Points(source, Features(reference, field, layer, legend or source.legend())) if reference else None
+    has_areas = bool(source.ground.crs)
+    pixels, square_metres = tally(source, has_areas)
+    codes = sorted({*source.names, *np.flatnonzero(pixels).tolist(), *(points.true.tolist() if points else ())})
+    classes: list[dict[str, Any]] = [
+        {
+            "value": code,
+            "name": source.names.get(code, str(code)),
+            "pixels": int(pixels[code]),
+            "hectares": float(square_metres[code]) / SQUARE_METRES_PER_HECTARE if has_areas else None,
+        }
+        for code in codes
+    ]
+    return {"classes": classes} | (points.estimate(pixels, classes) if points else {})
+
+
+class Points:
+    """Reference points, with the true and the mapped class of each."""
+
+    def __init__(self, source: Map, features: Features) -> None:
+        shapely, ground = library("shapely"), source.ground
+        self.source, self.name = source, features.name
+        self.true = np.array(features.codes(), np.int64)
+        self.mapped, self.hectares = np.zeros_like(self.true), np.ones(len(self.true))
+        for index, shape in enumerate(ground.brought(features.shapes, features.crs)):
+            if shape is not None and shapely.get_num_coordinates(shape) != 1:
+                raise features.error(index, "is not one point", "give points, such as `seamline sample` draws")
+            place = (-1, -1) if shape is None else ~ground.transform @ tuple(shapely.get_coordinates(shape)[0])
+            pixel = Window(math.floor(place[1]), math.floor(place[0]), 1, 1)
+            is_inside = 0 <= pixel.top < ground.height and 0 <= pixel.left < ground.width
+            self.mapped[index] = source.read(pixel).item() if is_inside else NO_DATA
+            if self.mapped[index] == NO_DATA:
+                raise features.error(index, f"lies where {source.name} has no class", "draw the points on this map")
+            if ground.crs:
+                self.hectares[index] = ground.areas(pixel).item() / SQUARE_METRES_PER_HECTARE
+
+    def estimate(self, pixels: Array, classes: list[dict[str, Any]]) -> dict[str, Any]:
+        """Adds to each class, and gives what holds for the whole."""
+        counts, strata = np.bincount(self.mapped, minlength=CODES), np.flatnonzero(pixels)
+        for code in strata[counts[strata] < np.minimum(POINTS_MIN, pixels[strata])][:1].tolist():
+            lack = f"has {counts[code]} points where the map says {self.source.names.get(code, code)}"
+            raise BadInput(f"{self.name} {lack}; each class needs at least {POINTS_MIN}, as `seamline sample` gives")
+        stratum, sizes, counts = np.searchsorted(strata, self.mapped), pixels[strata], counts[strata]
+
+        def total(values: Array) -> tuple[float, float]:
+            """Of some quantity over all pixels, and its margin."""
+            means = np.bincount(stratum, values, len(strata)) / counts
+            spread = np.bincount(stratum, (values - means[stratum]) ** 2, len(strata)) / np.maximum(counts - 1, 1)
+            return float(sizes @ means), ERRORS_95 * math.sqrt(sizes.astype(float) ** 2 @ (spread / counts))
+
+        def share(part: Array, whole: Array) -> float | None:
+            of = total(self.hectares * whole)[0]
+            return total(self.hectares * part)[0] / of if of else None
+
+        is_right = self.true == self.mapped
+        for it in classes:
+            is_true, is_mapped = self.true == it["value"], self.mapped == it["value"]
+            it["estimated_pixels"], it["margin_pixels"] = total(1.0 * is_true)
+            in_hectares = total(self.hectares * is_true) if self.source.ground.crs else (None, None)
+            it["estimated_hectares"], it["margin_hectares"] = in_hectares
+            it["users_accuracy"] = share(is_true & is_right, is_mapped)
+            it["producers_accuracy"] = share(is_true & is_right, is_true)
+        (right, margin), whole = total(self.hectares * is_right), total(self.hectares)[0] or 1
+        return {"points": len(self.true), "accuracy": right / whole, "margin_accuracy": margin / whole}
+
+
+def allocate(sizes: Array, points: int) -> Array:
+    """Points for strata of these sizes: some for each, and the rest in proportion."""
+    counts: Array = np.minimum(sizes, min(RARE_POINTS, max(POINTS_MIN, points // (2 * len(sizes)))))
+    room = sizes - counts
+    ends = np.rint(np.cumsum(room) / max(room.sum(), 1) * min(points - counts.sum(), room.sum()))
+    counts += np.diff(ends, prepend=0).astype(np.int64)
+    return counts
+
+
+def sample(
+    labels: Place,
+    output: Place,
+    *,
+    points: int = 500,
+    seed: int = 0,
+    legend: Legend | None = None,
+    overwrite: bool = False,
+) -> str:
+    """Writes a GeoPackage of points, drawn at random within each class of a map, for `areas(reference=...)`.
+
+    Their field `class` is left for you to fill in. They come in random order, and do not show the map's class, which
+    would sway whoever judges them. Returns the name of the output.
+    """
+    if seed < 0:
+        raise BadInput(f"seed={seed} is negative; give 0 or more")
+    source, random = Map(labels, legend), np.random.default_rng(seed)
+    with new_layer(output, overwrite, source.ground.crs, "Point") as add:
+        pixels, _ = tally(source)
+        strata = np.flatnonzero(pixels)
+        if not len(strata):
+            raise BadInput(f"{source.name} has no pixel with a class")
+        if points < (least := POINTS_MIN * len(strata)):
+            raise BadInput(f"{source.name} has {len(strata)} classes, which need at least {least} points")
+        # The nth pixel of a class, in the order in which windows are read.
+        drawn = zip(strata, allocate(pixels[strata], points), strict=True)
+        ranks = {code: np.sort(random.choice(pixels[code], count, replace=False)) for code, count in drawn}
+        passed, places = np.zeros(CODES, np.int64), []
+        for part, codes in source.windows():
+            here = np.bincount(codes.ravel(), minlength=CODES)
+            for code, wanted in ranks.items():
+                first, end = np.searchsorted(wanted, [passed[code], passed[code] + here[code]])
+                if first < end:
+                    rows, columns = divmod(np.flatnonzero(codes == code)[wanted[first:end] - passed[code]], part.width)
+                    places.append(np.column_stack([part.left + columns + 0.5, part.top + rows + 0.5]))
+            passed += here
+        x, y = source.ground.transform @ random.permutation(np.concatenate(places)).T
+        add(library("shapely").points(x, y), {"class": np.full(len(x), None, object)})
+    return os.fspath(output)

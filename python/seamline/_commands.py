@@ -1,0 +1,195 @@
+"""What the package's `seamline` command can do with vector files, beyond the program that cargo builds."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import re
+import sys
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from . import _native
+from ._areas import areas, sample
+from ._drawn import Drawing, area_in
+from ._errors import BadInput, Error
+from ._maps import Map
+from ._min_area import in_pixels
+from ._outlines import polygons
+from ._polygons import is_polygons, legend_in, rasterize
+from ._predict import predict
+
+LEGEND_HELP = "the classes' names [default: those in the map]"
+# The program has these flags too, but takes no vector files for them.
+DRAWN = {"learn": ["annotations", "validate"], "evaluate": []}
+MAP_FLAGS = ["pins", "aoi", "previous", "min-area"]
+
+
+def add_drawing_flags(parser: argparse._ActionsContainer) -> None:
+    parser.add_argument(
+        "--field", default="class", help="the field with each feature's code, or its name in the legend"
+    )
+    parser.add_argument("--layer", help="the layer, if the file has several")
+    parser.add_argument("--line-width", help="of lines and points, in metres, or the field that has it")
+    parser.add_argument("--smallest-on-top", action="store_true", help="draw larger features first")
+
+
+def run_rasterize(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
+    """Turn polygons into a raster of annotations or pins"""
+    parser.add_argument("polygons", help="a GeoJSON file, a GeoPackage or a Shapefile")
+    parser.add_argument("--like", required=True, help="the raster whose grid to take")
+    parser.add_argument("-o", "--output", required=True, help="the GeoTIFF to write")
+    parser.add_argument("--legend", help="the classes and groups")
+    add_drawing_flags(parser)
+    parser.add_argument("--trust-input", action="store_true", help="let features be hidden, or all lie outside")
+    parser.add_argument("--overwrite", action="store_true", help="replace a file that is no raster of one band")
+    print("wrote", rasterize(**vars(parser.parse_args(words))))
+
+
+def run_predict(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
+    """Run an ONNX network over an image, and store its probabilities"""
+    parser.add_argument("network", metavar="NETWORK.onnx", help="from float32 (1, bands, y, x) to (1, classes, y, x)")
+    parser.add_argument("image", metavar="IMAGE")
+    parser.add_argument("-o", "--output", required=True, metavar="OUT.zarr")
+    parser.add_argument("--window", type=int, default=512, help="the side of a chunk [default: 512]")
+    parser.add_argument("--halo", type=int, default=64, help="what the network sees beyond it [default: 64]")
+    parser.add_argument("--scores", default="logits", help="what it returns: logits or probabilities [default: logits]")
+    parser.add_argument("--aoi", help="a vector file with the polygons to cover")
+    parser.add_argument("--aoi-layer", help="the layer, if that file has several")
+    parser.add_argument("--update", action="store_true", help="make only the windows whose image has changed")
+    parser.add_argument("--trust-input", action="store_true", help="take an image or logits that look like a mistake")
+    print("wrote", predict(**vars(parser.parse_args(words))))
+
+
+def add_map_flags(parser: argparse.ArgumentParser, has_output: bool) -> None:
+    parser.add_argument("labels", metavar="MAP")
+    parser.add_argument("--legend", help=LEGEND_HELP)
+    if has_output:
+        parser.add_argument("-o", "--output", required=True, metavar="OUT.gpkg")
+        parser.add_argument("--overwrite", action="store_true", help="replace that file if it exists")
+
+
+def run_polygons(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
+    """Write a polygon for each patch of a map"""
+    add_map_flags(parser, has_output=True)
+    print("wrote", polygons(**vars(parser.parse_args(words))))
+
+
+def run_sample(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
+    """Draw reference points at random within each class of a map"""
+    add_map_flags(parser, has_output=True)
+    parser.add_argument("-n", "--points", type=int, default=500, help="how many [default: 500]")
+    parser.add_argument("--seed", type=int, default=0, help="another one draws other points")
+    print("wrote", sample(**vars(parser.parse_args(words))))
+
+
+def run_areas(parser: argparse.ArgumentParser, words: Sequence[str]) -> None:
+    """Give the area of each class of a map"""
+    add_map_flags(parser, has_output=False)
+    parser.add_argument(
+        "--reference", metavar="POINTS", help="points with their true class, to estimate the areas from"
+    )
+    parser.add_argument("--field", default="class", help="the field with that class")
+    parser.add_argument("--layer", help="the layer, if the file has several")
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+    given = vars(parser.parse_args(words))
+    is_json = given.pop("json")
+    found = areas(**given)
+    print(json.dumps(found) if is_json else table_of(found))
+
+
+def table_of(found: dict[str, Any]) -> str:
+    unit = "pixels" if any(it["hectares"] is None for it in found["classes"]) else "hectares"
+    whole = sum(it[unit] for it in found["classes"]) or 1
+
+    def amount(value: float) -> str:
+        return f"{value:,.{0 if unit == 'pixels' else 2}f}"
+
+    rows = [["class", "value", unit, "share", *["estimated", "95% interval"] * ("accuracy" in found)]]
+    for it in found["classes"]:
+        name = "".join(letter if letter.isprintable() else "?" for letter in str(it["name"]))
+        rows.append([name, str(it["value"]), amount(it[unit]), f"{it[unit] / whole:.1%}"])
+        if "accuracy" in found:
+            rows[-1] += [amount(it[f"estimated_{unit}"]), f"+/- {amount(it[f'margin_{unit}'])}"]
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    lines = ["  ".join([row[0].ljust(widths[0]), *map(str.rjust, row[1:], widths[1:])]) for row in rows]
+    if "accuracy" in found:
+        lines.append(
+            f"Accuracy {found['accuracy']:.1%} +/- {found['margin_accuracy']:.1%}, from {found['points']} points."
+        )
+    return "\n".join(lines)
+
+
+COMMANDS: dict[str, Callable[[argparse.ArgumentParser, Sequence[str]], None]] = {
+    "predict": run_predict,
+    "rasterize": run_rasterize,
+    "polygons": run_polygons,
+    "areas": run_areas,
+    "sample": run_sample,
+}
+
+
+def own_flags(command: str) -> argparse.ArgumentParser:
+    """Those that this package adds to one of the program's commands."""
+    ours = argparse.ArgumentParser(f"seamline {command}", argparse.SUPPRESS, add_help=False, allow_abbrev=False)
+    group = ours.add_argument_group("Vector files")
+    add_drawing_flags(group)
+    for flag in DRAWN.get(command, MAP_FLAGS):
+        group.add_argument(f"--{flag}", help=argparse.SUPPRESS)
+    if command not in DRAWN:
+        group.add_argument("--aoi-layer", metavar="LAYER", help="the layer with the area of interest")
+        group.add_argument("--aoi-margin", metavar="PIXELS", type=int, help="also solve so far around that area")
+    return ours
+
+
+def with_rasters(command: str, words: list[str]) -> list[str]:
+    """The arguments of one of the program's commands, with a raster in the place of each vector file."""
+    own, rest = own_flags(command).parse_known_args(words)
+    operands, values = _native.arguments_of([command, *rest])
+    if not operands:
+        return words
+    legend = values.get("legend") or legend_in(values.get("weights"))
+    how = own.line_width, own.smallest_on_top, "--trust-input" in rest, "scores" in values
+
+    def swap(old: str, new: Any) -> None:
+        rest[len(rest) - 1 - rest[::-1].index(old)] = str(new)
+
+    drawing = Drawing(own.field, own.layer, legend, *how)
+    if command == "evaluate":
+        for labels, truth in zip(operands[::2], operands[1::2], strict=False):
+            if is_polygons(truth):
+                swap(truth, Drawing(own.field, own.layer, legend or Map(labels).legend(), *how).raster(truth, labels))
+    elif command == "learn":
+        if not own.annotations:
+            if is_polygons(own.validate):
+                raise BadInput(f"{own.validate} needs a mosaic to lie on; give --annotations too, or held-out scenes")
+            swap(operands[0], drawing.scenes(operands[0]))
+        own.validate = own.validate and drawing.scenes(own.validate)
+    else:
+        if is_polygons(own.aoi):
+            own.aoi = drawing.burnt(area_in(own.aoi, own.aoi_layer, own.aoi_margin), operands[0])
+        own.min_area = own.min_area and in_pixels(own.min_area, operands[0])
+    for flag in DRAWN.get(command, MAP_FLAGS):
+        if (value := getattr(own, flag.replace("-", "_"))) is not None:
+            rest.append(f"--{flag}={drawing.raster(value, operands[0]) if is_polygons(value) else value}")
+    return rest
+
+
+def run(words: list[str], program: Callable[[list[str]], int]) -> int:
+    """Runs a command line, with the `program` for all that it can do by itself. Gives the exit code."""
+    command, rest = words[0] if words else "", words[1:]
+    try:
+        if own := COMMANDS.get(command):
+            own(argparse.ArgumentParser(f"seamline {command}", description=own.__doc__), rest)
+            return 0
+        if command in ("label", "marginals", "export", "learn", "evaluate"):
+            if "-h" in rest or "--help" in rest:
+                code = program(words)
+                print("\n" + own_flags(command).format_help(), end="")
+                return code
+            words = [command, *with_rasters(command, rest)]
+    except Error as error:
+        message = re.sub(r"(\w+)=True", lambda keyword: "--" + keyword[1].replace("_", "-"), str(error))
+        print(f"error: {message}", file=sys.stderr)
+        return 2 if isinstance(error, BadInput) else 1
+    return program(words)

@@ -1,0 +1,135 @@
+"""Vector files in a job's arguments. Each is burnt into a raster, which the engine is given in its place.
+
+The raster is kept in a hidden folder beside its file, under a name that follows from all that is in it. So it outlives the
+command, as a detached job needs, a repeated command is the same job, and nodes that may read the one may read the other.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from . import _native
+from ._errors import BadInput
+from ._ground import library, single_parts
+from ._maps import Legend
+from ._polygons import ENDINGS, Features
+
+# What no command has used for so long is deleted.
+KEPT_SECONDS = 30 * 24 * 3600
+RASTER_ENDINGS = (".tif", ".tiff", ".vrt", ".zarr", ".png", ".jpg", ".jpeg", ".npy")
+
+
+@dataclass(frozen=True)
+class Drawing:
+    """How a command's vector files are read."""
+
+    field: str = "class"
+    layer: str | None = None
+    legend: Legend | None = None
+    line_width: str | None = None
+    smallest_on_top: bool = False
+    trust_input: bool = False
+    has_scores: bool = False
+
+    def raster(self, drawn: str | Path, like: str | Path) -> Path:
+        """The classes that a file gives the pixels of a raster."""
+        return self.burnt(self.features(drawn, like), like)
+
+    def features(self, drawn: str | Path, like: str | Path) -> Features:
+        """Without a legend, the bands of a network's scores may name the classes."""
+        names = _native.Reader(os.fspath(like)).band_names if self.has_scores and not self.legend else []
+        legend = {"classes": [{"name": name} for name in names]} if len(names) > 1 else self.legend
+        return Features(drawn, self.field, self.layer, legend, self.line_width)
+
+    def burnt(self, features: Features, like: str | Path) -> Path:
+        grid = _native.Reader(os.fspath(like))
+        about = features.digest(), features.crs, features.blank(), grid.shape[1:], grid.georeference
+        key = *about, self.smallest_on_top, self.trust_input, _native.__version__
+
+        def make(folder: Path) -> None:
+            features.burn(like, folder / "drawn.tif", self.smallest_on_top, self.trust_input)
+
+        return kept(Path(features.name), key, make) / "drawn.tif"
+
+    def scenes(self, folder: str) -> str | Path:
+        """A folder of scenes like this one, in which all annotations are rasters."""
+        links: dict[Path, str | Path] = {}
+        first = None
+        for scene in sorted(Path(folder).glob("[!.]*")):
+            drawn = next((it for ending in ENDINGS if (it := scene / f"annotations{ending}").is_file()), None)
+            if drawn is None or raster_in(scene, "annotations"):
+                links[Path(scene.name)] = scene
+                continue
+            if not (features := raster_in(scene, "features")):
+                raise BadInput(f"{scene} has {drawn.name}, and no features.tif, .vrt or .zarr to draw it on")
+            own = (it for it in scene.glob("[!.]*") if not it.name.startswith("annotations."))
+            links |= {Path(scene.name, it.name): it for it in own}
+            links[Path(scene.name, "annotations.tif")], first = self.raster(drawn, features), first or drawn
+        return linked(first, links) if first else folder
+
+
+def area_in(path: Any, layer: str | None = None, margin: int | None = None) -> Features:
+    """An area of interest: all the polygons of a file, whatever their fields say, and so many pixels around them."""
+    area, shapely = Features(path, None, layer), library("shapely")
+    if not len(area.shapes):
+        raise BadInput(f"{area.name} is empty, and so is the area of interest; draw a polygon")
+    area.margin = margin or 0
+    if area.margin < 0:
+        raise BadInput(f"the margin of {area.name} is negative; give pixels from 0 up")
+    parts, owners = single_parts(area.shapes)
+    for index in np.setdiff1d(owners, owners[shapely.get_dimensions(parts) == 2])[: not margin]:
+        raise area.error(index, "is no polygon", "close an outline into one, or give a line or a point a margin")
+    return area
+
+
+def raster_in(scene: Path, role: str) -> Path | None:
+    return next((it for ending in RASTER_ENDINGS if (it := scene / f"{role}{ending}").exists()), None)
+
+
+def linked(beside: Path, links: dict[Path, Any]) -> Path:
+    """A folder of links."""
+    targets = {name: Path(target).absolute() for name, target in links.items()}
+
+    def make(folder: Path) -> None:
+        for name, target in targets.items():
+            (folder / name).parent.mkdir(exist_ok=True)
+            (folder / name).symlink_to(target)
+
+    return kept(beside, sorted(targets.items()), make)
+
+
+def kept(beside: Path, key: Any, make: Callable[[Path], None]) -> Path:
+    """The folder that `make` fills, which is made only once for a key. Where a file's folder is read-only, it is in the cache."""
+    home = beside.absolute().parent / ".seamline-drawn"
+    if not os.access(home if home.exists() else home.parent, os.W_OK):
+        home = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "seamline-drawn")
+    home.mkdir(parents=True, exist_ok=True)
+    with contextlib.suppress(OSError):
+        shutil.copymode(home.parent, home)
+    folder = home / f"{beside.name}-{hashlib.sha256(repr(key).encode()).hexdigest()[:20]}"
+    if not folder.is_dir():
+        with tempfile.TemporaryDirectory(dir=home) as scratch:
+            (draft := Path(scratch, "draft")).mkdir(0o700)
+            make(draft)
+            # Another command may have made the same meanwhile.
+            with contextlib.suppress(OSError):
+                draft.rename(folder)
+    with contextlib.suppress(OSError):
+        # Whoever may read the file may read this.
+        readers = beside.stat().st_mode & (0o044 if folder.stat().st_gid == beside.stat().st_gid else 0o004)
+        folder.chmod(0o700 | readers | readers >> 2)
+        os.utime(folder)
+        for old in [it for it in home.iterdir() if it.stat().st_mtime < time.time() - KEPT_SECONDS]:
+            shutil.rmtree(old, ignore_errors=True)
+    return folder

@@ -1,0 +1,102 @@
+"""A finished map, read a window at a time, and the vector files that are made of it."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import shutil
+import tempfile
+import warnings
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from . import _native
+from ._chunks import Array, Window, windows
+from ._errors import BadInput
+from ._ground import Ground, library
+from ._polygons import Place, named_codes
+
+WINDOW_SIDE = 2048
+NO_DATA = 65535
+CODES = NO_DATA + 1
+SQUARE_METRES_PER_HECTARE = 10_000
+
+Legend = Place | Mapping[str, Any]
+
+
+class Map:
+    """A raster of one band of class codes."""
+
+    def __init__(self, name: Place, legend: Legend | None = None) -> None:
+        self.name = os.fspath(name)
+        self.reader = _native.Reader(self.name)
+        if self.reader.shape[0] != 1:
+            raise BadInput(f"{self.name} has {self.reader.shape[0]} bands; give a map, which has one of class codes")
+        self.ground = Ground.of(self.reader)
+        self.names = dict(self.reader.class_names())
+        """Of its classes, by their codes, as far as they are known."""
+        if legend:
+            self.names = {code: name for name, code in named_codes(legend, has_groups=False)}
+            self.reader.check_codes([(code, str(name)) for code, name in self.names.items() if 0 <= code < CODES])
+
+    def legend(self) -> Legend | None:
+        return {"classes": [{"name": name, "value": code} for code, name in self.names.items()]} if self.names else None
+
+    def read(self, part: Window, once: bool = False) -> Array:
+        """The codes in a window. Where the classes are known and 255 is none of them, it means no data."""
+        content, flags = self.reader.read(part.top, part.left, part.height, part.width, once)
+        values = np.where(np.frombuffer(flags, bool), np.frombuffer(content, np.float32), np.float32(NO_DATA))
+        with np.errstate(invalid="ignore"):
+            codes: Array = values.astype(np.uint16)
+        if not (codes == values).all():
+            raise BadInput(f"{self.name} holds {values[codes != values][0]}, which is no class's code; give a map")
+        if self.names and 255 not in self.names:
+            codes[codes == 255] = NO_DATA
+        return codes.reshape(part.height, part.width)
+
+    def windows(self) -> Iterator[tuple[Window, Array]]:
+        """All of it, row by row."""
+        for part in windows(self.ground.height, self.ground.width, WINDOW_SIDE, WINDOW_SIDE):
+            yield part, self.read(part, once=True)
+
+
+@contextlib.contextmanager
+def new_layer(
+    output: Place, overwrite: bool, crs: str | None, kind: str
+) -> Iterator[Callable[[Array, dict[str, Array]], None]]:
+    """Gives a way to add shapes with their fields to a GeoPackage, which appears whole or not at all."""
+    path, pyogrio = Path(output), library("pyogrio")
+    if path.suffix.lower() != ".gpkg" or "://" in os.fspath(output):
+        raise BadInput(f"{output} is not the path of a GeoPackage; let it end in .gpkg")
+    taken = BadInput(f"{output} exists, and may have been edited; name another file, or say overwrite=True")
+    if not overwrite and os.path.lexists(path):
+        raise taken
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        scratch = tempfile.TemporaryDirectory(dir=path.parent, prefix=".seamline-")
+    except OSError as error:
+        raise BadInput(f"{output} cannot be written: {error.strerror}") from None
+    with scratch:
+        result = _native.NewFile(path, overwrite=overwrite)
+        draft = Path(scratch.name, path.name)
+
+        def add(shapes: Array, fields: dict[str, Array]) -> None:
+            how: dict[str, Any] = {"geometry_type": kind, "crs": crs, "append": draft.exists(), "layer": path.stem}
+            # Older releases of QGIS warn of any later version.
+            how["dataset_options"] = {} if draft.exists() else {"VERSION": "1.2"}
+            with warnings.catch_warnings():
+                warnings.filterwarnings("ignore", "'crs' was not provided")
+                pyogrio.raw.write(draft, library("shapely").to_wkb(shapes), [*fields.values()], [*fields], **how)
+
+        yield add
+        with draft.open("rb") as file:
+            shutil.copyfileobj(file, result)
+        if not overwrite and os.path.lexists(path):
+            raise taken
+        # The journal of a file that is open elsewhere would be applied to the new one.
+        if any(path.with_name(path.name + ending).exists() for ending in ("-wal", "-journal")):
+            raise BadInput(f"{output} is open in another program; close it there, or name another file")
+        result.publish()

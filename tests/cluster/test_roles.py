@@ -1,0 +1,66 @@
+"""Workers only compute. They never vote or lead, and the cluster does not wait for them."""
+
+import os
+import signal
+
+import jobs
+import rig
+from vouching import all_serve, finish
+
+
+def of_role(cluster, role):
+    return [name for name, node in cluster.nodes().items() if node["role"] == role]
+
+
+def test_only_core_nodes_vote_and_lead_whoever_dies(up):
+    cluster = up(3, "--workers", 4)
+    core, workers = of_role(cluster, "core"), of_role(cluster, "worker")
+    assert (core, len(workers)) == (["n1", "n2", "n3"], 4)
+    assert cluster.having("voter") == core
+    job = finish(cluster, workers[0], "through a worker")
+
+    for _ in range(2):
+        leader = cluster.leader()
+        cluster.kill(leader)
+        assert cluster.leader() in core
+        assert set(cluster.having("voter")) < set(core)
+        cluster.start(leader)
+        rig.until(lambda: cluster.having("voter") == core, "the vote to return")
+
+    cluster.kill(*workers, cluster.leader())
+    all_serve(cluster, job, names=cluster.having("up"))
+    assert not any("this node leads" in cluster.log_of(name) for name in workers)
+
+
+def test_a_worker_hands_back_its_work_on_sigterm_and_a_dead_one_is_forgotten(up, long_work):
+    cluster = up(3, "--workers", 1)
+    silent = rig.succeed("cluster", "add", cluster.folder, "--worker").strip()
+    assert of_role(cluster, "worker") == ["n4", silent]
+    client = cluster.follow(*long_work.arguments)
+    client.advance(2)
+
+    os.kill(cluster.pids["n4"], signal.SIGTERM)
+    cluster.freeze(silent)
+    rig.until(lambda: not rig.processes_in(cluster.pids["n4"]), "the worker to exit")
+    assert "has handed back its work" in cluster.log_of("n4")
+    cluster.finish(client, long_work.expected)
+    rig.until(lambda: {node["role"] for node in cluster.get("nodes")} == {"core"}, "both to be forgotten")
+
+    cluster.leave(silent)
+    assert silent not in cluster.nodes() and not cluster.disk(silent).exists()
+
+
+def test_a_recovery_does_not_wait_for_workers_and_they_follow_it(up):
+    cluster = up(3, "--workers", 2)
+    job = finish(cluster, "n1", "before")
+    cluster.kill("n2", "n3")
+    assert cluster.recover(at="n1")["recovered"]
+    cluster.kill("n5")
+    all_serve(cluster, job, names=["n1", "n4"])
+    assert len(cluster.identities()) == 1 and cluster.having("voter") == ["n1"]
+
+
+def test_a_worker_without_seeds_is_refused(tmp_path):
+    rig.succeed("credentials", tmp_path / "keys")
+    ran = jobs.run("node", "--worker", "--data", tmp_path / "data", "--credentials", tmp_path / "keys")
+    assert ran.returncode == 2 and "a worker needs --join" in ran.stderr

@@ -20,7 +20,7 @@ def pytest_configure(config):
         os.setsid()
     config.addinivalue_line(
         "markers",
-        "known_bug(*ids, certain=True): the test shows these open bugs, which docs/limits.md lists. "
+        "known_bug(*ids, certain=True): the test shows these open bugs, which the README lists. "
         "It is expected to fail, and must fail unless certain=False.",
     )
 

@@ -44,7 +44,7 @@ They shared 32 cores with builds, at a load of 70 to 400. No fault began after 2
 ## The record of the final build
 
 Seven runs of 200864b0 on new seeds recorded 85 minutes, 7,591 jobs and 102 faults, of all 86 kinds. Six ran side by side beside the whole test suite, at a load of 50 to 430, and the seventh had the three kinds that those had not reached.
-**Nothing was lost and no bit was wrong, but two promises were breached.** Both are open, and on [the page of limits](../docs/limits.md#open-bugs).
+**Nothing was lost and no bit was wrong, but two promises were breached.** Both are open, and on [the page of limits](../README.md#known-issues).
 
 | Seed | Nodes | Faults | Seconds | Jobs | Breaches |
 |---|---|---|---|---|---|

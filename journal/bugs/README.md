@@ -196,6 +196,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [H109. Watching from a round that was yet to come showed a false pause](H109-watching-from-a-round-to-come.md)
 - [H110. `fetch` gave up after 72 s, and not after a minute](H110-a-minute-of-72-seconds.md)
 - [H113. A job that was publishing a confidence failed for good in an upgrade](H113-a-confidence-in-an-upgrade.md)
+- [A file for each class was read as a mosaic](I5-a-file-for-each-class-as-a-mosaic.md)
+- [Two stars in a pattern, and a # in a list, left tiles out](I11-tiles-left-out-of-patterns-and-lists.md)
 - [J1. Seams left a trace in the labels](J1-a-trace-along-the-seams.md)
 - [J2. A job whose tiles were all poison killed every node](J2-poison-in-every-tile.md)
 - [J3. A false `resumed`](J3-a-false-resumed.md)
@@ -349,6 +351,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [N69. An xarray's attributes were refused, or believed too readily](N69-attributes-that-were-believed.md)
 - [N70. `learn` refused scenes beside a folder that it could not read](N70-an-unreadable-folder-beside-the-scenes.md)
 - [N73, N74. An xarray's bands were read in another order than the one meant](N73-N74-two-orders-of-the-bands.md)
+- [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
 - [R2. A dead disk counted as a replica for ever](R2-a-dead-disk-counted.md)
 - [R5. A leader that could not read the input never recomputed a lost result](R5-a-blind-leader.md)

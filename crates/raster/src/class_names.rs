@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 /// Codes with the names of their classes, as far as those are known.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClassNames(BTreeSet<(u16, String)>);
 
 /// The same for any case, and however accents are encoded.
@@ -78,6 +78,23 @@ impl ClassNames {
         }
         self.0.extend(other.iter().cloned());
         Ok(())
+    }
+
+    /// The same for another part of one raster, in which a code cannot stand for two classes either.
+    pub fn join_part(&mut self, other: &ClassNames) -> Result<(), String> {
+        if other.0.is_subset(&self.0) {
+            return Ok(());
+        }
+        let is_shared = |code| self.called(code).any(|own| other.called(code).any(|it| plain(it) == plain(own)));
+        let renamed = other.iter().find_map(|(code, name)| {
+            let elsewhere = self.called(*code).next().filter(|_| !is_shared(*code))?;
+            Some(format!("the code {code} is {name:?} in it, and {elsewhere:?} in the other inputs"))
+        });
+        self.join(other).and(renamed.map_or(Ok(()), Err))
+    }
+
+    fn called(&self, code: u16) -> impl Iterator<Item = &str> {
+        self.0.range((code, String::new())..).take_while(move |(it, _)| *it == code).map(|(_, name)| &**name)
     }
 
     fn codes_by_name(&self) -> BTreeMap<String, BTreeSet<u16>> {

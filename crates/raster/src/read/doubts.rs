@@ -20,6 +20,10 @@ pub struct Doubts {
     /// What it calls those values. A legend may code the same classes otherwise.
     #[serde(skip_serializing_if = "ClassNames::is_empty")]
     pub(crate) classes: ClassNames,
+    /// Lists of what its bands may be called, with "" for a band that has no name in one. They name no class, but a
+    /// legend must not contradict them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) other_names: Vec<Vec<String>>,
     /// Whether it says that its unit is the percent.
     pub(crate) is_in_percent: bool,
     /// Why it has no transform, although it lies somewhere. It is then given no CRS either.

@@ -103,6 +103,7 @@ impl ArrayMetadata {
             valid_range: coding.scaled_range(),
             may_hold_codes: !self.attributes["flag_meanings"].is_null(),
             classes: ClassNames::in_attributes(&self.attributes),
+            other_names: Vec::new(),
             is_in_percent: self.attributes["units"].as_str().is_some_and(is_percent),
         };
         Ok(Meaning { axes, element, coding, georef, names: self.band_names(axes), doubts })

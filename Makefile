@@ -44,7 +44,7 @@ demo:
 
 # Each build has long stretches on one or two cores, so they overlap well. The tests then have the machine to themselves.
 test:
-	@$(NEED) compiler linters venv etcd curl chromium faults s3 promtool
+	@$(NEED) compiler linters venv etcd curl chromium faults s3 azure gdal promtool
 	@$(MAKE) --no-print-directory --jobs=4 --output-sync=line lint build-tests build wheel
 	"$(PYTHON)" tools/rust_tests.py
 	$(PYTHON_TESTS)
@@ -72,7 +72,7 @@ test-rust: .venv/requirements.txt
 	$(RUST_TESTS)
 
 test-python: all wheel
-	@$(NEED) curl chromium faults s3 promtool
+	@$(NEED) curl chromium faults s3 azure gdal promtool
 	$(PYTHON_TESTS)
 
 docs: .venv/requirements.txt

@@ -87,7 +87,7 @@ def test_the_command_that_wrote_an_old_map_replaces_it(unpack, goal, ending):
 
 
 @pytest.mark.parametrize("ending", [*ENDINGS, "npy"])
-@pytest.mark.parametrize("release", corpus.TAGGED)
+@pytest.mark.parametrize("release", corpus.having("updates"))
 def test_an_old_map_is_updated_from_its_proof_and_goes_back_to_a_kept_version(unpack, ending):
     expected, out = unpack("updates"), f"updates/map.{ending}"
     first, second = expected[out]
@@ -99,3 +99,20 @@ def test_an_old_map_is_updated_from_its_proof_and_goes_back_to_a_kept_version(un
     update = jobs.events_of(jobs.succeed(*command))[-1]["update"]
     assert (update["parent"], update["parent_digest"]) == (2, second["report"]["digest"])
     assert (update["changed_tiles"], update["undone_tiles"]) == (1, 0) and update["changed_pixels"] >= 60
+
+
+@pytest.mark.parametrize("ending", [*ENDINGS, "npy"])
+@pytest.mark.parametrize("release", corpus.having("versions"))
+def test_an_old_log_is_listed_restored_from_and_continued(unpack, ending):
+    expected, out = unpack("versions"), f"versions/map.{ending}"
+    _, second, third = (run["digest"] for run in expected[out]["runs"])
+    listed = jobs.events_of(jobs.succeed("versions", out, "--json"))
+    assert corpus.includes(listed, expected[out]["listed"])
+
+    jobs.succeed("versions", out, "--restore", 2)
+    assert corpus.digest_of_file(Path(out)) == second != third
+    for name in (out, f"fresh.{ending}"):
+        jobs.succeed(*expected["command"].split(), "-o", name)
+    assert corpus.digest_of_file(Path(out)) == corpus.digest_of_file(Path(f"fresh.{ending}"))
+    kept = [path.read_bytes() for path in Path("versions/.seamline").rglob("*") if path.is_file()]
+    assert Path("inputs/annotations.tif").read_bytes() in kept

@@ -78,7 +78,7 @@ def test_a_conversion_that_is_killed_at_any_call_loses_nothing(expected, call):
     for count in itertools.count(1):
         folder = shutil.copytree("state/label", Path(f"killed-{count}"))
         corpus.kill_at(call, count, jobs.command("fetch", "--state", folder, "-o", "out.npy"))
-        was_converted = (folder / "format-5").exists()
+        was_converted = (folder / corpus.MARKER).exists()
         assert fetch(folder)[1] == expected["label"]["digest"]
         if was_converted:
             break
@@ -103,3 +103,17 @@ def test_an_old_copy_that_is_put_over_the_converted_folder_is_refused_and_left_a
     process = jobs.run("fetch", "--state", "state/label", "-o", "out.npy")
     assert process.returncode == 2 and "an old copy" in process.stderr
     assert {path: path.read_bytes() for path in Path("state/label/files").iterdir()} == before
+
+
+@every_release
+def test_an_opened_folder_has_no_name_by_which_an_earlier_release_would_take_it(expected):
+    fetch("state/label")
+    assert [path.name for path in Path("state/label").glob("*-[0-9]")] == [corpus.MARKER]
+
+
+@every_release
+def test_an_old_folder_that_a_later_release_has_opened_is_refused(expected):
+    fetch("state/label")
+    Path("state/label", corpus.MARKER).rename("state/label/format-99")
+    process = jobs.run("fetch", "--state", "state/label", "-o", "out.npy")
+    assert process.returncode == 2 and "another format" in process.stderr

@@ -12,13 +12,25 @@ from numpy.typing import NDArray
 
 FOLDER = Path(__file__).resolve().parent.parent / "tests/corpus"
 RELEASES = sorted(path.name for path in FOLDER.iterdir() if path.is_dir())
-# Those whose clusters and `--state` folders have an earlier disk format, and whose maps have neither log nor proof.
+# Those whose clusters and `--state` folders have a positional disk format, and whose maps have neither log nor proof.
 CONVERTED = ["0.2.0", "0.3.0"]
 TAGGED = [release for release in RELEASES if release not in CONVERTED]
 BUCKET = "corpus"
+# The last thing that a conversion makes in a folder.
+MARKER = "format-6"
 
 # The settings of every `predict` store.
 WINDOW, HALO = 32, 8
+
+
+def having(part: str) -> list[str]:
+    """The releases that have stored this part."""
+    return [release for release in RELEASES if (FOLDER / release / f"{part}.tar.xz").exists()]
+
+
+def version(release: str) -> str:
+    """What a release calls itself. Its folder's name may add a word, to tell two builds apart."""
+    return release.partition("-")[0]
 
 
 def unpack(release: str, part: str, folder: Path) -> Any:

@@ -25,7 +25,9 @@ import corpus
 import stores
 
 PROGRAM = sys.argv[1]
-RELEASE = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
+VERSION = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
+HAS_STORE = "--store" in subprocess.check_output([PROGRAM, "node", "--help"], text=True)
+RELEASE = "0.4.0-early" if VERSION == "0.4.0" and not HAS_STORE else VERSION
 # Stored data names the paths of its inputs, so it is made in a folder that tells nothing of this machine.
 ROOT = Path("/var/corpus") / RELEASE
 
@@ -142,6 +144,16 @@ def maps() -> Any:
     return expected | {"label.png": {"command": f"label {RASTER}"} | written(f"label {RASTER}", "maps/label.png")}
 
 
+def versions() -> Any:
+    """Maps that were written three times, with their logs. The `.tif` first replaced a file of somebody's."""
+    shutil.copy("inputs/annotations.tif", "versions/map.tif")
+    expected = {}
+    for name in [f"versions/map.{ending}" for ending in ("tif", "vrt", "zarr", "npy")]:
+        runs = [written(f"label {RASTER} --smoothing {smoothing} --overwrite", name) for smoothing in (0, 0.25, 1)]
+        expected[name] = {"runs": runs, "listed": events(f"versions {name}")}
+    return expected | {"command": f"label {RASTER}"}
+
+
 def updates() -> Any:
     """Maps of two versions, with their logs and proofs. The second has the first of two corrections."""
     with rasterio.open("inputs/annotations.tif") as truth:
@@ -161,7 +173,7 @@ def predict() -> Any:
 
     import seamline
 
-    assert seamline.__version__ == RELEASE
+    assert seamline.__version__ == VERSION
     text = """<ir_version: 8, opset_import: ["": 13]>
         network (float[1, 3, H, W] x) => (float[1, 3, H, W] y) <float c = {64.0}> { y = Div(x, c) }"""
     onnx.save(onnx.parser.parse_model(text), "predict/network.onnx")
@@ -411,7 +423,9 @@ def merged() -> Any:
 
 def main() -> None:
     parts = [inputs, weights, maps, predict, state, cluster, recovered]
-    parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged]}.get(RELEASE, [updates, store])
+    parts += {"0.2.0": [own_etcd], "0.3.0": [own_etcd, merged], "0.4.0-early": [own_etcd, versions]}.get(
+        RELEASE, [own_etcd, versions, updates, store]
+    )
     ROOT.mkdir(parents=True, exist_ok=True)
     os.chdir(ROOT)
     for make in parts:

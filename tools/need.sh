@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs those of the named things that are missing: compiler, linters, venv, etcd, curl, chromium, faults, s3, promtool.
+# Installs those of the named things that are missing: compiler, linters, venv, etcd, curl, chromium, faults, s3, azure, gdal, promtool.
 # For Debian and Ubuntu.
 set -euo pipefail
 
@@ -51,6 +51,13 @@ install_s3() {
     rm -r "$prefix"
 }
 
+# Microsoft's emulator of its store.
+install_azure() {
+    have npm || apt_install npm
+    echo "installing azurite"
+    as_root env "PATH=$PATH" npm install --global --prefix /usr/local --silent azurite@3.35.0
+}
+
 # Older releases of Debian have it only in the server's package, which would start a service.
 install_promtool() {
     local folder
@@ -70,8 +77,10 @@ for thing in "$@"; do
     curl) have curl || apt_install curl ;;
     etcd) have etcd || install_etcd ;;
     faults) install_fault_tools ;;
+    azure) have azurite-blob || install_azure ;;
+    gdal) have gdalwarp || apt_install gdal-bin ;;
     promtool) have promtool || install_promtool ;;
     s3) have minio || install_s3 ;;
-    *) echo "error: $thing is none of compiler, linters, venv, etcd, curl, chromium, faults, s3, promtool" >&2; exit 2 ;;
+    *) echo "error: $thing is none of compiler, linters, venv, etcd, curl, chromium, faults, s3, azure, gdal, promtool" >&2; exit 2 ;;
     esac
 done

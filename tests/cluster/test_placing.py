@@ -96,9 +96,7 @@ def test_a_store_that_cannot_delete_safely_takes_one_version_after_another(real_
     assert sum(staged) < CHUNKS // 2
 
 
-@pytest.mark.skipif(
-    not shutil.which("azurite-blob"), reason="needs `npm install -g azurite` and `pip install azure-storage-blob`"
-)
+@pytest.mark.skipif(not shutil.which("azurite-blob"), reason="needs Azurite: run `tools/need.sh azure`")
 def test_azure_takes_chunks_under_their_own_names_too(monkeypatch, tmp_path):
     with stores.azure(shutil.which("azurite-blob"), "maps", tmp_path) as env:
         for name, value in env.items():

@@ -108,7 +108,10 @@ def unpack(release, tmp_path):
 
 @pytest.mark.parametrize(
     "release, part",
-    [*itertools.product(corpus.RELEASES, ["cluster", "recovered"]), *itertools.product(corpus.CONVERTED, ["own_etcd"])],
+    [
+        *itertools.product(corpus.RELEASES, ["cluster", "recovered"]),
+        *itertools.product(corpus.having("own_etcd"), ["own_etcd"]),
+    ],
 )
 def test_users_jobs_and_results_carry_over(unpack, part):
     cluster = unpack(part)
@@ -118,7 +121,7 @@ def test_users_jobs_and_results_carry_over(unpack, part):
     cluster.check_new_work()
 
 
-@pytest.mark.parametrize("release", corpus.TAGGED)
+@pytest.mark.parametrize("release", corpus.having("store"))
 def test_a_cluster_with_a_store_serves_its_results_and_updates_its_map(unpack, tmp_path, monkeypatch):
     cluster = unpack("store")
     with stores.s3(corpus.BUCKET) as bucket:
@@ -150,7 +153,9 @@ def test_an_old_result_is_fetched_as_the_map_that_its_release_wrote(unpack, tmp_
         with rasterio.open(tmp_path / name) as new, rasterio.open(tmp_path / "cluster/maps" / name) as old:
             assert (new.read() == old.read()).all()
             assert (new.crs, new.transform, new.nodata) == (old.crs, old.transform, old.nodata)
-            versionless = {key: value for key, value in old.tags().items() if cluster.release not in value}
+            versionless = {
+                key: value for key, value in old.tags().items() if corpus.version(cluster.release) not in value
+            }
             assert new.tags().items() >= versionless.items()
     cluster.ask("fetch", "window", "-o", tmp_path / "window.tif")
     with rasterio.open(tmp_path / "window.tif") as window:
@@ -221,7 +226,7 @@ def test_a_node_that_is_killed_again_and_again_while_it_converts_loses_nothing(u
         node = "node", "--data", cluster.disk(name), "--credentials", cluster.credentials
         for call, count in [("fsync", 5), ("rename", 1), ("unlink", 2), ("rename", 1), ("rename", 3), ("rmdir", 1)]:
             assert corpus.kill_at(call, count, jobs.command(*node, "--listen", cluster.addresses()[0]))
-            assert not (cluster.disk(name) / "format-5").exists()
+            assert not (cluster.disk(name) / corpus.MARKER).exists()
     cluster.up("--reset-roots").check_all()
 
 

@@ -242,7 +242,7 @@ def test_late_requests_do_no_harm_in_googles_store(out, labels, tmp_path):
         assert_no_late_requests_harm(s3, out, FIRST, labels, tmp_path)
 
 
-@pytest.mark.skipif(not shutil.which("azurite-blob"), reason="needs `npm install -g azurite` and `pip install azure-storage-blob`")
+@pytest.mark.skipif(not shutil.which("azurite-blob"), reason="needs Azurite: run `tools/need.sh azure`")
 @pytest.mark.parametrize("first", [FIRST, None], ids=["over another map", "over nothing"])
 @pytest.mark.parametrize("out", ["map.tif", "map.vrt", "map.zarr"])
 def test_late_requests_do_no_harm_in_azure(out, first, labels, tmp_path):

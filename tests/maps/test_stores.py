@@ -69,7 +69,7 @@ def test_gs_in_and_out(files, s3):
     assert_reads_and_writes(files, f"gs://{s3.bucket}", {"STORAGE_EMULATOR_HOST": f"http://127.0.0.1:{s3.port}"})
 
 
-@pytest.mark.skipif(not shutil.which("azurite-blob"), reason="needs `npm install -g azurite` and `pip install azure-storage-blob`")
+@pytest.mark.skipif(not shutil.which("azurite-blob"), reason="needs Azurite: run `tools/need.sh azure`")
 def test_az_in_and_out(files):
     with stores.azure(shutil.which("azurite-blob"), "maps", files) as env:
         assert_reads_and_writes(files, "az://maps", env)

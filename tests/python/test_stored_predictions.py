@@ -30,7 +30,7 @@ def test_the_call_that_began_an_old_store_finishes_it_and_keeps_its_chunks(relea
     assert (labels == image.argmax(0)).mean() > 0.99
 
 
-@pytest.mark.parametrize("release", corpus.TAGGED)
+@pytest.mark.parametrize("release", corpus.having("updates"))
 def test_an_update_of_an_old_store_goes_by_its_stamps(release, tmp_path):
     corpus.unpack(release, "predict", tmp_path)
     store, image = tmp_path / "predict/onnx-finished.zarr", np.load(tmp_path / "predict/image.npy")

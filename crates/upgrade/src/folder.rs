@@ -5,7 +5,10 @@
 //! 1. The new segments are written to `files/converted`. Until they are all synced, the old release can still run.
 //! 2. `format-4` is renamed to `converted-from-4`. This is the commit point.
 //! 3. The old segments are deleted, and `files/converted` is renamed to `files/installing`.
-//! 4. Its files are moved up, and `format-5` is made.
+//! 4. Its files are moved up.
+//! 5. `inherited` is made, the names that an earlier release takes for its own are removed, and `format-6` is made.
+//!
+//! Format 6 only adds fields and variants to format 5, whose folders therefore need only the last step.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -18,6 +21,9 @@ use crate::ledgers::Holder;
 use crate::{Error, Format, Seal, segments};
 
 const FORMATS: [Format; 2] = [Format::V3, Format::V4];
+
+const FORMAT_5: &str = "format-5";
+const INHERITED: &str = "inherited";
 
 /// The name that marks a folder of today's format.
 pub fn marker() -> String {
@@ -32,20 +38,50 @@ fn commit_marker(data: &Path, format: Format) -> PathBuf {
     data.join(format!("converted-from-{}", format as u8))
 }
 
+/// The names by which some earlier release would take a folder for its own.
+fn earlier_markers(data: &Path) -> impl Iterator<Item = PathBuf> {
+    let converted = FORMATS.into_iter().flat_map(|format| [old_marker(data, format), commit_marker(data, format)]);
+    converted.chain([data.join(FORMAT_5)])
+}
+
 /// Whether an earlier release has made this folder, whether or not it has been converted since.
 pub fn is_inherited(data: &Path) -> bool {
-    FORMATS.into_iter().any(|format| old_marker(data, format).exists() || commit_marker(data, format).exists())
+    earlier_markers(data).chain([data.join(INHERITED)]).any(|marker| marker.exists())
+}
+
+/// Whether a later release has marked this folder as its own.
+pub fn has_later_format(data: &Path) -> bool {
+    (DISK_VERSION + 1..=u8::MAX).any(|format| data.join(format!("format-{format}")).exists())
 }
 
 /// Converts a folder on which the caller holds the lock, if it needs that. Only a node of a cluster has a `seal`.
 pub fn convert(data: &Path, seal: Option<Seal>) -> Result<(), Error> {
-    let is_converted = data.join(marker()).try_exists()?;
+    let mut is_converted = false;
+    for name in [&marker(), FORMAT_5, INHERITED] {
+        is_converted |= data.join(name).try_exists()?;
+    }
     if is_converted && FORMATS.into_iter().any(|format| old_marker(data, format).exists()) {
         return Err(Error::Mixed);
     }
-    if is_converted || !is_inherited(data) {
+    if !is_inherited(data) {
         return Ok(());
     }
+    if !is_converted {
+        convert_segments(data, seal)?;
+    }
+    fs::create_dir_all(data.join(INHERITED))?;
+    sync(data)?;
+    for marker in earlier_markers(data) {
+        if marker.try_exists()? {
+            fs::remove_dir(marker)?;
+            sync(data)?;
+        }
+    }
+    fs::create_dir_all(data.join(marker()))?;
+    Ok(sync(data)?)
+}
+
+fn convert_segments(data: &Path, seal: Option<Seal>) -> Result<(), Error> {
     let files = data.join("files");
     let (converted, installing) = (files.join("converted"), files.join("installing"));
     for format in FORMATS {
@@ -69,8 +105,7 @@ pub fn convert(data: &Path, seal: Option<Seal>) -> Result<(), Error> {
         fs::remove_dir(&installing)?;
         sync(&files)?;
     }
-    fs::create_dir(data.join(marker()))?;
-    Ok(sync(data)?)
+    Ok(())
 }
 
 fn stage(format: Format, data: &Path, to: &Path, seal: Option<Seal>) -> Result<(), Error> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
+use seamline_protocol::DISK_VERSION;
 use seamline_upgrade::etcd::{Conversion, Keys, Pair};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -108,7 +109,9 @@ async fn older_nodes(etcd: &Etcd) -> Vec<String> {
     asked.extend(etcd.peers.directory().voters().map(|voter| voter.address.clone()));
     let answers = asked.into_iter().map(|address: String| async move {
         let answer = etcd.peers.call::<u8>(&address, ROUTE, &(), PEER_LIMIT).await;
-        answer.is_err_and(|error| error.is_status() || error.is_decode()).then_some(address)
+        answer
+            .map_or_else(|error| error.is_status() || error.is_decode(), |format| format < DISK_VERSION)
+            .then_some(address)
     });
     join_all(answers).await.into_iter().flatten().collect()
 }

@@ -159,6 +159,39 @@ def test_weights_that_are_kept_label_by_tonights_legend(team):
         assert raster.tags()["CLASS_41"] == "renamed 41"
 
 
+def replace_the_last_class(team, code):
+    classes = [{"name": f"class {it}", "value": int(it)} for it in CODES[:2]] + [{"name": "quarry", "value": code}]
+    (team.folder / "legend.json").write_text(json.dumps({"classes": classes}))
+
+
+@pytest.mark.parametrize("code", [42, 43])
+def test_old_weights_never_stand_in_for_a_new_class_that_is_not_held_out(team, code):
+    replace_the_last_class(team, code)
+    team.annotate(np.uint8([11, 41, code]))
+    for seed, scene in enumerate("ab", 10):
+        write_scene(team.folder / "held-out" / scene, seed, np.uint8([11, 41, 255]))
+    report = team.publish()
+    assert report["kept"] == "learned" and "previous_do_not_fit" in report
+
+
+def test_weights_refuse_a_legend_in_which_one_of_their_classes_is_replaced(team):
+    replace_the_last_class(team, 43)
+    model = (team.folder / "mosaic", "--weights", team.current / "weights.json", "--legend", team.folder / "legend.json")
+    refused = jobs.run("label", *model, "-o", team.folder / "map.tif")
+    assert refused.returncode == 2 and '"quarry" where the weights have "class 42"' in refused.stderr
+
+
+def test_a_night_gets_past_one_band_that_is_dropped_and_one_that_is_added(team):
+    for names in ["blue", "green", "red"], ["green", "red", "infrared"]:
+        for path in team.folder.glob("**/features.tif"):
+            with rasterio.open(path, "r+") as raster:
+                raster.descriptions = names
+        if "blue" in names:
+            shutil.rmtree(team.folder / "nights")
+        report = team.publish()
+    assert report["kept"] == "learned" and "previous_do_not_fit" in report
+
+
 def test_publishing_reaches_the_disk(tmp_path, monkeypatch):
     """N24. The folder with the link is synced after the link is made."""
     publish, synced = runpy.run_path(str(jobs.ROOT / "examples/nightly.py"))["publish"], []

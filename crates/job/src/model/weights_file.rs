@@ -73,6 +73,15 @@ impl WeightsFile {
             };
             return Err(InputError::Invalid(format!("{name} does not fit the weights' classes, {names:?}; {fix}")));
         }
+        // A legend that keeps no name at all is a translation, and may have codes of its own.
+        let keeps_a_name = given.names().any(|name| self.legend.names().any(|old| old == name));
+        let replaced = given.names().zip(self.legend.names()).zip(&sources).find(|(_, source)| source.is_none());
+        if let Some(((new, old), _)) = replaced.filter(|_| keeps_a_name) {
+            return Err(InputError::Invalid(format!(
+                "{name} has the class {new:?} where the weights have {old:?}, with another value too; learn again \
+                 with this legend, or if it is the same class, keep its name or its value"
+            )));
+        }
         if self.legend.names().len() == 0 && has_shuffled_indices(&given) {
             let fix = "list its classes in the order of their values, or learn with it";
             let why = "the weights know their classes only by the codes 0, 1 and so on";

@@ -242,6 +242,12 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [K66. A job was not found by a key of 16 hexadecimal digits](K66-a-key-like-an-id.md)
 - [K67. A name could mean an earlier job while there was no leader](K67-a-name-in-a-list-that-is-behind.md)
 - [K69. `cluster leave` deleted the disk of a node that `cluster up` had just started](K69-leave-beside-up.md)
+- [On a sparse mosaic, an empty sample passed for a sound one](L1-an-empty-sample.md)
+- [Weights took a gap in their guide for black ground](L2-gaps-in-a-guide.md)
+- [Filtered marginals of byte probabilities were wrong with many classes](L4-filtered-beliefs-of-bytes.md)
+- [Under a window, `unfamiliar` was the share of the whole image](L8-the-unfamiliar-share-of-a-window.md)
+- [After one band was dropped and another added, every night failed](L10-a-band-that-was-replaced.md)
+- [The nightly script published an old class under a new name](L12-a-class-that-was-replaced.md)
 - [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
 - [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)
 - [M4. The marginals of a small robust region were not exact](M4-small-robust-regions.md)
@@ -453,6 +459,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [S57. Large requests with long checks cut each other off for ever](S57-long-checks-cut-each-other-off.md)
 - [U8. Publishing stood at 99% for 34 s, and gave no reason](U8-a-clock-that-nobody-saw.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
+- [A format that changed under its number](a-format-that-changed-under-its-number.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)
 - [Percent, small maps of labels, and collars of zeros](percent-labels-and-collars.md)

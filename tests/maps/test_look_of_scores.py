@@ -215,9 +215,24 @@ def test_inputs_with_the_bytes_of_a_mistake_can_be_sound(tmp_path):
         assert not label(tmp_path, files[1], scores="probabilities").labels.any()
 
 
-def test_an_alpha_that_no_sample_meets_still_gives_no_class(tmp_path):
+def sites_with_an_alpha(folder):
     values = np.concatenate([np.uint8(255 * THREE), ALPHA])
-    files = write(tmp_path / "a.tif", values), write(tmp_path / "b.tif", values, transform=chips.moved(0, 300_000))
+    return write(folder / "a.tif", values), write(folder / "b.tif", values, transform=chips.moved(0, 300_000))
+
+
+def test_an_alpha_is_found_at_sites_far_apart(tmp_path):
+    model, window = (
+        rasters.build_vrt(tmp_path / "a.vrt", sites_with_an_alpha(tmp_path)),
+        "0,0,{}x{}".format(*TRUTH.shape),
+    )
+    found = label(tmp_path, model, "--window", window, scores="probabilities")
+    assert (found.labels == np.where(HOLES, 255, TRUTH % 3)).all()
+
+
+def test_an_alpha_that_no_sample_meets_still_gives_no_class(tmp_path):
+    """All that the sample meets is a long strip whose last band is 0."""
+    strip = np.tile(np.uint8([200, 30, 25, 0])[:, None, None], (1, 8, 50_000))
+    files = *sites_with_an_alpha(tmp_path), write(tmp_path / "c.tif", strip, transform=chips.moved(0, 100_000))
     assert "alpha" in refusal(tmp_path, rasters.build_vrt(tmp_path / "a.vrt", files), scores="probabilities")
 
 

@@ -312,6 +312,12 @@ fn index(rect: Rect, y: u64, x: u64) -> usize {
 }
 
 impl Weighted {
+    /// The features of `part`.
+    fn squares(&self, part: Rect) -> Result<Squares, InputError> {
+        let gaps = |around| self.trust.as_ref().map_or(Ok(Vec::new()), |trust| trust.gaps(around));
+        self.weights.recipe.read_squares(&*self.image, part, gaps, self.isa)
+    }
+
     /// Those of `part` and of the other ends of its edges.
     fn shares(&self, part: Rect) -> Result<Shares, InputError> {
         let rect = part.grown(1, self.image.extent());
@@ -417,7 +423,7 @@ impl Weighted {
 
     /// The planes of a rectangle that is no larger than a block.
     fn make(&self, part: Rect) -> Result<Planes, InputError> {
-        let (features, shares) = (self.weights.recipe.read_squares(&*self.image, part, self.isa)?, self.shares(part)?);
+        let (features, shares) = (self.squares(part)?, self.shares(part)?);
         let labels = self.shape().labels;
         let count = blocks_of(part.height, part.width).count() * labels;
         let values = if let WeightScale::Fine(steps) = self.scale {
@@ -530,7 +536,7 @@ impl Grid for Weighted {
         let labels = self.shape().labels;
         let mut costs = vec![0.0; rect.area() * labels];
         for part in self.parts(rect) {
-            let features = self.weights.recipe.read_squares(&*self.image, part, self.isa)?;
+            let features = self.squares(part)?;
             self.each_square(&features, &self.shares(part)?, part, |place, scores, _| {
                 let best = bests(scores);
                 for (y, x) in (0..place.height).flat_map(|y| (0..place.width).map(move |x| (y, x))) {

@@ -26,6 +26,13 @@ impl Pixels {
         self.valid.resize(rect.area(), true);
     }
 
+    /// Whether any two that have data differ.
+    pub fn has_contrast(&self) -> bool {
+        let pixels = self.values.chunks_exact(self.values.len() / self.valid.len()).zip(&self.valid);
+        let mut with_data = pixels.filter_map(|(pixel, &is_valid)| is_valid.then_some(pixel));
+        with_data.next().is_some_and(|first| with_data.any(|other| other != first))
+    }
+
     /// Fills others of the same size with them, in the order `[bands][height][width]`.
     pub fn by_bands(self, bands: usize, others: &mut Pixels, isa: Isa) {
         let (area, into) = (self.valid.len(), &mut others.values[..]);
@@ -57,6 +64,11 @@ pub trait Image: Send + Sync {
 
     /// Says that `rect` will be read soon. It is only a hint.
     fn expect(&self, _rect: Rect) {}
+
+    /// Whether it is known, without a read, that all these pixels are a fill or have no data. That is only a shortcut.
+    fn is_blank(&self, _rect: Rect) -> Result<bool, InputError> {
+        Ok(false)
+    }
 
     /// Fills `pixels` with those of `rect`, which lies inside the image.
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError>;

@@ -8,7 +8,7 @@
 //! | `grid`, `dense`, `tiling` | The grid model, one that is held in memory, and its tiles |
 //! | [`planes`] | A grid's values as solvers get them, and the quantiser that makes words of them |
 //! | [`graph`] | The region graph, and its pieces |
-//! | `image` | Features and annotations, to learn from |
+//! | `image`, `sample` | Features and annotations, to learn from; how to find an image's data |
 //! | [`codec`], [`report`] | The bytes of records, and the events that clients see |
 //! | [`simd`], [`math`] | Instruction sets, and an `exp` and `ln` that give the same bits on all |
 //!
@@ -29,6 +29,7 @@ mod image;
 mod lockstep;
 pub mod math;
 mod program;
+mod sample;
 mod tiling;
 mod wrapper;
 
@@ -39,6 +40,7 @@ pub use grid::{curve, in_offset_units, out_of_reach, planes, power_of_two};
 pub use image::{Image, Pixels, Scene, UNLABELED};
 pub use lockstep::{Lockstep, inbox};
 pub use program::{Decision, Effort, Needs, OwnedTurn, Program, Record, Round, Step, TileId, Turn};
+pub use sample::Sampler;
 pub use simd::{Isa, Level};
 pub use tiling::Tiling;
 pub use wrapper::{Wrapped, Wrapper};

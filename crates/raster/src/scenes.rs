@@ -244,6 +244,10 @@ impl FeatureFiles {
 
     /// Opens them as one image, if they are still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+        self.open_for(false)
+    }
+
+    fn open_for(&self, is_for_learning: bool) -> Result<Arc<dyn Image>, InputError> {
         // A description may come over the network.
         self.guide.iter().try_for_each(|guide| self.features.check_same_grid(guide))?;
         let (mut features, guide) = (self.features.open()?, self.guide.as_ref().map(ImageFile::open).transpose()?);
@@ -254,7 +258,9 @@ impl FeatureFiles {
                 None => Arc::new(network),
             };
         }
-        Ok(guide.into_iter().fold(features, seamline_io::guided))
+        // Beside a network's scores, the guide's bands are features.
+        let needs_guide = is_for_learning && self.scores.is_some();
+        Ok(guide.into_iter().fold(features, |features, guide| seamline_io::guided(features, guide, needs_guide)))
     }
 
     /// How features are made of them, if they are a network's scores.
@@ -375,12 +381,17 @@ impl SceneFiles {
         self.scenes.get(scene).map(|scene| &scene.image.features)
     }
 
-    /// Opens them, if they are still what was described.
-    pub fn open(&self) -> Result<Vec<Arc<dyn Scene>>, InputError> {
+    /// Opens them, if they are still what was described. Nothing is learned from a gap in a guide whose bands are features.
+    pub fn open(&self, is_for_learning: bool) -> Result<Vec<Arc<dyn Scene>>, InputError> {
         side_by_side(&self.scenes, SCENES_AT_ONCE, |scene| {
             // A description may come over the network.
             scene.image.features.check_same_grid(&scene.annotations)?;
-            seamline_io::annotated(&scene.name, scene.image.open()?, scene.annotations.open()?, &self.codes)
+            seamline_io::annotated(
+                &scene.name,
+                scene.image.open_for(is_for_learning)?,
+                scene.annotations.open()?,
+                &self.codes,
+            )
         })
     }
 }

@@ -66,6 +66,10 @@ impl Image for Annotated {
         self.features.guide()
     }
 
+    fn is_blank(&self, rect: Rect) -> Result<bool, InputError> {
+        self.features.is_blank(rect)
+    }
+
     fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         self.features.read(rect, pixels)
     }

@@ -7,13 +7,23 @@ use seamline_model::{Image, InputError, Pixels, Rect};
 struct Guided {
     features: Arc<dyn Image>,
     guide: Arc<dyn Image>,
+    /// Whether a pixel has no data where only the guide has none.
+    needs_guide: bool,
 }
 
 /// The image that has the guide's bands after the features. Both have one extent.
 ///
-/// Only the features decide which pixels have data. Where the guide has none it is 0, and so shows no edges inside.
-pub fn guided(features: Arc<dyn Image>, guide: Arc<dyn Image>) -> Arc<dyn Image> {
-    Arc::new(Guided { features, guide })
+/// Where the guide has no data it is 0, and so shows no edges inside. Such a pixel has data unless it `needs_guide`.
+pub fn guided(features: Arc<dyn Image>, guide: Arc<dyn Image>, needs_guide: bool) -> Arc<dyn Image> {
+    Arc::new(Guided { features, guide, needs_guide })
+}
+
+impl Guided {
+    fn heed_gaps(&self, valid: &mut [bool], in_guide: &[bool]) {
+        if self.needs_guide {
+            valid.iter_mut().zip(in_guide).for_each(|(valid, in_guide)| *valid &= in_guide);
+        }
+    }
 }
 
 impl Image for Guided {
@@ -42,11 +52,16 @@ impl Image for Guided {
         self.guide.expect(rect);
     }
 
+    fn is_blank(&self, rect: Rect) -> Result<bool, InputError> {
+        self.features.is_blank(rect)
+    }
+
     fn read_bands(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
         let mut guide = Pixels::default();
         pixels.values.reserve((rect.area() * self.bands()).saturating_sub(pixels.values.len()));
         self.features.read_bands(rect, pixels)?;
         self.guide.read_bands(rect, &mut guide)?;
+        self.heed_gaps(&mut pixels.valid, &guide.valid);
         for band in guide.values.chunks_exact(rect.area()) {
             pixels
                 .values
@@ -60,6 +75,7 @@ impl Image for Guided {
         let mut guide = Pixels::default();
         self.features.read(rect, &mut features)?;
         self.guide.read(rect, &mut guide)?;
+        self.heed_gaps(&mut features.valid, &guide.valid);
         pixels.values.clear();
         let guides = guide.values.chunks_exact(self.guide.bands()).zip(guide.valid);
         for (own, (shown, is_valid)) in features.values.chunks_exact(self.features.bands()).zip(guides) {

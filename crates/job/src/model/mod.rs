@@ -308,7 +308,7 @@ impl Model {
             Model::Map(map) => map.open(),
             Model::Graph(graph) => graph.open().map(Opened::Graph),
             Model::Weighted(weighted) => weighted.open(),
-            Model::Scenes(scenes) => scenes.source.open().map(Opened::Scenes),
+            Model::Scenes(scenes) => scenes.source.open_for_learning().map(Opened::Scenes),
         }
     }
 

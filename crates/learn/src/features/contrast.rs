@@ -18,6 +18,8 @@ use super::{Layers, Plane};
 
 /// The kind of an edge that leaves the image or touches a pixel without data.
 pub const NO_EDGE: u8 = u8::MAX;
+/// The kind with the least contrast.
+pub const FLAT_EDGE: u8 = 0;
 /// How far beyond a rectangle the contrasts of its edges reach.
 pub const REACH: usize = 3;
 const CURVES: usize = 4;

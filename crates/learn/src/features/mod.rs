@@ -299,12 +299,16 @@ impl Recipe {
         let around = rect.grown(margin as u64, image.extent());
         let mut pixels = Pixels::default();
         image.read_bands(around, &mut pixels)?;
+        Ok(self.layers_of((pixels, around), rect, margin, isa))
+    }
 
+    /// The same from the pixels around the rectangle, band by band.
+    fn layers_of(&self, (pixels, around): (Pixels, Rect), rect: Rect, margin: usize, isa: Isa) -> Layers {
         let zeros = Plane::zeros(rect, margin);
         let (components, guide) = (vec![zeros.clone(); self.components.len()], vec![zeros.clone(); self.guide.len()]);
         let mut layers = Layers { present: zeros, components, guide, given: Default::default() };
         let mixing = self.components.concat();
-        let (depth, width) = (image.bands(), padded(around.width));
+        let (depth, width) = (pixels.values.len() / around.area(), padded(around.width));
         // One row at a time, as `[band][pixel]` and then as `[component][pixel]`.
         let (mut scaled, mut mixed) = (vec![0.0; depth * width], vec![0.0; self.components.len() * width]);
         let x = around.left as i64 - rect.left as i64;
@@ -326,7 +330,7 @@ impl Recipe {
             }
             layers.present.at_mut(y, x).iter_mut().zip(valid).for_each(|(into, &valid)| *into = f32::from(valid));
         }
-        Ok(Layers { given: (pixels, around), ..layers })
+        Layers { given: (pixels, around), ..layers }
     }
 }
 

@@ -8,6 +8,7 @@ use seamline_model::planes::{AREA, Plane as Square, blocks_of, square};
 use seamline_model::simd::{Simd, prefetch};
 use seamline_model::{Image, InputError, Isa, Level, Pixels, Rect, vectorised};
 
+use super::contrast::{FLAT_EDGE, NO_EDGE};
 use super::{Plane, Recipe};
 
 const LANES: usize = 16;
@@ -42,9 +43,21 @@ pub struct Layer {
 }
 
 impl Recipe {
-    /// Makes the features of a rectangle of an image that has this recipe's bands.
-    pub(crate) fn read_squares(&self, image: &dyn Image, rect: Rect, isa: Isa) -> Result<Squares, InputError> {
-        let (layers, depth) = (self.layers(image, rect, self.margin(), isa)?, self.inputs());
+    /// Makes the features of a rectangle of an image that has this recipe's bands. `gaps` says which pixels of a
+    /// rectangle are to count in no window and in no contrast, although they keep their data and their edges.
+    pub(crate) fn read_squares(
+        &self,
+        image: &dyn Image,
+        rect: Rect,
+        gaps: impl FnOnce(Rect) -> Result<Vec<bool>, InputError>,
+        isa: Isa,
+    ) -> Result<Squares, InputError> {
+        let (around, mut pixels) = (rect.grown(self.margin() as u64, image.extent()), Pixels::default());
+        let gaps = gaps(around)?;
+        image.read_bands(around, &mut pixels)?;
+        let has_data = gaps.contains(&true).then(|| pixels.valid.clone());
+        pixels.valid.iter_mut().zip(gaps).for_each(|(valid, is_gap)| *valid &= !is_gap);
+        let (layers, depth) = (self.layers_of((pixels, around), rect, self.margin(), isa), self.inputs());
         let (places, mut inputs) = (blocks_of(rect.height, rect.width).collect::<Vec<_>>(), SPARE.take());
         inputs.resize(inputs.len().max(places.len() * depth), [0.0; AREA]);
         let mut put = |feature: usize, plane: &Plane| {
@@ -55,7 +68,9 @@ impl Recipe {
         };
         self.each_input(&layers, &mut put, isa);
         let (valid, kinds) = (layers.valid(), self.contrast.kinds(&layers, isa));
-        Ok(Squares { inputs, depth, count: places.len(), valid, kinds, given: layers.given })
+        let mut squares = Squares { inputs, depth, count: places.len(), valid, kinds, given: layers.given };
+        has_data.iter().for_each(|has_data| squares.restore_gaps(rect, has_data));
+        Ok(squares)
     }
 
     /// Its hidden units.
@@ -71,6 +86,28 @@ pub fn forget_squares() {
 }
 
 impl Squares {
+    /// Gives the pixels in gaps their data back, and edges without contrast. `has_data` covers all that is `given`.
+    fn restore_gaps(&mut self, rect: Rect, has_data: &[bool]) {
+        let around = self.given.1;
+        let has = |y: u64, x: u64| {
+            let (row, column) = (y.wrapping_sub(around.top) as usize, x.wrapping_sub(around.left) as usize);
+            row < around.height && column < around.width && has_data[row * around.width + column]
+        };
+        let place = |at: usize, width: usize| (rect.top + (at / width) as u64, rect.left + (at % width) as u64);
+        for (at, valid) in self.valid.iter_mut().enumerate() {
+            let (y, x) = place(at, rect.width);
+            *valid = has(y, x);
+        }
+        for (kinds, (down, right)) in self.kinds.iter_mut().zip([(0, 1), (1, 0)]) {
+            for (at, kind) in kinds.iter_mut().enumerate().filter(|(_, kind)| **kind == NO_EDGE) {
+                let (y, x) = place(at, rect.width + right as usize);
+                if has(y, x) && has(y.wrapping_sub(down), x.wrapping_sub(right)) {
+                    *kind = FLAT_EDGE;
+                }
+            }
+        }
+    }
+
     /// Those of one square.
     pub fn inputs(&self, number: usize) -> impl Iterator<Item = &Square<f32>> {
         self.inputs[number..].iter().step_by(self.count).take(self.depth)

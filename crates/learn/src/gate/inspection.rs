@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use seamline_model::{Image, InputError, Isa, Pixels, Rect};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect, Sampler};
 
 use super::Gate;
 use super::texture::{CELL, cells_of};
@@ -20,61 +20,81 @@ const STRIDE: usize = 7;
 /// The sizes of codes for missing data, such as -9999. They stay in the sample, to be refused.
 const CODES: std::ops::Range<f32> = 999.0..1e19;
 
+/// A narrower area says too little of an image's units, so its surroundings count too.
+const UNITS_SIDE_MIN: usize = 64;
+
+/// A window of a sample, with the places and the values of some of its pixels.
+struct Sampled {
+    window: Rect,
+    pixels: Vec<(usize, Vec<f32>)>,
+}
+
 /// How well weights know an image, as shares of its pixels with data.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Familiarity {
     /// Those where the trust is 0.
     pub unfamiliar: f64,
     /// Those among them whose own values are unlike any annotated pixel's too. Known things in a new arrangement, such as
-    /// a lake that fills the image, are unfamiliar but not foreign.
+    /// a lake that fills the image, are unfamiliar but not foreign. Only weights without a fallback ask.
     pub foreign: f64,
     /// Whether the image as a whole is annotated ground in other tones. Only weights without a fallback ask.
     pub wrong_tones: Option<WrongTones>,
 }
 
 impl Gate {
-    /// Goes by a sample.
-    pub fn familiarity(&self, image: &Arc<dyn Image>, isa: Isa) -> Result<Familiarity, InputError> {
+    /// That of an `area` of an image, going by a sample. If the features are a network's scores, the `stored` ones say
+    /// which pixels have data, at less cost.
+    pub fn familiarity(
+        &self,
+        image: &Arc<dyn Image>,
+        stored: &dyn Image,
+        area: Rect,
+        isa: Isa,
+    ) -> Result<Familiarity, InputError> {
         let trust = self.over(image, isa);
         let (mut all, mut unfamiliar, mut foreign) = (0u32, 0u32, 0u32);
         let mut look = Look::default();
-        sample(trust.textures.image(), |window, pixels| {
+        for Sampled { window, pixels } in sample(stored, area, self.has_fallback())? {
             let of_window = trust.read(window)?;
+            let untrusted = || pixels.iter().filter(|(at, _)| of_window[*at] == 0).map(|(_, pixel)| pixel);
             all += pixels.len() as u32;
+            unfamiliar += untrusted().count() as u32;
             if !self.has_fallback() {
+                let is_foreign = |pixel: &&Vec<f32>| self.colours.novelty(&trust.textures.project(pixel), isa) > 1.0;
+                foreign += untrusted().filter(is_foreign).count() as u32;
                 let first = Rect { height: 1, width: 1, ..cells_of(window, CELL) };
                 look.textures.extend(trust.textures.of_cells(first)?);
-                look.pixels.extend(pixels.iter().map(|(_, pixel)| pixel.to_vec()));
+                look.pixels.extend(pixels.into_iter().map(|(_, pixel)| pixel));
             }
-            for (_, pixel) in pixels.iter().filter(|(at, _)| of_window[*at] == 0) {
-                unfamiliar += 1;
-                foreign += u32::from(self.colours.novelty(&trust.textures.project(pixel), isa) > 1.0);
-            }
-            Ok(())
-        })?;
+        }
         let share = |part: u32| f64::from(part) / f64::from(all.max(1));
-        let wrong_tones = look.wrong_tones(self, &trust.textures, isa);
+        let wrong_tones = match area == image.extent() || self.has_fallback() {
+            true => look.wrong_tones(self, &trust.textures, isa),
+            false => self.familiarity(image, stored, image.extent(), isa)?.wrong_tones,
+        };
         Ok(Familiarity { unfamiliar: share(unfamiliar), foreign: share(foreign), wrong_tones })
     }
 }
 
 impl Recipe {
-    /// Refuses an image with this recipe's bands whose features or guide are in other units. A network's scores have
-    /// none to check, since they are normalised as they are read.
-    pub fn check_units(&self, image: &dyn Image, holds_scores: bool) -> Result<(), InputError> {
-        if !holds_scores {
-            check_units(image, &self.bands)?;
+    /// Refuses an image with this recipe's bands whose features or guide are in other units, as a whole or around an
+    /// `area`. A network's scores have none to check, since they are normalised as they are read.
+    pub fn check_units(&self, image: &dyn Image, area: Rect, holds_scores: bool) -> Result<(), InputError> {
+        let lack = UNITS_SIDE_MIN.saturating_sub(area.height.min(area.width));
+        let area = area.grown(lack as u64, image.extent());
+        if area != image.extent() {
+            self.check_units(image, image.extent(), holds_scores)?;
         }
-        image.guide().map_or(Ok(()), |guide| check_units(&*guide, &self.guide))
+        if !holds_scores {
+            check_units(image, area, &self.bands)?;
+        }
+        image.guide().map_or(Ok(()), |guide| check_units(&*guide, area, &self.guide))
     }
 }
 
-fn check_units(image: &dyn Image, bands: &[Band]) -> Result<(), InputError> {
-    let mut values = Vec::new();
-    sample(image, |_, pixels| {
-        values.extend(pixels.iter().flat_map(|(_, pixel)| &pixel[..bands.len()]));
-        Ok(())
-    })?;
+fn check_units(image: &dyn Image, area: Rect, bands: &[Band]) -> Result<(), InputError> {
+    let pixels = sample(image, area, false)?.into_iter().flat_map(|sampled| sampled.pixels);
+    let values: Vec<f32> = pixels.flat_map(|(_, pixel)| pixel.into_iter().take(bands.len())).collect();
     let usual = |band: &Band| {
         (band.least < band.most).then_some(Usual {
             mean: band.mean.into(),
@@ -86,34 +106,37 @@ fn check_units(image: &dyn Image, bands: &[Band]) -> Result<(), InputError> {
     units::check(image.name(), &values, &bands.iter().map(usual).collect::<Vec<_>>())
 }
 
-/// Gives `take` some windows, each with the places and the values of some of its pixels. A run of pixels that have one
-/// and the same value in all bands is a fill that the file does not declare, and is left out like those without data.
-fn sample(
-    image: &dyn Image,
-    mut take: impl FnMut(Rect, &[(usize, &[f32])]) -> Result<(), InputError>,
-) -> Result<(), InputError> {
-    let (extent, bands, own_bands) = (image.extent(), image.bands(), image.bands() - image.guide_bands());
-    let spans = |side: usize| {
-        let count = side.div_ceil(WINDOW).min(WINDOWS_ALONG[usize::from(bands > FEW_BANDS)]);
+/// Some windows of an area that have data. A run of pixels that have one and the same value in all bands is a fill that
+/// the file does not declare, and is left out like those without data, unless the image `holds_scores`.
+fn sample(image: &dyn Image, area: Rect, holds_scores: bool) -> Result<Vec<Sampled>, InputError> {
+    let (bands, own_bands) = (image.bands(), image.bands() - image.guide_bands());
+    let along = WINDOWS_ALONG[usize::from(bands > FEW_BANDS)];
+    let spans = |start: u64, side: usize| {
+        let count = side.div_ceil(WINDOW).min(along);
         let length = (side / count).min(WINDOW);
-        (0..count).map(move |i| ((i * side / count + (side / count - length) / 2) as u64, length))
+        (0..count).map(move |i| (start + (i * side / count + (side / count - length) / 2) as u64, length))
     };
-    let row = |(top, height)| spans(extent.width).map(move |(left, width)| Rect { top, left, height, width });
-    let windows: Vec<Rect> = spans(extent.height).flat_map(row).collect();
-    windows.iter().for_each(|&window| image.expect(window));
-    let mut pixels = Pixels::default();
-    for window in windows {
-        image.read(window, &mut pixels)?;
+    let row = |(top, height)| spans(area.left, area.width).map(move |(left, width)| Rect { top, left, height, width });
+    let first: Vec<Rect> = spans(area.top, area.height).flat_map(row).collect();
+    let taken = |pixels: &Pixels| {
         let pixel = |at: usize| &pixels.values[at * bands..][..own_bands];
         let is_fill = |at: usize| {
-            !CODES.contains(&pixel(at)[0].abs())
-                && pixel(at).iter().chain(pixel(at - 1)).all(|&value| value == pixel(at)[0])
+            !holds_scores
+                && !CODES.contains(&pixel(at)[0].abs())
+                && pixel(at).iter().chain(pixel(at.saturating_sub(1))).all(|&value| value == pixel(at)[0])
         };
-        let places = (1..window.area()).step_by(STRIDE).filter(|&at| pixels.valid[at] && !is_fill(at));
-        let taken: Vec<_> = places.map(|at| (at, pixel(at))).collect();
-        if !taken.is_empty() {
-            take(window, &taken)?;
+        let places = (usize::from(pixels.valid.len() > 1)..pixels.valid.len()).step_by(STRIDE);
+        Vec::from_iter(places.filter(|&at| pixels.valid[at] && !is_fill(at)).map(|at| (at, pixel(at).to_vec())))
+    };
+    let is_useful = |pixels: &Pixels| !taken(pixels).is_empty();
+    Sampler { image, area, side: WINDOW, wanted: along * along, is_useful: &is_useful }.take(&first, |windows| {
+        windows.iter().for_each(|&window| image.expect(window));
+        let (mut pixels, mut all) = (Pixels::default(), Vec::new());
+        for &window in windows {
+            image.read(window, &mut pixels)?;
+            all.push(Sampled { window, pixels: taken(&pixels) });
         }
-    }
-    Ok(())
+        all.retain(|sampled| !sampled.pixels.is_empty());
+        Ok((all.len(), all))
+    })
 }

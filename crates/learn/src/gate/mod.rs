@@ -7,6 +7,7 @@
 //! trust = clip(most - (novelty / reach - 1), 0, most)
 //! ```
 //!
+//! Weights that correct a network have no trust at all in a *gap* of their guide, where that has no data.
 //! journal/a-gate-on-familiar-ground.md has the other forms that were tried.
 
 mod fit;
@@ -17,7 +18,7 @@ mod tone;
 
 use std::sync::Arc;
 
-use seamline_model::{Image, InputError, Isa, Rect};
+use seamline_model::{Image, InputError, Isa, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::features::{Recipe, TERMS};
@@ -25,6 +26,9 @@ pub use inspection::Familiarity;
 use prototypes::Prototypes;
 use texture::{CELL, Projection, Textures, cells_of};
 pub use tone::WrongTones;
+
+/// Colours that are closer than this, in deviations, are the same.
+const SAME_COLOUR: f32 = 0.05;
 
 /// What is kept of the annotated ground, and what becomes of the weights elsewhere.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,6 +59,10 @@ pub struct Fallback {
 pub struct Trust {
     gate: Gate,
     textures: Textures,
+    /// Whether the textures are those of a guide whose bands are features.
+    heeds_gaps: bool,
+    /// Whether a pixel that is 0 in all bands is a gap that the file does not declare, since no annotated ground was black.
+    is_black_a_gap: bool,
     isa: Isa,
 }
 
@@ -89,7 +97,11 @@ impl Gate {
 
     pub(crate) fn over(&self, image: &Arc<dyn Image>, isa: Isa) -> Trust {
         let textures = Textures::new(looked_at(image, self.has_fallback()), &self.projection);
-        Trust { gate: self.clone(), textures, isa }
+        let bands = &self.projection.bands;
+        let from_black = self.colours.novelty(&textures.project(&vec![0.0; bands.len()]), isa) * self.colours.unit();
+        let is_black_a_gap = from_black > SAME_COLOUR || bands.iter().any(|it| !(it.least..=it.most).contains(&0.0));
+        let heeds_gaps = self.has_fallback() && image.guide().is_some();
+        Trust { gate: self.clone(), textures, heeds_gaps, is_black_a_gap, isa }
     }
 }
 
@@ -118,7 +130,23 @@ impl Trust {
             let [upper, lower] = both.map(|row| &rows[row * rect.width..][..rect.width]);
             trust.extend(upper.iter().zip(lower).map(|(upper, lower)| (upper + share * (lower - upper) + 0.5) as u8));
         }
+        for (trust, is_gap) in trust.iter_mut().zip(self.gaps(rect)?) {
+            *trust = if is_gap { 0 } else { *trust };
+        }
         Ok(trust)
+    }
+
+    /// Whether each pixel of a rectangle lies in a gap. It may be empty if none does.
+    pub(crate) fn gaps(&self, rect: Rect) -> Result<Vec<bool>, InputError> {
+        if !self.heeds_gaps || !self.textures.may_lack_ground(rect)? {
+            return Ok(Vec::new());
+        }
+        let (guide, mut pixels) = (self.textures.image(), Pixels::default());
+        guide.read(rect, &mut pixels)?;
+        let is_gap = |(pixel, &is_valid): (&[f32], &bool)| {
+            !is_valid || (self.is_black_a_gap && pixel.iter().all(|&value| value == 0.0))
+        };
+        Ok(pixels.values.chunks_exact(guide.bands()).zip(&pixels.valid).map(is_gap).collect())
     }
 }
 

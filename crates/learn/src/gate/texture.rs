@@ -128,6 +128,16 @@ impl Textures {
         Ok(textures)
     }
 
+    /// False if every pixel of `rect` has data, and none is 0 in all bands.
+    pub fn may_lack_ground(&self, rect: Rect) -> Result<bool, InputError> {
+        let cells = cells_of(rect, CELL);
+        let is_short = |((y, x), [counts, ..]): ((u64, u64), Sums)| {
+            let cell = Rect { top: y * CELL as u64, left: x * CELL as u64, height: CELL, width: CELL };
+            cell.intersection(self.image.extent()).is_some_and(|cell| (counts[0] as usize) < cell.area())
+        };
+        Ok(places(cells).zip(self.sums(cells)?).any(is_short))
+    }
+
     fn sums(&self, cells: Rect) -> Result<Vec<Sums>, InputError> {
         let mut sums = vec![Sums::default(); cells.area()];
         for (y, x) in places(cells_of(cells, SQUARE / CELL)) {

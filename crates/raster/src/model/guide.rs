@@ -9,12 +9,15 @@ use seamline_io::memory;
 use seamline_model::{Image, InputError, Pixels, Rect, vectorised};
 use serde::{Deserialize, Serialize};
 
-use super::scale::{WINDOW, sample_of};
+use super::scale::{WINDOW, sample_contrast};
 use super::{Edges, PATCH_PIXELS};
 use crate::{Raster, Window, rects, side_by_side};
 
 const READERS_MAX: u64 = 4;
 const FAR_APART_SIDE_MIN: u64 = 8192;
+
+/// Only an infinity, or a code for missing data, is this far from its neighbour. It would drown all real contrast.
+const INFINITE_SQUARE: f64 = 1e38;
 
 /// The fewest rows whose edges are made at a time.
 const ROWS_MIN: usize = 8;
@@ -43,14 +46,10 @@ impl Guide {
         }
         let raster = Raster::describe_for(name, window)?.into_image()?;
         let image = raster.opened()?;
-        let windows = sample_of(raster.header.extent());
         // The sample is read before any job is admitted.
         let reader_bytes = raster.reading_bytes.saturating_add(raster.header.pixels_bytes(WINDOW * WINDOW));
         let readers = (memory::allowance() / 2 / reader_bytes).clamp(1, READERS_MAX);
         let _reservation = memory::reserve(readers * reader_bytes, raster.name())?;
-        if raster.name().contains("://") {
-            windows.iter().for_each(|&window| image.expect(window));
-        }
         let sum_in = |&window: &Rect| {
             let (mut pixels, mut across, mut down) = (Pixels::default(), Vec::new(), Vec::new());
             image.read_bands(window, &mut pixels)?;
@@ -59,19 +58,25 @@ impl Guide {
             let has_data = |first: usize, step: usize| pixels.valid[first] && pixels.valid[first + step];
             let across = across.iter().enumerate().filter(|&(i, _)| (i + 1) % window.width != 0 && has_data(i, 1));
             let down = down.iter().enumerate().filter(|&(i, _)| has_data(i, window.width));
-            let squares = across.chain(down).map(|(_, square)| square);
+            let squares = across.chain(down).map(|(_, square)| square).filter(|&&square| square < INFINITE_SQUARE);
             Ok::<_, InputError>(squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0)))
         };
         // Fresh memory is dear, so blocks that no two windows share are freed as it goes.
         let are_far_apart =
             raster.header.height.min(raster.header.width) >= FAR_APART_SIDE_MIN && raster.block_pixels > 0;
-        let mut sums = Vec::new();
-        for some in windows.chunks(if are_far_apart { READERS_MAX as usize } else { windows.len() }) {
-            sums.extend(side_by_side(some, readers as usize, sum_in)?);
-            image.forget_blocks();
-        }
+        let sums = sample_contrast(&image, |windows| {
+            if raster.name().contains("://") {
+                windows.iter().for_each(|&window| image.expect(window));
+            }
+            let mut sums = Vec::new();
+            for some in windows.chunks(if are_far_apart { READERS_MAX as usize } else { usize::MAX }) {
+                sums.extend(side_by_side(some, readers as usize, sum_in)?);
+                image.forget_blocks();
+            }
+            Ok((sums.iter().filter(|(sum, _)| *sum > 0.0).count(), sums))
+        })?;
         let (sum, count) = sums.iter().fold((0.0, 0.0), |all, it| (all.0 + it.0, all.1 + it.1));
-        // Where the sample is flat, any difference is an edge.
+        // Where no window has any contrast, any difference is an edge.
         Ok(Guide {
             raster,
             sharpness: if sum > 0.0 { sharpness * count / (4.0 * sum) } else { f64::MAX }.min(f32::MAX.into()),

@@ -1,7 +1,7 @@
 //! How many steps a raster's nat has. It is fixed before the raster is read, from a sample at most.
 
 use seamline_io::Purpose;
-use seamline_model::{InputError, Pixels, Rect, Steps};
+use seamline_model::{Image, InputError, Pixels, Rect, Sampler, Steps};
 use serde::{Deserialize, Serialize};
 
 use super::{Gauge, ScoreKind, Scored};
@@ -56,13 +56,23 @@ pub(crate) fn sample_of(extent: Rect) -> Vec<Rect> {
     rects::parts(extent, height, width).map(middle).collect()
 }
 
+/// Measures windows in which a guide has contrast. See [`Sampler::take`].
+pub(super) fn sample_contrast<T>(
+    guide: &dyn Image,
+    measure: impl FnMut(&[Rect]) -> Result<(usize, T), InputError>,
+) -> Result<T, InputError> {
+    let (area, wanted) = (guide.extent(), WINDOWS_ALONG * WINDOWS_ALONG);
+    Sampler { image: guide, area, side: WINDOW, wanted, is_useful: &Pixels::has_contrast }
+        .take(&sample_of(area), measure)
+}
+
 /// The most bits with which `nats` are no more than so many steps.
 fn bits_for(nats: f64, steps_max: f64) -> u32 {
     (0..=FRACTION_BITS_MAX).rev().find(|&bits| nats * (1u64 << bits) as f64 <= steps_max).unwrap_or(0)
 }
 
 impl Scored {
-    /// Chooses the steps.
+    /// Chooses the steps, which depend on whether it is [filtered](Self::filtered).
     pub fn scaled_for(self, purpose: Purpose) -> Result<Scored, InputError> {
         let header = &self.raster.header;
         let scale = if self.is_whole() {
@@ -70,9 +80,9 @@ impl Scored {
         } else if purpose.is_for_export {
             Scale::Plain { bits: self.bits_for_export()? }
         } else {
-            // A pin rules classes out, which takes the whole range.
-            let is_bounded =
-                header.is_byte && header.is_whole && self.kind == ScoreKind::Probabilities && !purpose.has_pins;
+            let are_bytes = header.is_byte && header.is_whole && self.kind == ScoreKind::Probabilities;
+            // A pin rules classes out, which takes the whole range. The filter makes floats.
+            let is_bounded = are_bytes && !purpose.has_pins && self.filter.is_none();
             let cost_max = if is_bounded { BYTE_COST_MAX } else { f64::INFINITY };
             Scale::Costs(Steps::fit(self.smoothing, purpose.temperature, cost_max))
         };

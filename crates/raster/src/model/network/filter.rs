@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Network, normalise, take_logarithms};
 use crate::cache::Owner;
-use crate::model::sample_of;
+use crate::model::scale::sample_contrast;
 use crate::rects;
 
 const BLOCK: usize = 256;
@@ -50,16 +50,20 @@ impl Filter {
     /// Takes a sample of the guide. A window that is flat all over is a fill, and does not count. `None`
     /// if all are, since then there is nothing to follow.
     pub(crate) fn describe(guide: &dyn Image) -> Result<Option<Filter>, InputError> {
-        let (bands, mut pixels, mut distances) = (guide.bands(), Pixels::default(), Vec::new());
-        for window in sample_of(guide.extent()) {
-            guide.read(window, &mut pixels)?;
-            let seconds =
-                (1..window.area()).filter(|&at| at % window.width > 0 && pixels.valid[at - 1] && pixels.valid[at]);
-            let own: Vec<f32> = seconds.map(|at| distance(&pixels.values, bands, at - 1, at)).collect();
-            if own.iter().any(|&distance| distance > 0.0) {
-                distances.extend(own);
+        let (bands, mut pixels) = (guide.bands(), Pixels::default());
+        let mut distances = sample_contrast(guide, |windows| {
+            let mut distances = Vec::new();
+            for &window in windows {
+                guide.read(window, &mut pixels)?;
+                let seconds =
+                    (1..window.area()).filter(|&at| at % window.width > 0 && pixels.valid[at - 1] && pixels.valid[at]);
+                let own: Vec<f32> = seconds.map(|at| distance(&pixels.values, bands, at - 1, at)).collect();
+                if own.iter().any(|&distance| distance > 0.0) {
+                    distances.push(own);
+                }
             }
-        }
+            Ok((distances.len(), distances.concat()))
+        })?;
         distances.sort_unstable_by(f32::total_cmp);
         Ok(distances.get(distances.len() / 2).map(|median| Filter { contrast: median.min(f32::MAX) }))
     }

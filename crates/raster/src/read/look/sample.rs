@@ -1,7 +1,7 @@
 //! Reads a raster a square at a time, all over it, until that has settled every question or enough has been read.
 
 use seamline_io::{access, memory};
-use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_model::{Image, InputError, Pixels, Rect, Sampler};
 
 use super::Mistake;
 use crate::read::{Opened, Raster, STRIPE_BYTES, TILE_SIDE};
@@ -11,6 +11,10 @@ const SQUARES_MAX: u64 = 256;
 /// With many bands there are fewer squares, so that they hold about so many values, but never fewer than that.
 const VALUES_WANTED: u64 = 1 << 27;
 const SQUARES_MIN: u64 = 16;
+
+/// If hardly any square has data, that is searched for with so many windows of this side.
+const SEARCHED: usize = 16;
+const SEARCHED_SIDE: usize = 32;
 
 /// The most squares that are fetched ahead.
 const AHEAD_MAX: usize = 16;
@@ -64,10 +68,38 @@ impl Raster {
         let rows = (STRIPE_BYTES / (TILE_SIDE * bands * size_of::<f32>())).max(1);
         let _reservation = self.reserve_for_sample(rows * TILE_SIDE)?;
         tallies.iter_mut().for_each(|tally| tally.note_scale(image.source.scales[bands - 1]));
-        let in_window = window.and_then(|it| it.intersection(extent)).map_or(Vec::new(), |it| self.squares_of(it));
+        let window = window.and_then(|it| it.intersection(extent));
+        let in_window = window.map_or(Vec::new(), |it| self.squares_of(it));
         let in_whole = self.squares_of(extent);
         let is_whole = in_whole.iter().map(|square| square.area()).sum::<usize>() == extent.area();
-        let (squares, mut pixels, mut fetched) = ([in_window, in_whole].concat(), Pixels::default(), 0);
+        let (mut squares, area) = ([in_window, in_whole].concat(), window.unwrap_or(extent));
+        let Some(with_data) = Raster::tally(image, &squares, rows, tallies)? else { return Ok(false) };
+        if is_whole || with_data.iter().filter(|square| square.intersection(area).is_some()).count() >= SEARCHED / 4 {
+            return Ok(is_whole);
+        }
+        let seen = squares.len();
+        for found in
+            (Sampler { image, area, side: SEARCHED_SIDE, wanted: SEARCHED, is_useful: &has_values }).search()?
+        {
+            for square in rects::cells(found, TILE_SIDE, TILE_SIDE).filter_map(|cell| cell.intersection(area)) {
+                if !squares.contains(&square) {
+                    squares.push(square);
+                }
+            }
+        }
+        Raster::tally(image, &squares[seen..], rows, tallies).map(|_| false)
+    }
+
+    /// Gives some squares to the tallies, so many rows at a time. `None` once those have seen enough, and else the squares
+    /// that had data.
+    fn tally(
+        image: &Opened,
+        squares: &[Rect],
+        rows: usize,
+        tallies: &mut [&mut dyn Tally],
+    ) -> Result<Option<Vec<Rect>>, InputError> {
+        let (extent, bands) = (image.extent(), image.bands());
+        let (mut pixels, mut fetched, mut with_data) = (Pixels::default(), 0, Vec::new());
         for (number, &square) in squares.iter().enumerate() {
             // Most samples end with their first square.
             let ahead = (number + 1 + number.min(AHEAD_MAX)).min(squares.len());
@@ -75,6 +107,9 @@ impl Raster {
             fetched = ahead;
             for stripe in rects::parts(square, rows, extent.width) {
                 image.read(stripe, &mut pixels)?;
+                if with_data.last() != Some(&square) && has_values(&pixels) {
+                    with_data.push(square);
+                }
                 for tally in &mut *tallies {
                     for (row, valid) in
                         pixels.values.chunks(stripe.width * bands).zip(pixels.valid.chunks(stripe.width))
@@ -87,10 +122,10 @@ impl Raster {
                 }
             }
             if tallies.iter().all(|tally| matches!(tally.verdict(), Verdict::Sound)) {
-                return Ok(false);
+                return Ok(None);
             }
         }
-        Ok(is_whole)
+        Ok(Some(with_data))
     }
 
     /// Some or all of the squares of a rectangle, from the middle one on, in an order that soon reaches all its parts.
@@ -112,6 +147,12 @@ impl Raster {
         };
         (0..count.min(most)).map(square).collect()
     }
+}
+
+/// Whether some pixel with data has a value other than 0, which is the usual fill.
+fn has_values(Pixels { values, valid }: &Pixels) -> bool {
+    let mut pixels = values.chunks_exact(values.len() / valid.len()).zip(valid);
+    pixels.any(|(pixel, &is_valid)| is_valid && pixel.iter().any(|&value| value != 0.0))
 }
 
 fn are_coprime(a: u64, b: u64) -> bool {

@@ -108,3 +108,19 @@ fn a_result_is_copied_past_nodes_that_have_no_room() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+/// Its disk takes writes, and either fails every read or only those of the files that it had.
+#[test]
+fn an_upload_is_copied_again_if_a_disk_cannot_read_it() -> Result<(), Violation> {
+    for fails_every_read in [true, false] {
+        let mut world = World::with_an_upload(4)?;
+        world.run_for(20)?;
+        let disk = &mut world.cluster.hosts[0].disk;
+        disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect();
+        disk.ailment = fails_every_read.then_some(crate::disk::Ailment::Unreadable);
+        assert_ne!(world.blob_copies(1), [3; 12]);
+        world.run_for(if fails_every_read { 30 } else { 65 })?;
+        assert_eq!(world.blob_copies(1), [3; 12]);
+    }
+    Ok(())
+}

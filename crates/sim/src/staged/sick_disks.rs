@@ -286,3 +286,18 @@ fn no_job_is_archived_on_a_new_replica_that_may_yet_discard_its_result() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn one_process_takes_back_no_round_when_it_resumes_on_files_that_it_cannot_read() -> Result<(), Violation> {
+    let mut world =
+        World::staged(Config { mode: Mode::Alone, ..config(1) }, 1, vec![job("toy", Toy::in_a_row(2, 60), SECOND)]);
+    world.run_until(|world| world.known[0].round >= 3)?;
+    world.kill(0, SECOND)?;
+    let disk = &mut world.cluster.hosts[0].disk;
+    disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).collect();
+    let request = Request::Submit(world.scenario.jobs[0].submission.clone());
+    world.cluster.alarm(2 * SECOND, Alarm::Ask(Box::new(Client { job: 0, request, role: Role::Visitor })));
+    world.run_for(60)?;
+    world.cluster.hosts[0].disk.unreadable.clear();
+    world.conclude()
+}

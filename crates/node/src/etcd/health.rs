@@ -119,7 +119,7 @@ async fn wait(mut time: Duration) {
 
 fn by_answer(member: MemberId, answer: &Greeting) -> Health {
     match answer.member {
-        MemberState::Absent | MemberState::Stopped(_) => Health::Stopped,
+        MemberState::Absent | MemberState::Unreadable | MemberState::Stopped(_) => Health::Stopped,
         MemberState::Running { id, .. } if id != member => Health::Stopped,
         _ if answer.is_damaged => Health::Damaged,
         _ if answer.is_leaving => Health::Leaving,

@@ -27,6 +27,9 @@ use crate::trust::Identity;
 const LOOK_CALMLY_EVERY: Duration = Duration::from_millis(300);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
+/// How often a log that gives errors is read.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
 /// How long a member may take to give its status.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 
@@ -44,6 +47,8 @@ const MEMBER_BYTES: u64 = 70_000_000;
 pub enum MemberState {
     /// The node has no member's data, or none that etcd can start on.
     Absent,
+    /// Its disk gives errors, so what it has is unknown. It looks again and again.
+    Unreadable,
     /// It has this log, and does not run it.
     Stopped(Log),
     /// The process runs and does not answer. That is so until it has found a quorum.
@@ -63,6 +68,20 @@ pub enum Role {
 }
 
 impl MemberState {
+    /// That of a member with this folder, which does not run.
+    fn on_disk(data: &std::path::Path) -> MemberState {
+        match Wal::read(data).and_then(|wal| wal.log()) {
+            Ok(log) => MemberState::Stopped(log),
+            Err(error) if error.raw_os_error().is_none() || error.kind() == io::ErrorKind::NotFound => {
+                MemberState::Absent
+            }
+            Err(error) => {
+                tracing::warn!(%error, data = %data.display(), "etcd: the log of this node's member cannot be read");
+                MemberState::Unreadable
+            }
+        }
+    }
+
     /// Whether it is a sign of a living quorum.
     pub fn has_leader(&self) -> bool {
         matches!(self, MemberState::Running { role: Role::Leader | Role::Follower, .. })
@@ -107,11 +126,11 @@ impl Supervisor {
         node: &NodeConfig,
         program: Option<Program>,
         folder: Folder,
+        identity: Option<ClusterIdentity>,
         certificates: Identity,
         http: &reqwest::Client,
     ) -> Supervisor {
-        let identity = folder.identity();
-        let log = identity.as_ref().and_then(|identity| Wal::read(&folder.member_data(identity)).ok()?.log().ok());
+        let state = identity.as_ref().map_or(MemberState::Absent, |it| MemberState::on_disk(&folder.member_data(it)));
         Supervisor {
             gateway: Gateway::new(http, &client_url(&node.listen.to_string())),
             elected: Notify::new(),
@@ -122,7 +141,7 @@ impl Supervisor {
             address: node.address.clone(),
             memory_bytes: node.memory_bytes,
             certificates,
-            state: Mutex::new(log.map_or(MemberState::Absent, MemberState::Stopped)),
+            state: Mutex::new(state),
             is_damaged: AtomicBool::new(false),
             is_steady: AtomicBool::new(false),
             restarts: AtomicU64::new(0),
@@ -162,14 +181,26 @@ impl Supervisor {
 
     /// Whether this node could start a member now.
     pub fn is_able(&self) -> bool {
-        let has_room = self.state() != MemberState::Absent || self.folder.free_bytes() >= MEMBER_BYTES;
+        let has_room = !matches!(self.state(), MemberState::Absent | MemberState::Unreadable)
+            || self.folder.free_bytes() >= MEMBER_BYTES;
         self.program.is_some() && has_room && Instant::now() >= *self.rest_until.lock().unwrap()
     }
 
     /// Reads the log of this node's member, which may be running.
     pub async fn read_log(&self, identity: &ClusterIdentity) -> Option<Log> {
+        if let MemberState::Stopped(log) = self.look_at_disk(identity).await { Some(log) } else { None }
+    }
+
+    async fn look_at_disk(&self, identity: &ClusterIdentity) -> MemberState {
         let data = self.folder.member_data(identity);
-        spawn_blocking(move || Wal::read(&data)?.log()).await.ok()?.ok()
+        spawn_blocking(move || MemberState::on_disk(&data)).await.unwrap_or(MemberState::Unreadable)
+    }
+
+    async fn look_again_if_unreadable(&self) {
+        let process = self.process.lock().await;
+        if let (MemberState::Unreadable, Some(identity)) = (self.state(), &process.identity) {
+            self.set_state(self.look_at_disk(identity).await);
+        }
     }
 
     /// Stops the member, and runs only members of this identity's etcd from now on.
@@ -178,14 +209,14 @@ impl Supervisor {
         process.stop().await;
         process.identity = Some(identity.clone());
         // There is a log already if only the identity's own file was damaged.
-        self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
+        self.set_state(self.look_at_disk(identity).await);
     }
 
     /// Stops the member, which keeps its data.
     pub async fn stop(&self, identity: &ClusterIdentity) {
         if let Ok(mut process) = self.process_of(identity).await {
             process.stop().await;
-            self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
+            self.set_state(self.look_at_disk(identity).await);
         }
     }
 
@@ -252,7 +283,8 @@ impl Supervisor {
     pub async fn watch(&self) {
         loop {
             let Some(pid) = self.process.lock().await.pid() else {
-                sleep(LOOK_EVERY).await;
+                sleep(if self.state() == MemberState::Unreadable { READ_AGAIN_AFTER } else { LOOK_EVERY }).await;
+                self.look_again_if_unreadable().await;
                 continue;
             };
             let asked = Instant::now();
@@ -324,7 +356,7 @@ impl Supervisor {
             sleep(REST).await;
         }
         let identity = process.identity.as_ref().expect("a member runs under an identity");
-        self.set_state(self.read_log(identity).await.map_or(MemberState::Absent, MemberState::Stopped));
+        self.set_state(self.look_at_disk(identity).await);
     }
 }
 

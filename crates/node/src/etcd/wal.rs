@@ -119,7 +119,7 @@ impl Wal {
             let mut old = BufReader::new(File::open(&path)?);
             fs::remove_file(&path)?;
             let mut new = BufWriter::new(File::create(&path)?);
-            while let Frame::Whole { record, .. } = Frame::read(&mut old) {
+            while let Frame::Whole { record, .. } = Frame::read(&mut old)? {
                 let Record { kind, mut data, .. } = Record::decode(&record[..])?;
                 if kind == METADATA {
                     // Of two values for one field, protobuf takes the later.
@@ -150,7 +150,7 @@ impl Wal {
         let mut file = BufReader::new(File::open(path)?);
         let mut offset = 0;
         loop {
-            match Frame::read(&mut file) {
+            match Frame::read(&mut file)? {
                 Frame::Whole { record, bytes } if self.take(&record).is_some() => offset += bytes,
                 Frame::End => return Ok(true),
                 _ => return Ok(false),
@@ -226,22 +226,26 @@ enum Frame {
 }
 
 impl Frame {
-    fn read(file: &mut impl Read) -> Frame {
+    fn read(file: &mut impl Read) -> io::Result<Frame> {
+        let mut can_fill = |buffer: &mut [u8]| match file.read_exact(buffer) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+            outcome => outcome.map(|()| true),
+        };
         let mut header = [0; 8];
-        if file.read_exact(&mut header).is_err() || header == [0; 8] {
-            return Frame::End;
+        if !can_fill(&mut header)? || header == [0; 8] {
+            return Ok(Frame::End);
         }
         let length = u64::from_le_bytes(header) & (u64::MAX >> 8);
         let padding = if header[7] >= 0x80 { u64::from(header[7] & 7) } else { 0 };
         if length > RECORD_BYTES_MAX {
-            return Frame::Torn;
+            return Ok(Frame::Torn);
         }
         let mut record = vec![0; (length + padding) as usize];
-        if file.read_exact(&mut record).is_err() {
-            return Frame::Torn;
+        if !can_fill(&mut record)? {
+            return Ok(Frame::Torn);
         }
         record.truncate(length as usize);
-        Frame::Whole { record, bytes: 8 + length + padding }
+        Ok(Frame::Whole { record, bytes: 8 + length + padding })
     }
 }
 

@@ -51,15 +51,6 @@ impl Alone {
     }
 
     pub(super) fn start(&self) -> Result<Driver, Error> {
-        self.start_in(Solitude { opens_models: true })
-    }
-
-    /// A driver that only serves what is saved.
-    pub(super) fn start_idle(&self) -> Result<Driver, Error> {
-        self.start_in(Solitude { opens_models: false })
-    }
-
-    fn start_in(&self, solitude: Solitude) -> Result<Driver, Error> {
         seamline_io::allow_many_files();
         let (disk, mode) = match &self.state {
             Some(folder) => (Disk::durable(folder, None).map_err(|error| self.unusable(&error))?, Mode::Alone),
@@ -86,7 +77,7 @@ impl Alone {
         if self.memory_bytes.is_none() {
             config.resident_bytes = RESIDENT_BYTES_PER_THREAD * u64::from(config.profile.threads);
         }
-        Driver::start(config, disk, solitude, 0)
+        Driver::start(config, disk, Solitude, 0)
             .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))
     }
 
@@ -111,9 +102,7 @@ impl Alone {
     }
 }
 
-struct Solitude {
-    opens_models: bool,
-}
+struct Solitude;
 
 impl Surroundings for Solitude {
     fn send(&mut self, to: Address, _: Lane, _: Bytes) {
@@ -126,10 +115,9 @@ impl Surroundings for Solitude {
 
     /// A job that is not opened waits, and so stays as its own engine has left it.
     fn opening(&mut self, job: JobId, spec: Bytes, driver: Driver) -> Box<dyn FnOnce() + Send> {
-        let opens_models = self.opens_models;
         Box::new(move || {
             let spec = Spec::decode(&spec);
-            if opens_models && !spec.as_ref().is_ok_and(|spec| spec.engine != seamline_job::engine()) {
+            if !spec.as_ref().is_ok_and(|spec| spec.engine != seamline_job::engine()) {
                 driver.input(Input::Opened(job, spec.and_then(|spec| spec.program(Arc::new(driver.clone())))));
             }
         })

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::{Alone, Client, Place};
 use crate::api::{Error, JobId, JobRequest, JobView, State};
 use crate::disk::replace_file;
+use crate::service::Service;
 
 const JOB_FILE: &str = "job.json";
 
@@ -27,7 +28,7 @@ impl Client {
             disk_bytes: None,
             state: Some(folder.into()),
         };
-        let client = Client::of_driver(settings.start_idle()?, settings)?;
+        let client = Client::of_driver(settings.start()?, settings)?;
         let job = client.held_job()?.ok_or_else(no_job)?;
         Ok((client, job.job.parse().map_err(Error::Invalid)?))
     }
@@ -37,16 +38,42 @@ impl Client {
         Ok(self.wait(service.jobs(|job| job))?.pop())
     }
 
+    /// Submits a job to this process. One that is refused leaves the state folder as it was.
+    pub(super) fn submit_here(
+        &self,
+        settings: &Alone,
+        service: &Service,
+        request: &JobRequest,
+    ) -> Result<JobView, Error> {
+        let mut request = request.clone();
+        if let Some(finished) = self.claim_state(settings, &mut request)? {
+            return Ok(finished);
+        }
+        let outcome = self.wait(service.submit(request));
+        match (&outcome, &settings.state) {
+            (Ok(_), _) => service.driver.resume(),
+            // If the file stays, the next job replaces it.
+            (Err(Error::Refused(_) | Error::Invalid(_)), Some(folder)) if matches!(self.held_job(), Ok(None)) => {
+                _ = fs::remove_file(folder.join(JOB_FILE))
+            }
+            (Err(_), _) => {}
+        }
+        outcome
+    }
+
     /// Gives the request the key under which the state folder knows it. If another engine has finished that very job
     /// there, this gives that job, and nothing is to be submitted.
-    pub(super) fn claim_state(&self, settings: &Alone, request: &mut JobRequest) -> Result<Option<JobView>, Error> {
+    fn claim_state(&self, settings: &Alone, request: &mut JobRequest) -> Result<Option<JobView>, Error> {
         let Some(folder) = &settings.state else { return Ok(None) };
         let spec = request.spec()?;
         let text = serde_json::to_vec_pretty(&spec).expect("a spec is JSON");
         request.key = blake3::hash(&text).to_string();
         let path = folder.join(JOB_FILE);
+        let claim = || replace_file(&path, &text).map(|()| text.clone());
         let saved = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => replace_file(&path, &text).map(|()| text.clone()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => claim(),
+            // The job that it describes was never admitted.
+            Ok(other) if other != text && self.held_job()?.is_none() => claim(),
             saved => saved,
         };
         let saved = saved.map_err(|error| settings.unusable(&error))?;

@@ -143,6 +143,8 @@ impl Source {
 #[derive(Default)]
 pub struct Mount {
     broken: AtomicBool,
+    /// What opening any program gives on this machine, if not the program.
+    pub refusal: Mutex<Option<InputError>>,
     spent: AtomicU64,
     /// When the task under way began, and how long it has waited for a store.
     began: AtomicU64,
@@ -171,6 +173,7 @@ impl Mount {
     pub fn open(self: &Arc<Self>, source: &Arc<Source>) -> Result<Arc<dyn Program>, InputError> {
         let opened = Opened { mount: self.clone(), source: source.clone() };
         opened.read()?;
+        self.refusal.lock().expect("one thread runs a seed").clone().map_or(Ok(()), Err)?;
         Ok(Arc::new(seamline_model::Wrapped(opened)))
     }
 }

@@ -7,6 +7,7 @@ mod admission;
 mod authority;
 mod budget;
 mod decisions;
+mod far_etcd;
 mod imports;
 mod lost_input;
 mod marks;
@@ -22,6 +23,7 @@ mod sick_disks;
 mod sources;
 mod standstills;
 mod store;
+mod verdicts;
 mod voters;
 
 use std::sync::Arc;

@@ -23,6 +23,8 @@ pub struct Store {
     pub members: Option<Registry>,
     /// Whether it answers.
     pub health: Health,
+    /// How far away it is, there and back.
+    pub distance: Micros,
     /// An earlier content, from which some reads are served.
     pub stale: Option<MemoryEtcd>,
     /// Operations asked of it so far.
@@ -54,7 +56,7 @@ pub struct Fate {
 impl Store {
     /// Decides the fate of an operation of a node that etcd may not hear, or that may not hear etcd.
     pub fn fate(&self, heard: bool, hears: bool, dice: &mut Dice) -> Fate {
-        let usual = dice.among(2 * MILLI..=5 * MILLI);
+        let usual = self.distance + dice.among(2 * MILLI..=5 * MILLI);
         let error = Some(dice.scale(MILLI..=PATIENCE));
         match self.health {
             _ if !heard => Fate { effect: None, error },

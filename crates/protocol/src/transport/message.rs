@@ -311,6 +311,8 @@ pub struct Report {
     /// Whether clients have lately asked it anything, so that it wants all news at once.
     pub has_clients: bool,
     pub input_errors: Vec<(JobId, InputError)>,
+    /// The jobs whose errors among those are the input's for certain, and not this node's.
+    pub proven_errors: Vec<JobId>,
     /// The shards in which it met those errors, as far as it did so in a tile's turn.
     pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,

@@ -121,10 +121,7 @@ impl Object {
             }
             Body::Remote { remote, meta, head } => {
                 let spans = spans(ranges.iter().filter(|range| range.end > head.len() as u64 && !range.is_empty()));
-                let parts = remote.get_ranges(spans.clone()).map_err(|why| match why.kind() {
-                    ErrorKind::NotFound => self.place.changed(),
-                    _ => self.place.unreadable(why),
-                })?;
+                let parts = remote.get_ranges(spans.clone()).map_err(|why| self.place.unreadable(why))?;
                 let is_same = |((bytes, now), span): (&(Bytes, ObjectMeta), &Range<u64>)| {
                     Stamp::of_remote(now) == Stamp::of_remote(meta) && bytes.len() as u64 == span.end - span.start
                 };

@@ -14,7 +14,7 @@ use seamline_model::{Decision, InputError, Round};
 
 use super::copies::{Copies, KnownCopy, STORE};
 use super::sums::Totals;
-use crate::api::{Claim, JobId, JobState, Recomputed, with_short_reason};
+use crate::api::{Claim, JobId, JobState, Recomputed, Version, with_short_reason};
 use crate::control::leader::nodes::Board;
 use crate::job::ledger::{DecisionBody, Delta, Ledger};
 use crate::job::plan::{Plan, RunId, Shard};
@@ -73,6 +73,10 @@ pub struct Job {
     pub missed_since: Option<Duration>,
     /// How far the lost shards had come in all, and since when.
     pub stuck: Option<(u64, Duration)>,
+    /// When it last failed, or else when this leader came to know it.
+    pub failed_at: Duration,
+    /// Its place in the line for etcd. It goes to the back whenever a part of it is committed.
+    pub turn: u64,
     /// The rounds that clients are fetching, and when they last said so.
     pub pins: BTreeMap<Round, Duration>,
     /// The job ended a while ago, and its logs are to be folded into results.
@@ -131,6 +135,8 @@ impl Job {
             remade: BTreeSet::new(),
             missed_since: None,
             stuck: None,
+            failed_at: cx.now,
+            turn: 0,
             pins: BTreeMap::new(),
             retired: false,
             replicas_version: 0,
@@ -214,13 +220,7 @@ impl Job {
             let error = with_short_reason(error);
             cx.log(format!("job {} fails: {error}", self.draft.job));
             self.draft.fail(error);
-        }
-    }
-
-    /// Fails the job for its input, unless it has ended: work done ahead of a job's end does not count against it.
-    pub fn fail_if_at_work(&mut self, cx: &mut Context, error: InputError) {
-        if !self.draft.has_ended() || self.stuck.is_some() || self.draft.is_rewound() {
-            self.fail(cx, error);
+            self.failed_at = cx.now;
         }
     }
 
@@ -308,6 +308,13 @@ impl Job {
     /// Whether etcd has all of the draft.
     pub fn is_committed(&self) -> bool {
         self.committed.version().covers(&self.draft.version())
+    }
+
+    /// Whether etcd lacks more of the draft than some further rounds of a running job, for which no answer has to wait.
+    pub fn has_awaited_draft(&self) -> bool {
+        let (drafted, committed) = (self.draft.version(), self.committed.version());
+        !committed.covers(&Version { rounds: committed.rounds.min(drafted.rounds), ..drafted })
+            || self.draft.has_ended() != self.committed.has_ended()
     }
 
     /// What etcd lacks of the draft.

@@ -38,6 +38,8 @@ pub struct Jobs {
     copies: BTreeMap<RunId, Copies>,
     to_advance: BTreeSet<JobId>,
     to_commit: BTreeSet<JobId>,
+    /// The last [turn](Job::turn) that was given out.
+    turns: u64,
     /// The committed [pages of marks](crate::job::marks), and the jobs that they name and that are still listed too.
     pages: BTreeSet<JobId>,
     packed: BTreeSet<JobId>,
@@ -132,7 +134,7 @@ impl Jobs {
     /// Adds a job with an empty ledger.
     pub fn add(&mut self, cx: &Context, id: JobId) -> &mut Job {
         self.jobs.insert(id, Job::new(cx, id));
-        self.edit(id).expect("it has just been added")
+        self.send_to_back(id).expect("it has just been added")
     }
 
     /// Starts from what etcd holds.
@@ -175,13 +177,26 @@ impl Jobs {
         self.to_commit.iter().map(|id| &self.jobs[id])
     }
 
+    /// The same, beginning with those that have gone longest without a commit, or with those that answers may wait for.
+    pub fn in_line(&self, are_awaited_first: bool) -> Vec<&Job> {
+        let mut line: Vec<&Job> = self.uncommitted().collect();
+        line.sort_by_key(|job| (are_awaited_first && !job.has_awaited_draft(), job.turn));
+        line
+    }
+
+    fn send_to_back(&mut self, id: JobId) -> Option<&mut Job> {
+        self.turns += 1;
+        self.jobs.get_mut(&id)?.turn = self.turns;
+        self.edit(id)
+    }
+
     pub fn uncommitted_users(&self) -> Option<Users> {
         (self.drafted_users.version() != self.users.version()).then(|| self.drafted_users.clone())
     }
 
     /// Etcd has committed some parts of a ledger.
     pub fn note_commit(&mut self, delta: &Delta) {
-        let Some(job) = self.edit(delta.job) else { return };
+        let Some(job) = self.send_to_back(delta.job) else { return };
         let run = job.committed.run();
         let was_over = job.is_over();
         job.committed.apply(delta);

@@ -1,0 +1,80 @@
+//! Which of the nodes' errors end a job. Any other only keeps its work from the node that has it.
+//!
+//! | Error | It ends the job |
+//! |---|---|
+//! | Work on the input has found it invalid or changed | At once |
+//! | The input is invalid or changed when it is opened | If no node can open it, and most say this. A machine may have a copy of its own |
+//! | It kills its processes | If it does so on several machines, or on all that can try. A machine may kill them for reasons of its own |
+//! | It cannot be read, or is too large for the node | Never |
+//!
+//! For a job that has ended, all this only stops an attempt to make its lost results again, and that verdict lapses.
+
+use std::collections::BTreeSet;
+
+use seamline_model::InputError;
+
+use super::jobs::{Job, Jobs};
+use super::nodes::Nodes;
+use crate::api::JobId;
+use crate::job::view::Place;
+use crate::runtime::context::Context;
+
+/// A job goes on though so many machines kill the processes that run it, as it does when so many are dead.
+const SICK_MACHINES_MAX: usize = 2;
+
+/// A request for lost results is answered after so many failure timeouts. A verdict stands for one more, so that all who
+/// waited for the attempt hear of it.
+const REQUEST_TIMEOUTS: u32 = 3;
+
+/// Judges by the errors that a node has just reported.
+pub fn take_errors(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, place: Place, proven: &[JobId]) {
+    for (id, error) in nodes.up.get(&place).iter().flat_map(|peer| &peer.input_errors) {
+        let deadly_machines =
+            || nodes.deaths_by(*id).map(|(place, _)| &nodes.profile(place).machine).collect::<BTreeSet<_>>().len();
+        let is_final = match error {
+            InputError::Deadly(_) => deadly_machines() > SICK_MACHINES_MAX,
+            _ => proven.contains(id),
+        };
+        if is_final && let Some(job) = jobs.edit(*id) {
+            fail_if_at_work(cx, job, error.clone());
+        }
+    }
+}
+
+/// Judges a job for which no runners could be found.
+pub fn take_lack_of_runners(cx: &mut Context, nodes: &Nodes, job: &mut Job) {
+    let id = job.committed.job;
+    if let Some((_, why)) = nodes.deaths_by(id).next() {
+        return fail_if_at_work(cx, job, InputError::Deadly(why.clone()));
+    }
+    let errors = nodes.up.values().filter_map(|peer| peer.input_error(id));
+    let of_input: Vec<_> = errors.filter(|it| matches!(it, InputError::Invalid(_) | InputError::Changed(_))).collect();
+    if 2 * of_input.len() > nodes.up.len() && !nodes.up.values().any(|peer| peer.can_run(id)) {
+        fail_if_at_work(cx, job, of_input[0].clone());
+    }
+}
+
+/// Work that was done ahead of a job's end does not count against it.
+fn fail_if_at_work(cx: &mut Context, job: &mut Job, error: InputError) {
+    let is_remade = job.stuck.is_some() || job.draft.is_rewound();
+    match (job.draft.has_ended(), error) {
+        (true, _) if !is_remade => {}
+        (false, InputError::Deadly(why)) => job.fail(cx, InputError::Invalid(why)),
+        // These very rounds have been computed before.
+        (true, InputError::Invalid(why)) => job.fail(cx, InputError::Changed(why)),
+        (_, error) => job.fail(cx, error),
+    }
+}
+
+/// Allows another attempt at an ended job's lost results, if a client has asked for them since the last one failed.
+pub fn review(cx: &mut Context, job: &mut Job) {
+    // Only an upgrade calls an ended job invalid, for an engine that no node can have again.
+    let may_pass = job.committed.state().unrepeatable.as_ref().is_some_and(|it| !matches!(it, InputError::Invalid(_)));
+    let timeout = cx.config.failure_timeout;
+    let has_stood = cx.since(job.failed_at) > (REQUEST_TIMEOUTS + 1) * timeout;
+    let is_wanted = job.pins.values().any(|&asked| cx.since(asked) < REQUEST_TIMEOUTS * timeout);
+    if may_pass && has_stood && is_wanted && job.is_committed() {
+        cx.log(format!("job {}: its input gets another try", job.draft.job));
+        job.draft.update(|state| (state.unrepeatable, state.given_up) = (None, state.rewinds));
+    }
+}

@@ -33,7 +33,7 @@ const READ_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How long a member may take to give its status.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 
-/// A member that has given no status for so long hangs, and is killed.
+/// A member that has given no status for so long hangs, and is killed, unless it is a learner that is still receiving data.
 const HANG: Duration = Duration::from_secs(30);
 
 /// After its member has failed, a node runs no other for so long. A healthier machine may then take its place.
@@ -119,6 +119,8 @@ struct Process {
     child: Option<Child>,
     /// For how long the child has given no status. It is added up try by try, so a pause of the machine hardly counts.
     silence: Duration,
+    /// It is a learner that has yet to answer, which it does only once it has caught up.
+    is_catching_up: bool,
 }
 
 impl Supervisor {
@@ -262,6 +264,7 @@ impl Supervisor {
     }
 
     fn spawn(&self, process: &mut Process, identity: &ClusterIdentity, start: Start) -> io::Result<()> {
+        process.is_catching_up = matches!(start, Start::Join(_));
         self.is_steady.store(!matches!(start, Start::Restart), Relaxed);
         let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
             let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
@@ -308,10 +311,16 @@ impl Supervisor {
 
     async fn examine(&self, process: &mut Process, status: Option<Status>) {
         let exit = process.child.as_mut().and_then(|child| child.try_wait().ok()?);
+        if let Some(identity) = process.identity.as_ref().filter(|_| process.is_catching_up && process.silence > HANG) {
+            let data = self.folder.member_data(identity);
+            if let Ok(Ok(unwritten_for)) = spawn_blocking(move || time_since_last_write(&data)).await {
+                process.silence = process.silence.min(unwritten_for);
+            }
+        }
         if exit.is_some() || (status.is_none() && process.silence > HANG) {
             self.clean_up(process, exit).await;
         } else if let Some(Status { header, leader, is_learner, .. }) = status {
-            process.silence = Duration::ZERO;
+            (process.silence, process.is_catching_up) = (Duration::ZERO, false);
             let id = header.member_id;
             let role = match leader {
                 0 => Role::Leaderless,
@@ -358,6 +367,15 @@ impl Supervisor {
         let identity = process.identity.as_ref().expect("a member runs under an identity");
         self.set_state(self.look_at_disk(identity).await);
     }
+}
+
+/// The time since a member last wrote to its log, or to a snapshot.
+fn time_since_last_write(data: &std::path::Path) -> io::Result<Duration> {
+    let mut least = Duration::MAX;
+    for file in std::fs::read_dir(data.join("member/wal"))?.chain(std::fs::read_dir(data.join("member/snap"))?) {
+        least = least.min(file?.metadata()?.modified()?.elapsed().unwrap_or_default());
+    }
+    Ok(least)
 }
 
 impl Process {

@@ -433,6 +433,8 @@ pub struct News {
     pub ledgers: Vec<Delta>,
     /// Whether the node has reported the submission of every job that the leader has.
     pub knows_every_job: bool,
+    /// With `ledgers`, the node has all that was committed before its session began.
+    pub ends_arrears: bool,
     pub view: Option<ViewNews>,
     /// The leader's time of day.
     pub wall: std::time::Duration,

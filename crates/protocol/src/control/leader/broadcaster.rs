@@ -199,6 +199,7 @@ fn send_news(
     }
     let is_known = |&id: &JobId| jobs.get(id).is_none_or(|job| peer.known(id).header || job.draft.header.is_none());
     let knows_every_job = situation.is_leading && peer.unequal.iter().all(is_known);
+    let ends_arrears = settle_arrears(peer, jobs, &ledgers);
     let news = News {
         ticket: peer.ticket,
         report: peer.report,
@@ -209,6 +210,7 @@ fn send_news(
         replicas: committer.leadership.replicas,
         ledgers,
         knows_every_job,
+        ends_arrears,
         view,
         wall: cx.wall,
         crowd: crowd as u32,
@@ -218,6 +220,15 @@ fn send_news(
         surplus: peer.surplus.clone().into_iter().collect(),
     };
     cx.send(to, Message::News(Box::new(news)));
+}
+
+/// Says whether, with these deltas, a node has all that was committed before its session began.
+fn settle_arrears(peer: &mut Peer, jobs: &Jobs, deltas: &[Delta]) -> bool {
+    let owed = |&id: &JobId| Some((id, jobs.get(id)?.committed.version()));
+    let mut arrears = peer.arrears.take().unwrap_or_else(|| peer.unequal.iter().filter_map(owed).collect());
+    arrears.retain(|(id, version)| peer.unequal.contains(id) && !peer.known(*id).covers(version));
+    arrears.shrink_to_fit();
+    peer.arrears.insert(arrears).iter().all(|(id, _)| deltas.iter().any(|delta| delta.job == *id))
 }
 
 /// Gives the parts of ledgers that a node lacks, as far as they fit in the news, and sends the others as parcels.

@@ -4,6 +4,8 @@
 //! writes one with the next serial number. That fences a deposed leader, whose comparison fails. It also makes a
 //! transaction safe to repeat: if the repeat fails, the leader reads the key, and finds its own new value there if the
 //! first try went through.
+//!
+//! A transaction that only has to prove the leadership writes nothing, so that readers cannot fill etcd's history.
 
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ pub const RECORD_PREFIXES: [&str; 2] = [LARGE_PREFIX, STATE_PREFIX];
 pub const SMALL_BYTES_MAX: usize = 16 << 10;
 const JOBS_PREFIX: &str = "state/job";
 pub const USERS_KEY: &str = "state/users";
+/// To delete it changes nothing. But that goes through etcd's log, which a read does not.
+const UNUSED_PREFIX: &str = "never set";
 const CHANGES_MAX: usize = 100;
 const BYTES_MAX: usize = 256 << 10;
 
@@ -77,6 +81,8 @@ enum Step {
     Swap(Transaction),
     /// The comparison failed. If the leadership is the one that we meant to write, an earlier try had succeeded unheard.
     Check(Transaction),
+    /// A comparison that changes nothing.
+    Proof,
     /// A process alone writes to its own mirror instead.
     Save {
         changes: Changes,
@@ -95,7 +101,8 @@ pub struct Committer {
     /// The operation that is out for the step, and when it was sent.
     op: Option<u64>,
     sent: Duration,
-    /// When the last transaction began, by the node's clock and by the driver's.
+    step_began: Duration,
+    /// When the last transaction that writes began, by the node's clock and by the driver's.
     began: (Duration, Duration),
     pub error: Option<String>,
 }
@@ -111,6 +118,7 @@ impl Committer {
             step: None,
             op: None,
             sent: cx.now,
+            step_began: cx.now,
             began: (cx.now, cx.wall),
             error: None,
         }
@@ -120,7 +128,7 @@ impl Committer {
         self.step.is_none()
     }
 
-    /// The time since the last transaction began. Rivals count it even while this node is too busy to.
+    /// The time since the last write began. Rivals count it even while this node is too busy to.
     pub fn age(&self, cx: &Context) -> Duration {
         cx.since(self.began.0).max(cx.wall.saturating_sub(self.began.1))
     }
@@ -132,7 +140,20 @@ impl Committer {
 
     /// Whether one step has gone on for so long that another node may well do better.
     pub fn is_stuck(&self, cx: &Context) -> bool {
-        self.step.is_some() && !cx.config.is_alone() && cx.since(self.began.0) > 2 * cx.config.failure_timeout
+        self.step.is_some() && !cx.config.is_alone() && cx.since(self.step_began) > 2 * cx.config.failure_timeout
+    }
+
+    /// Whether etcd has all that the leadership says, such as the end of a recovery.
+    pub fn has_stored_leadership(&self) -> bool {
+        let stored: Option<Leadership> = decode(&self.stored);
+        stored.is_some_and(|it| encode(&Leadership { serial: it.serial, ..self.leadership.clone() }) == self.stored)
+    }
+
+    /// Starts a transaction that shows only that no other node has led meanwhile.
+    pub fn prove(&mut self, cx: &mut Context) {
+        self.leadership.serial += 1;
+        (self.step, self.step_began) = (Some(Step::Proof), cx.now);
+        self.send(cx);
     }
 
     /// Starts a transaction with the users, if they have changed, any restored reports, and as many parts as fit.
@@ -148,7 +169,7 @@ impl Committer {
         self.leadership.serial += 1;
         self.leadership.clock = self.clock(cx);
         self.leadership.log_bytes = cx.etcd_log_bytes;
-        self.began = (cx.now, cx.wall);
+        (self.began, self.step_began) = ((cx.now, cx.wall), cx.now);
         if cx.config.is_alone() {
             let changes = Changes { deltas: deltas.collect(), users, needless_marks };
             self.step = Some(Step::Save { changes, is_begun: false });
@@ -214,12 +235,15 @@ impl Committer {
     }
 
     fn send(&mut self, cx: &mut Context) {
+        let swap =
+            |put, delete| EtcdOp::Swap { key: LEADER_KEY.into(), expect: Some(self.stored.clone()), put, delete };
         let op = match &self.step {
             None | Some(Step::Save { .. }) => return,
             Some(Step::Check(_)) => EtcdOp::Read(LEADER_KEY.into()),
+            Some(Step::Proof) => swap(Vec::new(), vec![UNUSED_PREFIX.into()]),
             Some(Step::Swap(transaction)) => {
                 let Transaction { put, delete, .. } = transaction.clone();
-                EtcdOp::Swap { key: LEADER_KEY.into(), expect: Some(self.stored.clone()), put, delete }
+                swap(put, delete)
             }
         };
         self.op = Some(cx.etcd(op));
@@ -238,6 +262,7 @@ impl Committer {
         self.op.take_if(|op| *op == id)?;
         self.error = outcome.as_ref().err().cloned();
         let transaction = match (outcome.as_ref().ok()?, self.step.take()?) {
+            (EtcdReply::Swapped(true), Step::Proof) => return Some(Event::Committed(Changes::default())),
             (EtcdReply::Swapped(true), Step::Swap(transaction)) => transaction,
             (EtcdReply::Swapped(false), Step::Swap(transaction)) => {
                 self.step = Some(Step::Check(transaction));

@@ -57,6 +57,8 @@ pub struct Replica {
     pub changed: BTreeSet<ShardId>,
     /// Copies that may have become foldable.
     grown: BTreeSet<ShardId>,
+    /// Those take turns, and this one has had the last.
+    last_folded: Option<ShardId>,
     /// When to look again at the logs that should have become results.
     next_review: Duration,
     reads: BTreeMap<u64, Purpose>,
@@ -330,7 +332,11 @@ impl Replica {
         if folding || storage.is_congested(cx) || storage.error().is_some() {
             return;
         }
-        while let Some(of) = self.grown.pop_first() {
+        while let Some(&of) =
+            self.last_folded.and_then(|last| self.grown.range(last..).find(|&&of| of > last)).or(self.grown.first())
+        {
+            self.grown.remove(&of);
+            self.last_folded = Some(of);
             if self.fold(cx, world, storage, of).is_some() {
                 return;
             }

@@ -19,6 +19,7 @@ mod replay;
 mod replica_count;
 mod reports;
 mod results;
+mod room;
 mod sick_disks;
 mod sources;
 mod standstills;

@@ -6,7 +6,7 @@ use seamline_protocol::{JobState, Request};
 use super::{config, job};
 use crate::agenda::{MILLI, SECOND};
 use crate::client::{Client, Role};
-use crate::disk::Disk;
+use crate::fault::Fault;
 use crate::host::Host;
 use crate::referee::Violation;
 use crate::toy::Toy;
@@ -55,8 +55,7 @@ fn a_lost_result_is_made_again_after_an_attempt_has_failed() -> Result<(), Viola
         let request = Request::Outputs(id, truth.decision(truth.last_round()).unwrap().best_round, vec![TileId(0)]);
         let holds_result = |host: &Host| host.process.as_ref().is_some_and(|it| it.node.holds_result(id, 0));
         let keeper = world.cluster.hosts.iter().position(holds_result).unwrap();
-        world.kill(keeper, SECOND)?;
-        world.cluster.hosts[keeper].disk = Disk::default();
+        assert!(world.damage(Fault::Wipe, keeper, SECOND)?);
         for error in [Some(error), None] {
             // The referee takes a final refusal only for an input that has changed.
             world.scenario.jobs[0].source.alter_history(0);

@@ -1,0 +1,80 @@
+"""Admission, uploads and the nodes themselves must agree on how much room there is."""
+
+import json
+import random
+
+import pytest
+
+import jobs
+import rig
+import users
+
+
+def test_a_model_of_4096_tiles_can_be_uploaded(up, tmp_path):
+    arguments = ("label", rig.write_frustrated(tmp_path, 512, seed=1), "--tile", 8, "--upload", "--dry-run")
+    assert up(1, "--memory", "2GiB").ask(*arguments)[0]["tiles"] == 4096
+
+
+def upload(cluster, token, kibibytes):
+    blob = random.randbytes(kibibytes << 10)
+    return users.ask(cluster.addresses()[0], token, "POST", "blobs", blob)[0] == 200
+
+
+def use_up_the_uploads(cluster, token):
+    for kibibytes in 512, 64, 8:
+        while upload(cluster, token, kibibytes):
+            pass
+
+
+@pytest.mark.known_bug("G5", certain=False)
+def test_two_users_keep_no_third_from_uploading(up):
+    cluster = up(1, "--disk", "16MiB")
+    for name in "ada", "bob":
+        use_up_the_uploads(cluster, users.add(cluster, name))
+    assert upload(cluster, users.add(cluster, "eve"), 256)
+
+
+@pytest.mark.known_bug("G6", certain=False)
+def test_a_dry_run_foretells_the_refusal_of_an_upload(up, tmp_path):
+    cluster = up(1, "--disk", "16MiB")
+    use_up_the_uploads(cluster, cluster.token())
+    command = ("label", rig.write_frustrated(tmp_path, 128, seed=1), "--upload", "--max-rounds", 1)
+    foretold, outcome = (jobs.run(*command, how, "--cluster", cluster.folder) for how in ("--dry-run", "--detach"))
+    assert foretold.returncode == outcome.returncode
+
+
+@pytest.mark.known_bug("G2", certain=False)
+def test_a_job_whose_shards_would_fill_the_nodes_is_refused(up):
+    cluster = up(3, "--memory", "256MiB", "--disk", "4GiB")
+    command = ("label", "mosaic:440x440", "--tile", 2, "--shards", 100_000, "--dry-run")
+    assert jobs.run(*command, "--cluster", cluster.folder).returncode == 3
+
+
+@pytest.mark.known_bug("Q14", certain=False)
+def test_five_small_nodes_take_a_small_graph(up):
+    cluster = up(5, "--memory", "256MiB")
+    cluster.ask("label", "regions:3000", "--tile", 300, "--tolerance", 0, "--dry-run")
+
+
+@pytest.mark.known_bug("G12", certain=False)
+def test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget(up):
+    cluster = up(1, "--memory", "384MiB", "--disk", "200GiB")
+
+    def call(method, path, body=None):
+        return json.loads(users.ask(cluster.addresses()[0], cluster.token(), method, path, body)[1])
+
+    def request(rows):
+        return {"key": f"{rows} rows", "model": f"mosaic:{256 * rows}x4096"}
+
+    fits, too_many = 1, 20_000
+    while too_many - fits > 1:
+        rows = (fits + too_many) // 2
+        fits, too_many = (fits, rows) if call("POST", "estimate", request(rows))["refusal"] else (rows, too_many)
+    first, largest = (call("POST", "jobs", request(rows))["job"] for rows in (fits // 2, fits))
+    for batch in range(0, 800, 16):
+        small = [{"key": str(number), "model": "mosaic:4x4"} for number in range(batch, batch + 16)]
+        rig.side_by_side(lambda body: call("POST", "jobs", body), small)
+    call("POST", f"jobs/{first}/cancel")
+    call("DELETE", f"jobs/{first}")
+    has_started = users.within(2, lambda: users.state(cluster, largest) == "running")
+    assert has_started or "forg" in call("GET", f"jobs/{largest}")["reason"]

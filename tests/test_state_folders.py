@@ -39,17 +39,19 @@ def test_a_command_that_is_refused_for_memory_does_not_fail_the_job(tmp_path):
 
 def test_one_404_for_a_block_does_not_fail_the_job(tmp_path):
     scores = rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 512, 512)[1], tiled=True).read_bytes()
-    reads, refused = [], []
+    refused = []
+
+    def has_begun():
+        return any(b"scores.tif" in path.read_bytes() for path in tmp_path.glob("state/files/*.log"))
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
             if self.path != "/scores.tif":
                 return self.send_error(404)
-            reads.append(self.path)
-            if len(reads) in refused:
-                refused.clear()
-                return self.send_error(404)
             first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
+            if last >= len(scores) // 2 and has_begun() and not refused:
+                refused.append(first)
+                return self.send_error(404)
             part = scores[first : last + 1]
             self.send_response(206)
             self.send_header("Content-Range", f"bytes {first}-{first + len(part) - 1}/{len(scores)}")
@@ -62,9 +64,8 @@ def test_one_404_for_a_block_does_not_fail_the_job(tmp_path):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         command = ("label", f"http://127.0.0.1:{server.server_port}/scores.tif", *rasters.LOGITS, "--threads", 1, "-o")
         jobs.succeed(*command, tmp_path / "expected.npy")
-        refused.append(2 * len(reads))
         jobs.run(*command, tmp_path / "labels.npy", "--state", tmp_path / "state")
-        assert not refused
+        assert refused
         jobs.succeed(*command, tmp_path / "labels.npy", "--state", tmp_path / "state")
         server.shutdown()
     assert np.array_equal(np.load(tmp_path / "labels.npy"), np.load(tmp_path / "expected.npy"))

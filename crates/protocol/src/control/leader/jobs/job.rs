@@ -346,7 +346,9 @@ impl Job {
         Standing {
             run: self.committed.run(),
             state: self.state.clone(),
-            is_on_trial: self.committed.len() < self.committed.state().paused_until,
+            // A process alone ends at a pause, so it must not begin with one.
+            is_on_trial: self.committed.len() < self.committed.state().paused_until
+                && !self.plan().is_some_and(|plan| plan.alone),
             frontier: self.frontier,
             verified: self.verified,
             saved: self.committed.len(),

@@ -67,6 +67,16 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A110. The simulator gave a result the round of another run](A110-a-result-with-the-round-of-another-run.md)
 - [A120. A recovery during an upgrade could fail a job that was done](A120-a-recovery-during-an-upgrade.md)
 - [A121. A revocation that only an unreadable file holds](A121-a-revocation-in-an-unreadable-file.md)
+- [B5. A disk that took writes and failed every read went on counting](B5-a-disk-that-fails-every-read.md)
+- [C1. A restarted node answered before it had caught up](C1-a-status-before-catching-up.md)
+- [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
+- [D4, C2. Jobs with low ids took every transaction](D4-low-ids-took-every-transaction.md)
+- [D5. One failed read passed for an empty disk](D5-an-error-passed-for-an-empty-disk.md)
+- [D6. A fetch from a damaged state folder never ended](D6-a-fetch-that-never-ended.md)
+- [D8. One 404 failed a job as changed](D8-one-404.md)
+- [D11. Every confirmed status was a write to etcd](D11-every-status-was-a-write.md)
+- [D12. A refused job took its state folder](D12-a-refused-job-took-its-folder.md)
+- [E1. One fetch at a bad moment made a lost result lost for good](E1-a-failed-attempt-was-final.md)
 - [F1, F2. A Zarr input was not pinned](F1-F2-a-zarr-that-changes.md)
 - [F3, K4, N1, F19. An output replaced an input](F3-K4-N1-F19-an-output-that-is-an-input.md)
 - [F4. Replacing a `.zarr` deleted the user's arrays](F4-the-users-arrays-in-our-zarr.md)
@@ -126,6 +136,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [F104. A lost answer failed a command whose map was the same as before](F104-the-same-map-and-a-lost-answer.md)
 - [F105. A certificate in a folder that was made late replaced a later one](F105-a-certificate-in-a-late-folder.md)
 - [F106, F107, F108. Three faults that the log beside the output left open](F106-F107-F108-what-the-log-left-open.md)
+- [G11. Watchers of an ended job filled a node](G11-a-crowd-of-watchers.md)
 - [H2, R3. A disk that hangs was never taken for failed](H2-a-disk-that-hangs.md)
 - [H3. A job failed because the holders of its upload were down while it published](H3-an-upload-out-of-reach.md)
 - [H4. A poison tile in the pass that makes a confidence killed nodes for ever](H4-poison-in-the-confidence.md)
@@ -460,6 +471,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [U8. Publishing stood at 99% for 34 s, and gave no reason](U8-a-clock-that-nobody-saw.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
+- [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)
 - [Percent, small maps of labels, and collars of zeros](percent-labels-and-collars.md)

@@ -263,14 +263,22 @@ class TheirEtcd:
             self.members[i].wait()
 
     def revision(self):
-        """It grows by one with each commit."""
+        """It grows by one with each transaction that writes."""
+        return int(self.ask("kv/range", {"key": "AA=="}, "header")["revision"])
 
+    def transactions(self):
+        """It grows by one with each, whether or not that writes."""
+        # This read waits until the member has all that is committed.
+        self.revision()
+        return int(self.ask("maintenance/status", {}, "raftIndex"))
+
+    def ask(self, method, body, field):
         def look():
             with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(self.urls[0].removeprefix("http://"))) as connection:
-                connection.request("POST", "/v3/kv/range", json.dumps({"key": "AA=="}))
-                return json.load(connection.getresponse()).get("header")
+                connection.request("POST", f"/v3/{method}", json.dumps(body))
+                return json.load(connection.getresponse()).get(field)
 
-        return int(rig.until(look, "etcd's revision")["revision"])
+        return rig.until(look, f"etcd's {field}")
 
     def empty(self):
         """Replaces it by a new one at the same addresses."""

@@ -583,9 +583,9 @@ def test_a_burst_of_dry_runs_never_keeps_the_leader_busy_for_long(their_etcd, st
     cluster = start(3, "--memory", "256MiB", "--etcd", ",".join(their_etcd.urls))
     user, request = add(cluster, "ordinary"), json.dumps({"key": "k", "model": "mosaic:200000x200000"}).encode()
     address = cluster.nodes()[cluster.workers()[0]]["address"]
-    revision_before, seconds_before = their_etcd.revision(), sum(map(processor_seconds, cluster.pids.values()))
+    commits_before, seconds_before = their_etcd.transactions(), sum(map(processor_seconds, cluster.pids.values()))
     answered = ask_all_at_once(address, user, "POST", "estimate", request).count(200)
-    commits = their_etcd.revision() - revision_before
+    commits = their_etcd.transactions() - commits_before
     seconds = sum(map(processor_seconds, cluster.pids.values())) - seconds_before
     assert 0 < answered <= 2 * commits, "the leader took more than two dry runs in one go"
     assert seconds / commits < 1
@@ -596,9 +596,9 @@ def test_dry_runs_through_many_nodes_keep_the_leader_no_busier_than_through_one(
     """S49. Each node passes on two at a time."""
     cluster = start(6, "--memory", "256MiB", "--etcd", ",".join(their_etcd.urls))
     user, request = add(cluster, "ordinary"), {"key": "k", "model": "mosaic:200000x200000"}
-    revision_before = their_etcd.revision()
+    commits_before = their_etcd.transactions()
     statuses = rig.side_by_side(lambda address: ask(address, user, "POST", "estimate", request)[0], cluster.addresses() * 10)
-    commits = their_etcd.revision() - revision_before
+    commits = their_etcd.transactions() - commits_before
     assert 0 < statuses.count(200) <= commits, "the leader took several of one user's dry runs in one go"
 
 

@@ -103,11 +103,11 @@ def test_an_old_map_is_updated_from_its_proof_and_goes_back_to_a_kept_version(un
 
 @pytest.mark.parametrize("ending", [*ENDINGS, "npy"])
 @pytest.mark.parametrize("release", corpus.having("versions"))
-def test_an_old_log_is_listed_restored_from_and_continued(unpack, ending):
+def test_an_old_log_is_listed_restored_from_and_continued(unpack, release, ending):
     expected, out = unpack("versions"), f"versions/map.{ending}"
     _, second, third = (run["digest"] for run in expected[out]["runs"])
-    listed = jobs.events_of(jobs.succeed("versions", out, "--json"))
-    assert corpus.includes(listed, expected[out]["listed"])
+    listed = jobs.succeed("versions", out, "--json").replace(str(Path.cwd()), f"/var/corpus/{release}")
+    assert corpus.includes(jobs.events_of(listed), expected[out]["listed"])
 
     jobs.succeed("versions", out, "--restore", 2)
     assert corpus.digest_of_file(Path(out)) == second != third

@@ -36,19 +36,20 @@ class Client:
     ) -> Job:
         """Starts a job with the arguments of `seamline.label`, `marginals` or `learn`. Once this returns no crash can
         lose the job, and its arrays may be changed or freed. With `output` the cluster writes that file by itself."""
+        client = self._as_told(options)
         # To stage a lazy array may take hours, and a map that is begun meanwhile must stay.
         paths = (output, options.get("confidence"), options.get("trust_map"))
         path, confidence, trust_map = (it if isinstance(it, (str, os.PathLike)) else None for it in paths)
-        seen = None if path is None else wait(self._cluster().positions(path, confidence, trust_map))
+        seen = None if path is None else wait(client._cluster().positions(path, confidence, trust_map))
         with Stage() as stage:
-            keywords = stage.keywords(model, options | self._access() | {"output": output})
+            keywords = stage.keywords(model, options | client._access() | {"output": output})
             name = wait(_native.run(goal, keywords | {"detach": True}, origins=stage.origins, seen=seen), progress)
-        return Job(self, name)
+        return Job(client, name)
 
     def estimate(self, model: Model | Scenes, goal: Goal = "label", **options: Any) -> Event:
         """The memory, disk and time that a job would need. Raises `Refused` if it would be."""
         with Stage() as stage:
-            keywords = stage.keywords(model, options | self._access())
+            keywords = stage.keywords(model, options | self._as_told(options)._access())
             estimate: Event = wait(_native.run(goal, keywords | {"dry_run": True}, origins=stage.origins))
         return estimate
 
@@ -66,6 +67,12 @@ class Client:
 
         Another user's job can be cancelled or forgotten only if it was found by its id."""
         return Job(self, *wait(self._cluster().find(name)))
+
+    def _as_told(self, options: dict[str, Any]) -> Client:
+        """The client for a call whose own arguments may name another cluster or token."""
+        cluster, token_file = options.get("cluster"), options.get("token_file")
+        address = cluster if isinstance(cluster, (str, os.PathLike)) else self.address
+        return replace(self, address=address, token_file=self.token_file if token_file is None else token_file)
 
     def _access(self) -> dict[str, Any]:
         return {"cluster": self.address or True, "token_file": self.token_file}

@@ -151,7 +151,6 @@ def test_python_shares_a_job(calm, tokens):
     assert job.unshare()["shared_with"] == [] and job.name not in [it["job"] for it in bob.jobs()]
 
 
-@pytest.mark.known_bug("T6", certain=False)
 def test_a_node_that_is_cut_off_does_not_deny_a_share_that_it_has_missed(relayed):
     cluster = relayed("abcd")
     token, leader = users.add(cluster, "bob"), cluster.leader()
@@ -162,3 +161,16 @@ def test_a_node_that_is_cut_off_does_not_deny_a_share_that_it_has_missed(relayed
     rig.until(lambda: call(cluster, leader, "POST", f"jobs/{job}/share", {"add": ["bob"]})[0] == 200, "the share")
     status = rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}", token=token, seconds=30)[0], "an answer")
     assert status in (200, 503)
+
+
+def test_a_node_that_is_cut_off_does_not_go_by_a_share_that_has_been_withdrawn(relayed):
+    cluster = relayed("abcd")
+    token, leader = users.add(cluster, "bob"), cluster.leader()
+    job, apart = finish(cluster, leader, "shared"), next(name for name in cluster.pids if name != leader)
+    rig.until(lambda: call(cluster, leader, "POST", f"jobs/{job}/share", {"add": ["bob"]})[0] == 200, "the share")
+    rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}/labels", token=token)[0] == 200, "it to know the share")
+    cluster.partition(apart)
+    rig.until(lambda: call(cluster, leader, "POST", f"jobs/{job}/share", {"remove": ["bob"]})[0] == 200, "its end")
+    rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}", seconds=30)[0] == 200, "it to answer by itself")
+    for path in ("jobs", f"jobs/{job}", f"jobs/{job}/log"):
+        assert rig.until(lambda: call(cluster, apart, "GET", path, token=token, seconds=30)[0], "an answer") == 503

@@ -10,8 +10,6 @@ from . import errands
 
 OWNER, FRIEND = errands.USERS[:2]
 VIEWS = ("", "/best", "/labels", "/events", "/progress", "/log", "/map")
-# As with a revoked token, a node that has a leader goes by a withdrawal within 2 s. The rest is the recorder's.
-WITHDRAWAL_SECONDS = 2.5
 
 
 class Neighbours:
@@ -55,7 +53,7 @@ def a_revoked_token_sees_nothing_newer(record: Record, _: object) -> Breaches:
 
 
 def a_job_is_seen_only_while_it_is_shared(record: Record, _: object) -> Breaches:
-    """Promise 121. Sharing counts from its answer on, and so does its withdrawal on a node that has a leader."""
+    """Promise 121. Sharing counts from its answer on, and so does its withdrawal, on every node."""
     changes = collections.defaultdict(list)
     for entry in record.of("share"):
         changes[entry["job"], entry["change"]].append(entry)
@@ -66,7 +64,7 @@ def a_job_is_seen_only_while_it_is_shared(record: Record, _: object) -> Breaches
             is_shown = any(f'"event":"{kind}"' in str(peek["reply"]) for kind in ("round", "done", "progress"))
         if is_shown and not was_asked(adds, peek["ended"]):
             yield f"{peek['user']} was shown a job that was never shared", peek
-        elif is_shown and is_withdrawn(record, adds, removals, peek):
+        elif is_shown and is_withdrawn(adds, removals, peek):
             yield f"{peek['user']} was shown a job that is no longer shared", peek
         elif peek["status"] in (403, 404) and was_made(adds, peek["began"]) and not was_asked(removals, peek["ended"]):
             yield f"{peek['user']} was not shown a job that is shared", peek
@@ -83,12 +81,9 @@ def was_made(changes: list[Entry], time: float) -> bool:
     return any(change["status"] == 200 and change["ended"] < time for change in changes)
 
 
-def is_withdrawn(record: Record, adds: list[Entry], removals: list[Entry], peek: Entry) -> bool:
+def is_withdrawn(adds: list[Entry], removals: list[Entry], peek: Entry) -> bool:
     """A request to share that went unanswered may yet arrive."""
-    since = peek["began"] - WITHDRAWAL_SECONDS
-    probes = record.probes(peek["node"], since, peek["ended"])
-    has_leader = bool(probes) and all(probe["status"] == 200 and probe["reply"].get("has_leader") for probe in probes)
-    return all(add["status"] == 200 for add in adds) and was_made(removals, since) and has_leader
+    return all(add["status"] == 200 for add in adds) and was_made(removals, peek["began"])
 
 
 def some_job_was_shared(record: Record, _: object) -> Breaches:

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use seamline_protocol::{JobId, JobStatus, SharingChange};
+use seamline_protocol::{JobId, JobStatus, Sharing, SharingChange};
 
 use crate::api::{EVERYBODY, Error, JobView, ShareRequest};
 use crate::service::Service;
@@ -14,14 +14,19 @@ use crate::trust::check_user_name;
 const SHARED_WITH_MAX: usize = 64;
 
 impl Service {
+    /// A share counts only if the leader has confirmed it, since a node may have missed its withdrawal.
     pub fn sees(&self, job: &JobStatus) -> bool {
         let (name, shared_with) = (&self.user.name, &job.sharing.users);
-        self.sees_all_jobs || job.claim.user == *name || shared_with.contains(name) || shared_with.contains(EVERYBODY)
+        let is_shared = job.confirmed && (shared_with.contains(name) || shared_with.contains(EVERYBODY));
+        self.sees_all_jobs || job.claim.user == *name || is_shared
     }
 
-    pub fn check_sees(&self, status: &JobStatus) -> Result<(), Error> {
+    pub async fn check_sees(&self, status: &JobStatus) -> Result<(), Error> {
         if self.sees(status) {
             return Ok(());
+        }
+        if !status.confirmed {
+            return Err(self.unconfirmed().await);
         }
         let (job, owner, name) = (status.job, &status.claim.user, &self.user.name);
         Err(Error::Forbidden(format!(
@@ -42,11 +47,32 @@ impl Service {
     pub async fn share(&self, job: JobId, change: &ShareRequest) -> Result<JobView, Error> {
         let status = self.status_as_saved(job).await?;
         self.check_is_own(job, &status.claim.user)?;
+        change.applied_to(&status.sharing.users)?;
+        // Whoever the job has been shared with may have been revoked since.
+        let added = change.add.iter().filter(|name| !status.sharing.users.contains(*name));
+        let removed = change.remove.iter().filter(|name| !status.sharing.has_named(name));
+        self.check_users_exist(&added.chain(removed).cloned().collect::<Vec<_>>()).await?;
+        self.change_sharing(status, change).await
+    }
+
+    /// Refuses the names that a submission is to be shared with, before anything is changed. Its key may have a job already.
+    pub async fn check_first_share(&self, key: String, names: &[String]) -> Result<(), Error> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        let sharing = self.job_with_key(key).await?.map(|job| job.sharing).unwrap_or_default();
+        let change = ShareRequest::of_submission(names, &sharing);
+        change.applied_to(&sharing.users)?;
+        self.check_users_exist(&change.add).await
+    }
+
+    /// Makes a change, unless the job's sharing is no longer as in this status.
+    pub async fn change_sharing(&self, status: JobStatus, change: &ShareRequest) -> Result<JobView, Error> {
+        let job = status.job;
         let users = change.applied_to(&status.sharing.users)?;
         if status.confirmed && users == status.sharing.users && change.remove.is_empty() {
             return Ok(status.into());
         }
-        self.check_users_exist(&change.add).await?;
         let withdrawn = change.remove.iter().filter(|name| *name == EVERYBODY || check_user_name(name).is_ok());
         let wanted =
             SharingChange { revision: status.sharing.revision + 1, users, withdrawn: withdrawn.cloned().collect() };
@@ -58,19 +84,25 @@ impl Service {
         Ok(status.into())
     }
 
-    /// A misspelled name would show the job to whoever gets that name one day.
-    pub async fn check_users_exist(&self, names: &[String]) -> Result<(), Error> {
+    /// A misspelled name would show the job to whoever gets that name one day, or leave it shown to the one who was meant.
+    async fn check_users_exist(&self, names: &[String]) -> Result<(), Error> {
         let names: Vec<_> = names.iter().filter(|name| *name != EVERYBODY).collect();
         let Some(registry) = self.registry.as_ref().filter(|_| !names.is_empty()) else { return Ok(()) };
         let users = registry.list().await?;
         match names.into_iter().find(|name| users.iter().all(|user| user.name != **name)) {
-            Some(name) => Err(Error::Invalid(format!("there is no user {name:?} to share the job with"))),
+            Some(name) => Err(Error::Invalid(format!("there is no user {name:?}; check the name"))),
             None => Ok(()),
         }
     }
 }
 
 impl ShareRequest {
+    /// What is left to do for a submission that names these users. It may be a late repeat, so it undoes no withdrawal.
+    pub(crate) fn of_submission(names: &[String], sharing: &Sharing) -> ShareRequest {
+        let is_new = |name: &&String| !sharing.users.contains(*name) && !sharing.may_have_withdrawn(name);
+        ShareRequest { add: names.iter().filter(is_new).cloned().collect(), remove: Vec::new() }
+    }
+
     pub(crate) fn applied_to(&self, users: &BTreeSet<String>) -> Result<BTreeSet<String>, Error> {
         self.add.iter().filter(|name| *name != EVERYBODY).try_for_each(|name| check_user_name(name))?;
         let removes_all = self.remove.iter().any(|name| name == EVERYBODY);

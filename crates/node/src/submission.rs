@@ -1,5 +1,6 @@
 //! From a client's request to the job that the protocol is given. On a cluster this runs in the node's child.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use seamline_job::{Blobs, Source, Spec};
 use seamline_protocol::{Claim, Outline, Submission, Voids};
 use serde_json::{Value, json};
 
-use crate::api::{Description, Error, Input, JobId, JobRequest};
+use crate::api::{Description, Error, Input, JobId, JobRequest, JobView};
 
 const NAME_CHARACTERS_MAX: usize = 80;
 
@@ -59,6 +60,18 @@ fn voids(spec: &Spec, tiles: u32) -> Voids {
 /// Hashed, so that nobody can work out a key of their own that would name another user's job.
 pub(crate) fn key_of(claim: &Claim, request: &JobRequest) -> String {
     blake3::hash(format!("{}/{}", claim.user, request.key).as_bytes()).to_string()
+}
+
+/// A key may have found an earlier job, which is forgotten sooner than the request says.
+pub(crate) fn check_lifetime(job: &JobView, wanted: Option<NonZeroU64>) -> Result<(), Error> {
+    match (wanted, job.description.forget_after_seconds) {
+        (Some(wanted), Some(lifetime)) if lifetime < wanted => Err(Error::Invalid(format!(
+            "that key belongs to job {}, which is forgotten {lifetime} s after it has ended, and not {wanted} s. A job's \
+             lifetime cannot be changed: fetch its result, or submit it with another key",
+            job.job
+        ))),
+        _ => Ok(()),
+    }
 }
 
 impl Description {

@@ -6,6 +6,9 @@ use crate::api::{Error, JobId, JobView};
 /// A shorter word is too likely to be the start of some id by chance.
 const PREFIX_DIGITS_MIN: usize = 4;
 
+/// The same for a command that ends, deletes or shares a job. The word may be the name of a job that is gone, such as a year.
+const ENDING_PREFIX_DIGITS_MIN: usize = 8;
+
 /// How many of the jobs that a word could mean are listed.
 const CANDIDATES_SHOWN: usize = 5;
 
@@ -54,15 +57,22 @@ impl Client {
             if let Ok(id) = word.parse() {
                 return Ok(id);
             }
-            let job = find_among(&jobs, &me, word)?;
-            check_may_end(job, &me, word).and_then(|()| id_of(job))
+            id_of(find_to_end_among(&jobs, &me, word)?)
         };
         words.iter().map(|word| find(word.as_ref())).collect()
     }
 
     /// Why the job that a word has found may not be cancelled or forgotten by that word, if it may not.
     pub fn objection_to_ending(&self, job: &JobView, word: &str) -> Result<Option<Error>, Error> {
-        Ok(if starts_id(job, word) { None } else { check_may_end(job, &self.me()?.name, word).err() })
+        let me = self.me()?.name;
+        if word.parse::<JobId>().is_ok() {
+            return Ok(check_may_end(job, &me, word).err());
+        }
+        Ok(match find_to_end_among(&self.jobs()?, &me, word) {
+            Ok(found) if found.job == job.job => None,
+            Ok(other) => Some(ambiguity(word, &[job, other])),
+            Err(objection) => Some(objection),
+        })
     }
 
     /// Every job, as a leader vouches for them. Any other list may lack the job that is meant, and have its namesake.
@@ -79,7 +89,7 @@ fn check_may_end(job: &JobView, me: &str, word: &str) -> Result<(), Error> {
         );
         return Err(Error::NotFound(why));
     }
-    if job.user == me || starts_id(job, word) {
+    if job.user == me || starts_id(job, word, ENDING_PREFIX_DIGITS_MIN) {
         return Ok(());
     }
     Err(Error::NotFound(format!(
@@ -103,30 +113,46 @@ fn is_alias(jobs: &[JobView], word: &str, id: JobId) -> bool {
     jobs.iter().all(|job| job.job != id) && jobs.iter().any(|job| is_called(job, word))
 }
 
-fn starts_id(job: &JobView, word: &str) -> bool {
-    word.len() >= PREFIX_DIGITS_MIN && job.job.starts_with(word)
+fn starts_id(job: &JobView, word: &str, digits_min: usize) -> bool {
+    word.len() >= digits_min && job.job.starts_with(word)
 }
 
-/// The caller's own jobs hide the others, so that two people can each have a job called "test". Beyond that nothing
-/// is guessed, since the job may be about to be cancelled or forgotten.
+/// The caller's own jobs hide the others, so that two people can each have a job called "test".
 fn find_among<'a>(jobs: &'a [JobView], me: &str, word: &str) -> Result<&'a JobView, Error> {
-    let is_meant = |job: &&JobView| is_called(job, word) || starts_id(job, word);
-    let mut found: Vec<&JobView> = jobs.iter().filter(is_meant).collect();
+    let mut found = candidates(jobs, word, PREFIX_DIGITS_MIN);
     if found.iter().any(|job| job.user == me) {
         found.retain(|job| job.user == me);
     }
-    match found[..] {
+    only_one(&found, word, PREFIX_DIGITS_MIN)
+}
+
+/// A job that the word could end is never hidden, since a repeat of the command would pass on to it.
+fn find_to_end_among<'a>(jobs: &'a [JobView], me: &str, word: &str) -> Result<&'a JobView, Error> {
+    let mut found = candidates(jobs, word, ENDING_PREFIX_DIGITS_MIN);
+    let may_end = |job: &&JobView| check_may_end(job, me, word).is_ok();
+    if found.iter().any(may_end) {
+        found.retain(may_end);
+    }
+    let job = only_one(&found, word, ENDING_PREFIX_DIGITS_MIN)?;
+    check_may_end(job, me, word).map(|()| job)
+}
+
+fn candidates<'a>(jobs: &'a [JobView], word: &str, digits_min: usize) -> Vec<&'a JobView> {
+    jobs.iter().filter(|job| is_called(job, word) || starts_id(job, word, digits_min)).collect()
+}
+
+fn only_one<'a>(found: &[&'a JobView], word: &str, digits_min: usize) -> Result<&'a JobView, Error> {
+    match found {
         [job] => Ok(job),
         [] => Err(Error::NotFound(format!(
-            "there is no job {word:?}; give a name, a key, or at least {PREFIX_DIGITS_MIN} digits of an id"
+            "there is no job {word:?}; give a name, a key, or at least {digits_min} digits of an id"
         ))),
-        _ => {
-            let newest = found.iter().rev().take(CANDIDATES_SHOWN).map(|job| format!("{} of {}", job.job, job.user));
-            let newest = newest.collect::<Vec<_>>().join(", ");
-            Err(Error::Invalid(format!(
-                "{word:?} could mean {} jobs, so give an id. Newest first: {newest}",
-                found.len()
-            )))
-        }
+        _ => Err(ambiguity(word, found)),
     }
+}
+
+fn ambiguity(word: &str, found: &[&JobView]) -> Error {
+    let newest = found.iter().rev().take(CANDIDATES_SHOWN).map(|job| format!("{} of {}", job.job, job.user));
+    let newest = newest.collect::<Vec<_>>().join(", ");
+    Error::Invalid(format!("{word:?} could mean {} jobs, so give an id. Newest first: {newest}", found.len()))
 }

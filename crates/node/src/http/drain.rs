@@ -41,6 +41,7 @@ impl Drain {
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Wanted {
     /// Answer only once the node has left, and with an error unless it has handed everything over.
     // Off by default, since this request has always answered at once. Turn it on before you retire a disk: it gains the only

@@ -9,6 +9,7 @@ mod jobs;
 mod metrics;
 mod openapi;
 mod page;
+mod queries;
 mod recovery;
 mod results;
 mod users;
@@ -90,8 +91,10 @@ pub(crate) fn routes(host: Host) -> Router {
         .routes(routes!(results::tiles))
         .routes(routes!(results::piece))
         .split_for_parts();
+    let with_queries = queries::WithQueries::of(&operations);
     let description = Json(openapi::describe(operations));
     router
+        .route_layer(middleware::map_request_with_state(with_queries, queries::check))
         .route("/openapi.json", get(description))
         .fallback(async || Error::NotFound("there is no such path; the API is under /v1".into()))
         .layer(DefaultBodyLimit::disable()) // The gate has limits of its own.

@@ -55,6 +55,7 @@ pub(super) async fn count_tokens(
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Known {
     /// Refuse if the user has been given more tokens than so many.
     // Absent by default, since it takes a request of its own to learn. Give it if a new token may follow the revocation.

@@ -55,6 +55,16 @@ impl Sharing {
             && change.withdrawn.iter().all(|name| was_withdrawn(name) || was_withdrawn(EVERYBODY))
     }
 
+    /// Whether the job is shared with this name, or the name has been withdrawn.
+    pub fn has_named(&self, name: &str) -> bool {
+        self.users.contains(name) || self.history.iter().any(|it| it.withdrawn.contains_key(name))
+    }
+
+    /// Whether a share with this name might undo a withdrawal.
+    pub fn may_have_withdrawn(&self, name: &str) -> bool {
+        self.as_of(Epoch::default()).withdraws(name, &Sharing::default())
+    }
+
     pub(crate) fn change(&mut self, epoch: Epoch, change: &SharingChange) {
         if Some(change.revision) != self.revision.checked_add(1) {
             return;

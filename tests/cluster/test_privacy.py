@@ -168,7 +168,7 @@ def test_a_node_that_is_cut_off_does_not_go_by_a_share_that_has_been_withdrawn(r
     token, leader = users.add(cluster, "bob"), cluster.leader()
     job, apart = finish(cluster, leader, "shared"), next(name for name in cluster.pids if name != leader)
     rig.until(lambda: call(cluster, leader, "POST", f"jobs/{job}/share", {"add": ["bob"]})[0] == 200, "the share")
-    rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}/labels", token=token)[0] == 200, "it to know the share")
+    rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}/best", token=token)[0] == 200, "it to know the share")
     cluster.partition(apart)
     rig.until(lambda: call(cluster, leader, "POST", f"jobs/{job}/share", {"remove": ["bob"]})[0] == 200, "its end")
     rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}", seconds=30)[0] == 200, "it to answer by itself")

@@ -8,8 +8,10 @@ import itertools
 import json
 import shutil
 import subprocess
+import tempfile
 import threading
 import urllib.request
+from pathlib import Path
 
 import pytest
 import rasterio
@@ -90,12 +92,12 @@ class OldCluster(rig.Cluster):
 
 @pytest.fixture
 def unpack(release, tmp_path):
-    """A stored cluster has its addresses, so only one test at a time can run it."""
+    """A stored cluster has its addresses, so only one test on a machine can run it at a time."""
     with contextlib.ExitStack() as stack:
 
         def unpack(part):
-            archive = corpus.FOLDER / (corpus.RELEASES[0] if part == "own_etcd" else release) / f"{part}.tar.xz"
-            fcntl.flock(stack.enter_context(archive.open()), fcntl.LOCK_EX)
+            lock = Path(tempfile.gettempdir(), f"seamline-{part}-{'all' if part == 'own_etcd' else release}.lock")
+            fcntl.flock(stack.enter_context(lock.open("a")), fcntl.LOCK_EX)
             cluster = OldCluster(release, part, tmp_path)
             if part == "own_etcd":
                 command = ["etcd", f"--data-dir={tmp_path}/own_etcd/etcd", *cluster.expected["etcd"].split()]

@@ -69,6 +69,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A121. A revocation that only an unreadable file holds](A121-a-revocation-in-an-unreadable-file.md)
 - [B5. A disk that took writes and failed every read went on counting](B5-a-disk-that-fails-every-read.md)
 - [C1. A restarted node answered before it had caught up](C1-a-status-before-catching-up.md)
+- [C6: a refused submission has shared its job](C6-a-refusal-that-has-shared.md)
+- [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
+- [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
 - [D4, C2. Jobs with low ids took every transaction](D4-low-ids-took-every-transaction.md)
 - [D5. One failed read passed for an empty disk](D5-an-error-passed-for-an-empty-disk.md)
@@ -136,6 +139,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [F104. A lost answer failed a command whose map was the same as before](F104-the-same-map-and-a-lost-answer.md)
 - [F105. A certificate in a folder that was made late replaced a later one](F105-a-certificate-in-a-late-folder.md)
 - [F106, F107, F108. Three faults that the log beside the output left open](F106-F107-F108-what-the-log-left-open.md)
+- [G4: a name taken for the start of an id](G4-a-name-taken-for-the-start-of-an-id.md)
+- [G7: a repeated submission shares its job again](G7-a-repeat-that-shares-again.md)
+- [G9: a withdrawal from nobody](G9-a-withdrawal-from-nobody.md)
 - [G11. Watchers of an ended job filled a node](G11-a-crowd-of-watchers.md)
 - [H2, R3. A disk that hangs was never taken for failed](H2-a-disk-that-hangs.md)
 - [H3. A job failed because the holders of its upload were down while it published](H3-an-upload-out-of-reach.md)
@@ -469,6 +475,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [S56. Quick users starved one on a slow link](S56-quick-users-starved-a-slow-one.md)
 - [S57. Large requests with long checks cut each other off for ever](S57-long-checks-cut-each-other-off.md)
 - [U8. Publishing stood at 99% for 34 s, and gave no reason](U8-a-clock-that-nobody-saw.md)
+- [U10: a token that was dropped](U10-a-token-that-was-dropped.md)
+- [U12: a query that was ignored](U12-a-query-that-was-ignored.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)

@@ -173,4 +173,6 @@ def test_a_node_that_is_cut_off_does_not_go_by_a_share_that_has_been_withdrawn(r
     rig.until(lambda: call(cluster, leader, "POST", f"jobs/{job}/share", {"remove": ["bob"]})[0] == 200, "its end")
     rig.until(lambda: call(cluster, apart, "GET", f"jobs/{job}", seconds=30)[0] == 200, "it to answer by itself")
     for path in ("jobs", f"jobs/{job}", f"jobs/{job}/log"):
-        assert rig.until(lambda: call(cluster, apart, "GET", path, token=token, seconds=30)[0], "an answer") == 503
+        assert (
+            rig.until(lambda it=path: call(cluster, apart, "GET", it, token=token, seconds=30)[0], "an answer") == 503
+        )

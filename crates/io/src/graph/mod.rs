@@ -3,6 +3,7 @@
 //! A [`GraphSource`] is made once, checks its input and settles the tiles. Each machine opens it and reads only the
 //! pieces that it needs.
 
+mod bisection;
 mod chunks;
 mod fixed;
 mod parcels;

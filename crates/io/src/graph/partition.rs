@@ -4,18 +4,15 @@
 //! which METIS does not promise. Tiles with close numbers lie close together, so a shard has a short border. And METIS
 //! never meets a part without vertices, of which it complains on standard output.
 
-use std::sync::Mutex;
-
 use metis::Idx;
 use seamline_model::graph::Piece;
+
+use super::bisection::bisect;
 
 /// A variable is tied to this many that follow it in a scope. Small regions become cliques, large ones thick rings.
 const REACH: usize = 2;
 /// Tiles are planned this many thousandths full. The halvings share the rest, and use it to find smaller cuts.
 const FILL: usize = 800;
-
-/// METIS keeps its random state in a global, which it seeds at the start of each call.
-static METIS: Mutex<()> = Mutex::new(());
 
 /// The tile of each variable, with at most `tile` variables to a tile.
 pub fn partition(graph: &Piece, tile: usize) -> Vec<u32> {
@@ -76,13 +73,10 @@ impl Part {
     /// The side, 0 or 1, of each variable, with about `share` of them on side 0, give or take `imbalance` thousandths.
     /// Neither side is empty.
     fn halve(&self, share: f32, imbalance: Idx) -> Vec<Idx> {
-        let (count, shares) = (self.variables.len(), [share, 1.0 - share]);
+        let count = self.variables.len();
         let mut sides = vec![0; count];
         if !self.others.is_empty() {
-            let _alone = METIS.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-            let graph = metis::Graph::new(1, 2, &self.starts, &self.others).expect("the rows are well formed");
-            let graph = graph.set_adjwgt(&self.weights).set_tpwgts(&shares).set_option(metis::option::Seed(1));
-            graph.set_option(metis::option::UFactor(imbalance)).part_recursive(&mut sides).expect("METIS has memory");
+            sides = bisect(&self.starts, &self.others, &self.weights, share, imbalance);
         }
         if sides.iter().all(|&side| side == sides[0]) {
             let first = ((share * count as f32) as usize).clamp(1, count - 1);

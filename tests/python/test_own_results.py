@@ -1,0 +1,48 @@
+"""A call's result is the version that it has committed, and its process stays its caller's."""
+
+import subprocess
+import sys
+import textwrap
+
+import numpy as np
+import pytest
+
+import rasters
+import rig
+import seamline
+
+pytestmark = [pytest.mark.usefixtures("in_a_new_folder"), pytest.mark.filterwarnings("ignore::seamline.NotConverged")]
+LEARNING = {"labels": 3, "max_rounds": 2, "threads": 1}
+
+
+def scenes(seed, side):
+    truth, logits = rasters.speckled(seed, side, side, 3, parcel=8)
+    return [seamline.Scene(logits, truth)]
+
+
+def when_done(act):
+    return lambda event: event["event"] == "done" and act()
+
+
+def run_beside_a_graph(side, text):
+    index = np.arange(side * side).reshape(side, side)
+    pairs = np.concatenate([np.stack([it[:-1].ravel(), it[1:].ravel()], 1) for it in (index, index.T)])
+    seamline.Graph(np.random.default_rng(0).normal(size=(side * side, 2))).add_potts(pairs, cost=0.3).save("graph")
+    subprocess.run([sys.executable, "-W", "ignore", "-c", textwrap.dedent(text)], check=True, timeout=rig.HANG_SECONDS)
+
+
+def test_the_callers_handler_of_sigterm_works_while_a_graph_is_cut_and_afterwards():
+    script = """
+        import signal, threading, seamline
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        results = []
+        call = threading.Thread(target=lambda: results.append(seamline.label("graph", tile=200, max_rounds=1, threads=1)))
+        call.start()
+        while call.is_alive():
+            signal.raise_signal(signal.SIGTERM)
+            call.join(0.001)
+        signal.raise_signal(signal.SIGTERM)
+        signal.raise_signal(signal.SIGTERM)
+        assert results
+    """
+    run_beside_a_graph(100, script)

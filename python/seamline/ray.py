@@ -19,7 +19,7 @@ import tempfile
 import threading
 import time
 import warnings
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
 
@@ -28,7 +28,7 @@ from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from . import _native
 from ._client import Client
-from ._errors import Failed
+from ._errors import BadInput, Failed
 from ._relaunch import RELAUNCH
 
 NAMESPACE = "seamline"
@@ -51,6 +51,13 @@ class Plan:
     options: list[str]
     workers: str | None = None
     """The resource by which Ray marks the machines that only compute."""
+    private: list[str] = field(default_factory=list)
+    """The flags that keep jobs from the credentials and the disks."""
+    call: str = field(default_factory=lambda: os.urandom(8).hex())
+    """Names the call of `start` that has made it."""
+
+    def asked_for(self) -> list[str]:
+        return sorted(flags({"data": self.data, "port": self.port, "workers": self.workers}) + self.options)
 
     @property
     def is_trial(self) -> bool:
@@ -98,6 +105,8 @@ def start(
 
     `workers` names a custom resource of Ray's, such as "spot". Machines that have it become workers, which only compute,
     may vanish at any time, and need no etcd.
+
+    A second call with the same arguments finds the running nodes. To change any, `stop` the cluster first.
     """
     if not ray.is_initialized():
         ray.init(address="auto")
@@ -108,11 +117,11 @@ def start(
     founders = known.setdefault("founders", addresses(without_workers(ray_nodes(), workers), port)[:REPLICAS])
     if not founders:
         raise Failed(f"every machine of Ray has the resource {workers!r}, and a cluster needs some that are not workers")
-    listing.write_text(json.dumps(known))
+    save(listing, known)
     options.setdefault("replicas", len(founders))
     # The credentials, and the disks of the other nodes on a host, are no job's business.
     private = flags({"deny": [(home / "credentials").resolve(), data]})
-    plan = Plan(known["id"], data, port, founders, flags(options) + private, workers)
+    plan = Plan(known["id"], data, port, founders, flags(options), workers, private)
     if plan.is_trial or len(founders) < REPLICAS:
         why = f"Ray had fewer than {REPLICAS} hosts when {folder} was founded, so the loss of one can lose jobs"
         warnings.warn(f"{why}; for real work, start with another folder once it has more", stacklevel=2)
@@ -121,12 +130,24 @@ def start(
     supervisor = Supervisor.options(  # type: ignore[attr-defined]
         name=plan.cluster_id, namespace=NAMESPACE, lifetime="detached", get_if_exists=True
     ).remote(plan, key)
+    running = ray.get(supervisor.running_plan.remote())
+    if running.asked_for() != plan.asked_for():
+        fix = "call start with those and stop that cluster, before you start it with others"
+        raise BadInput(f"the nodes of {folder} are running with {' '.join(running.asked_for())}; {fix}")
     # Once for this folder, and never by an actor: Ray would repeat that on machines whose disks are empty.
     if not known.get("created"):
         ray.get(supervisor.create.remote())
-        listing.write_text(json.dumps(known | {"created": True}))
+        save(listing, known | {"created": True})
     cluster = Cluster(Client(home), supervisor)
-    wait(cluster, listing, timeout)
+    # A new cluster needs all its founders, and any other a majority of them.
+    needed = len(founders) // 2 + 1 if known.get("created") else len(founders)
+    try:
+        for complaint in wait(cluster, listing, needed, timeout):
+            warnings.warn(f"{complaint}; the others go on without it", stacklevel=2)
+    except Failed:
+        if running.call == plan.call:
+            cluster.stop()
+        raise
     return cluster
 
 
@@ -140,19 +161,34 @@ def flags(options: dict[str, Any]) -> list[str]:
     return words
 
 
-def wait(cluster: Cluster, listing: Path, timeout: float) -> None:
+def save(listing: Path, known: dict[str, Any]) -> None:
+    """A client may read it at any moment."""
+    draft = listing.with_name(f".seamline-{os.urandom(8).hex()}")
+    with draft.open("w") as file:
+        json.dump(known, file)
+        file.flush()
+        os.fsync(file)
+    draft.replace(listing)
+
+
+def wait(cluster: Cluster, listing: Path, needed: int, timeout: float) -> list[str]:
+    """Waits until every node is up that can start, which so many must. Gives what is wrong with each of the others."""
     deadline, known = time.monotonic() + timeout, json.loads(listing.read_text())
+    # A node has no last words while it is being tried again.
+    last_words: dict[str, str] = {}
     while True:
         nodes = cluster.nodes()
-        known["nodes"] = [{"name": node["address"], "address": node["address"]} for node in nodes]
-        listing.write_text(json.dumps(known))
-        broken = next((node for node in nodes if node["restarted"] >= 2 and node["last_words"]), None)
-        if broken:
-            cluster.stop()
-            raise Failed(f"the node at {broken['address']} cannot start: {broken['last_words']}")
+        everybody = [node["address"] for node in nodes]
+        if nodes:
+            save(listing, known | {"nodes": [{"name": address, "address": address} for address in everybody]})
+        last_words |= {node["address"]: node["last_words"] for node in nodes if node["restarted"] >= 2 and node["last_words"]}
+        broken = {it: f"the node at {it} cannot start: {last_words[it]}" for it in everybody if it in last_words}
+        if broken and len(nodes) - len(broken) < needed:
+            raise Failed(next(iter(broken.values())))
         with contextlib.suppress(Failed):
-            if nodes and sum(node["up"] for node in cluster.client.nodes()) >= len(nodes):
-                return
+            up = {node["address"] for node in cluster.client.nodes() if node["up"]} if nodes else set()
+            if up and len(up - set(broken)) >= len(nodes) - len(broken):
+                return [complaint for address, complaint in broken.items() if address not in up]
         if time.monotonic() > deadline:
             raise Failed(f"the nodes have not found each other in {timeout} s; see node.log in their data folders")
         time.sleep(LOOK_EVERY_SECONDS / 4)
@@ -213,6 +249,9 @@ class Supervisor:
             scheduling_strategy=NodeAffinitySchedulingStrategy(id, soft=False),
         ).remote(self.plan, self.key, alive[id], slots, seeds, id not in core)
 
+    def running_plan(self) -> Plan:
+        return self.plan
+
     def create(self) -> None:
         core = without_workers(ray_nodes(), self.plan.workers)
         ray.get(next(keeper for id, keeper in self.keepers.items() if id in core).create.remote())
@@ -237,6 +276,22 @@ def answers(questions: list[Any]) -> list[Any]:
     return found
 
 
+def temporary_file_with(key: bytes) -> Path:
+    file = Path(tempfile.mkdtemp(prefix="seamline-"), "cluster.key")
+    file.write_bytes(key)
+    return file
+
+
+def lock_folder(home: Path) -> IO[str]:
+    """Makes the folder if need be. Raises `BlockingIOError` if another keeper has it."""
+    home.mkdir(parents=True, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        lock = stack.enter_context((home / "keeper.lock").open("w"))
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        stack.pop_all()
+    return lock
+
+
 def take_slot(data: str, host: str, slots: int) -> tuple[int, Path, IO[str]]:
     """The first of a host's folders that no other keeper has: its number, its path, and the lock that keeps it ours.
 
@@ -245,12 +300,8 @@ def take_slot(data: str, host: str, slots: int) -> tuple[int, Path, IO[str]]:
     while True:
         for slot in range(slots):
             home = Path(data, f"{host}-{slot}" if slot else host)
-            home.mkdir(parents=True, exist_ok=True)
-            lock = (home / "keeper.lock").open("w")
             with contextlib.suppress(BlockingIOError):
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                return slot, home, lock
-            lock.close()
+                return slot, home, lock_folder(home)
         time.sleep(LOOK_EVERY_SECONDS)
 
 
@@ -261,15 +312,14 @@ class Keeper:
     def __init__(self, plan: Plan, key: bytes, host: str, slots: int, seeds: list[str], is_worker: bool) -> None:
         slot, home, self.claim = take_slot(plan.data, host, slots)
         self.address = f"{host}:{plan.port + PORTS_PER_NODE * slot}"
-        self.log, self.secrets = home / "node.log", Path(tempfile.mkdtemp(prefix="seamline-"))
-        (self.secrets / "cluster.key").write_bytes(key)
+        self.log, self.key, self.key_file = home / "node.log", key, temporary_file_with(key)
         self.data = home / "node"
         own = {"data": self.data, "listen": self.address, "machine": home.name if plan.is_trial else host}
         own |= {"join": ",".join(seeds), "cluster_id": plan.cluster_id}
-        own |= {"credentials": self.secrets / "cluster.key"}
-        self.command = [*RELAUNCH, "node", "--until-stdin-closes", *flags(own), *plan.options]
+        self.command = [*RELAUNCH, "node", "--until-stdin-closes", *flags(own), *plan.options, *plan.private]
         self.command += ["--worker"] * is_worker
         self.lock, self.is_stopped, self.restarted = threading.Lock(), False, 0
+        self.obstacle: str | None = None
         self.process = self.spawn()
         threading.Thread(target=self.keep, daemon=True).start()
 
@@ -277,9 +327,15 @@ class Keeper:
         subprocess.run([*RELAUNCH, "cluster", "create", "--data", self.data], check=True, capture_output=True)
 
     def spawn(self) -> subprocess.Popen[bytes]:
+        # The disk may have been replaced, or the temporary folder cleaned.
+        if not Path(self.claim.name).exists():
+            self.claim = lock_folder(self.log.parent)
+        if not self.key_file.exists():
+            self.key_file = temporary_file_with(self.key)
+        command = self.command + flags({"credentials": self.key_file})
         # The pipe closes however this actor dies, so no node outlives its keeper.
         with self.log.open("ab") as log:
-            return subprocess.Popen(self.command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+            return subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
 
     def keep(self) -> None:
         while True:
@@ -288,11 +344,18 @@ class Keeper:
             with self.lock:
                 if self.is_stopped:
                     return
-                self.process, self.restarted = self.spawn(), self.restarted + 1
+                try:
+                    self.process, self.obstacle = self.spawn(), None
+                except OSError as error:
+                    self.obstacle = f"error: {error}"
+                self.restarted += 1
 
     def describe(self) -> dict[str, Any]:
-        lines = [] if self.process.poll() is None else self.log.read_text(errors="replace").strip().splitlines()
-        last_words = next((line for line in reversed(lines[-9:]) if line.startswith("error")), None)
+        lines = []
+        if self.process.poll() is not None:
+            with contextlib.suppress(OSError):
+                lines = self.log.read_text(errors="replace").strip().splitlines()
+        last_words = next((line for line in reversed(lines[-9:]) if line.startswith("error")), self.obstacle)
         return {"address": self.address, "pid": self.process.pid, "restarted": self.restarted, "last_words": last_words}
 
     def stop(self) -> None:
@@ -300,5 +363,5 @@ class Keeper:
             self.is_stopped = True
             self.process.kill()
             self.process.wait()
-            shutil.rmtree(self.secrets)
+            shutil.rmtree(self.key_file.parent, ignore_errors=True)
             self.claim.close()

@@ -20,10 +20,11 @@ function gapColour(shade) {
   return from.map((value, channel) => value + way * (to[channel] - value));
 }
 
-async function sketch(path, colourOf) {
+// Among 256 classes every byte is one, so only its place tells that a dot lies outside the grid.
+async function sketch(path, colourOf, { rows, columns }, nothing) {
   const image = new ImageData(SIDE, SIDE);
   new Uint8Array(await (await request(path)).arrayBuffer()).forEach((value, dot) => {
-    if (value !== NOTHING) image.data.set([...colourOf(value), 255], 4 * dot);
+    if (value !== nothing && Math.floor(dot / SIDE) < rows && dot % SIDE < columns) image.data.set([...colourOf(value), 255], 4 * dot);
   });
   return image;
 }
@@ -41,7 +42,8 @@ const Sketches = L.GridLayer.extend({
     const canvas = element("canvas", { width: SIDE, height: SIDE });
     const step = 2 ** -z;
     const paint = async () => {
-      const image = await this.options.picture(`top=${y * SIDE * step}&left=${x * SIDE * step}&step=${step}`);
+      const [top, left] = [y * SIDE * step, x * SIDE * step];
+      const image = await this.options.picture(`top=${top}&left=${left}&step=${step}`, { top, left, step });
       canvas.getContext("2d").putImageData(image, 0, 0);
     };
     paint().then(() => done(null, canvas), (error) => done(error, canvas));
@@ -191,7 +193,11 @@ export class Atlas {
   // The old layers stay until the new have loaded, so that the map does not blink.
   #show({ job, round, height, width, classes }) {
     const layer = (name, colourOf, opacity) => {
-      const picture = (part) => sketch(`jobs/${job}/rounds/${round}/sketch?layer=${name}&${part}`, colourOf);
+      const nothing = name === "labels" && classes.length > NOTHING ? null : NOTHING;
+      const picture = (part, { top, left, step }) => {
+        const inside = { rows: (height - top) / step, columns: (width - left) / step };
+        return sketch(`jobs/${job}/rounds/${round}/sketch?layer=${name}&${part}`, colourOf, inside, nothing);
+      };
       return new Sketches({ picture, opacity, bounds: [[0, 0], [-height, width]] });
     };
     const labels = layer("labels", (label) => classes[label].colour, 1);

@@ -31,8 +31,8 @@ function size(bytes) {
   return `${Number((bytes / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-// A job that is done goes by its ending, since only `converged` is a success.
-const stateOf = (job) => job.done?.status ?? job.state;
+// A job that is done goes by its ending, since only `converged` is a success. One that has its answer may still fail to publish it.
+const stateOf = (job) => (job.state === "done" && job.done ? job.done.status : job.state);
 
 const word = (state, tag = "span") => element(tag, { className: state }, state.replace("_", " "));
 

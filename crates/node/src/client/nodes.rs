@@ -6,7 +6,7 @@
 //! A node that misses the limit for that one is left, but its answer is still awaited in the background. If the next answer
 //! is slow too, the node is far away, and gets more time from then on. One that was frozen answers the second at once.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -44,6 +44,10 @@ const SAMPLE: usize = 12;
 /// How often a client asks which nodes there are, and how much less often for each that there is.
 const LEARN_EVERY: Duration = Duration::from_secs(1);
 const LEARN_PAUSE_PER_NODE: Duration = Duration::from_millis(30);
+
+/// The members that this process has last heard of, by what the user called their cluster. A Python program makes a client
+/// for each call, and the node in its URL may have died since the last. Nobody waits for the lock, which a fork may inherit.
+static HEARD_OF: Mutex<BTreeMap<String, Vec<String>>> = Mutex::new(BTreeMap::new());
 
 /// The nodes of one cluster, as far as a client knows them.
 #[derive(Clone)]
@@ -106,6 +110,8 @@ impl Nodes {
         let Some((node, view)) = self.search(0).await else {
             if let Ok(listed) = from_folder(Path::new(&self.name)) {
                 self.add(listed.addresses);
+            } else if let Ok(heard_of) = HEARD_OF.try_lock() {
+                self.add(heard_of.get(&self.name).cloned().unwrap_or_default());
             }
             return self.known.lock().unwrap().refusal.clone().map_or(Ok(None), Err);
         };
@@ -159,7 +165,11 @@ impl Nodes {
     pub async fn members(&self, node: &str) -> Result<Vec<MemberView>, Error> {
         self.known.lock().unwrap().learned = Some(Instant::now());
         let members: Vec<MemberView> = json(self.request(node, Method::GET, "nodes")).await?;
-        self.add(members.iter().map(|member| member.address.clone()));
+        let addresses = Vec::from_iter(members.iter().map(|member| member.address.clone()));
+        if let Some(mut heard_of) = HEARD_OF.try_lock().ok().filter(|_| !addresses.is_empty()) {
+            heard_of.insert(self.name.clone(), addresses.clone());
+        }
+        self.add(addresses);
         Ok(members)
     }
 

@@ -346,10 +346,7 @@ impl Place {
     async fn workers(&self, per_thread: usize) -> Result<Vec<Worker>, Error> {
         let mut nodes: Vec<(String, usize)> = match self {
             Place::Alone(settings, _) => vec![(String::new(), settings.threads)],
-            Place::Cluster(remote) => {
-                let members = remote.persist(async |node| remote.nodes.members(node).await).await?;
-                members.into_iter().filter(|it| it.up).map(|it| (it.address, it.threads as usize)).collect()
-            }
+            Place::Cluster(remote) => remote.painters().await?,
         };
         nodes.sort_by_cached_key(|_| machine::random());
         let mut workers = Vec::new();
@@ -373,6 +370,20 @@ impl Place {
 }
 
 impl Remote {
+    /// The address and the threads of each node that is up. A client that comes through a tunnel may reach none by its
+    /// own address, and then has the tunnel stand for them.
+    async fn painters(&self) -> Result<Vec<(String, usize)>, Error> {
+        let (asked, members) =
+            self.persist(async |node| Ok((node.to_owned(), self.nodes.members(node).await?))).await?;
+        let is_direct = members.iter().any(|it| it.address == asked);
+        let up = Vec::from_iter(members.into_iter().filter(|it| it.up).map(|it| (it.address, it.threads as usize)));
+        let pings = FuturesUnordered::from_iter(up.iter().map(|(node, _)| self.nodes.ping(node)));
+        if is_direct || pings.any(async |answer| answer.is_some()).await {
+            return Ok(up.clone());
+        }
+        Ok(Vec::from_iter(up.iter().map(|&(_, threads)| threads).min().map(|threads| (asked, threads))))
+    }
+
     /// What a node says while it paints a piece, for as long as that node is alive.
     async fn paint<'a>(
         &'a self,

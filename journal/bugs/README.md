@@ -474,9 +474,21 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [S55. A revocation that arrived late took the name's next token](S55-a-late-revocation.md)
 - [S56. Quick users starved one on a slow link](S56-quick-users-starved-a-slow-one.md)
 - [S57. Large requests with long checks cut each other off for ever](S57-long-checks-cut-each-other-off.md)
+- [U2. A second `ray.start` stopped a sound cluster](U2-a-second-start-on-ray.md)
+- [U4. The page showed a failed job as `converged`](U4-a-failed-job-shown-as-converged.md)
+- [U5. A Python client did not outlast the node in its URL](U5-the-node-in-the-url.md)
+- [U6. On Ray, a node whose folder was removed never came back](U6-a-keeper-without-its-folder.md)
+- [U7. `SIGTERM` was a segmentation fault while a graph was cut](U7-metis-and-sigterm.md)
 - [U8. Publishing stood at 99% for 34 s, and gave no reason](U8-a-clock-that-nobody-saw.md)
 - [U10: a token that was dropped](U10-a-token-that-was-dropped.md)
+- [U11. A second `ray.start` ignored other options](U11-other-options-on-ray.md)
 - [U12: a query that was ignored](U12-a-query-that-was-ignored.md)
+- [U13. The page drew the last of 256 classes as no data](U13-the-last-class-on-the-page.md)
+- [U14. Through a tunnel no raster could be written](U14-a-raster-through-a-tunnel.md)
+- [V5. Among 256 classes, a pin with the code 255 was dropped](V5-a-pin-of-255.md)
+- [V8. An update missed a new scale of byte logits](V8-bytes-with-a-new-scale.md)
+- [V10. A second `--pins` dropped the first](V10-pins-given-twice.md)
+- [V11. In `--min-area`, a group overruled its only class](V11-a-group-of-one-class.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)

@@ -11,7 +11,7 @@ from typing import Any
 
 from . import _native
 from ._areas import areas, sample
-from ._drawn import Drawing, area_in
+from ._drawn import Drawing, area_in, check_area_options
 from ._errors import BadInput, Error
 from ._maps import Map
 from ._min_area import in_pixels
@@ -23,6 +23,26 @@ LEGEND_HELP = "the classes' names [default: those in the map]"
 # The program has these flags too, but takes no vector files for them.
 DRAWN = {"learn": ["annotations", "validate"], "evaluate": []}
 MAP_FLAGS = ["pins", "aoi", "previous", "min-area"]
+
+
+class Parser(argparse.ArgumentParser):
+    """Refuses a flag that is given twice, as the program does. argparse would drop its first value."""
+
+    def __init__(self, *arguments: Any, **keywords: Any) -> None:
+        super().__init__(*arguments, **keywords)
+        self.register("action", None, StoreOnce)
+
+
+class StoreOnce(argparse.Action):
+    is_given = False
+
+    def __call__(
+        self, parser: argparse.ArgumentParser, given: argparse.Namespace, value: Any, flag: str | None = None
+    ) -> None:
+        if self.is_given:
+            raise BadInput(f"{flag} cannot be used multiple times; give it once")
+        self.is_given = True
+        setattr(given, self.dest, value)
 
 
 def add_drawing_flags(parser: argparse._ActionsContainer) -> None:
@@ -131,7 +151,7 @@ COMMANDS: dict[str, Callable[[argparse.ArgumentParser, Sequence[str]], None]] = 
 
 def own_flags(command: str) -> argparse.ArgumentParser:
     """Those that this package adds to one of the program's commands."""
-    ours = argparse.ArgumentParser(f"seamline {command}", argparse.SUPPRESS, add_help=False, allow_abbrev=False)
+    ours = Parser(f"seamline {command}", argparse.SUPPRESS, add_help=False, allow_abbrev=False)
     group = ours.add_argument_group("Vector files")
     add_drawing_flags(group)
     for flag in DRAWN.get(command, MAP_FLAGS):
@@ -166,6 +186,7 @@ def with_rasters(command: str, words: list[str]) -> list[str]:
             swap(operands[0], drawing.scenes(operands[0]))
         own.validate = own.validate and drawing.scenes(own.validate)
     else:
+        check_area_options(own.aoi, own.aoi_layer, own.aoi_margin)
         if is_polygons(own.aoi):
             own.aoi = drawing.burnt(area_in(own.aoi, own.aoi_layer, own.aoi_margin), operands[0])
         own.min_area = own.min_area and in_pixels(own.min_area, operands[0])
@@ -180,7 +201,7 @@ def run(words: list[str], program: Callable[[list[str]], int]) -> int:
     command, rest = words[0] if words else "", words[1:]
     try:
         if own := COMMANDS.get(command):
-            own(argparse.ArgumentParser(f"seamline {command}", description=own.__doc__), rest)
+            own(Parser(f"seamline {command}", description=own.__doc__), rest)
             return 0
         if command in ("label", "marginals", "export", "learn", "evaluate"):
             if "-h" in rest or "--help" in rest:

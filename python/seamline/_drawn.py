@@ -23,7 +23,7 @@ from . import _native
 from ._errors import BadInput
 from ._ground import library, single_parts
 from ._maps import Legend
-from ._polygons import ENDINGS, Features
+from ._polygons import ENDINGS, Features, is_polygons
 
 # What no command has used for so long is deleted.
 KEPT_SECONDS = 30 * 24 * 3600
@@ -77,6 +77,13 @@ class Drawing:
             links |= {Path(scene.name, it.name): it for it in own}
             links[Path(scene.name, "annotations.tif")], first = self.raster(drawn, features), first or drawn
         return linked(first, links) if first else folder
+
+
+def check_area_options(area: Any, layer: str | None, margin: int | None) -> None:
+    """Refuses those that would have no effect."""
+    if (layer or margin) and not is_polygons(area):
+        what = "margin" if margin else "layer"
+        raise BadInput(f"an area of interest has a {what} only if it is a vector file; give one, or leave that out")
 
 
 def area_in(path: Any, layer: str | None = None, margin: int | None = None) -> Features:

@@ -1,6 +1,8 @@
 //! The smallest patch that each class may have, as users write it: `100,building=20,road=0`.
 
-use seamline_model::InputError;
+use std::cmp::Reverse;
+
+use seamline_model::{InputError, Label};
 use seamline_raster::Legend;
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
@@ -13,7 +15,7 @@ pub(super) fn number_or_text<'de, D: Deserializer<'de>>(given: D) -> Result<Opti
 /// The pixels for each of so many classes. A class's own entry overrules its group's, and that the one without a name.
 pub(super) fn by_class(text: &str, legend: &Legend, classes: usize) -> Result<Vec<u64>, InputError> {
     let invalid = |why: String| InputError::Invalid(format!("--min-area {why}"));
-    let mut entries = Vec::new();
+    let (mut entries, codes) = (Vec::new(), legend.code_table());
     for entry in text.split(',') {
         let (name, amount) = entry.rsplit_once('=').map_or((None, entry), |(name, amount)| (Some(name.trim()), amount));
         let pixels: u64 = amount.trim().parse().map_err(|_| {
@@ -25,13 +27,26 @@ pub(super) fn by_class(text: &str, legend: &Legend, classes: usize) -> Result<Ve
         if let Some(name) = name.filter(|_| members.is_empty()) {
             return Err(invalid(format!("names {name:?}; give a name or a value of the legend's classes or groups")));
         }
-        if entries.iter().any(|(earlier, _, _)| *earlier == name) {
+        // Between a class and a group that has no other, only the name can decide.
+        let is_own = |name: &str| match members[..] {
+            [class] => legend.names().nth(class) == Some(name) || name.parse() == Ok(codes.code(class as Label)),
+            _ => false,
+        };
+        let rank = (name.is_some(), Reverse(members.len()), name.is_some_and(is_own));
+        let is_of_thousands = name.is_none() && !entries.is_empty() && amount.len() == 3 && amount.starts_with('0');
+        let contradicts = |(other, theirs, area): &(_, _, _)| {
+            (*other, theirs) == (rank, &members) && (*area != pixels || name.is_none())
+        };
+        if is_of_thousands {
+            return Err(invalid(format!("has {amount:?} after a comma; write no commas in a number")));
+        }
+        if entries.iter().any(contradicts) {
             let fix = "give one, and write no commas in a number";
             return Err(invalid(format!("has two areas for {}; {fix}", name.unwrap_or("all classes"))));
         }
-        entries.push((name, members, pixels));
+        entries.push((rank, members, pixels));
     }
-    entries.sort_by_key(|(name, members, _)| (name.is_some(), std::cmp::Reverse(members.len())));
+    entries.sort_by_key(|&(rank, ..)| rank);
     let mut least = vec![0; classes];
     for (_, members, pixels) in entries {
         members.into_iter().for_each(|class| least[class] = pixels);

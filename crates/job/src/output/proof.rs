@@ -38,6 +38,9 @@ pub(crate) struct Index {
     pub map: Map,
     pub fraction_bits: Option<u32>,
     pub section_side: usize,
+    /// Whether the tiles' hashes of their input cover what its bytes stand for.
+    #[serde(default)]
+    pub hashes_logits: bool,
     /// How its job has ended, if it had.
     pub status: Option<Status>,
     /// Of the labels that were proved, and of the map's.
@@ -76,6 +79,7 @@ impl Index {
             map,
             fraction_bits,
             section_side,
+            hashes_logits: true,
             status: None,
             digests: Default::default(),
             layers: None,

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use seamline_grid_labeling::update::{Cause, Inheritance, Origin, members, within_reach};
 use seamline_grid_labeling::{Edges, Fingerprint, Section, TileProof, Total};
 use seamline_io::OutputError;
+use seamline_model::planes::Values;
 use seamline_model::report::Status;
-use seamline_model::{Grid, InputError, Rect, TileId, Tiling};
+use seamline_model::{Grid, InputError, Planes, Rect, TileId, Tiling};
 use seamline_publish::{Area, Parent};
 use seamline_raster::{Stamps, section_name, side_by_side, together};
 
@@ -79,7 +80,9 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     if fingerprints().any(|it| it.penalty != edges.fingerprint().penalty) {
         return Err(refusals::refusal(log, "it was made with another penalty table").into());
     }
-    let is_outdated = fingerprints().any(|it| it != edges.fingerprint()) || about.fraction_bits != index.fraction_bits;
+    let is_outdated = fingerprints().any(|it| it != edges.fingerprint())
+        || about.fraction_bits != index.fraction_bits
+        || (!index.hashes_logits && is_in_bytes(&*grid)?);
     if !is_as_written? {
         check_unedited(&parent, &index, proof.total(&TileSet::default()), threads)?;
     }
@@ -126,6 +129,12 @@ pub fn plan_update<E: From<InputError> + From<OutputError>>(
     let mut settings = settings.clone();
     settings.insert(UPDATE.into(), serde_json::json!(Packed::from(plan)));
     Ok(Planned { settings, blobs: batches.concat(), undone_pins, is_outdated })
+}
+
+fn is_in_bytes(grid: &dyn Grid) -> Result<bool, InputError> {
+    let mut planes = Planes::default();
+    grid.planes(Rect { top: 0, left: 0, height: 1, width: 1 }, &mut planes)?;
+    Ok(matches!(planes.scores.values, Values::Bytes(..)))
 }
 
 /// Some tiles, with so many rings of others around them.

@@ -55,7 +55,8 @@ impl Pins {
         legend: &Legend,
         temperature: f64,
     ) -> Result<Arc<dyn Grid>, InputError> {
-        let pins = ClassRaster::open(&self.0, grid.shape(), legend)?;
+        let is_255_free = is_255_free(&self.0, legend, grid.shape().labels)?;
+        let pins = ClassRaster { is_255_free, ..ClassRaster::open(&self.0, grid.shape(), legend)? };
         let invalid = |why: &str| Err(InputError::Invalid(format!("{} {why}", pins.image.name())));
         let penalty_max = grid.penalty().and_then(|table| table.iter().copied().max()).unwrap_or(1);
         let step = power_of_two(grid.score_shift() as i32);
@@ -71,13 +72,19 @@ impl Pins {
 
     /// One for the pins in each cell of this side, for a model of so many labels.
     pub fn stamps(&self, cell: usize, legend: &Legend, labels: usize) -> Result<Stamps, InputError> {
-        let is_255_free = is_255_free(legend, labels);
+        let is_255_free = is_255_free(&self.0, legend, labels)?;
         self.0.sparse_stamps(cell, |pin| is_free(pin, is_255_free))
     }
 }
 
-fn is_255_free(legend: &Legend, labels: usize) -> bool {
-    !matches!(legend.classes_by_code(labels).get(usize::from(UNLABELED)), Some(Some(_))) || labels > UNLABELED.into()
+fn has_code_255(legend: &Legend, labels: usize) -> bool {
+    matches!(legend.classes_by_code(labels).get(usize::from(UNLABELED)), Some(Some(_)))
+}
+
+/// Among 256 classes it is free even if one has that code, unless the pins declare a wider number for no data.
+fn is_255_free(pins: &Raster, legend: &Legend, labels: usize) -> Result<bool, InputError> {
+    Ok(!has_code_255(legend, labels)
+        || (labels > UNLABELED.into() && !pins.is_nodata(CodeTable::WIDE_NODATA.into())?))
 }
 
 fn is_free(pin: f32, is_255_free: bool) -> bool {
@@ -93,7 +100,7 @@ impl ClassRaster {
             return Err(InputError::Invalid(format!("{} does not fit the model; {fix}", image.name())));
         }
         let classes = legend.classes_by_code(labels);
-        Ok(ClassRaster { image, labels, classes, is_255_free: is_255_free(legend, labels) })
+        Ok(ClassRaster { image, labels, classes, is_255_free: !has_code_255(legend, labels) })
     }
 
     /// The pixels of `rect` that have a class, each with that.

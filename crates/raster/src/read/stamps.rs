@@ -87,6 +87,11 @@ impl Raster {
         Ok(self.salted(&opened, opened.source.values.stamps(true)?))
     }
 
+    /// Whether it declares that this value means no data.
+    pub(crate) fn is_nodata(&self, value: f32) -> Result<bool, InputError> {
+        Ok(self.opened()?.source.values.nodata().has_value(value))
+    }
+
     /// Lets each stamp change with the metadata too.
     fn salted(&self, opened: &Opened, parts: Option<Vec<Stamped>>) -> Stamps {
         let salt = u64::from(Stamp::of(&(self.view, &opened.source.scales, opened.source.values.nodata())));

@@ -211,10 +211,14 @@ impl Planes {
         }
     }
 
-    /// It changes with any value or edge, and does not depend on how the input is cut.
+    /// It changes with any value or edge and with what a byte stands for, and does not depend on how the input is cut.
     pub fn hash(&self) -> u64 {
         let [across, along] = [&self.across, &self.along].map(|edges| XxHash3_64::oneshot(cast_slice(edges)));
-        XxHash3_64::oneshot(cast_slice(&[with_sheet!(&self.scores.values, sheet => sheet.hash()), across, along]))
+        let mut values = with_sheet!(&self.scores.values, sheet => sheet.hash());
+        if let Values::Bytes(_, logits, _) = &self.scores.values {
+            values = XxHash3_64::oneshot_with_seed(values, cast_slice(&logits.logits()[..]));
+        }
+        XxHash3_64::oneshot(cast_slice(&[values, across, along]))
     }
 
     /// Their costs in words of 2^`shift` units.

@@ -1,0 +1,59 @@
+"""Updates whose inputs or maps have changed in ways that are easy to miss, and what a new map may replace."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+import rasterio
+
+import rasters
+
+pytestmark = [pytest.mark.usefixtures("in_a_new_folder"), pytest.mark.filterwarnings("ignore")]
+
+
+def job(output, height=40, width=2300):
+    scores = rasters.write("scores.tif", np.int16(2 * rasters.speckled(1, height, width, 3)[1]))
+    return "label", scores, "--scores", "logits", "--threads", 2, "-o", output
+
+
+def corner_pins():
+    return "--pins", rasters.write("pins.tif", np.ones((20, 20), np.uint8))
+
+
+def test_an_update_sees_that_the_same_bytes_have_another_scale():
+    logits = rasters.speckled(1, 100, 600, 3)[1]
+    rasters.write("scores.tif", np.uint8(255 + np.rint(10 * (logits - logits.max(0)))), photometric="minisblack")
+    command = "label", "scores.tif", "--scores", "logits"
+    for scale, how in ((1 / 8, []), (1 / 32, ["--update"])):
+        with rasterio.open("scores.tif", "r+") as file:
+            file.scales, file.offsets = [scale] * 3, [-255 * scale] * 3
+        done = rasters.run(*command, "-o", "map.tif", *how)
+    assert done["bound"] >= rasters.run(*command, "-o", "fresh.tif")["score"]
+
+
+def with_legend(**of_group):
+    classes = [{"name": "oak", "group": "trees"}, {"name": "lake"}, {"name": "road"}]
+    Path("legend.json").write_text(
+        json.dumps({"classes": classes, "groups": [{"name": "trees", "value": 9} | of_group]})
+    )
+    return *job("map.tif", 90, 200), "--legend", "legend.json"
+
+
+def test_a_class_overrules_the_least_area_of_a_group_that_has_no_other():
+    for areas in ("oak=0,trees=5000", "trees=5000,oak=0", "0=0,9=5000"):
+        assert rasters.run(*with_legend(), "--min-area", areas)["merged_pixels"] == 0
+    assert rasters.run(*with_legend(), "--min-area", "trees=5000")["merged_pixels"] > 0
+    assert "two areas" in rasters.refusal(*with_legend(), "--min-area", "oak=0,0=5000")
+    assert "no commas" in rasters.refusal(*with_legend(), "--min-area", "oak=5,000")
+
+
+@pytest.mark.parametrize("role", [("--pins",), ("--change-cost", 100, "--previous")])
+def test_the_code_255_holds_among_256_classes_if_the_raster_has_another_for_no_data(role):
+    given = np.full((24, 24), 65535, np.uint16)
+    given[5:10, 5:10] = 255
+    scores = rasters.write("scores.tif", rasters.speckled(1, 24, 24, 256)[1])
+    rasters.run(
+        "label", scores, "--scores", "logits", *role, rasters.write("given.tif", given, nodata=65535), "-o", "map.npy"
+    )
+    assert ((np.load("map.npy") == 255) >= (given == 255)).all()

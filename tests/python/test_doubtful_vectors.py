@@ -1,0 +1,46 @@
+"""Vector files and their flags are heeded in full, or refused."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pyogrio.raw
+import pytest
+import rasterio
+import shapely
+
+import rasters
+import seamline
+
+pytestmark = [pytest.mark.usefixtures("in_a_new_folder"), pytest.mark.filterwarnings("ignore")]
+GRID = rasterio.Affine(10, 0, 500000, 0, -10, 4100000)
+LOGITS = rasters.speckled(1, 50, 200, 3)[1]
+
+
+def draw(path, shape, crs="EPSG:32633"):
+    pyogrio.raw.write(path, shapely.to_wkb([shape]), [np.array([1])], ["class"], geometry_type="Unknown", crs=crs)
+    return path
+
+
+def refusal(words):
+    ended = subprocess.run([sys.executable, "-m", "seamline", *words.split()], capture_output=True, text=True)
+    assert ended.returncode == 2, ended.stderr
+    return ended.stderr
+
+
+@pytest.mark.parametrize("words", ["label a.tif --pins", "learn a.tif --annotations", "rasterize a.gpkg --layer"])
+def test_a_flag_that_is_given_twice_is_refused(words):
+    assert "multiple times" in refusal(f"{words} one {words.split()[-1]}=other -o out.tif")
+
+
+def test_a_strip_of_whole_pixels_gets_no_others():
+    like, strip = rasters.write("scores.tif", LOGITS, transform=GRID), shapely.box(*GRID @ (5, 21), *GRID @ (95, 20))
+    assert (rasters.read(seamline.rasterize(draw("strip.gpkg", strip), like, "strip.tif")) == 1).sum() == 90
+
+
+@pytest.mark.parametrize(
+    "name, crs, is_trusted", [("a.geojson", None, False), ("a.gpkg", None, False), ("a.gpkg", "EPSG:4326", True)]
+)
+def test_a_layer_in_pixels_lies_on_a_bare_array(name, crs, is_trusted):
+    pins = draw(name, shapely.box(10, 5, 150, 30), crs)
+    assert (seamline.label(LOGITS, scores="logits", pins=pins, trust_input=is_trusted).labels[5:30, 10:150] == 1).all()

@@ -1,6 +1,7 @@
 //! Bytes at an offset: all that the readers ask of the place where input is kept.
 
 mod cache;
+mod maps;
 mod writes;
 
 use std::fs::{File, Metadata};
@@ -14,6 +15,7 @@ use seamline_model::InputError;
 
 use crate::{access, pulse};
 use cache::Runs;
+pub use maps::Witness;
 use writes::Watch;
 
 /// The most that is fetched ahead of its use. Much more might be evicted again before it is read.
@@ -41,6 +43,11 @@ pub trait Blob: Send + Sync {
     /// When it was last written, in seconds and nanoseconds since 1970. `None` for what cannot change.
     fn modified(&self) -> Option<(i64, i64)> {
         None
+    }
+
+    /// Makes every later write move that time, if that can be done. Call it before the time is taken for a version.
+    fn settle(&self) -> Result<Witness, InputError> {
+        Ok(Witness::Time)
     }
 
     /// Fails if anything read so far may differ from what was there when the blob was opened.
@@ -148,6 +155,10 @@ impl Blob for OpenFile {
 
     fn modified(&self) -> Option<(i64, i64)> {
         Some((self.opened.mtime(), self.opened.mtime_nsec()))
+    }
+
+    fn settle(&self) -> Result<Witness, InputError> {
+        maps::settle(&self.file).map_err(|error| unreadable(&self.name, &error))
     }
 
     /// The change time moves at every write, replacement and removal, and unlike the other times it cannot be set back.

@@ -1,17 +1,20 @@
 //! Recognises a file again without reading it all.
 //!
 //! Size and modification time catch every ordinary rewrite. A digest of a few pages catches the other mistake: another
-//! file under the same name, on a machine that has its own copy.
+//! file under the same name, on a machine that has its own copy. Only where a write need not move the time is
+//! all of a file read.
 
 use std::sync::Arc;
 
 use seamline_model::InputError;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Files, changed};
+use crate::{Blob, Files, Witness, changed};
 
 const SAMPLES: u64 = 16;
 const SAMPLE_BYTES: u64 = 4096;
+/// A whole file is read so much at a time.
+const PART_BYTES: usize = 256 << 10;
 
 /// One file of a model, as it was when the model was described.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,21 +27,33 @@ pub struct Fingerprint {
     pub modified: Option<(i64, i64)>,
     /// A digest of some pages, spread evenly from the first to the last.
     pub sample: [u8; 16],
+    /// A digest of all its bytes, if [nothing else](Witness::Content) would show a write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub content: Option<[u8; 16]>,
+}
+
+/// That of some parts of a file, each given by its start and its length.
+fn digest(blob: &dyn Blob, parts: impl Iterator<Item = (u64, usize)>) -> Result<[u8; 16], InputError> {
+    let (mut hasher, mut part, mut digest) = (blake3::Hasher::new(), Vec::new(), [0; 16]);
+    for (start, length) in parts {
+        part.resize(length, 0);
+        blob.read_at(start, &mut part)?;
+        hasher.update(&part);
+    }
+    hasher.finalize_xof().fill(&mut digest);
+    Ok(digest)
 }
 
 impl Fingerprint {
     /// That of a file as it is now.
     pub fn take(name: &str, blob: &dyn Blob) -> Result<Fingerprint, InputError> {
-        let mut hasher = blake3::Hasher::new();
-        let mut page = vec![0; SAMPLE_BYTES.min(blob.size()) as usize];
-        let last = u128::from(blob.size() - page.len() as u64);
-        for i in 0..SAMPLES {
-            blob.read_at((last * u128::from(i) / u128::from(SAMPLES - 1)) as u64, &mut page)?;
-            hasher.update(&page);
-        }
-        let mut sample = [0; 16];
-        hasher.finalize_xof().fill(&mut sample);
-        Ok(Fingerprint { name: name.to_owned(), size: blob.size(), modified: blob.modified(), sample })
+        let (size, witness) = (blob.size(), blob.settle()?);
+        let page = SAMPLE_BYTES.min(size);
+        let start = |i: u64| (u128::from(size - page) * u128::from(i) / u128::from(SAMPLES - 1)) as u64;
+        let sample = digest(blob, (0..SAMPLES).map(|i| (start(i), page as usize)))?;
+        let parts = (0..size).step_by(PART_BYTES).map(|start| (start, PART_BYTES.min((size - start) as usize)));
+        let content = (witness == Witness::Content).then(|| digest(blob, parts)).transpose()?;
+        Ok(Fingerprint { name: name.to_owned(), size, modified: blob.modified(), sample, content })
     }
 
     /// Opens the file again, from the `files` of the folder at `path`.
@@ -53,7 +68,8 @@ impl Fingerprint {
 
     fn check(&self, blob: &dyn Blob) -> Result<(), InputError> {
         let now = Fingerprint::take(&self.name, blob)?;
-        if (now.size, now.sample) != (self.size, self.sample) {
+        let has_other_content = now.content.zip(self.content).is_some_and(|(now, then)| now != then);
+        if (now.size, now.sample) != (self.size, self.sample) || has_other_content {
             return Err(changed(blob.name()));
         }
         if now.modified.zip(self.modified).is_some_and(|(now, then)| now != then) {

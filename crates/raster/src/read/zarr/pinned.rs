@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use seamline_io::memory::{self, Reservation};
 use seamline_model::{InputError, Rect};
-use seamline_store::{ListedFile, Place, Stamp};
+use seamline_store::{ListedFile, Object, Place, Stamp};
 use serde::{Deserialize, Serialize};
 use zarrs::array::Array;
 
@@ -31,6 +31,7 @@ const PAGE: u64 = 1000;
 const LOOKS_MAX: u64 = 256;
 const ROWS_LISTED_MAX: usize = 4096;
 const ROWS_AT_ONCE: usize = 64;
+const SETTLED_AT_ONCE: usize = 16;
 
 /// The memory for one file while the manifest is made.
 const FOUND_BYTES: u64 = 96;
@@ -54,6 +55,8 @@ pub(super) struct FileGrid {
     /// The rows and columns of pixels in one.
     pixels: [u64; 2],
     extent: Rect,
+    /// Whether they lie on this machine uncompressed, so that they could be edited through a memory map.
+    may_be_mapped: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -142,8 +145,10 @@ impl FileGrid {
         let names = |array: Arc<Array<S>>| -> NameOfFile {
             Arc::new(move |indices| array.chunk_key(indices).as_str().to_owned())
         };
+        let is_raw = |array: &Array<S>| array.codecs().bytes_to_bytes_codecs().is_empty();
+        let may_be_mapped = arrays.iter().any(|(folder, array)| matches!(folder, Place::Path(_)) && is_raw(array));
         let arrays = arrays.into_iter().map(|(folder, array)| (folder, names(array))).collect();
-        FileGrid { shape, arrays, axes, pixels, extent }
+        FileGrid { shape, arrays, axes, pixels, extent, may_be_mapped }
     }
 
     fn layers_in_an_array(&self) -> u64 {
@@ -311,6 +316,11 @@ impl FileGrid {
                     named.push((hash(name.as_bytes()), stamp));
                     longest_bytes = longest_bytes.max(size);
                 }
+            }
+            if self.may_be_mapped {
+                side_by_side(&files, SETTLED_AT_ONCE, |&(file, _)| {
+                    self.place(file).open()?.as_ref().and_then(Object::near).map(|it| it.settle()).transpose()
+                })?;
             }
             let mut found = found.lock().unwrap();
             found.reservation.grow(named.len() as u64 * FOUND_BYTES, place)?;

@@ -80,6 +80,9 @@ pub(crate) struct Effort {
     /// Whether it takes the expensive steps too. It then begins with every block awake, and after the first evaluation
     /// widens the palette of every block that has more than an even share of the gap that is aimed at.
     pub is_thorough: bool,
+    /// Whether it gives all labels their own lanes in every block. Under strong edges a rest lane of only a few
+    /// can be cheaper than any true label, since it takes the best of them at each pixel and pays for no border.
+    pub is_exhaustive: bool,
     pub moves: Moves,
     /// The rows of blocks in a [sliding band](crate::subproblem::Subproblem::sweep_in_bands), if it sweeps in those. A
     /// band stays in the cache, but carries messages only a short way. That suits noise, and not a gap that only
@@ -115,6 +118,7 @@ impl Schedule {
                 opening_sweeps: 2,
                 sweeps: 24,
                 is_thorough: false,
+                is_exhaustive: false,
                 moves: Moves::Quick,
                 band_rows: Some(3),
             },
@@ -128,6 +132,7 @@ impl Schedule {
                 opening_sweeps: 2,
                 sweeps: 2,
                 is_thorough: false,
+                is_exhaustive: false,
                 moves: Moves::Quick,
                 band_rows: Some(3),
             },
@@ -136,6 +141,7 @@ impl Schedule {
                 opening_sweeps: 6,
                 sweeps: 24,
                 is_thorough: true,
+                is_exhaustive: false,
                 moves: Moves::Expansions,
                 band_rows: None,
             },
@@ -145,6 +151,7 @@ impl Schedule {
                 opening_sweeps: 4,
                 sweeps: 16,
                 is_thorough: false,
+                is_exhaustive: false,
                 moves: Moves::Quick,
                 band_rows: None,
             },
@@ -153,6 +160,7 @@ impl Schedule {
                 opening_sweeps: 4,
                 sweeps: 8,
                 is_thorough: true,
+                is_exhaustive: false,
                 moves: Moves::Lines,
                 band_rows: None,
             },

@@ -74,6 +74,14 @@ pub(crate) fn solve<'a, W: Word>(
         subproblem.measure(&labels, &mut local_gap);
         wake_kept(subproblem, &local_gap, effort);
     }
+    if effort.is_exhaustive {
+        loader.read_awake(subproblem)?;
+        for index in subproblem.awake() {
+            if !subproblem.blocks[index].palette.is_whole() {
+                loader.widen(subproblem, index, None)?;
+            }
+        }
+    }
 
     let mut gap_history = Vec::new();
     let mut pixel_sweeps = 0;
@@ -114,7 +122,7 @@ pub(crate) fn solve<'a, W: Word>(
         for index in subproblem.awake() {
             let is_suspect = effort.is_thorough && gap_history.len() == 1 && local_gap.blocks[index] > block_target;
             if (regrets[index] > block_target || is_suspect) && !subproblem.blocks[index].palette.is_whole() {
-                loader.widen(subproblem, index, &labels)?;
+                loader.widen(subproblem, index, Some(&labels))?;
             }
         }
 

@@ -58,7 +58,7 @@ fn check_sweeps<W: Word>(grid: &DenseGrid, steps: &[(u16, u16)]) -> Result<(), T
         for index in 0..subproblem.blocks.len() {
             subproblem.blocks[index].is_awake = awake >> index & 1 == 1;
             if (awake & widened) >> index & 1 == 1 && !subproblem.blocks[index].palette.is_whole() {
-                loader.widen(&mut subproblem, index, &labels)?;
+                loader.widen(&mut subproblem, index, Some(&labels))?;
             }
         }
         subproblem.sweep(Seams::Open);

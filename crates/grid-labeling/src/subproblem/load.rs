@@ -106,17 +106,20 @@ impl<'a, W: Word> Loader<'a, W> {
         Ok(())
     }
 
-    /// Gives a block more lanes, first for the labels that are in use around it.
+    /// Gives a block more lanes, first for the `labels` that are in use around it. Without those it gets all.
     ///
     /// A new lane starts with the rest lane's messages and costs at least as much, so the bound can only rise.
     pub fn widen(
         &mut self,
         subproblem: &mut Subproblem<'_, W>,
         index: usize,
-        labels: &[Label],
+        labels: Option<&[Label]>,
     ) -> Result<(), InputError> {
         let old = &subproblem.blocks[index];
-        let mut block = self.reread(old.place(), old, Wish::Wider(&old.palette), Some(labels))?;
+        let mut block = match labels {
+            Some(_) => self.reread(old.place(), old, Wish::Wider(&old.palette), labels)?,
+            None => self.reread(old.place(), old, Wish::Same(&Palette::whole(self.units.labels)), None)?,
+        };
         self.join(&mut block);
         block.start_messages();
         vectorised!(self.units.isa, S => {

@@ -32,6 +32,9 @@ const NEAR: f64 = 2.0;
 /// neighbours.
 const SETBACK: f64 = 0.1;
 
+/// Visits are [exhaustive](Effort::is_exhaustive) once the gap has stood still for so many.
+const EXHAUSTIVE_AFTER: u32 = 4;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Visit {
     First,
@@ -302,17 +305,18 @@ impl<'a, W: Word> Task<'a, W> {
     }
 
     fn later_effort(&self) -> Effort {
-        let schedule = &self.solver.schedule;
-        if self.situation.progress().idle == 0 {
+        let (schedule, idle) = (&self.solver.schedule, self.situation.progress().idle);
+        let stuck_visit = Effort { is_exhaustive: idle >= EXHAUSTIVE_AFTER, ..schedule.stuck_visit };
+        if idle == 0 {
             return schedule.later_visit;
         } else if self.note.standing.flat == Flat::None {
-            return schedule.stuck_visit;
+            return stuck_visit;
         }
         // In a flat area, a gap that has stood still needs messages from far away, and a wrong label covers many blocks.
         // So the visit keeps its full number of sweeps.
         let is_descent = self.is_ending() || schedule.is_descent(self.turn.round);
         let moves = if is_descent { Moves::Expansions } else { Moves::Lines };
-        Effort { sweeps: schedule.later_visit.sweeps, moves, ..schedule.stuck_visit }
+        Effort { sweeps: schedule.later_visit.sweeps, moves, ..stuck_visit }
     }
 
     /// Whether the tile's area is about to retire.

@@ -17,3 +17,60 @@ def test_filtered_beliefs_of_many_classes_do_not_depend_on_the_type_of_the_file(
     for kind in "uint8", "uint16":
         run("marginals", write(f"{kind}.tif", probabilities.astype(kind)), *options, "-o", f"{kind}.npy")
     assert abs(np.load("uint8.npy") - np.load("uint16.npy")).max() < 0.001
+
+
+def with_and_without_a_hole():
+    """Where the one has no data, the other is certain of class 0, which is what the solver puts into a hole."""
+    logits = land(side=64)[1]
+    logits[:, :20] = np.float32([0, -np.inf, -np.inf])[:, None, None]
+    holed = logits.copy()
+    holed[:, :16] = np.nan
+    return logits, holed
+
+
+@pytest.mark.parametrize("goal", [["label"], ["marginals", "--top", 1, "--smoothing", 0]])
+def test_a_hole_counts_in_the_digest(goal):
+    scores = [write(f"{number}.tif", it) for number, it in enumerate(with_and_without_a_hole())]
+    assert len({run(*goal, it, "--scores", "logits", "-o", f"{it}.npy")["digest"] for it in scores}) == 2
+
+
+def test_an_update_that_moves_a_hole_has_the_digest_of_its_map():
+    whole, holed = with_and_without_a_hole()
+    command = ("label", "scores.tif", "--scores", "logits", "--smoothing", 0, "--tile", 24, "-o")
+    for number, scores in enumerate([holed, np.where(holed[:, ::-1] == holed[:, ::-1], whole, np.nan), whole]):
+        write("scores.tif", np.float32(scores))
+        updated, fresh = run(*command, "map.npy", *["--update"][:number]), run(*command, f"{number}.npy")
+        assert np.array_equal(np.load("map.npy"), np.load(f"{number}.npy")) and updated["digest"] == fresh["digest"]
+
+
+def test_weights_for_other_units_have_another_digest():
+    truth, _, image = land(side=64)
+    write("scenes/a/annotations.tif", truth)
+    digests = set()
+    for factor in 1, 4:
+        write("scenes/a/features.tif", factor * np.float32(image))
+        digests.add(run("learn", "scenes", "--labels", 3, "-o", f"{factor}.json")["digest"])
+    assert len(digests) == 2
+
+
+@pytest.mark.parametrize("classes", [24, 33, 64, 180])
+@pytest.mark.parametrize("noise, smoothing", [(0.05, 10), (0.2, 3), (1, 5)])
+def test_a_single_row_converges_with_any_number_of_classes(classes, noise, smoothing):
+    logits = np.float32(noise * np.random.default_rng(5).normal(size=(classes, 1, 150)))
+    best = np.zeros(classes)
+    for scores in logits[:, 0].T:
+        best = scores + np.maximum(best, best.max() - smoothing)
+    done = run("label", write("row.tif", logits), "--scores", "logits", "--smoothing", smoothing, "-o", "map.npy")
+    assert done["status"] == "converged" and done["score"] - 1e-6 <= best.max() <= done["bound"] + 1e-6
+
+
+def test_a_class_without_annotations_does_not_vanish_in_silence():
+    truth, logits, _ = land(classes=4, lead=4)
+    scores = write("scenes/a/features.tif", rasters.softmax(logits))
+    write("scenes/a/annotations.tif", np.where(truth < 3, truth, np.uint8(255)))
+    assert run("learn", "scenes", "--labels", 4, "-o", "weights.json")["never_predicted"] == [3]
+    options = ("--weights", "weights.json", "-o", "map.npy")
+    assert "band 4 would vanish" in rasters.refusal("label", scores, *options)
+    run("label", scores, *options, "--trust-input")
+    logits[3] -= 9
+    run("label", write("without.tif", rasters.softmax(logits)), *options)

@@ -72,6 +72,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C6: a refused submission has shared its job](C6-a-refusal-that-has-shared.md)
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
+- [An array that was edited through a memory map got the answer for its old values](D1-an-edit-through-a-memory-map.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
 - [D4, C2. Jobs with low ids took every transaction](D4-low-ids-took-every-transaction.md)
 - [D5. One failed read passed for an empty disk](D5-an-error-passed-for-an-empty-disk.md)
@@ -263,8 +264,10 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Weights took a gap in their guide for black ground](L2-gaps-in-a-guide.md)
 - [Filtered marginals of byte probabilities were wrong with many classes](L4-filtered-beliefs-of-bytes.md)
 - [Under a window, `unfamiliar` was the share of the whole image](L8-the-unfamiliar-share-of-a-window.md)
+- [Different maps, and different weights, had one digest](L9-one-digest-for-two-answers.md)
 - [After one band was dropped and another added, every night failed](L10-a-band-that-was-replaced.md)
 - [The nightly script published an old class under a new name](L12-a-class-that-was-replaced.md)
+- [A single row with dozens of classes stalled](L14-a-row-that-stalled.md)
 - [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
 - [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)
 - [M4. The marginals of a small robust region were not exact](M4-small-robust-regions.md)
@@ -375,6 +378,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [N70. `learn` refused scenes beside a folder that it could not read](N70-an-unreadable-folder-beside-the-scenes.md)
 - [N73, N74. An xarray's bands were read in another order than the one meant](N73-N74-two-orders-of-the-bands.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
+- [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
 - [R2. A dead disk counted as a replica for ever](R2-a-dead-disk-counted.md)
 - [R5. A leader that could not read the input never recomputed a lost result](R5-a-blind-leader.md)

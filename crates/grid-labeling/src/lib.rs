@@ -145,8 +145,8 @@ pub use audit::{Audit, AuditError, audit};
 pub use certificate::Certificate;
 pub use config::LabelConfig;
 pub use labeling::Labeling;
-pub use output::{decode_gap, decode_labels, digest_of};
-pub use policy::depth;
+pub use output::{decode_gap, decode_labels, digest_of, digest_of_holes, digest_with_holes};
+pub use policy::{add_to_digest, depth};
 pub use proof::{Edges, Fingerprint, Merged, Section, Terms, TileProof, Total};
 pub use replay::{certify, certify_until};
 

@@ -120,6 +120,22 @@ pub fn digest_of(tile: Rect, labels: &[Label]) -> Digest {
     Digest::of(&codec::encode(&tile), labels)
 }
 
+/// What its pixels without data add to that. They have a bit each, from the lowest of the first byte on.
+pub fn digest_of_holes(tile: Rect, bits: &[u8]) -> Digest {
+    if bits.iter().all(|&byte| byte == 0) {
+        Digest::default()
+    } else {
+        Digest::of(&codec::encode(&("holes", tile)), bits)
+    }
+}
+
+/// Both parts, from labels that have the value `hole` where there is no data.
+pub fn digest_with_holes(tile: Rect, labels: &[Label], hole: Option<Label>) -> Digest {
+    let byte = |labels: &[Label]| labels.iter().rev().fold(0, |byte, &label| byte << 1 | u8::from(Some(label) == hole));
+    let solved = Vec::from_iter(labels.iter().map(|&label| if Some(label) == hole { 0 } else { label }));
+    digest_of(tile, &solved).merge(digest_of_holes(tile, &Vec::from_iter(labels.chunks(8).map(byte))))
+}
+
 /// That of the tile whose output this is.
 pub(crate) fn history(output: &[u8]) -> Option<History> {
     parts(output).map(|(history, ..)| history)

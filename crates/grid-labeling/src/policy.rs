@@ -66,6 +66,11 @@ pub struct TileGap {
     pub bound: i64,
 }
 
+/// One tile's partial sums, with something more in their digest.
+pub fn add_to_digest(sums: &[u8], more: Digest) -> bytes::Bytes {
+    seamline_model::codec::amended(sums, |sums: &mut PartialSums| sums.digest = sums.digest.merge(more))
+}
+
 impl TileGap {
     fn ratio(self) -> f64 {
         self.local_gap as f64 / self.bound.max(1) as f64

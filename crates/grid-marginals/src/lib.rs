@@ -55,5 +55,6 @@ pub use inference::{Given, Inference, Outcome, Start, Visit};
 pub use marginals::Marginals;
 pub use output::decode_beliefs;
 pub use plan::Settings;
+pub use policy::add_to_digest;
 pub use shortlist::Shortlist;
 pub use tile::{BLOCK, Palette, ReadRow, Rim, TakeRow, Tile};

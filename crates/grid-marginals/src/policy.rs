@@ -50,6 +50,11 @@ pub struct PartialSums {
     pub input: u64,
 }
 
+/// One tile's partial sums, with something more in their digest.
+pub fn add_to_digest(sums: &[u8], more: Digest) -> bytes::Bytes {
+    seamline_model::codec::amended(sums, |sums: &mut PartialSums| sums.digest = sums.digest.merge(more))
+}
+
 impl PartialSums {
     /// A tile's part of the bound, rounded up.
     pub fn bound_of(dual: f64, slack: f64) -> i128 {

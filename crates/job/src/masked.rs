@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use seamline_grid_labeling::Merged;
+use seamline_grid_labeling::{Merged, digest_of_holes};
+use seamline_model::report::Digest;
 use seamline_model::{Grid, InputError, LABELS_MAX, Label, Needs, Program, Record, Rect, Step, TileId, Tiling, Turn};
 use seamline_raster::{Holes, NO_CLASS};
 
@@ -17,6 +18,8 @@ pub(crate) struct Masked {
     pub program: Box<dyn Program>,
     pub grid: Arc<dyn Grid>,
     pub tiling: Tiling,
+    /// Puts a tile's holes into the digest in its partial sums.
+    pub add_to_digest: fn(&[u8], Digest) -> Bytes,
 }
 
 /// Some bytes, with others riding at their end.
@@ -145,7 +148,10 @@ impl seamline_model::Wrapper for Masked {
     }
 
     fn partial_sums(&self, tile: TileId, record: &Record, inbox: &[Bytes]) -> Bytes {
-        self.program.partial_sums(tile, &unmasked(record), inbox)
+        let (sums, rect) = (self.program.partial_sums(tile, &unmasked(record), inbox), self.tiling.rect(tile));
+        let Some((_, holes)) = split(&record.output).filter(|(_, holes)| !holes.is_empty()) else { return sums };
+        let bits = Holes::bits(holes, rect.area()).expect("a record of this job");
+        (self.add_to_digest)(&sums, digest_of_holes(rect, &bits))
     }
 
     fn needs(&self) -> Needs {

@@ -246,7 +246,12 @@ impl Spec {
         let update = if let Task::UpdateGrid(update) = &self.task { Some(update) } else { None };
         let mut program = self.task.program(opened, &about, fetch(blobs.clone()))?;
         if let Some((grid, tiling)) = holed.zip(self.task.tiling(&about)) {
-            program = Box::new(Wrapped(Masked { program, grid, tiling }));
+            let add_to_digest = match self.task {
+                Task::UpdateGrid(_) => seamline_grid_labeling::update::add_to_digest,
+                Task::GridMarginals(_) => seamline_grid_marginals::add_to_digest,
+                _ => seamline_grid_labeling::add_to_digest,
+            };
+            program = Box::new(Wrapped(Masked { program, grid, tiling, add_to_digest }));
         }
         if let Some((grid, tiling)) = merged.zip(self.task.tiling(&about)) {
             let parent = update.map(|update| MergedParent::new(update, fetch(blobs)));

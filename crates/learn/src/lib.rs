@@ -53,6 +53,7 @@ pub use gate::{Familiarity, Gate, WrongTones};
 pub use graphs::{GraphLearning, GraphPlan, GraphWeights, Kind, Ramp, Term};
 pub use problem::{Problem, Warm};
 pub use scenes::{Learning, Plan};
+pub use training::Digests;
 pub use training::Nested;
 pub use weighted::{WeightScale, forget_blocks};
 pub use weights::Weights;

@@ -7,6 +7,7 @@ use crate::classes::Linear;
 use crate::features::{Recipe, TERMS};
 use crate::gate::Gate;
 use crate::layout::Layout;
+use crate::training::{Digests, digest_of_form};
 
 /// The most that an edge may cost, in nats. It is the range of the fast kernel of inference.
 pub const EDGE_NATS_MAX: f32 = 10.0;
@@ -79,8 +80,18 @@ impl Weights {
     }
 
     /// What the reports of the job that learned them call them.
+    pub fn digests(&self) -> Digests {
+        Digests::of(digest_of_form(&self.recipe), &self.vector())
+    }
+
+    /// The whole one, as text.
     pub fn digest(&self) -> String {
-        crate::training::digest(&self.vector()).to_string()
+        self.digests().whole.to_string()
+    }
+
+    /// Whether each class is never predicted.
+    pub fn absent_classes(&self) -> Vec<bool> {
+        self.classes.iter().map(Linear::is_absent).collect()
     }
 
     /// The same model with its classes in another order. For each new class, `sources` says which old one it is. One

@@ -49,6 +49,13 @@ impl<T: Serialize + DeserializeOwned + Default> Codec for T {
     }
 }
 
+/// The bytes of a value after a change.
+pub fn amended<T: Codec>(bytes: &[u8], change: impl FnOnce(&mut T)) -> Bytes {
+    let mut value = T::from_bytes(bytes);
+    change(&mut value);
+    value.into_bytes()
+}
+
 /// Bytes that a solver has packed by itself, such as quantised messages. They are carried as they are.
 #[derive(Clone, Debug, Default)]
 pub struct Packed(pub Bytes);

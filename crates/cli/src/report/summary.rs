@@ -62,6 +62,9 @@ pub fn of_ending(done: &Value) -> String {
     if let Some(share) = done["unfamiliar"].as_f64() {
         add("unfamiliar", format!("about {:.0}% of the image is unlike the annotated ground", 100.0 * share));
     }
+    if let Some(codes) = done.get("never_predicted") {
+        add("left out", format!("the classes with the codes {codes} are not annotated, so no map will have them"));
+    }
     if let Some(kind) = done["read_as"].as_str() {
         add("read as", format!("{kind}; all this is true of the input at that precision"));
     }

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use self::parent::Reach;
 pub use self::parent::{Cause, Inheritance, Origin, Parent, hull, within_reach};
-pub use self::policy::LISTED_MAX;
+pub use self::policy::{LISTED_MAX, add_to_digest};
 use self::policy::{UpdatePolicy, UpdateSums};
 use self::waking::Awake;
 use crate::labeling::{self, Labeling};

@@ -45,6 +45,15 @@ pub struct UpdateSums {
     pub(super) relabeled: u64,
 }
 
+/// One tile's partial sums, with something more in their digest if they stand in for the parent's.
+pub fn add_to_digest(sums: &[u8], more: Digest) -> bytes::Bytes {
+    seamline_model::codec::amended(sums, |sums: &mut UpdateSums| {
+        if sums.woken_tiles > 0 {
+            sums.labeling.digest = sums.labeling.digest.merge(more);
+        }
+    })
+}
+
 /// A gap of this ratio.
 fn tile_gap(ratio: f32, tile: TileId) -> TileGap {
     const BOUND: i64 = 1 << 30;

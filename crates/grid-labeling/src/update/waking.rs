@@ -12,7 +12,7 @@ use super::{Border, Dormant, Phase, Updating};
 use crate::decode_labels;
 use crate::directive::Directive;
 use crate::labeling::tile::{self, Survey};
-use crate::output::{self, History, digest_of};
+use crate::output::{self, History, digest_with_holes};
 use crate::proof::{PinMask, SeamProof, Terms};
 use crate::schedule::share;
 use crate::seam::End;
@@ -170,7 +170,7 @@ impl Updating {
             }),
             seam_gaps: old.seams.each_ref().map(|seam| seam.as_ref().map_or(0, |it| self.in_units(it.gap))),
             terms: old.proof.terms,
-            digest: digest_of(rect, &labels),
+            digest: digest_with_holes(rect, &old.shown(tiling, tile)?.within(rect), old.hole),
             seams,
             relabeled: 0,
         }));

@@ -155,10 +155,10 @@ impl GraphModel {
         let source = GraphSource::describe_all(scenes, Options { usual_tile, ..options })?;
         let graph = source.open()?;
         let problem = problem_digest(&*graph, config)?;
-        let mut warm = None;
+        let (mut warm, mut digest) = (None, String::new());
         if let Some((weights, origin)) = earlier {
             GraphPlan::check_start(&weights, &*graph, config)?;
-            let digest = weights.digest();
+            digest = origin.name(weights.digests());
             warm = origin.warm(weights, &digest, problem, config);
         }
         let plan = GraphPlan::survey(&*graph, config, warm.as_ref(), seamline_io::chosen_isa()?)?;
@@ -168,7 +168,7 @@ impl GraphModel {
             "tiles": source.header.tiles,
             "class_variables": plan.class_variables,
             "problem_digest": problem,
-            "warm_start": warm.filter(|_| plan.is_warm()).map(|warm| warm.weights.digest()),
+            "warm_start": warm.filter(|_| plan.is_warm()).map(|_| digest),
         });
         let survey = GraphSurvey { header: source.header.clone(), plan: plan.into(), record };
         Ok(GraphModel { source, role: Role::Annotated(survey) })

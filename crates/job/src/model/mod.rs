@@ -370,14 +370,20 @@ impl About {
         }
     }
 
-    /// What a job's last report says of it: how many scenes were read, how much of it is unfamiliar to its weights, or the
-    /// contrast of its guide.
+    /// What a job's last report says of it: how many scenes were read and which classes their weights will never give, how
+    /// much of it is unfamiliar to its weights, or the contrast of its guide.
     pub(crate) fn findings(&self) -> serde_json::Map<String, serde_json::Value> {
         let scenes = self.survey().ok().map(|survey| ("scenes".into(), survey.plan().scene_pixels.len().into()));
         let unfamiliar = self.ground.map(|ground| ("unfamiliar".into(), ground.unfamiliar.into()));
         let contrast =
             self.map.reading.get(map::GUIDE_MEAN_SQUARE).map(|it| (map::GUIDE_MEAN_SQUARE.into(), it.clone()));
-        [scenes, unfamiliar, contrast].into_iter().flatten().collect()
+        let absent = self.survey().ok().filter(|survey| survey.scores.is_none()).map(|survey| {
+            let (plan, codes) = (survey.plan(), survey.legend.code_table());
+            let classes = (0..=u8::MAX).zip(&plan.class_pixels).take(plan.labels());
+            Vec::from_iter(classes.filter(|(_, pixels)| **pixels == 0).map(|(class, _)| codes.code(class)))
+        });
+        let absent = absent.filter(|codes| !codes.is_empty()).map(|codes| ("never_predicted".into(), codes.into()));
+        [scenes, absent, unfamiliar, contrast].into_iter().flatten().collect()
     }
 
     /// Refuses a temperature at which the rounding of the model's `grid` would show in its beliefs.

@@ -1,6 +1,6 @@
 //! What a weights file says of the job that made it, which decides whether another may start from it.
 
-use seamline_learn::{LearnConfig, Warm};
+use seamline_learn::{Digests, LearnConfig, Warm};
 use seamline_model::report::Digest;
 use seamline_raster::BandOrder;
 use serde::Deserialize;
@@ -19,6 +19,11 @@ impl Origin {
     /// The orders of the bands that the weights were learned from, as far as those had names.
     pub fn band_orders(&self) -> [BandOrder; 2] {
         band_orders(&self.0["data"])
+    }
+
+    /// The one of its weights' digests that the file goes by.
+    pub fn name(&self, Digests { whole, numbers }: Digests) -> String {
+        if self.0["weights_digest"] == numbers.to_string() { numbers } else { whole }.to_string()
     }
 
     /// The file's weights, which have this `digest`, as a warm start. `None` if they were learned for another `problem`.

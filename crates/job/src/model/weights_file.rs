@@ -9,11 +9,15 @@ use seamline_model::InputError;
 use seamline_raster::{Legend, ScoreRecipe};
 use serde::Deserialize;
 
+use super::origin::Origin;
+
 /// All that labeling needs of it.
 #[derive(Clone)]
 pub struct WeightsFile {
     /// What training found.
     pub weights: Weights,
+    /// What the job that learned them has called them.
+    pub digest: String,
     /// The classes, if they were given by a legend.
     pub legend: Legend,
     /// The ground that the weights know. Files of 0.3.0 and earlier have none.
@@ -54,7 +58,8 @@ impl WeightsFile {
         {
             return Err(invalid("it does not fit the weights".into()));
         }
-        Ok(WeightsFile { weights, legend: legend.unwrap_or_default(), gate, scores })
+        let digest = Origin::of(text).name(weights.digests());
+        Ok(WeightsFile { weights, digest, legend: legend.unwrap_or_default(), gate, scores })
     }
 
     /// A legend that has the weights' own classes in another order puts them in that order. One that only renames
@@ -65,6 +70,9 @@ impl WeightsFile {
         let is_permutation = (0..sources.len()).all(|old| sources.contains(&Some(old)));
         if is_permutation && self.scores.is_none() {
             self.weights = self.weights.reordered(&sources);
+            if !sources.is_sorted() {
+                self.digest = self.weights.digests().whole.to_string();
+            }
         } else if sources.iter().enumerate().any(|(new, old)| old.is_some_and(|old| old != new)) {
             let names: Vec<_> = self.legend.names().collect();
             let fix = match self.scores {

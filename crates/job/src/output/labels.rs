@@ -5,12 +5,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use seamline_grid_labeling::{Total, digest_of};
+use seamline_grid_labeling::{Total, digest_of, digest_with_holes};
 use seamline_io::{CodeTable, Finished, OutputError, Staged, access};
 use seamline_model::report::Digest;
 use seamline_model::{Label, Pixels, Rect, Shape, TileId};
 use seamline_publish::Parent;
-use seamline_raster::{NO_CLASS, PublishedMap, Raster, rects, side_by_side};
+use seamline_raster::{PublishedMap, Raster, rects, side_by_side};
 
 use super::Layer;
 use super::proof::{Index, pixels_with_data};
@@ -95,21 +95,15 @@ fn census(parent: &Parent, index: &Index, threads: usize) -> Option<(Digest, u64
     let of_run = |&first: &u32| {
         let mut rects = (first..tiling.tiles()).take(TILES_IN_A_RUN as usize).map(|tile| tiling.rect(TileId(tile)));
         rects.try_fold(Default::default(), |sum, rect| {
-            let mut labels = read(rect).ok_or(())?;
+            let labels = read(rect).ok_or(())?;
             let pixels = pixels_with_data(&labels, hole);
-            fill_holes(&mut labels, hole.filter(|_| index.map.min_pixels.is_empty()));
-            Ok::<_, ()>(add(sum, (digest_of(rect, &labels), pixels.into())))
+            let is_merged = !index.map.min_pixels.is_empty();
+            let digest = if is_merged { digest_of(rect, &labels) } else { digest_with_holes(rect, &labels, hole) };
+            Ok::<_, ()>(add(sum, (digest, pixels.into())))
         })
     };
     let firsts = Vec::from_iter((0..tiling.tiles()).step_by(TILES_IN_A_RUN as usize));
     side_by_side(&firsts, threads, of_run).ok()?.into_iter().reduce(add)
-}
-
-/// Gives the pixels without data the label that the solver does.
-fn fill_holes(labels: &mut [Label], hole: Option<Label>) {
-    if hole.is_some() {
-        labels.iter_mut().for_each(|label| *label = if *label == NO_CLASS { 0 } else { *label });
-    }
 }
 
 impl LabelArray {

@@ -90,6 +90,30 @@ impl Recipe {
         }
         image.guide().map_or(Ok(()), |guide| check_units(&*guide, area, &self.guide))
     }
+
+    /// A class that `is_absent` from some weights, although an area of these features is a network's probabilities
+    /// that often favour it.
+    pub fn vanishing_class(
+        &self,
+        image: &dyn Image,
+        area: Rect,
+        is_absent: &[bool],
+    ) -> Result<Option<usize>, InputError> {
+        let labels = is_absent.len();
+        if self.bands.len() != labels || !is_absent.contains(&true) {
+            return Ok(None);
+        }
+        let mut wins = vec![0; labels];
+        for (_, pixel) in sample(image, area, false)?.into_iter().flat_map(|sampled| sampled.pixels) {
+            let adds_up = |total: &f32| (pixel.iter().sum::<f32>() / total - 1.0).abs() < 0.05;
+            if pixel.iter().any(|&value| value < 0.0) || ![1.0, 255.0].iter().any(adds_up) {
+                return Ok(None);
+            }
+            (0..labels).max_by(|&a, &b| pixel[a].total_cmp(&pixel[b])).into_iter().for_each(|best| wins[best] += 1);
+        }
+        let least = wins.iter().sum::<usize>() / 100;
+        Ok((0..labels).find(|&label| is_absent[label] && wins[label] > least))
+    }
 }
 
 fn check_units(image: &dyn Image, area: Rect, bands: &[Band]) -> Result<(), InputError> {

@@ -55,6 +55,7 @@ impl GraphLearning {
         let evidence = Evidence::new(config, &[]);
         let trainer = Trainer {
             schedule: config.schedule(),
+            form: plan.form.digest_of_form(),
             parameters: plan.parameters(config),
             // The graph's own scores are not learned, so they set the scale.
             scale: Scale::NONE,

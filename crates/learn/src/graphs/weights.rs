@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::classes::Linear;
 use crate::layout::Layout;
-use crate::training::digest;
+use crate::training::{Digests, digest_of_form};
 use crate::units::{self, Usual};
 
 const FORMAT: &str = "seamline graph weights 1";
@@ -109,8 +109,14 @@ impl GraphWeights {
     }
 
     /// What the reports of the job that learned them call them.
-    pub fn digest(&self) -> String {
-        digest(&self.vector()).to_string()
+    pub fn digests(&self) -> Digests {
+        Digests::of(self.digest_of_form(), &self.vector())
+    }
+
+    /// That of its features and terms, without what is learned.
+    pub(super) fn digest_of_form(&self) -> seamline_model::report::Digest {
+        let terms = Vec::from_iter(self.terms.iter().map(|term| Term { weight: 0.0, ..*term }));
+        digest_of_form(&(&self.standardise, terms))
     }
 
     /// Whether the two have the same features and terms, and so differ only in what is learned.

@@ -20,7 +20,7 @@ use crate::evidence::{Evidence, needs_of_both};
 use crate::features::Recipe;
 use crate::layout::Layout;
 use crate::matrix::LANES;
-use crate::training::Trainer;
+use crate::training::{Trainer, digest_of_form};
 use crate::weights::EDGE_NATS_MAX;
 use crate::{LearnConfig, Objective, annotations};
 pub use plan::Plan;
@@ -84,6 +84,7 @@ impl Learning {
         let evidence = Evidence::new(config, &plan.groups);
         let trainer = Trainer {
             schedule: config.schedule(),
+            form: digest_of_form(&plan.start.recipe),
             parameters: plan.parameters(config),
             scale: plan.scale(config),
             metric: Box::new(plan.shape.clone()),

@@ -108,6 +108,8 @@ impl Metric for Diagonal {
 pub struct Trainer {
     /// When weights arrive, and when training ends.
     pub schedule: Schedule,
+    /// The [digest](digest_of_form) of what the weights multiply.
+    pub form: Digest,
     /// One for each weight.
     pub parameters: Vec<Parameter>,
     /// What they are divided by before tiles use them.
@@ -166,9 +168,24 @@ impl Trainer {
     }
 }
 
-/// The name of some weights, bit for bit.
-pub fn digest(weights: &[f32]) -> Digest {
-    Digest::of(b"weights", &encode_weights(weights))
+/// The names of some weights.
+pub struct Digests {
+    /// Of all that makes their model, bit for bit.
+    pub whole: Digest,
+    /// Of the learned numbers alone. Files of 0.4.0 and earlier go by this.
+    pub numbers: Digest,
+}
+
+impl Digests {
+    pub(crate) fn of(form: Digest, weights: &[f32]) -> Digests {
+        let numbers = Digest::of(b"weights", &encode_weights(weights));
+        Digests { whole: numbers.merge(form), numbers }
+    }
+}
+
+/// That of the way in which features are made. The same numbers give another model with another.
+pub fn digest_of_form(form: &impl serde::Serialize) -> Digest {
+    Digest::of(b"form", &seamline_model::codec::encode(form))
 }
 
 fn encode_weights(weights: &[f32]) -> Bytes {

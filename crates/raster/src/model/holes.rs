@@ -73,11 +73,16 @@ impl Holes {
         Ok(if is_whole { Vec::new() } else { zstd::bulk::compress(&bits, 1).expect("there is memory") })
     }
 
+    /// The bits of so many pixels, if some holes were `found` among them.
+    pub fn bits(found: &[u8], pixels: usize) -> Option<Vec<u8>> {
+        let bytes = pixels.div_ceil(8);
+        zstd::bulk::decompress(found, bytes).ok().filter(|bits| bits.len() == bytes)
+    }
+
     /// Writes `blank` into every value of each hole. `None` if `found` is not what was found for so many pixels.
     pub fn blank<T: Copy>(found: &[u8], pixels: usize, values: &mut [T], blank: T) -> Option<()> {
         if !found.is_empty() {
-            let bytes = pixels.div_ceil(8);
-            let bits = zstd::bulk::decompress(found, bytes).ok().filter(|bits| bits.len() == bytes)?;
+            let bits = Holes::bits(found, pixels)?;
             let all = values.chunks_exact_mut(values.len() / pixels).enumerate();
             all.filter(|(i, _)| bits[i / 8] >> (i % 8) & 1 == 1).for_each(|(_, values)| values.fill(blank));
         }

@@ -214,8 +214,25 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [H109. Watching from a round that was yet to come showed a false pause](H109-watching-from-a-round-to-come.md)
 - [H110. `fetch` gave up after 72 s, and not after a minute](H110-a-minute-of-72-seconds.md)
 - [H113. A job that was publishing a confidence failed for good in an upgrade](H113-a-confidence-in-an-upgrade.md)
+- [A fourth class was dropped because it was called alpha](I1-a-class-that-is-called-alpha.md)
+- [A Zarr of reordered bands got the wrong class names](I2-stale-names-of-selected-bands.md)
+- [Joined files got the first one's names twice](I3-joined-files-had-the-first-ones-names.md)
+- [Of a Zarr group's rasters, the one with most dimensions was read](I4-a-groups-raster-by-its-rank.md)
 - [A file for each class was read as a mosaic](I5-a-file-for-each-class-as-a-mosaic.md)
+- [A scene's .npy lacked the rules for a network's scores](I6-arrays-without-the-rules-for-scores.md)
+- [In seven forms, a legend in another order than the bands was taken](I7-a-legend-in-another-order.md)
+- [An RGB PNG's transparent colour and a JPEG's mask were ignored](I8-holes-of-pictures.md)
+- [Two kinds of Zarr gave a map in the wrong place](I9-zarrs-in-the-wrong-place.md)
+- [A zarr.Array lost its place](I10-a-zarr-array-lost-its-place.md)
 - [Two stars in a pattern, and a # in a list, left tiles out](I11-tiles-left-out-of-patterns-and-lists.md)
+- [A polygon's number meant the next class](I13-a-number-with-two-meanings.md)
+- [A GeoPackage with its style was refused](I14-styles-as-a-layer.md)
+- [NumPy's integers in a legend raised a bare TypeError](I15-numpys-integers-in-a-legend.md)
+- [Masked integers were read by the rules for floats](I16-masked-integers-became-floats.md)
+- [One band was refused beside its own coordinates, or in memory](I17-one-band-beside-its-coordinates.md)
+- [An RGBA image lost its holes in rioxarray](I18-rgba-through-rioxarray.md)
+- [A lazy array was cast to the type that it claimed](I19-a-lazy-array-cast-to-its-claim.md)
+- [Where files of four byte classes overlapped, the earlier one won](I20-the-earlier-file-won-with-its-fourth-class.md)
 - [J1. Seams left a trace in the labels](J1-a-trace-along-the-seams.md)
 - [J2. A job whose tiles were all poison killed every node](J2-poison-in-every-tile.md)
 - [J3. A false `resumed`](J3-a-false-resumed.md)
@@ -377,6 +394,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [N69. An xarray's attributes were refused, or believed too readily](N69-attributes-that-were-believed.md)
 - [N70. `learn` refused scenes beside a folder that it could not read](N70-an-unreadable-folder-beside-the-scenes.md)
 - [N73, N74. An xarray's bands were read in another order than the one meant](N73-N74-two-orders-of-the-bands.md)
+- [Low percent and small maps of codes were read as a rare class](Q1-bytes-that-may-be-percent-or-codes.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)

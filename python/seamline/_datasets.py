@@ -9,7 +9,7 @@ from typing import Any
 
 from ._ancestry import has_a_stores_order, is_from_zarr
 from ._errors import BadInput
-from ._metadata import OF_THE_DATASET, RANGE_NAMES, by_their_numbers, grid_mapping, own_metadata
+from ._metadata import BAND_NAMES, OF_THE_DATASET, RANGE_NAMES, by_their_numbers, grid_mapping, own_metadata
 
 CODING_NAMES = {
     "_FillValue",
@@ -55,6 +55,10 @@ def stacked_variables(dataset: Any, name: str, classes: Sequence[str] = ()) -> A
     else:
         stacked = dataset[names].isel(band=0, missing_dims="ignore").drop_vars("band", errors="ignore").to_array("band")
     stacked.attrs = dict(bands[0].attrs)
+    descriptions = [str(band.attrs.get("long_name", "")) for band in bands]
+    # GDAL describes a band without a name by its number.
+    if by_their_numbers(names) and len(set(descriptions)) == len(bands) and "GDAL Band Number 1" not in descriptions:
+        stacked.attrs[BAND_NAMES] = descriptions
     stacked.encoding = bands[0].encoding | {
         OF_THE_DATASET: {key: it for key, it in dataset.attrs.items() if key != "transform"}
     }

@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from . import _native
 from ._maps import Legend, Map
-from ._models import Stage
+from ._models import Stage, as_json
 from ._polygons import Features, Place, is_polygons
 
 
@@ -38,7 +38,7 @@ def evaluate(
             features = Features(str(truth), field, layer, legend or Map(name).legend(), line_width)
             features.burn(name, truth := stage.path(".tif", "truth"), smallest_on_top, trust_input)
         if isinstance(legend, Mapping):
-            (file := stage.path(".json", "legend")).write_text(json.dumps(legend))
+            (file := stage.path(".json", "legend")).write_text(as_json(legend, "legend"))
             legend = file
         pair, threads = [name, stage.raster(truth, "truth")], threads or len(os.sched_getaffinity(0))
         return dict(json.loads(_native.evaluate([pair], os.fspath(legend) if legend else None, threads, trust_input)))

@@ -7,7 +7,7 @@ import importlib
 import json
 import math
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
@@ -22,6 +22,8 @@ T = TypeVar("T")
 
 # The attribute with the names of the bands of an array that has no coordinate for them.
 BAND_NAMES = "seamline:band_names"
+# The attribute with the type of integers that have become floats only so that NaN could mark their holes.
+UNMASKED_TYPE = "seamline:unmasked_type"
 # The key under which a stack of variables keeps its Dataset's attributes in its `encoding`.
 OF_THE_DATASET = "seamline:dataset"
 RANGE_NAMES = ("valid_range", "valid_min", "valid_max")
@@ -84,6 +86,10 @@ class Metadata:
             raise BadInput(f"the dimensions {self.dimensions} do not say which are the rows and the columns; {fix}")
         return axes
 
+    def masked_from(self, kind: np.dtype[Any] | None) -> Metadata:
+        """The same for floats that were integers of this type before they were masked, if they were."""
+        return self if kind is None else replace(self, attributes=self.attributes | {UNMASKED_TYPE: kind.name})
+
     def coding(self) -> Coding:
         return Coding(*replace(self, coordinates={})._ask(_native.array_coding, self.kind.name))
 
@@ -115,16 +121,17 @@ def metadata_of(value: Any, name: str) -> Metadata:
     """An xarray must have its axes in the order (bands, y, x) already."""
     own = own_metadata(value, name)
     if not hasattr(value, "coords"):
-        return with_a_known_crs(own)
+        return with_a_known_crs(with_its_group(own, value) if type(value).__module__.startswith("zarr.") else own)
     mapping, dimensions = grid_mapping(value), tuple(map(as_key, value.dims))
     of_pixels = [key for key in PLACES_OF_PIXELS if key in value.coords and value[key].ndim == 2]
     coordinates = {
         as_key(key): coordinate_of(value[key]) for key in (*value.dims, mapping, *of_pixels) if key in value.coords
     }
+    if value.ndim == 2 and "band" in value.coords and value["band"].ndim == 0:
+        coordinates["band"] = coordinate_of(value["band"].expand_dims("band"))
     attributes = own.attributes | {
         "grid_mapping": as_key(mapping),
         "coordinates": " ".join(of_pixels),
-        BAND_NAMES: descriptions(value),
     }
     if not coordinates.keys() >= set(dimensions[-2:]):
         # Slicing leaves it stale.
@@ -134,6 +141,37 @@ def metadata_of(value: Any, name: str) -> Metadata:
     return with_a_known_crs(
         Metadata(name, own.kind, own.shape, dimensions if is_named else (), attributes, None, shared, coordinates)
     )
+
+
+def with_its_group(own: Metadata, array: Any) -> Metadata:
+    """A Zarr array's coordinates and CRS are other arrays, beside it or in a group further up."""
+    groups = list(groups_around(array))
+    mapping = str(own.attributes.get("grid_mapping", "spatial_ref")).split(":")[0].split("/")[-1]
+    of_pixels = [it for it in str(own.attributes.get("coordinates")).split() if it in PLACES_OF_PIXELS]
+    coordinates = {}
+    for key in (*own.dimensions, mapping, *of_pixels):
+        found = next((group[key] for group in groups if key in group and hasattr(group[key], "dtype")), None)
+        if found is not None:
+            values = np.asarray(found[...]) if found.ndim else np.zeros(())
+            coordinates[key] = plain_coordinate([key] * values.ndim, values, plain(dict(found.attrs)))
+    shared = {key: plain(entry) for group in groups[::-1] for key, entry in group.attrs.items()}
+    placed = replace(own, coordinates=coordinates, group_attributes=shared)
+    if "grid_mapping" in own.attributes and not groups and None in placed.georeference():
+        raise BadInput(f"{own.name} is a Zarr array without the group that has its place; give the group's path")
+    return placed
+
+
+def groups_around(array: Any) -> Iterator[Any]:
+    """From the nearest up. A store may hold an array at a path without any group."""
+    zarr, store, path = importlib.import_module("zarr"), array.store, array.path
+    # It may have been opened by its own path.
+    root, ending, within = str(getattr(store, "root", "")).rpartition(".zarr/")
+    if ending and within:
+        store, path = root + ending, f"{within}/{path}".rstrip("/")
+    while path:
+        path = path.rpartition("/")[0]
+        with contextlib.suppress(FileNotFoundError, zarr.errors.GroupNotFoundError):
+            yield zarr.open_group(store, path=path, mode="r")
 
 
 def numbers(value: Any, name: str) -> Array:
@@ -195,14 +233,6 @@ def grid_mapping(array: Any) -> str:
     return name.split(":")[0]
 
 
-def descriptions(array: Any) -> list[str]:
-    """rioxarray lists the names of all of a file's bands, whichever of them have been selected since."""
-    names = array.attrs.get("long_name")
-    if not isinstance(names, tuple) or "band" not in array.coords or array.band.dtype.kind not in "iu":
-        return []
-    return [str(names[band - 1] or "") for band in array.band.values.flat if 1 <= band <= len(names)]
-
-
 def by_their_numbers(names: list[Any]) -> list[str] | None:
     """The names in order, if they are those that GDAL or rioxarray gives to bands that have none."""
     numbered = ([f"{prefix}{number + 1}" for number in range(len(names))] for prefix in ("Band", "band_"))
@@ -210,17 +240,20 @@ def by_their_numbers(names: list[Any]) -> list[str] | None:
 
 
 def coordinate_of(coordinate: Any) -> Coordinate:
+    return plain_coordinate(list(map(as_key, coordinate.dims)), coordinate.variable, plain(coordinate.attrs))
+
+
+def plain_coordinate(dimensions: list[str], values: Any, attributes: dict[str, Any]) -> Coordinate:
     """With numbers or words as its values."""
-    values, attributes = coordinate.variable, plain(coordinate.attrs)
     if values.ndim == 0:
         values = np.zeros(())
     elif values.dtype.kind not in "fiu":
-        entries = values.values.ravel().tolist()
+        entries = np.asarray(values).ravel().tolist()
         if values.dtype.kind in "Mm" or any(hasattr(entry, "year") for entry in entries):
             attributes["axis"] = "T"
         are_names = all(isinstance(entry, (str, bytes)) for entry in entries) and entries != by_their_numbers(entries)
         values = np.array([plain(entry) if are_names else "" for entry in entries], str).reshape(values.shape)
-    return Coordinate(list(map(as_key, coordinate.dims)), values, attributes)
+    return Coordinate(dimensions, values, attributes)
 
 
 def telling_values(values: Any) -> Any:

@@ -9,11 +9,15 @@ from typing import Any
 
 import numpy as np
 
-from ._errors import BadInput
+from . import _native
+from ._chunks import Array, Window, windows
+from ._errors import BadInput, Error
 from ._metadata import Coding, metadata_of
 
 # So many of an xarray's values are looked up in its file, to see that they have not been scaled.
 LOOKUPS = 8
+# A file's alpha band is read in squares of this side.
+PART_SIDE = 2048
 
 
 @contextlib.contextmanager
@@ -54,10 +58,51 @@ def check_has_its_mask(value: Any, name: str) -> None:
             # GDAL calls the fourth of four bytes alpha whatever it holds.
             is_true_alpha = (file.count, file.dtypes[0]) != (4, "uint8")
             has_lost_it = is_true_alpha and (len(value) == file.count or "dtype" not in value.encoding)
+            if not is_true_alpha and "dtype" not in value.encoding and has_clear_pixels(value, file):
+                fix = "give the file's path instead, or open it with masked=True"
+                raise BadInput(f"{name} has lost the holes that its file's alpha band marks; {fix}")
         else:
             has_lost_it = "per_dataset" in flags and "dtype" not in value.encoding
     if has_lost_it:
         raise BadInput(f"{name} comes from a file with a mask or an alpha band; give the file's path instead")
+
+
+def has_clear_pixels(value: Any, file: Any) -> bool:
+    """Whether the engine takes the fourth band of its file for a mask, which hides some of the part that it shows."""
+    # In a format that the engine does not read, GDAL's word counts.
+    with contextlib.suppress(Error):
+        if not _native.Reader(file.name).alpha_is_a_mask():
+            return False
+    (top, left), (bottom, right) = (0, 0), file.shape
+    if {"x", "y"} <= set(value.dims) & set(value.coords) and value.size:
+        places = np.transpose([file.index(value["x"].values[end], value["y"].values[end]) for end in (0, -1)])
+        (top, left), (bottom, right) = np.clip([places.min(1), places.max(1) + 1], 0, file.shape).astype(int)
+    parts = windows(bottom - top, right - left, PART_SIDE, PART_SIDE)
+    moved = (Window(top + it.top, left + it.left, it.height, it.width).slices for it in parts)
+    return not all(file.read(4, window=tuple((it.start, it.stop) for it in part)).all() for part in moved)
+
+
+def unmasked_type(value: Any) -> np.dtype[Any] | None:
+    """The type of the integers that a masked array has, or that xarray has made floats of to mask them."""
+    if np.ma.is_masked(value):
+        kind = np.dtype(np.uint8) if value.dtype == bool else value.dtype
+    elif hasattr(value, "dims") and value.dtype.kind == "f":
+        encoding = value.encoding
+        if (encoding.get("scale_factor", 1), encoding.get("add_offset", 0)) != (1, 0) or "scales" in encoding:
+            return None
+        kind = np.dtype(encoding.get("rasterio_dtype", encoding.get("dtype")))
+    else:
+        return None
+    return kind if kind.kind in "iu" else None
+
+
+def if_it_holds(kind: np.dtype[Any] | None, values: Array) -> np.dtype[Any] | None:
+    """That type, unless arithmetic has left other values than its own and NaN."""
+    if kind is None:
+        return None
+    limits = np.iinfo(kind)
+    is_held = ((np.clip(np.trunc(band), limits.min, limits.max) == band) | np.isnan(band) for band in values)
+    return kind if all(map(np.all, is_held)) else None
 
 
 def overmasked_value(value: Any) -> float | None:

@@ -64,11 +64,6 @@ SOUND = {
     ),
     "votes": (np.uint16(9 * HARD + 3 * NOISE), "probabilities"),
     "an undecided network": (np.uint8(49 + 9 * HARD), "probabilities"),
-    "a rare class": (np.uint8(100 * NOISE[:1] * NOISE[1:2] * NOISE[2:3]), "probabilities"),
-    "a class that is never sure": (np.uint8(3 + 57 * HARD[1:2]), "probabilities"),
-    "a faint class in terraces": (np.uint8(5.9 * RAMP), "probabilities"),
-    "a faint class in noise": (np.uint8(5 * NOISE[:1]), "probabilities"),
-    "a rare class that was enlarged": (np.uint8(80 * PARCELS**4), "probabilities"),
     "a class that is nowhere": (np.uint8([DESERT]), "probabilities"),
     "a mask of 0 and 255": (np.uint8(255 * HARD[1:2]), "probabilities"),
     "a hard map as logits": (np.float32(HARD), "logits"),
@@ -182,7 +177,7 @@ def test_a_finished_map_or_a_band_of_few_bits_is_no_probability_out_of_255(tmp_p
 
 @pytest.mark.parametrize("form", ["tif", "vrt", "zarr"])
 def test_percent_that_states_its_unit_is_refused_however_low_it_stays(tmp_path, form):
-    values = SOUND["a class that is never sure"][0]
+    values = FAINT["a class that is never sure"]
     model = write(tmp_path / "a.tif", values)
     with rasterio.open(model, "r+") as file:
         file.units = ["%"]
@@ -204,7 +199,26 @@ def test_a_collar_of_zeros_matters_only_to_a_window_that_reaches_it(tmp_path):
     assert (label(tmp_path, model, "--window", "12,20,16x16").labels == TRUTH[12:28, 20:36]).all()
 
 
-def test_inputs_with_the_bytes_of_a_mistake_can_be_sound(tmp_path):
+FAINT = {
+    "a rare class": np.uint8(100 * NOISE[:1] * NOISE[1:2] * NOISE[2:3]),
+    "a class that is never sure": np.uint8(3 + 57 * HARD[1:2]),
+    "a faint class in terraces": np.uint8(5.9 * RAMP),
+    "a faint class in noise": np.uint8(5 * NOISE[:1]),
+    "a rare class that was enlarged": np.uint8(80 * PARCELS**4),
+}
+
+
+@pytest.mark.parametrize("form", ["tif", "list", "zarr 3"])
+@pytest.mark.parametrize("values", FAINT.values(), ids=FAINT)
+def test_bytes_that_could_be_percent_are_labeled_once_their_scale_is_known(tmp_path, form, values):
+    model, how = in_format(form, tmp_path, values), dict(scores="probabilities")
+    why = refusal(tmp_path, model, **how)
+    assert "state its scale" in why and label(tmp_path, model, "--trust-input", **how).shows(values[0] > 127)
+    if form == "tif":
+        assert label(tmp_path, follow(why, tmp_path / "scaled.tif"), **how).shows(values[0] > 127)
+
+
+def test_bytes_that_have_two_meanings_are_refused(tmp_path):
     """Each pair has the same bytes and different right maps, so no reader can tell them apart."""
     chance, classes = 0.05 + 0.55 * HARD[1:2], 2 + HARD[1:2]
     percent, faint = np.uint8(np.round(100 * chance)), np.uint8(np.round(255 * (chance * 100 / 255)))
@@ -212,7 +226,9 @@ def test_inputs_with_the_bytes_of_a_mistake_can_be_sound(tmp_path):
     for mistake, sound in (percent, faint), (codes, fainter):
         files = write(tmp_path / "mistake.tif", mistake), write(tmp_path / "sound.tif", sound)
         assert files[0].read_bytes() == files[1].read_bytes()
-        assert not label(tmp_path, files[1], scores="probabilities").labels.any()
+        assert "state its scale" in refusal(tmp_path, files[0], scores="probabilities")
+        assert not label(tmp_path, write(files[1], sound, scales=[1 / 255]), scores="probabilities").labels.any()
+    assert label(tmp_path, write(files[0], percent, scales=[0.01]), scores="probabilities").shows(HARD[1])
 
 
 def sites_with_an_alpha(folder):

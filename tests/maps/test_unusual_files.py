@@ -76,7 +76,9 @@ def four_classes_in_bytes_of_which_the_last_is_a_sea_that_was_burnt_in():
 
 @sound((0,), (3,), (40,), (90,), (120,))
 def a_rare_class_whose_bytes_reach_only(highest):
-    return of_probabilities(np.uint8(np.round(highest * NOISE**300)), DESERT)
+    return of_probabilities(
+        np.uint8(np.round(highest * NOISE**300)), DESERT, scales=[1 / 255] if 0 < highest <= 100 else ()
+    )
 
 
 @sound()

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use crate::class_names::{plain, spellings};
+
 /// Where each name of a band has been seen. Names that merely differ say nothing, since many come from a file or a date.
 #[derive(Default)]
 pub struct BandOrder {
@@ -19,9 +21,15 @@ impl BandOrder {
         }
         let raster = Arc::<str>::from(raster);
         let mut uses = HashMap::new();
-        for (band, name) in names.iter().enumerate() {
-            let repeats = *uses.entry(name).and_modify(|count| *count += 1).or_insert(0);
-            let (place, other) = self.places.entry((name.clone(), repeats)).or_insert_with(|| (band, raster.clone()));
+        let spelt = spellings(names).into_iter().enumerate();
+        for (band, spelling) in spelt.flat_map(|(band, all)| all.into_iter().map(move |it| (band, it))) {
+            let name = &names[band];
+            // Two rasters may number their bands in different ways.
+            if spelling.parse::<u64>().is_ok() && spelling != plain(name) {
+                continue;
+            }
+            let repeats = *uses.entry(spelling.clone()).and_modify(|count| *count += 1).or_insert(0);
+            let (place, other) = self.places.entry((spelling, repeats)).or_insert_with(|| (band, raster.clone()));
             if *place != band {
                 let fix = "put the bands in one order, as with gdal_translate -b, or rename them if they are in it";
                 return Err(format!("its bands are {names:?}, but {name:?} is band {} of {other}; {fix}", *place + 1));

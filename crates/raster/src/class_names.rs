@@ -6,6 +6,9 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+/// What stands between the words of a band's name.
+const SEPARATORS: [char; 11] = [' ', '_', '-', ':', '.', '/', '=', '(', ')', '[', ']'];
+
 /// Codes with the names of their classes, as far as those are known.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClassNames(BTreeSet<(u16, String)>);
@@ -17,7 +20,25 @@ pub(crate) fn folded(name: &str) -> String {
 
 /// The same for all ways to type a name. In one of a letter or two, such as a soil's or a climate's, the case may count.
 pub(crate) fn plain(name: &str) -> String {
-    if name.len() > 2 { folded(name).replace([' ', '_', '-'], "") } else { name.into() }
+    if name.len() > 2 { folded(name).replace(SEPARATORS, "") } else { name.into() }
+}
+
+/// What each of a raster's bands may be called elsewhere: its [`plain`] name, and that without the words which begin or
+/// end all of them, such as the `prob` in `prob_water` and `prob_trees`.
+pub(crate) fn spellings(bands: &[String]) -> Vec<BTreeSet<String>> {
+    let words: Vec<Vec<&str>> =
+        bands.iter().map(|band| band.split(SEPARATORS).filter(|it| !it.is_empty()).collect()).collect();
+    let named = || words.iter().filter(|words| !words.is_empty());
+    let shared = |count: fn(&[&str], &[&str]) -> usize| {
+        named().zip(named().skip(1)).map(|(a, b)| count(a, b)).min().unwrap_or(0)
+    };
+    let before = shared(|a, b| a.iter().zip(b).take_while(|(a, b)| a == b).count());
+    let after = shared(|a, b| a.iter().rev().zip(b.iter().rev()).take_while(|(a, b)| a == b).count());
+    let of_band = |(band, words): (&String, &Vec<&str>)| {
+        let stem = words.get(before..words.len().saturating_sub(after)).unwrap_or_default().concat();
+        [plain(band), plain(&stem)].into_iter().filter(|it| !it.is_empty()).collect()
+    };
+    bands.iter().zip(&words).map(of_band).collect()
 }
 
 impl FromIterator<(u16, String)> for ClassNames {

@@ -1,11 +1,14 @@
 //! What the classes are called, how they are coded and drawn, which are akin, and the rules that a map of them should keep.
 
+use std::collections::BTreeSet;
+
 use seamline_io::{CodeTable, Codes};
 use seamline_model::{InputError, Label, UNLABELED};
 use seamline_store::Place;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::class_names::{ClassNames, folded, plain};
+use crate::Header;
+use crate::class_names::{ClassNames, folded, plain, spellings};
 
 const NAME_BYTES_MAX: usize = 200;
 const DEPTH_MAX: usize = 8;
@@ -154,14 +157,17 @@ impl Legend {
 
     /// Says how it would give one of a raster's named bands the name or the code of another class. A single band is
     /// the second class.
-    pub fn check_order(&self, bands: &[String]) -> Result<(), String> {
+    pub fn check_order(&self, raster: &Header) -> Result<(), String> {
+        self.check_order_of(&raster.names)?;
+        let mut others = raster.doubts.other_names.iter().filter(|names| names.len() == raster.bands);
+        let misfit = others.try_for_each(|names| self.check_order_of(names));
+        misfit.map_err(|why| format!("{why}, or if the bands are not in that order any more, name them anew"))
+    }
+
+    fn check_order_of(&self, bands: &[String]) -> Result<(), String> {
         let (names, Codes(codes)) = (self.names().map(plain).collect::<Vec<_>>(), self.codes());
         let own = names.iter().skip(usize::from(bands.len() == 1));
-        // Such as the `prob_` in `prob_water` and `prob_trees`.
-        let prefix = bands.first().and_then(|band| band.split_inclusive([' ', '_', '-', ':']).next());
-        let prefix = prefix.filter(|prefix| bands.iter().all(|band| band.starts_with(prefix))).map_or(0, str::len);
-        let is_misplaced = |(band, own): (&String, &String)| {
-            let spellings = [plain(band), plain(&band[prefix..])];
+        let is_misplaced = |(spellings, own): (BTreeSet<String>, &String)| {
             !spellings.contains(own) && spellings.iter().any(|it| names.contains(it))
         };
         let is_shuffled = match bands.iter().map(|band| band.parse().ok()).collect::<Option<Vec<u16>>>() {
@@ -174,7 +180,7 @@ impl Legend {
             Some(numbers) if numbers.len() > 1 && numbers.iter().all(|it| codes.contains(it)) => {
                 !codes.starts_with(&numbers)
             }
-            _ => bands.iter().zip(own).any(is_misplaced),
+            _ => spellings(bands).into_iter().zip(own).any(is_misplaced),
         };
         if !is_shuffled {
             return Ok(());

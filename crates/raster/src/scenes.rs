@@ -280,15 +280,17 @@ impl FeatureFiles {
             array.check_has_bands()?;
         }
         guide.iter().try_for_each(|guide| features.check_same_grid(guide))?;
+        let rasters = guide.iter().chain([&features]).filter_map(ImageFile::raster);
+        rasters.filter(|_| !reading.is_trusted).try_for_each(Raster::check_alpha)?;
         let guide = guide.map(ImageFile::into_image).transpose()?;
         let Some(ScoreRecipe { kind, is_filtered }) = reading.scores else {
             return Ok(FeatureFiles { features: features.into_image()?, guide, scores: None, filter: None });
         };
-        let features = match features {
-            ImageFile::Raster(raster) => ImageFile::Raster(kind.take(*raster, None, reading.is_trusted)?.into()),
-            array if kind == ScoreKind::Probabilities || reading.is_trusted => array,
-            array => network::check_are_no_probabilities(&*array.open()?).map(|()| array)?,
+        let scores = match features {
+            ImageFile::Raster(raster) => *raster,
+            ImageFile::Array(array) => Raster::of_array(&array)?,
         };
+        let features = ImageFile::Raster(kind.take(scores, None, reading.is_trusted)?.into());
         let filter = match &guide {
             Some(guide) if is_filtered && features.open()?.bands() <= network::FEW_LABELS => {
                 Filter::describe(&*guide.open()?)?

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::full_path;
 use crate::npy::Array;
-use crate::{Blob, Directory, Files, Fingerprint, changed};
+use crate::{Blob, Directory, Element, Files, Fingerprint, changed};
 
 /// An array `[height][width][bands]`, or `[height][width]` for one band, that has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,11 +55,17 @@ impl ArrayFile {
 
     /// Opens it, if it is still what was described.
     pub fn open(&self) -> Result<Arc<dyn Image>, InputError> {
+        Ok(self.open_with_type()?.0)
+    }
+
+    /// The same, with the type that its numbers are stored as.
+    pub fn open_with_type(&self) -> Result<(Arc<dyn Image>, Element), InputError> {
         let image = ArrayImage::new(Array::open(self.file.reopen(&self.folder, &Directory::new(&self.folder))?)?)?;
         if image.0.shape()[..2] != self.size {
             return Err(changed(image.name()));
         }
-        Ok(Arc::new(image))
+        let element = image.0.element();
+        Ok((Arc::new(image), element))
     }
 }
 

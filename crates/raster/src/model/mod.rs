@@ -46,7 +46,6 @@ pub use pins::Pins;
 use quantise::Quantiser;
 pub use rules::{Gauge, Previous, Rules};
 use scale::Scale;
-pub(crate) use scale::sample_of;
 use scores::Scores;
 use sheets::{Converter, Form};
 pub use window::{Bounds, windowed};

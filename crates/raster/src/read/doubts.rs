@@ -26,6 +26,12 @@ pub struct Doubts {
     pub(crate) other_names: Vec<Vec<String>>,
     /// Whether it says that its unit is the percent.
     pub(crate) is_in_percent: bool,
+    /// Whether it, or one of its files, calls a band alpha and so has made a mask of it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) masks_by_a_band: bool,
+    /// Whether it is a mosaic in which a file gives way to those beneath where a band that may be its alpha is 0.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_yielding_files: bool,
     /// Why it has no transform, although it lies somewhere. It is then given no CRS either.
     pub(crate) unplaced: Option<Unplaced>,
     /// The least and the greatest value that it calls valid, after any scale. Arithmetic leaves those stale.
@@ -40,6 +46,8 @@ pub(crate) enum Unplaced {
     UnevenCoordinates,
     /// It states a transform, but for an array of another shape.
     StaleTransform,
+    /// Its coordinates are not in the unit of its CRS.
+    OtherUnits,
 }
 
 pub(super) fn is_percent(unit: &str) -> bool {
@@ -52,6 +60,11 @@ pub(super) fn names_its_values(band: roxmltree::Node) -> bool {
 }
 
 impl Doubts {
+    /// Those that count for a mosaic's version. The others follow from its files, whose versions count anyway.
+    pub(crate) fn of_its_own(self) -> Doubts {
+        Doubts { other_names: Vec::new(), masks_by_a_band: false, has_yielding_files: false, ..self }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         *self == Doubts::default()
     }

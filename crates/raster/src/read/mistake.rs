@@ -3,8 +3,9 @@
 use seamline_model::InputError;
 use seamline_store::Place;
 
-use crate::read::doubts::{UNSET_ALPHA, Unplaced};
+use crate::read::doubts::Unplaced;
 use crate::read::lent::is_lent;
+use crate::read::npy::is_npy;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Mistake {
@@ -18,8 +19,10 @@ pub(super) enum Mistake {
     CodesAsProbability,
     /// One band of flat patches that never reaches a half.
     LabelsAsProbability,
+    /// One band of bytes that could be any of those, or a rare class.
+    NoScale,
     AlphaAsClass,
-    ClassAsAlpha,
+    BandAsAlpha,
     /// Some pixels have this value in every band.
     UndeclaredNodata(f32),
     /// Its corners hold the logit 0 in every band.
@@ -37,7 +40,7 @@ pub(super) enum Mistake {
 impl Mistake {
     /// The error for the raster at `place`, which has so many bands.
     pub fn refusal(self, place: &Place, bands: usize) -> InputError {
-        let with = |command: &str| match is_lent(place) {
+        let with = |command: &str| match is_lent(place) || is_npy(place) {
             true => String::new(),
             false => format!(" with: {command} {} OUT.tif", place.for_gdal()),
         };
@@ -70,9 +73,13 @@ impl Mistake {
                 "it looks like a map of classes, and as a probability out of 255 it never reaches a half".into(),
                 "give a network's scores, or a band of 0 and 1 for each class with --scores logits".into(),
             ),
-            Mistake::ClassAsAlpha => (
-                "its fourth band is called alpha and would be a mask, but looks like the probability of a class".into(),
-                format!("make a plain band of it{}", translate(UNSET_ALPHA)),
+            Mistake::BandAsAlpha => (
+                "its last band is called alpha and would be a mask, but looks like a class or a feature".into(),
+                format!("make a plain band of it{}", translate(&format!("-colorinterp gray{}", ",undefined".repeat(bands)))),
+            ),
+            Mistake::NoScale => (
+                "its one band of bytes stays below 101, so it may be out of 100 or out of 255, or hold codes".into(),
+                format!("state its scale, 0.01 or else 1/255{}", translate("-a_scale 0.003921568")),
             ),
             Mistake::AlphaAsClass => {
                 let classes: String = (1..bands).map(|band| format!("-b {band} ")).collect();
@@ -115,6 +122,10 @@ impl Mistake {
             Mistake::Unplaced { why: Unplaced::UnevenCoordinates, .. } => (
                 "its coordinates are unevenly spaced, so a map of it would have no place".into(),
                 "sort them, and reindex it to even steps with NaN in the gaps".into(),
+            ),
+            Mistake::Unplaced { why: Unplaced::OtherUnits, .. } => (
+                "its coordinates are not in the unit of its CRS, so a map of it would have no place".into(),
+                "convert them to that unit, and mend their attribute units".into(),
             ),
             Mistake::Unplaced { why: Unplaced::StaleTransform, .. } => (
                 "its transform is that of the array which it was cut from, so a map of it would have no place".into(),

@@ -33,22 +33,37 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
     let _reservation = seamline_io::memory::reserve(2 * object.size().min(HEAD_BYTES), place)?;
     let head = object.read(0..object.size().min(HEAD_BYTES))?;
     let layout = layout(&head).map_err(|why| damaged(place, &*why))?.check(place)?;
+    let nodata = transparent(&head).transpose().map_err(|why| damaged(place, &*why))?;
+    if png(&head).is_none() && has_a_mask_appended(&object)? {
+        return Err(place.invalid(format!("GDAL has appended a mask to it; {}", place.how_to_convert())));
+    }
     // An RGBA picture of 16 bits keeps its four bands, since weights may have been learned with them.
     let has_alpha = layout.bands == 2 || (layout.bands == 4 && layout.element == Element::U8 && png(&head).is_some());
-    let metadata =
-        Metadata { nodata: transparent(&head), has_alpha, ..Metadata::new(layout.bands) }.with_sidecars(place)?;
+    let metadata = Metadata { nodata, has_alpha, ..Metadata::new(layout.bands) }.with_sidecars(place)?;
     file::open(&object, Picture { object: object.clone(), layout }, metadata, None, known, block_store)
 }
 
-/// What GDAL takes for the nodata value of a PNG with one band: its only transparent grey, or entry of its palette.
-fn transparent(head: &[u8]) -> Option<f64> {
+/// GDAL puts a JPEG's mask after the end of the image, and then the length of the image.
+fn has_a_mask_appended(jpeg: &Object) -> Result<bool, InputError> {
+    const END_OF_IMAGE_AND_ZLIB: [u8; 3] = [0xff, 0xd9, 0x78];
+    let Some(last) = jpeg.size().checked_sub(4) else { return Ok(false) };
+    let length = jpeg.read(last..last + 4)?.iter().rfold(0, |length, &byte| 256 * length + u64::from(byte));
+    Ok((2..last).contains(&length) && *jpeg.read(length - 2..length + 1)? == END_OF_IMAGE_AND_ZLIB)
+}
+
+/// What GDAL takes for the nodata value of a PNG: its only transparent grey, or entry of its palette.
+fn transparent(head: &[u8]) -> Option<Outcome<f64>> {
     let png = png(head)?.ok()?;
     let marks = png.info().trns.as_deref()?;
+    let number = |bytes: &[u8]| bytes.iter().fold(0.0, |value, &byte| 256.0 * value + f64::from(byte));
+    let red = &marks[..marks.len() / 3];
     match png.info().color_type {
-        png::ColorType::Grayscale => Some(marks.iter().fold(0.0, |value, &byte| 256.0 * value + f64::from(byte))),
+        png::ColorType::Grayscale => Some(Ok(number(marks))),
+        png::ColorType::Rgb if marks == red.repeat(3) => Some(Ok(number(red))),
+        png::ColorType::Rgb => Some(Err("its transparent colour is no grey".into())),
         png::ColorType::Indexed => {
             let mut clear = (0..marks.len()).filter(|&entry| marks[entry] == 0);
-            clear.next().filter(|_| clear.next().is_none()).map(|entry| entry as f64)
+            clear.next().filter(|_| clear.next().is_none()).map(|entry| Ok(entry as f64))
         }
         _ => None,
     }
@@ -76,6 +91,9 @@ fn layout(head: &[u8]) -> Outcome<Layout> {
             let mut jpeg = jpeg_decoder::Decoder::new(head);
             jpeg.read_info()?;
             let info = jpeg.info().filter(|info| info.pixel_format != PixelFormat::L16).ok_or("it is not of bytes")?;
+            if info.pixel_format == PixelFormat::CMYK32 {
+                return Err("its colours are CMYK".into());
+            }
             (info.height.into(), info.width.into(), info.pixel_format.pixel_bytes(), 8)
         }
     };

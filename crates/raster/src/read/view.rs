@@ -17,6 +17,9 @@ pub(crate) struct View {
     pub alpha: Option<AlphaBand>,
     pub blank: Option<Blank>,
     pub frame: Option<Frame>,
+    /// Whether a mosaic's files cover those beneath even where a band that they call alpha is 0, since that is no mask.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_opaque: bool,
 }
 
 /// What the fourth of four bytes is, which GDAL calls alpha whatever it holds.
@@ -68,8 +71,13 @@ struct Framed {
 impl Raster {
     /// The same raster with more of a view.
     pub(crate) fn viewed(self, more: View) -> Raster {
-        let View { alpha, blank, frame } = self.view;
-        let view = View { alpha: more.alpha.or(alpha), blank: more.blank.or(blank), frame: more.frame.or(frame) };
+        let View { alpha, blank, frame, is_opaque } = self.view;
+        let view = View {
+            alpha: more.alpha.or(alpha),
+            blank: more.blank.or(blank),
+            frame: more.frame.or(frame),
+            is_opaque: more.is_opaque || is_opaque,
+        };
         Raster { header: more.header(self.header), view, ..self }
     }
 }
@@ -83,6 +91,7 @@ impl View {
         if self.alpha == Some(AlphaBand::Mask) && header.bands > 1 {
             header.bands -= 1;
             header.names.truncate(header.bands);
+            header.doubts.other_names.iter_mut().for_each(|names| names.truncate(header.bands));
         }
         if let Some(frame) = self.frame {
             [header.height, header.width] = frame.size;
@@ -100,6 +109,9 @@ impl View {
             Some(Blank::MinusInfinity) => Nodata::InAll(f32::NEG_INFINITY),
             _ => Nodata::Unset,
         };
+        if self.is_opaque {
+            source.values.make_opaque();
+        }
         if self.alpha.is_some() || ![Nodata::Unset, source.values.nodata()].contains(&blank) {
             let (place, values) = (place.clone(), source.values);
             source.values = Box::new(Viewed { place, values, bands: own.bands, alpha: self.alpha, blank });
@@ -173,6 +185,10 @@ impl Values for Viewed {
 
     fn stamps(&self, of_blocks: bool) -> Result<Option<Vec<Stamped>>, InputError> {
         self.values.stamps(of_blocks)
+    }
+
+    fn read_with_alpha(&self, rect: Rect, pixels: &mut Pixels) -> Result<bool, InputError> {
+        Ok(self.alpha.is_none() && self.values.read_with_alpha(rect, pixels)?)
     }
 
     fn has_doubtful_alpha(&self) -> bool {

@@ -9,7 +9,6 @@ use seamline_model::{Image, InputError, Pixels, Rect};
 use serde::{Deserialize, Serialize};
 
 use crate::ScoreKind;
-use crate::model::sample_of;
 pub use filter::Filter;
 
 /// The classes that a network all but rules out share this much. With five classes that is what a byte of 0 stands for,
@@ -27,28 +26,6 @@ pub struct ScoreRecipe {
     pub kind: ScoreKind,
     /// Whether they go through the edge-aware filter, if there is a guide.
     pub is_filtered: bool,
-}
-
-/// Refuses an array of logits in which each pixel's add up to 1, or to 255. A raster has checks of its own.
-pub(crate) fn check_are_no_probabilities(logits: &dyn Image) -> Result<(), InputError> {
-    let (bands, mut pixels, mut found) = (logits.bands(), Pixels::default(), false);
-    for window in sample_of(logits.extent()) {
-        logits.read(window, &mut pixels)?;
-        for values in pixels.values.chunks_exact(bands).filter(|values| values.iter().any(|&value| value != 0.0)) {
-            let sum: f32 = values.iter().sum();
-            found = values.iter().all(|&value| value >= 0.0)
-                && ((sum - 1.0).abs() < 0.02 || (sum - 255.0).abs() <= 3.0 + bands as f32 / 4.0);
-            if !found {
-                return Ok(());
-            }
-        }
-    }
-    let fix = "give --scores probabilities, or if they are logits after all, --trust-input";
-    if found {
-        Err(InputError::Invalid(format!("the logits in {} look like probabilities; {fix}", logits.name())))
-    } else {
-        Ok(())
-    }
 }
 
 /// The probabilities of each class, or their logarithms.

@@ -59,6 +59,24 @@ impl ArrayMetadata {
         })
     }
 
+    /// That of its bands, even if there is only one.
+    pub(in crate::read) fn band_dimension(&self, axes: Axes) -> Option<usize> {
+        axes.band.or(self.named(&NAMES_OF_BAND))
+    }
+
+    /// Whether only their order says which dimension is y and which is x.
+    pub(super) fn has_unnamed_axes(&self) -> bool {
+        self.named(&NAMES_OF_Y).or(self.named(&NAMES_OF_X)).is_none()
+    }
+
+    /// Whether two dimensions have names such as `xc` and `yc`, or `rlon` and `rlat`.
+    fn are_x_and_y(&self, axes: [usize; 2]) -> bool {
+        let [x, y] = axes.map(|axis| self.dimension(axis).to_ascii_lowercase());
+        [["x", "y"], ["lon", "lat"], ["col", "row"], ["west_east", "south_north"]].iter().any(|[of_x, of_y]| {
+            x.match_indices(of_x).any(|(at, _)| y == [&x[..at], of_y, &x[at + of_x.len()..]].concat())
+        })
+    }
+
     fn named(&self, known: &[&str]) -> Option<usize> {
         (0..self.shape.len()).find(|&axis| known.contains(&&*self.dimension(axis).to_ascii_lowercase()))
     }
@@ -75,7 +93,8 @@ impl ArrayMetadata {
             (None, Some(x)) => (before(x).chain(after(x)).min_by_key(|&axis| shape[axis] == 1)?, x),
             (None, None) => {
                 let x = before(shape.len()).next()?;
-                (before(x).next()?, x)
+                let y = before(x).next()?;
+                if self.are_x_and_y([y, x]) { (x, y) } else { (y, x) }
             }
         };
         let mut others = (0..shape.len()).filter(|&axis| axis != y && axis != x && shape[axis] != 1);

@@ -39,7 +39,7 @@ fn is_unsigned(attributes: &Value) -> Option<bool> {
 }
 
 /// An attribute's values, be it one or a list.
-fn entries(attribute: &Value) -> &[Value] {
+pub(super) fn entries(attribute: &Value) -> &[Value] {
     match attribute {
         Value::Null => &[],
         Value::Array(all) => all,

@@ -4,6 +4,7 @@
 mod axes;
 mod coding;
 mod crs;
+mod names;
 mod transform;
 
 use std::collections::BTreeMap;
@@ -75,6 +76,8 @@ pub struct Meaning {
     pub axes: Axes,
     /// The type that the values mean, which has the size of the one that they are stored as.
     pub element: Element,
+    /// That of the integers which have become these floats only so that NaN could mark their holes.
+    pub unmasked: Option<Element>,
     /// How the numbers stand for values.
     pub coding: Coding,
     /// Where it lies.
@@ -91,11 +94,12 @@ impl ArrayMetadata {
         let axes = self.axes()?;
         let (element, coding) = self.coding(stored)?;
         let crs = crs::of(self)?;
-        let (georef, unplaced) = match transform::of(self, axes)? {
+        let (georef, unplaced) = match transform::of(self, axes, crs.as_deref())? {
             Ok(transform) => (Georef { transform, crs, keys: None }.finite(), None),
             // Without a CRS, coordinates need not be those of a place at all.
             Err(why) => (Georef::default(), (crs.is_some() || why == Unplaced::ControlPoints).then_some(why)),
         };
+        let (names, other_names) = names::of(self, axes);
         let doubts = Doubts {
             series: axes.band.filter(|&band| self.is_series(band)).map(|band| self.dimension(band).to_owned()),
             may_have_classes_last: self.may_have_classes_last(axes),
@@ -103,10 +107,13 @@ impl ArrayMetadata {
             valid_range: coding.scaled_range(),
             may_hold_codes: !self.attributes["flag_meanings"].is_null(),
             classes: ClassNames::in_attributes(&self.attributes),
-            other_names: Vec::new(),
+            other_names,
             is_in_percent: self.attributes["units"].as_str().is_some_and(is_percent),
+            ..Doubts::default()
         };
-        Ok(Meaning { axes, element, coding, georef, names: self.band_names(axes), doubts })
+        let unmasked = self.attributes["seamline:unmasked_type"].as_str().and_then(Element::named);
+        let unmasked = unmasked.filter(|_| element.is_float());
+        Ok(Meaning { axes, element, unmasked, coding, georef, names, doubts })
     }
 
     /// The part of that which its own attributes settle: the type that the values mean, and how they are coded.
@@ -136,17 +143,6 @@ impl ArrayMetadata {
         let mapping = self.coordinates.get(self.grid_mapping()).map(|it| &it.attributes);
         mapping.into_iter().chain([&self.attributes]).chain(self.group_attributes.iter().take(groups))
     }
-
-    fn band_names(&self, axes: Axes) -> Vec<String> {
-        match axes.band.and_then(|band| self.coordinate_of(band)) {
-            Some(Coordinate { values: CoordinateValues::Texts(names), .. }) => names.clone(),
-            // A plain Zarr array has no place for coordinates, and rioxarray keeps a file's names as the `long_name`.
-            _ => {
-                let stated = |key: &str| Vec::deserialize(&self.attributes[key]).ok();
-                ["seamline:band_names", "long_name"].into_iter().find_map(stated).unwrap_or_default()
-            }
-        }
-    }
 }
 
 impl Meaning {
@@ -154,9 +150,10 @@ impl Meaning {
     pub fn header(&self, shape: &[u64]) -> Header {
         let Axes { y, x, band } = self.axes;
         let extent = Rect { top: 0, left: 0, height: shape[y] as usize, width: shape[x] as usize };
-        let plain = Header::new(extent, band.map_or(1, |band| shape[band] as usize), self.element);
+        let plain =
+            Header::new(extent, band.map_or(1, |band| shape[band] as usize), self.unmasked.unwrap_or(self.element));
         Header {
-            has_holes: plain.has_holes || self.coding.marks_holes(),
+            has_holes: self.element.is_float() || self.coding.marks_holes(),
             georef: self.georef.clone(),
             names: self.names.clone(),
             doubts: self.doubts.clone(),

@@ -31,13 +31,25 @@ struct Line {
     error: f64,
 }
 
-pub(super) fn of(array: &ArrayMetadata, axes: Axes) -> Result<Placing, String> {
+pub(super) fn of(array: &ArrayMetadata, axes: Axes, crs: Option<&str>) -> Result<Placing, String> {
     // A group further up may hold the same place at several resolutions.
     let holders = || array.placing_attributes(1);
     let mut stated = holders().find_map(Stated::in_attributes);
     let mut lines = [line_of(array, axes.x, "Y")?, line_of(array, axes.y, "X")?];
     if stated.is_some() && lines.iter().flatten().all(Line::only_counts) {
         lines = [None, None];
+    }
+    if array.has_unnamed_axes() && stated.is_some_and(|stated| stated.is_turned_against(&lines)) {
+        return Err("by its transform, its columns come before its rows; name its dimensions y and x".into());
+    }
+    let coordinates = [axes.x, axes.y].into_iter().filter_map(|axis| array.coordinate_of(axis));
+    let mut units = coordinates.filter_map(|it| it.attributes["units"].as_str());
+    if crs.is_some_and(|crs| units.any(|unit| is_foreign_to(unit, crs)))
+        && stated.is_none_or(|it| {
+            fitted(Some(it.transform), &lines).ok().flatten().is_none_or(|own| own[1] != it.transform[1])
+        })
+    {
+        return Ok(Err(Unplaced::OtherUnits));
     }
     if holders().any(|it| it["spatial:registration"] == "node") {
         if lines.iter().any(Option::is_none) {
@@ -90,6 +102,13 @@ fn are_cut_from_counts(lines: &[Option<Line>; 2], [x, across, _, y, _, down]: [f
         })
 }
 
+/// Whether CF allows this unit for coordinates, although a CRS counts in another unless it says so.
+fn is_foreign_to(unit: &str, crs: &str) -> bool {
+    let (unit, crs) = (unit.trim().to_ascii_lowercase(), crs.to_ascii_lowercase());
+    let is_km = unit == "km" || unit.starts_with("kilomet");
+    (is_km && !crs.contains("kilomet") && !crs.contains("units=km")) || ["rad", "radian", "radians"].contains(&&*unit)
+}
+
 fn is_identity(transform: [f64; 6]) -> bool {
     transform == [0.0, 1.0, 0.0, 0.0, 0.0, 1.0]
 }
@@ -133,6 +152,16 @@ impl Stated {
             _ => return None,
         };
         Some(Stated { transform, is_of_rioxarray: false })
+    }
+
+    /// Whether the columns lie nearer to its y and the rows to its x than the other way round, and run that way too.
+    fn is_turned_against(&self, lines: &[Option<Line>; 2]) -> bool {
+        let ([Some(columns), Some(rows)], [x, across, _, y, _, down]) = (lines, self.transform) else { return false };
+        let apart = |of_x: &Line, of_y: &Line| (of_x.values[0] - x).abs() + (of_y.values[0] - y).abs();
+        let runs = |line: &Line, step: f64| line.step().is_some_and(|own| own * step > 0.0);
+        let run = |of_x: &Line, of_y: &Line| runs(of_x, across) && runs(of_y, down);
+        let is_nearer = apart(rows, columns) < apart(columns, rows);
+        is_nearer && (run(rows, columns) || !run(columns, rows))
     }
 
     /// Whether these coordinates are those of its pixels' first corners, as stackstac gives them. The centres of coarser

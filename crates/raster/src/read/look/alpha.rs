@@ -4,7 +4,8 @@ use seamline_model::{InputError, Pixels};
 
 use super::scores::{extremes, total_of};
 use super::{Mistake, Tally, Verdict};
-use crate::read::{Raster, TILE_SIDE};
+use crate::read::{Raster, STRIPE_BYTES, TILE_SIDE};
+use crate::rects;
 
 /// What GDAL stores in an alpha band where there is data.
 const OPAQUE: [f32; 3] = [255.0, 32767.0, 65535.0];
@@ -96,28 +97,74 @@ impl Tally for LastBand {
     }
 }
 
-/// Whether the mask of three probabilities is a fourth. Four classes in bytes keep the name alpha when GDAL converts them
-/// to a wider type, in which that name is otherwise believed.
+/// Counts of pixels, by the band that is taken for their mask.
+#[derive(Default)]
+struct Mask {
+    /// Those that are opaque over some data.
+    opaque: u64,
+    /// Those that are opaque over nothing, as a class that is certain is, and their value.
+    alone: (u64, f32),
+    /// Those that are neither clear nor opaque.
+    between: u64,
+    /// Those of them in which the band completes a distribution.
+    sharing: u64,
+    /// Those that are clear over some data.
+    clear: u64,
+    /// Those of them whose data is a whole distribution, and its total.
+    clear_over_classes: (u64, f32),
+}
+
+impl Mask {
+    fn add(&mut self, pixel: &[f32]) {
+        let &[ref others @ .., last] = pixel else { return };
+        if pixel.iter().any(|it| it.is_nan()) || others.iter().all(|&it| it == last) {
+            return;
+        }
+        // Floats may be opaque at 1, and integers have any number of bits.
+        let is_opaque =
+            last == 1.0 || (last >= 127.0 && last.fract() == 0.0 && (u64::from(last as u32) + 1).is_power_of_two());
+        let is_rounding = |&it: &f32| if last == 1.0 { it.abs() < 0.01 } else { it == 0.0 || it == 1.0 };
+        if last == 0.0 {
+            self.clear += 1;
+            if let Some(total) = total_of(others).filter(|_| others.len() > 1) {
+                self.clear_over_classes = (self.clear_over_classes.0 + 1, total);
+            }
+        } else if !is_opaque {
+            self.between += 1;
+            self.sharing += u64::from(total_of(pixel).is_some());
+        } else if others.iter().all(is_rounding) {
+            self.alone = (self.alone.0 + 1, last);
+        } else {
+            self.opaque += 1;
+        }
+    }
+
+    fn is_a_band(&self) -> bool {
+        let ((alone, certain), (whole, total)) = (self.alone, self.clear_over_classes);
+        let is_a_hard_class = self.opaque == 0 && 10 * whole > 9 * self.clear && (alone == 0 || certain == total);
+        is_a_hard_class || self.sharing > self.opaque || self.between > self.opaque + alone
+    }
+}
+
+/// Whether a band that is called alpha, and so is taken for a mask, holds data. Many writers give that name to the last
+/// of any four bands or two, and GDAL keeps it when it converts them.
 pub(super) fn of_mask(raster: &Raster) -> Result<Verdict, InputError> {
-    if raster.header.bands != 3 || raster.header.is_byte {
+    if !raster.header.doubts.masks_by_a_band {
         return Ok(Verdict::Sound);
     }
-    let (image, mut pixels) = (raster.opened()?, Pixels::default());
-    let _reservation = raster.reserve_for_sample(2 * TILE_SIDE * TILE_SIDE)?;
+    let (image, mut pixels, mut mask) = (raster.opened()?, Pixels::default(), Mask::default());
+    let bands = raster.header.bands + 1;
+    let rows = (STRIPE_BYTES / (TILE_SIDE * bands * size_of::<f32>())).max(1);
+    let _reservation = raster.reserve_for_sample(2 * rows * TILE_SIDE)?;
     for square in raster.squares_of(raster.header.extent()) {
-        if !image.source.values.read_with_alpha(square, &mut pixels)? {
-            break;
+        for stripe in rects::parts(square, rows, raster.header.extent().width) {
+            if image.source.values.read_with_alpha(stripe, &mut pixels)? {
+                pixels.values.chunks_exact(bands).for_each(|pixel| mask.add(pixel));
+            }
         }
-        let with_data = || pixels.values.as_chunks::<4>().0.iter().filter(|pixel| pixel.iter().any(|&it| it > 0.0));
-        let whole = || with_data().filter(|pixel| total_of(*pixel).is_some());
-        let is_shared =
-            |pixel: &[f32; 4]| pixel[3] > 0.0 && !OPAQUE.contains(&pixel[3]) && total_of(&pixel[..3]).is_none();
-        if 10 * whole().count() >= 9 * with_data().count() && whole().any(is_shared) {
-            return Ok(Verdict::Mistaken(Mistake::ClassAsAlpha));
-        }
-        if with_data().any(|pixel| pixel[3] > 0.0) {
+        if mask.opaque > TILE_SIDE as u64 + 9 * mask.between {
             break;
         }
     }
-    Ok(Verdict::Sound)
+    Ok(if mask.is_a_band() { Verdict::Mistaken(Mistake::BandAsAlpha) } else { Verdict::Sound })
 }

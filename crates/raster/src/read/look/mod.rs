@@ -23,12 +23,14 @@ use scores::{LogitsOfClasses, OneByte, OneLogit, ProbabilitiesOfClasses, Undecla
 impl Raster {
     /// This raster as a guide or as features. Where an RGBA image is clear, it has no data.
     pub fn into_image(self) -> Result<Raster, InputError> {
-        let alpha = (self.alpha_is_a_mask()? == Some(true)).then_some(AlphaBand::MaskAndBand);
-        Ok(self.viewed(View { alpha, ..View::default() }))
+        let is_a_mask = self.alpha_is_a_mask()?;
+        let alpha = (is_a_mask == Some(true)).then_some(AlphaBand::MaskAndBand);
+        let is_opaque = is_a_mask == Some(false) && self.header.doubts.has_yielding_files;
+        Ok(self.viewed(View { alpha, is_opaque, ..View::default() }))
     }
 
     /// Whether the fourth of four bytes is a mask, if it is called alpha.
-    pub(super) fn alpha_is_a_mask(&self) -> Result<Option<bool>, InputError> {
+    pub fn alpha_is_a_mask(&self) -> Result<Option<bool>, InputError> {
         if self.header.bands != 4 || !self.header.is_byte {
             return Ok(None);
         }
@@ -40,11 +42,17 @@ impl Raster {
         Ok(Some(last.is_a_mask()))
     }
 
+    /// Refuses a raster that would lose a band because that is called alpha.
+    pub(crate) fn check_alpha(&self) -> Result<(), InputError> {
+        self.judge(alpha::of_mask(self)?)
+    }
+
     /// Refuses a raster whose map would lose its place, or whose data would be taken for holes.
     pub fn check_look(&self) -> Result<(), InputError> {
         if let Some(why) = self.header.doubts.unplaced {
             return Err(self.refusal(Mistake::Unplaced { why, how_to_warp: self.how_to_warp(&self.place.for_gdal()) }));
         }
+        self.check_alpha()?;
         let Some(mut range) = self.header.doubts.valid_range.map(StaleRange::new) else { return Ok(()) };
         self.sample(&self.opened()?, None, &mut [&mut range])?;
         self.judge(range.verdict())
@@ -57,9 +65,6 @@ impl Raster {
         window: Option<Rect>,
         is_trusted: bool,
     ) -> Result<Raster, InputError> {
-        if !are_logits && !is_trusted {
-            self.judge(alpha::of_mask(&self)?)?;
-        }
         let blank = match are_logits {
             _ if self.header.bands == 1 => None,
             true => (self.header.has_holes && !self.header.is_whole).then_some(Blank::MinusInfinity),
@@ -101,7 +106,8 @@ impl Raster {
             self.judge(collar::of_zeros(&self, &image, window)?)?;
         }
         let is_unsettled = is_called_alpha && !is_trusted && !is_seen_whole && matches!(last.verdict(), Verdict::Open);
-        Ok(self.viewed(View { alpha: is_unsettled.then_some(AlphaBand::Unsettled), ..View::default() }))
+        let is_opaque = self.view.alpha.is_none() && self.header.doubts.has_yielding_files;
+        Ok(self.viewed(View { alpha: is_unsettled.then_some(AlphaBand::Unsettled), is_opaque, ..View::default() }))
     }
 
     fn judge(&self, verdict: Verdict) -> Result<(), InputError> {

@@ -154,7 +154,7 @@ impl Tally for ProbabilitiesOfClasses {
 
 /// One band that is said to be a probability. As bytes it must reach 128 for any pixel to get the class.
 pub(super) struct OneByte {
-    is_whole: bool,
+    has_a_scale: bool,
     may_hold_codes: bool,
     is_in_percent: bool,
     /// The pixels with each value.
@@ -165,7 +165,7 @@ pub(super) struct OneByte {
 impl OneByte {
     pub fn new(header: &Header) -> OneByte {
         OneByte {
-            is_whole: header.is_whole,
+            has_a_scale: !header.is_whole,
             may_hold_codes: header.doubts.may_hold_codes,
             is_in_percent: header.doubts.is_in_percent,
             counts: [0; 256],
@@ -195,7 +195,7 @@ impl Tally for OneByte {
         let piles_up = sure >= 4 * PIXELS_MIN
             || (sure >= PIXELS_MIN && 8 * sure >= likely)
             || (sure > 0 && count(81, 100) >= 16 * PIXELS_MIN);
-        if !self.is_whole || count(if self.may_hold_codes { 128 } else { 101 }, 250) > 0 {
+        if self.has_a_scale || count(if self.may_hold_codes { 128 } else { 101 }, 250) > 0 {
             Verdict::Sound
         } else if self.is_in_percent && count(1, 100) > 0 {
             Verdict::Mistaken(Mistake::Percent)
@@ -207,6 +207,9 @@ impl Tally for OneByte {
             Verdict::Mistaken(Mistake::ZerosAndOnes)
         } else if self.may_hold_codes && count(1, 127) > 0 {
             Verdict::Mistaken(Mistake::CodesAsProbability)
+        } else if count(if count(251, 254) > 0 { 5 } else { 2 }, 100) > 0 {
+            // A very sure network has only the few bytes at either end.
+            Verdict::Mistaken(Mistake::NoScale)
         } else {
             Verdict::Open
         }

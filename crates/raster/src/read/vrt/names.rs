@@ -20,6 +20,7 @@ const NAMES_OF_A_BAND_MAX: usize = 8;
 pub(super) struct Naming {
     bands: Vec<String>,
     classes: ClassNames,
+    masks_by_a_band: bool,
 }
 
 /// Keeps each naming once, since a mosaic may have a million files.
@@ -28,7 +29,11 @@ pub(super) struct Namings(Mutex<HashSet<Arc<Naming>>>);
 
 impl Namings {
     pub fn of(&self, file: &Header) -> Arc<Naming> {
-        let naming = Arc::new(Naming { bands: file.names.clone(), classes: file.doubts.classes.clone() });
+        let naming = Arc::new(Naming {
+            bands: file.doubts.other_names.first().unwrap_or(&file.names).clone(),
+            classes: file.doubts.classes.clone(),
+            masks_by_a_band: file.doubts.masks_by_a_band,
+        });
         let mut known = self.0.lock().unwrap();
         known.insert(naming.clone());
         known.get(&naming).expect("it has been put in").clone()
@@ -41,6 +46,7 @@ pub(super) fn settle(plan: &mut Plan, files: &[(usize, Arc<Naming>)]) -> Result<
     check_is_no_stack(plan, files)?;
     let files = || files.iter().map(|(number, naming)| (&plan.pieces[*number], &**naming));
     let header = &mut plan.header;
+    header.doubts.masks_by_a_band |= files().any(|(_, naming)| naming.masks_by_a_band);
     if header.bands == 1 {
         let classes = classes_of(files())?;
         if header.doubts.classes.is_empty() {

@@ -1,13 +1,18 @@
 //! Which arrays of a store a name means.
 
+use std::collections::BTreeSet;
+
 use seamline_model::InputError;
 use seamline_store::Place;
 use serde_json::Value;
 
 use super::json::{Json, metadata, read_json};
+use crate::read::conventions::PLACES_OF_PIXELS;
 
 /// Each with its metadata: one array, or one for each band as GDAL wrote them before version 3.8. None if there is no store.
-pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Json)>, InputError> {
+///
+/// In a group that `is_known` already, a raster that has fewer dimensions than another does not count.
+pub(super) fn arrays(store: &Place, is_known: bool) -> Result<Vec<(Place, Json)>, InputError> {
     if let Some(array) = metadata(store)? {
         return Ok(vec![(store.clone(), array)]);
     }
@@ -19,10 +24,17 @@ pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Json)>, InputError> {
     for place in names.iter().map(|name| store.join(name)) {
         arrays.extend(metadata(&place)?.map(|array| (place, array)));
     }
-    // Coordinates and masks have fewer dimensions than the raster.
+    let coordinates: BTreeSet<_> =
+        arrays.iter().flat_map(|(_, array)| coordinates_of(array)).map(str::to_owned).collect();
+    let is_a_coordinate = |name: String| {
+        coordinates.contains(&name)
+            || PLACES_OF_PIXELS.as_flattened().contains(&&*name)
+            || ["_bnds", "_bounds"].iter().any(|ending| name.ends_with(ending))
+    };
+    arrays.retain(|(place, _)| !is_a_coordinate(place.file_name()));
     let rank = |array: &Json| array.value["shape"].as_array().map_or(0, Vec::len).min(3);
     let most = arrays.iter().map(|(_, array)| rank(array)).max().unwrap_or(0).max(2);
-    arrays.retain(|(_, array)| rank(array) == most);
+    arrays.retain(|(_, array)| rank(array) >= if is_known { most } else { 2 });
     arrays.sort_by_key(|(place, _)| (place.file_name().len(), place.file_name()));
 
     let names: Vec<_> = arrays.iter().map(|(place, _)| place.file_name()).collect();
@@ -32,6 +44,12 @@ pub(super) fn arrays(store: &Place) -> Result<Vec<(Place, Json)>, InputError> {
     }
     let fix = format!("name one, as in {}/NAME, or stack them with Dataset.to_dataarray", store.file_name());
     Err(store.invalid(format!("it has the rasters {names:?}; {fix}")))
+}
+
+/// The arrays that describe this one, by CF's conventions.
+fn coordinates_of(array: &Json) -> impl Iterator<Item = &str> {
+    let lists = ["coordinates", "bounds", "climatology"].map(|key| array.value["attributes"][key].as_str());
+    lists.into_iter().flatten().flat_map(str::split_whitespace)
 }
 
 /// The names in a group: from a listing, or where there is none, from its consolidated metadata.

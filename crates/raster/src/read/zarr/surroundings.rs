@@ -39,7 +39,7 @@ pub(super) fn of(variable: &Variable, axes: Axes) -> Result<(ArrayMetadata, Rese
         Ok::<_, InputError>(())
     };
     let (shape, dimensions) = (variable.array.shape(), array.dimensions.clone());
-    for axis in [axes.y, axes.x].into_iter().chain(axes.band) {
+    for axis in [axes.y, axes.x].into_iter().chain(array.band_dimension(axes)) {
         inherit(&mut array, &dimensions[axis], &[&[shape[axis]]])?;
     }
     let listed = variable.attributes["coordinates"].as_str().unwrap_or_default().split_whitespace();

@@ -1,0 +1,43 @@
+//! A scene's `.npy` array as a raster, so that a network's scores have the same rules in either.
+
+use std::sync::Arc;
+
+use seamline_io::ArrayFile;
+use seamline_model::{Image, InputError, Pixels, Rect};
+use seamline_store::{Place, Stamp};
+
+use super::{Header, Raster, Source, Values, Version};
+
+impl Raster {
+    pub(crate) fn of_array(array: &ArrayFile) -> Result<Raster, InputError> {
+        let (place, source) = (Place::Path(array.name().into()), open(array)?);
+        source.header.check(&place)?;
+        Ok(Raster::of(place, source))
+    }
+}
+
+pub(super) fn is_npy(place: &Place) -> bool {
+    place.file_name().ends_with(".npy")
+}
+
+pub(super) fn open(array: &ArrayFile) -> Result<Source, InputError> {
+    let (image, element) = array.open_with_type()?;
+    Ok(Source {
+        // It has no NaN.
+        header: Header { has_holes: false, ..Header::new(image.extent(), image.bands(), element) },
+        scales: vec![[1.0, 0.0]; image.bands()],
+        version: Version { array: Some(array.clone().into()), ..Version::new(Stamp::of(&array.file)) },
+        reading_bytes: 0,
+        stored_bytes: array.file.size,
+        block_pixels: 0,
+        values: Box::new(Plain(image)),
+    })
+}
+
+struct Plain(Arc<dyn Image>);
+
+impl Values for Plain {
+    fn read(&self, rect: Rect, pixels: &mut Pixels) -> Result<(), InputError> {
+        self.0.read(rect, pixels)
+    }
+}

@@ -155,8 +155,8 @@ class Job:
             file = stage.result_path(kind.ENDING) if output is None else output
             answer = wait(self.client._cluster().fetch(self.name, file, *measures, part, places, overwrite), progress)
             report, status = answer["best"]["report"], answer["best"]["status"]
-            ending = {"status": status["done"]["status"]} if status["state"] == "done" else {}
-            return kind._of(answer, report | ending, file, is_kept=output is not None)
+            # The bound that proves the best labeling may have come in a later round.
+            return kind._of(answer, status["done"] if status["state"] == "done" else report, file, is_kept=output is not None)
 
     def result(self, output: Place | None = None, *, overwrite: bool = False, progress: Progress = None) -> Any:
         """Waits for the job to end, and fetches its answer."""

@@ -149,6 +149,13 @@ def test_a_submitted_array_may_be_changed_at_once(cluster, logits):
     assert (beliefs.probabilities == seamline.marginals(logits, **keywords).probabilities).all()
 
 
+def test_a_fetched_result_has_the_bound_that_its_status_rests_on(cluster):
+    job = cluster.submit("mosaic:200x200,seed=6", tile=32, tolerance=1e-4)
+    waited, fetched = job.result(), job.fetch()
+    assert waited.rounds[-2]["digest"] == waited.digest, "the best labeling must come before the last round"
+    assert fetched.converged and (fetched.bound, fetched.gap) == (waited.bound, waited.gap)
+
+
 def test_a_job_is_watched_cancelled_fetched_and_forgotten(cluster, endless):
     job = cluster.submit(endless[0], **endless[1])
     assert next(event for event in job.watch(3) if event["event"] == "round")["round"] == 3

@@ -284,6 +284,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [Different maps, and different weights, had one digest](L9-one-digest-for-two-answers.md)
 - [After one band was dropped and another added, every night failed](L10-a-band-that-was-replaced.md)
 - [The nightly script published an old class under a new name](L12-a-class-that-was-replaced.md)
+- [`Job.fetch()` said `converged` beside a gap above the tolerance](L13-a-fetched-status.md)
 - [A single row with dozens of classes stalled](L14-a-row-that-stalled.md)
 - [M1, M2. The gap and the bound of a float grid were those of another model](M1-M2-rounding-a-float-grid.md)
 - [M3. A graph with many labels forgot its messages](M3-forgotten-messages.md)

@@ -84,11 +84,6 @@ impl Weights {
         Digests::of(digest_of_form(&self.recipe), &self.vector())
     }
 
-    /// The whole one, as text.
-    pub fn digest(&self) -> String {
-        self.digests().whole.to_string()
-    }
-
     /// Whether each class is never predicted.
     pub fn absent_classes(&self) -> Vec<bool> {
         self.classes.iter().map(Linear::is_absent).collect()

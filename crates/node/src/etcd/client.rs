@@ -30,7 +30,7 @@ const PAGE_LIMIT: Duration = Duration::from_secs(64);
 pub struct Client {
     http: reqwest::Client,
     login: Option<Arc<Login>>,
-    prefix: String,
+    pub prefix: String,
     current_member: AtomicUsize,
     term: AtomicU64,
     /// Calls that have failed since the last success.

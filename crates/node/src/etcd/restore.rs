@@ -2,19 +2,23 @@
 //!
 //! Each revision of etcd's keys takes an entry of its Raft log, and some entries make no revision. So the log's lead
 //! over the revision never falls. But `snapshot restore` keeps the revision and begins a new log. The lead is noted in
-//! etcd when it is given an identity, and whoever finds a smaller one halts it.
+//! etcd when it is given an identity, and whoever finds a smaller one halts it. So does whoever finds the note at a
+//! revision from before it was written, since the keys have then been copied into another etcd.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use seamline_protocol::{EtcdHealth, EtcdOp, EtcdReply, LEADER_KEY};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::client::Client;
-use super::gateway::Status;
+use super::gateway::{CallError, Cause, Status};
 
 /// It begins like [`LEADER_KEY`], so that whoever reads that gets this too.
 const MARK_KEY: &str = "leader-log";
+
+const EVIDENCE: &str = "it was restored from a snapshot, or from a copy of its keys";
 
 const STATUS_LIMIT: Duration = Duration::from_secs(2);
 
@@ -42,28 +46,38 @@ pub async fn read_leader(client: &Client, urls: &[String]) -> Result<EtcdReply, 
         let reply = apply(&read).await?;
         let EtcdReply::Values(values) = &reply else { return Ok(reply) };
         let value_of = |wanted| values.iter().find(|(key, _)| key == wanted).map(|(_, value)| value);
-        let mark = value_of(MARK_KEY).and_then(|value| serde_json::from_slice::<Mark>(value).ok());
-        let halting =
-            value_of(LEADER_KEY).and_then(|it| EtcdHealth::halting(it, "it was restored from a snapshot".into()));
-        let (Some(mark), Some(halting)) = (mark, halting) else { return Ok(reply) };
+        let mark = value_of(MARK_KEY).and_then(|value| Some((serde_json::from_slice::<Mark>(value).ok()?, value)));
+        let halting = value_of(LEADER_KEY).and_then(|it| EtcdHealth::halting(it, EVIDENCE.into()));
+        let (Some((mark, value)), Some(halting)) = (mark, halting) else { return Ok(reply) };
         let Status { header, raft_index, .. } = status(client, urls).await?;
         if header.revision <= mark.revision {
-            return Err("a member of etcd lags behind the others".into());
-        }
-        if raft_index as i64 - header.revision as i64 >= mark.lead {
+            if revision_with_mark(client, urls, value).await.is_none_or(|revision| revision > mark.revision) {
+                return Err("a member of etcd lags behind the others".into());
+            }
+        } else if raft_index as i64 - header.revision as i64 >= mark.lead {
             return Ok(reply);
         }
         apply(&halting).await?;
     }
 }
 
+/// The revision of a member that has this mark.
+async fn revision_with_mark(client: &Client, urls: &[String], mark: &Bytes) -> Option<u64> {
+    for member in client.members(urls) {
+        if let Ok(Ok(Some(it))) = timeout(STATUS_LIMIT, member.revision_with(&client.prefix, MARK_KEY, mark)).await {
+            return Some(it);
+        }
+    }
+    None
+}
+
 /// The status of a member that has a leader.
 async fn status(client: &Client, urls: &[String]) -> Result<Status, String> {
     for member in client.members(urls) {
-        if let Ok(Ok(status)) = tokio::time::timeout(STATUS_LIMIT, member.status()).await
-            && status.leader != 0
-        {
-            return Ok(status);
+        match timeout(STATUS_LIMIT, member.status()).await {
+            Ok(Ok(status)) if status.leader != 0 => return Ok(status),
+            Ok(Err(refusal @ CallError::Unknown(_, Cause::CallForbidden(_)))) => return Err(refusal.to_string()),
+            _ => {}
         }
     }
     Err("no member of etcd answers that has a leader".into())

@@ -11,6 +11,7 @@
 //! | [`api`], `service`, `submission`, `http`, `tiles` | What clients may ask, how a node answers, and how that travels |
 //! | `painting`, `painters` | A node's part in writing a raster: one piece at a time on each thread |
 //! | `output`, `storage`, `peers` | Writing the outputs of jobs whose clients have left: in the node, in its child, and with other nodes |
+//! | `unlogged` | Whose the maps of releases without logs are |
 //! | `expiry` | The leader's part in forgetting jobs whose lifetime is over |
 //! | `activity`, `recent_log` | What all the nodes are doing and have lately logged, gathered only when somebody asks |
 //! | `quota` | How much of a node they may take |
@@ -49,6 +50,7 @@ mod store;
 mod submission;
 mod tiles;
 pub mod trust;
+mod unlogged;
 
 pub use client::{Alone, Client, Interrupt, Order, serve_quarantine};
 pub use config::{ClusterFile, Member, NodeConfig};

@@ -112,21 +112,25 @@ impl Ledgers {
         self.heirs.get(&run.job).into_iter().flatten().filter(inherits).copied().chain(own).collect()
     }
 
-    /// The user and the name of each file that a job has published.
-    pub fn published(&self) -> impl Iterator<Item = (&str, String)> {
+    /// The name of each file that a job has published, and the user of the last such job.
+    pub fn published(&self) -> BTreeMap<String, &str> {
         let published = self.jobs.values().filter(|it| matches!(it.fate.publication, Publication::Published(_)));
-        published.map(|it| &it.header.submission).flat_map(|it| {
-            it.output.iter().flat_map(|output| spec::paths_in(output)).map(|path| (it.claim.user.as_str(), path))
-        })
+        let mut headers: Vec<_> = published.map(|it| &it.header).collect();
+        headers.sort_by_key(|it| it.submitted);
+        let files = headers.into_iter().map(|it| &it.submission).flat_map(|it| {
+            it.output.iter().flat_map(|output| spec::paths_in(output)).map(|path| (path, it.claim.user.as_str()))
+        });
+        files.collect()
     }
 
     /// The old formats have no watermarks. This one counts the submissions, ends, forgettings and changes of the users.
-    /// None of those is ever taken back, so a mirror with more of them than etcd shows that etcd has lost commits.
+    /// None of those is ever taken back, so a mirror with more of them than etcd shows that etcd has lost commits. So does
+    /// one with as many, and with more rounds or steps of publications.
     pub fn watermark(&self, users: &Users) -> Watermark {
         let forgotten: BTreeSet<_> = self.forgotten.keys().chain(self.forgotten.values().flatten()).collect();
         let ended = self.jobs.values().filter(|it| it.is_done() || it.fate.cancelled || it.fate.failure.is_some());
         let changes = self.jobs.len() + ended.count() + 3 * forgotten.len() + users.rows().len();
-        Watermark { serial: changes as u64, term: 0 }
+        Watermark::converted(changes as u64, self.jobs.values().map(Ledger::progress).sum())
     }
 
     pub fn convert(&self, holder: Holder) -> Result<Vec<Delta>, Error> {
@@ -174,6 +178,16 @@ impl Ledger {
 
     fn len(&self) -> Round {
         archived_rounds(&self.fate).unwrap_or(self.rounds.len() as Round)
+    }
+
+    fn progress(&self) -> u64 {
+        let steps = match self.fate.publication {
+            Publication::Pending(_) => 0,
+            Publication::Abandoning(_) => 1,
+            Publication::Abandoned(_) => 2,
+            Publication::Published(_) => 3,
+        };
+        u64::from(self.len()) + steps
     }
 
     /// Whether it takes the place of a rival with a smaller nonce. Of two for the same work, the longer counts.

@@ -30,14 +30,23 @@ pub fn of_etcd(format: Format, value: &[u8], seal: Seal) -> Result<Users, Error>
     }
 }
 
-/// They get a row for each file that was published for a user, who may therefore replace it.
+/// They get a row for each file that was published for a user, who may therefore replace it. Format 4 also has the
+/// stamps by which the file is told from a later one of its name.
 pub fn published(format: Format, value: &[u8], ledgers: &Ledgers) -> Result<Vec<Bytes>, Error> {
     let row = |user: &str, name: u64| Bytes::from(format!("published {name:016x} {user}"));
+    let stamped = |user: &str, name: u64, stamp: u64| Bytes::from(format!("stamped {stamp:x} {name:016x} {user}"));
     Ok(match format {
-        Format::V3 => ledgers.published().map(|(user, path)| row(user, hash64(path.as_bytes()))).collect(),
+        Format::V3 => ledgers.published().iter().map(|(path, user)| row(user, hash64(path.as_bytes()))).collect(),
         Format::V4 => {
             let owners = decode::<format4::Users>(value)?.owners;
-            owners.iter().flat_map(|(user, files)| files.keys().map(|&(name, _)| row(user, name))).collect()
+            let mut rows = Vec::new();
+            for (user, files) in &owners {
+                for (&(name, _), file) in files {
+                    // On a disk, the proof of a file that was about to be put in place is its stamp.
+                    rows.extend([file.stamp, file.proof].into_iter().flatten().map(|it| stamped(user, name, it)));
+                }
+            }
+            rows
         }
     })
 }

@@ -21,6 +21,7 @@ use crate::quarantine::OutputChild;
 use crate::service::Service;
 use crate::storage::{Call, Fault, Note, Order, Reservation, Writing};
 use crate::trust::Token;
+use crate::unlogged::Predecessors;
 
 /// Each report of progress is a commit. They are this far apart at least, and a smaller step than this waits its turn.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -253,6 +254,9 @@ impl Attempt<'_> {
             }
         }
         let is_shared = service.check_shared(child, to).await?;
+        if reservation.claims.is_none() {
+            child.call::<()>(Call::CheckNotOvertaken(order.clone().into(), Predecessors::of(&self.status))).await?;
+        }
         let mount_points = if is_shared { Vec::new() } else { reservation.mount_points.clone() };
         child.call(Call::ClaimAgain { order: order.clone().into(), is_shared, mount_points }).await
     }

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 pub(crate) use reservation::{Applicant, Order, Reservation};
 
 use crate::api::Error;
+use crate::unlogged::Predecessors;
 
 /// Each says what it gives.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +29,8 @@ pub(crate) enum Call {
     Claim { order: Box<Order>, seen: Positions, is_shared: bool },
     /// The same for a job whose claims are gone, if its folders are still on these mounts.
     ClaimAgain { order: Box<Order>, is_shared: bool, mount_points: Vec<PathBuf> },
+    /// Nothing, if a job of a release without logs would replace no later map.
+    CheckNotOvertaken(Box<Order>, Predecessors),
     /// A [`Standing`].
     Standing(Destination, Claims),
     /// Whether any of the files is committed, and not yet in place.
@@ -138,6 +141,7 @@ impl Call {
             Call::Check(order) => json!(order.to.check(&order.writer()?, &order.task, &order.model)?),
             Call::Claim { order, seen, is_shared } => json!(order.claim(&seen, is_shared)?),
             Call::ClaimAgain { order, is_shared, mount_points } => json!(order.claim_again(is_shared, &mount_points)?),
+            Call::CheckNotOvertaken(order, seen) => json!(order.check_not_overtaken(&seen)?),
             Call::Standing(to, claims) => json!(to.standing(&claims)?),
             Call::AwaitsInstall(to, claims) => json!(to.awaits_install(&claims)?),
             Call::Write(writing) => match writing.order.to.finish(&writing.claims)? {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::Fault;
+use crate::unlogged::{Ownership, Predecessors, UnloggedMap};
 
 /// A job's wish to write somewhere.
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,7 +33,7 @@ pub(crate) struct Applicant {
     pub job: Option<String>,
     pub is_operator: bool,
     /// The [names](name_of) that this cluster published before there were logs, and whether it did so for this user.
-    pub unlogged: BTreeMap<u64, bool>,
+    pub unlogged: BTreeMap<u64, Ownership>,
 }
 
 /// What a job has been given at its output. It is kept in the job's description, of which clients are not shown this part.
@@ -81,7 +82,7 @@ impl Order {
         for path in self.to.paths().filter(|_| !is_operator) {
             let is_a_map = self.model.shape().is_some() && is_raster(&path.to_string_lossy());
             let is_allowed = match unlogged.get(&name_of(path)?) {
-                Some(&is_own) => is_own,
+                Some(known) => known.was_own && UnloggedMap::at(&Log::read(path)?)?.is_none_or(|map| map.is_own(known)),
                 None => is_a_map && !may_have_a_recorded_owner(Log::read(path)?.place()),
             };
             if !is_allowed {
@@ -104,6 +105,21 @@ impl Order {
             }
         }
         Ok(reservation)
+    }
+
+    /// A job of a release without logs has no claim to keep it from replacing what that release has written since.
+    pub(super) fn check_not_overtaken(&self, seen: &Predecessors) -> Result<(), Fault> {
+        for path in self.to.paths() {
+            let name = name_of(path)?;
+            if UnloggedMap::at(&Log::read(path)?)?.is_some_and(|map| !map.is_among(name, seen)) {
+                return Err(Fault::Final(format!(
+                    "{} has been written since the job was submitted, and was not replaced; \
+                     `seamline fetch` gives the job's answer",
+                    path.display()
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The job has seen nothing of a log that was begun after its submission, but what it has written there itself.

@@ -5,6 +5,7 @@
 //! | There is none | It is copied, with all its rounds |
 //! | It has not ended, and is no further than the offer | It takes the further rounds, and the end |
 //! | An upgrade has stranded it, and the offer has its true end | The same |
+//! | An upgrade has stranded it, and the offer has further rounds | It takes those, and stays stranded |
 //! | It has the same end, or is forgotten | Nothing |
 //! | Any other | A cancel or a forgetting is repeated. Its rounds and its end stay as they are |
 //!
@@ -176,8 +177,9 @@ impl Import {
             }
             (Outcome::Running, false) => return self.source.is_mirror && self.offer.rounds > ledger.len(),
             (&Outcome::Importing(Some(giver)), false) => giver,
-            (Outcome::Failed(_), true) if ledger.takes_rounds() => {
-                return !self.offer.state.is_stranded && self.offer.rounds >= ledger.len();
+            (Outcome::Failed(_), has_ended) if ledger.takes_rounds() => {
+                let has_true_end = has_ended && !self.offer.state.is_stranded;
+                return self.offer.rounds > ledger.len() || (has_true_end && self.offer.rounds == ledger.len());
             }
             _ => return false,
         };
@@ -224,7 +226,9 @@ impl Import {
         let sharing = self.sharing_beside(cx, &jobs[delta.job].draft.state().sharing);
         let Some(job) = jobs.edit(id).filter(|job| self.continues(&job.draft)) else { return false };
         if !job.draft.is_importing() {
+            let stranded_by = job.draft.failure().cloned();
             job.begin_import();
+            job.draft.update(|state| state.unrepeatable = stranded_by);
         }
         job.last_active = cx.now;
         job.draft.apply(delta);
@@ -236,6 +240,9 @@ impl Import {
             let known = std::mem::replace(state, last);
             state.publication.merge(&known.publication);
             state.sharing = sharing;
+            if let Some(error) = known.unrepeatable.filter(|_| known.is_stranded && !state.outcome.has_ended()) {
+                (state.outcome, state.is_stranded) = (Outcome::Failed(error), true);
+            }
             // Nodes drop a run that has been replaced, so no number of a run may go back.
             state.rewinds = state.rewinds.max(known.rewinds);
             state.caught_up = state.caught_up.max(known.caught_up);
@@ -307,9 +314,25 @@ mod tests {
     }
 
     #[test]
-    fn a_job_that_was_done_before_an_upgrade_is_done_and_has_no_twin_whichever_records_come_first() {
+    fn a_stranded_job_takes_the_further_rounds_of_a_mirror_and_stays_failed() {
+        let mut cx = context();
+        let (stale, mut further) = (ledger(&cx, 3, false), ledger(&cx, 6, false));
+        further.update(|state| (state.outcome, state.is_stranded) = (Outcome::Running, false));
+        let mut jobs = Jobs::default();
+        take_whole(&mut cx, &mut jobs, Source::default(), &stale);
+        take_whole(&mut cx, &mut jobs, Source { is_mirror: true, ..Source::default() }, &further);
+        assert_eq!(jobs.ids(|_| true), [JOB]);
+        assert_eq!((jobs[JOB].draft.len(), &jobs[JOB].draft.state().outcome), (6, &stale.state().outcome));
+    }
+
+    fn context() -> Context {
         let profile = Profile { threads: 1, memory: 1 << 30, disk: 1 << 30, ..Profile::default() };
-        let mut cx = Context::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1));
+        Context::new(Config::new(profile, Mode::Cluster { replicas: 3 }, 1))
+    }
+
+    #[test]
+    fn a_job_that_was_done_before_an_upgrade_is_done_and_has_no_twin_whichever_records_come_first() {
+        let mut cx = context();
         let (stale, done) = (ledger(&cx, 3, false), ledger(&cx, 6, true));
         for (order, is_recovering) in
             [[&stale, &done], [&done, &stale]].into_iter().flat_map(|it| [(it, true), (it, false)])

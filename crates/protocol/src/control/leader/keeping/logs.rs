@@ -10,6 +10,7 @@ use seamline_model::Round;
 
 use super::Checks;
 use super::disks::{Disks, Fitness, GROUP};
+use crate::api::JobState;
 use crate::codec::mix;
 use crate::control::leader::jobs::{Copies, Job, KnownCopy};
 use crate::control::leader::nodes::Nodes;
@@ -209,7 +210,10 @@ fn drop_surplus(
         let is_safe = is_safe || (has_ended && job.committed.len() == 0);
         for copy in copies.of(shard).iter().filter(|copy| !replicas.contains(&copy.place)) {
             is_settled = false;
-            let is_in_the_way = is_frontier_firm && disks.fitness(copy.place) == Fitness::Full;
+            // The replicas of a paused job do not overtake a copy that is ahead.
+            let holds_up_its_node =
+                job.state != JobState::Running && nodes.up.get(&copy.place).is_some_and(|it| it.leaving);
+            let is_in_the_way = is_frontier_firm && (disks.fitness(copy.place) == Fitness::Full || holds_up_its_node);
             let is_covered = has_ended || copy.next <= reaches().min().unwrap_or(0).max(job.frontier) || is_in_the_way;
             // A copy that is complete itself may be the last that can be read.
             let needs_proof = copy.next >= end && (end > 0 || (!has_ended && reaches().all(|reach| reach > 0)));

@@ -1,0 +1,142 @@
+//! The maps that releases up to 0.3.0 have published. No log says whose such a map is, or since when it is there.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use seamline_io::{OutputError, access};
+use seamline_model::InputError;
+use seamline_publish::Log;
+use seamline_store::{Moment, Object, Stamp};
+use serde::{Deserialize, Serialize};
+
+const READ_BYTES: u64 = 1 << 20;
+
+/// What the cluster remembers of one name, as it concerns one user.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Ownership {
+    /// Whether it has ever published there for this user, and for another.
+    pub was_own: bool,
+    was_anothers: bool,
+    /// The stamps of this user's files. A cluster that release 0.4.0 has converted knows none.
+    stamps: Vec<u64>,
+}
+
+impl Ownership {
+    /// By the hashes of the names. An upgrade leaves a row `stamped STAMP NAME USER` or `published NAME USER` among the
+    /// users' for each file. It has no key to seal them with.
+    pub fn in_rows<'a>(rows: impl Iterator<Item = &'a Bytes>, user: &str) -> BTreeMap<u64, Ownership> {
+        let number = |text| u64::from_str_radix(text, 16).ok();
+        let parse = |row: &'a Bytes| {
+            let (stamp, rest) = match str::from_utf8(row).ok()?.split_once(' ')? {
+                ("published", rest) => (None, rest),
+                ("stamped", rest) => rest.split_once(' ').map(|(stamp, rest)| (number(stamp), rest))?,
+                _ => return None,
+            };
+            let (name, owner) = rest.split_once(' ')?;
+            Some((number(name)?, stamp, owner == user))
+        };
+        let mut names = BTreeMap::<u64, Ownership>::new();
+        for (name, stamp, is_own) in rows.filter_map(parse) {
+            let ownership = names.entry(name).or_default();
+            ownership.was_own |= is_own;
+            ownership.was_anothers |= !is_own;
+            ownership.stamps.extend(stamp.filter(|_| is_own));
+        }
+        names
+    }
+}
+
+/// What a job of such a release has seen at its output when it was submitted. It is read from the job's description.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Predecessors {
+    predecessors: Vec<FileVersion>,
+    /// Release 0.2.0 noted neither these nor the predecessors.
+    real_names: Vec<u64>,
+    submitted_at: Moment,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct FileVersion {
+    name: u64,
+    stamp: u64,
+}
+
+impl Predecessors {
+    pub fn of(job: &seamline_protocol::JobStatus) -> Predecessors {
+        let submitted_at = job.submitted.as_nanos() as Moment;
+        Predecessors { submitted_at, ..serde_json::from_slice(&job.description).unwrap_or_default() }
+    }
+}
+
+/// A file or a map at an output whose log has no commit.
+pub(crate) struct UnloggedMap {
+    written: Moment,
+    /// As 0.3.0 took it, but for edits to the chunks of a Zarr. There is none for a `.vrt`, where that took a normal
+    /// form of the index and its CRS.
+    stamp: Option<u64>,
+    /// Whether it is a `.vrt` that a job has written.
+    is_a_jobs_index: bool,
+}
+
+impl UnloggedMap {
+    /// This reads a single file on a disk to its end.
+    pub fn at(log: &Log) -> Result<Option<UnloggedMap>, OutputError> {
+        if log.current().is_some() {
+            return Ok(None);
+        }
+        let (place, name) = (log.place(), log.place().file_name().to_ascii_lowercase());
+        let read = || {
+            let file = if name.ends_with(".zarr") {
+                place.join(".zmetadata").open()?.or(place.join(".zattrs").open()?)
+            } else {
+                place.open()?
+            };
+            let Some(file) = file else { return Ok(None) };
+            let stamp = if name.ends_with(".vrt") { None } else { Some(stamp_of(&file)?.into()) };
+            let is_a_jobs_index = stamp.is_none() && is_a_jobs_index(&file)?;
+            Ok::<_, InputError>(Some(UnloggedMap { written: file.written(), stamp, is_a_jobs_index }))
+        };
+        access::inspect_output(read).map_err(|error| log.failed(std::io::Error::other(error)))
+    }
+
+    /// Whether the cluster has published it for the user. Without a stamp to go by, nobody else may have had its name.
+    pub fn is_own(&self, ownership: &Ownership) -> bool {
+        let is_undisputed = ownership.was_own && !ownership.was_anothers;
+        match self.stamp {
+            _ if ownership.stamps.is_empty() => is_undisputed,
+            Some(stamp) => ownership.stamps.contains(&stamp),
+            None => is_undisputed && self.is_a_jobs_index,
+        }
+    }
+
+    /// Whether it was at the output of this `name` when a job was submitted.
+    pub fn is_among(&self, name: u64, seen: &Predecessors) -> bool {
+        let is_older = self.written < seen.submitted_at;
+        match (seen.predecessors.iter().find(|file| file.name == name), self.stamp) {
+            (Some(file), Some(stamp)) => file.stamp == stamp,
+            (Some(_), None) => is_older,
+            (None, _) => seen.real_names.is_empty() && is_older,
+        }
+    }
+}
+
+fn stamp_of(file: &Object) -> Result<Stamp, InputError> {
+    if file.near().is_none() {
+        return Ok(Stamp::of(&(file.listed_stamp(), file.written())));
+    }
+    let mut hasher = blake3::Hasher::new();
+    for start in (0..file.size()).step_by(READ_BYTES as usize) {
+        hasher.update(&file.read(start..file.size().min(start + READ_BYTES))?);
+    }
+    let content = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash is longer"));
+    Ok(Stamp::of(&(file.listed_stamp(), content)))
+}
+
+/// The folder of the pieces is named by a number, which is odd for a job and even for a command.
+fn is_a_jobs_index(index: &Object) -> Result<bool, InputError> {
+    let head = index.read(0..index.size().min(READ_BYTES))?;
+    let head = String::from_utf8_lossy(&head);
+    let number = head.split_once(".pieces/").and_then(|(_, rest)| u64::from_str_radix(rest.get(..16)?, 16).ok());
+    Ok(number.is_some_and(|number| number % 2 == 1))
+}

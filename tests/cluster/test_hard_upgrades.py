@@ -1,0 +1,81 @@
+"""Clusters of release 0.3.0 whose outputs or whose etcd are not as their records say."""
+
+import contextlib
+import fcntl
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import corpus
+import jobs
+import rig
+from test_stored_clusters import OldCluster
+
+# Owners are recorded by path, and tools/make_upgrade_corpus.py has made them here.
+ROOT = Path("/var/tmp/seamline-corpus")
+ENDINGS = "tif", "vrt", "zarr"
+
+pytestmark = pytest.mark.filterwarnings("ignore:Dataset has no geotransform")
+
+
+@contextlib.contextmanager
+def unpacked(part):
+    with ROOT.with_suffix(f".{part}.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        shutil.rmtree(ROOT / part, ignore_errors=True)
+        try:
+            with contextlib.closing(OldCluster("0.3.0", part, ROOT)) as cluster:
+                yield cluster
+        finally:
+            shutil.rmtree(ROOT / part)
+
+
+def digest(name):
+    return corpus.digest_of_file(ROOT / "outputs/maps" / name)
+
+
+def end_of(cluster, job):
+    return rig.until(lambda: (it := cluster.status(job))["state"] in ("done", "failed") and it, f"the end of {job}")
+
+
+def test_a_job_that_was_publishing_replaces_only_what_it_had_seen():
+    with unpacked("outputs") as cluster:
+        cluster.up(roots=())
+        for ending in ENDINGS:
+            for stem in "taken", "rewritten":
+                end = end_of(cluster, f"{stem}-{ending}")
+                assert digest(f"{stem}.{ending}") == cluster.expected[f"{stem}.{ending}"]
+                assert end["state"] == "failed" and "written since the job was submitted" in end["reason"]
+            for stem in "free", "untouched":
+                assert end_of(cluster, f"{stem}-{ending}")["state"] == "done"
+                assert digest(f"{stem}.{ending}") == cluster.expected["owed.tif"]
+
+
+def test_a_map_is_not_given_to_whoever_once_had_its_name():
+    def submit(user, name):
+        return cluster.run_as(user, "label", "mosaic:32x32,seed=4", "--detach", "-o", ROOT / "outputs/maps" / name)
+
+    with unpacked("outputs") as cluster:
+        cluster.up(roots=())
+        for name in (f"{stem}.{ending}" for stem in ("bobs", "commands") for ending in ENDINGS):
+            refused = submit("ada", name)
+            assert refused.returncode and "has not published it for ada" in refused.stderr, name
+            assert digest(name) == cluster.expected[name]
+        for name in "adas.tif", "adas.vrt", "adas.zarr", "bobs.tif", "bobs.zarr":
+            job = jobs.events_of(jobs.output_of(submit(name[:3], name)))[0]["job"]
+            assert end_of(cluster, job)["state"] == "done" and digest(name) == cluster.expected["owed.tif"]
+
+
+def test_an_etcd_that_lacks_only_rounds_is_not_believed():
+    with unpacked("behind") as cluster:
+        command = ["etcd", f"--data-dir={ROOT}/behind/etcd", *cluster.expected["etcd"].split()]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as etcd:
+            try:
+                cluster.start("n1", "n2", "n3")
+                rig.until(lambda: cluster.count_in_logs("in etcd are converted"), "the conversion")
+                rig.until(lambda: cluster.recover()["recovered"], "etcd to be halted")
+                cluster.check_all()
+            finally:
+                etcd.kill()

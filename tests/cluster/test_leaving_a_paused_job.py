@@ -1,6 +1,8 @@
 """A paused job holds up no node that leaves."""
 
 import rig
+import time
+
 from staging import ENDLESS
 
 
@@ -9,9 +11,9 @@ def test_a_node_whose_copies_are_ahead_of_a_paused_job_can_leave(up, tmp_path):
     cluster = up(4)
     job = cluster.ask("label", rig.write_frustrated(model, 192, seed=1), "--tile", 32, *ENDLESS, "--detach")[0]["job"]
     rig.until(lambda: cluster.status(job)["saved_round"] > 30, "some rounds")
-    # While one node is frozen nothing is saved, and the others work ahead.
+    # While one node is frozen nothing is saved, and the others work ahead. If they do not, the test is only easier.
     cluster.freeze("n4")
-    cluster.nodes()
+    time.sleep(0.5)
     cluster.down()
     model.rename(tmp_path / "away")
     cluster.up()

@@ -94,13 +94,31 @@ def behind() -> Any:
         return it.contents() | {"etcd": urls}
 
 
+def missed() -> Any:
+    """Three of six nodes, two of them voters, were killed before a job ended."""
+    it = Cluster("missed")
+    write_frustrated(Path("model"), 32, 1)
+    with it.up(f"--nodes 6 --allow-read {ROOT}/model"):
+        begin(it)
+        until(lambda: sum(node["voter"] for node in events(f"cluster status {it.folder}")[0]["nodes"]) == 5)
+        nodes = events(f"cluster status {it.folder}")[0]["nodes"]
+        early = sorted(nodes, key=lambda node: (node["leader"], node["voter"]))[:3]
+        job = it.submit("night", f"label model {ENDLESS.replace('100000', '300')} --rounds-ahead 1", "user")
+        it.await_round(job, 5)
+        for node in early:
+            os.killpg(node["pid"], signal.SIGKILL)
+        assert it.status(job)["saved_round"] < 300
+        it.await_archiving(job)
+        return it.contents() | {"early": [node["name"] for node in early]}
+
+
 def main() -> None:
-    ROOT.mkdir()
+    ROOT.mkdir(exist_ok=True)
     os.chdir(ROOT)
     # A map's stamp has its time to the nanosecond.
     os.environ["TAR_OPTIONS"] = "--format=posix"
     try:
-        for make in (outputs, behind):
+        for make in (outputs, behind, missed):
             if make.__name__ in sys.argv[2:] or not sys.argv[2:]:
                 Path(make.__name__).mkdir()
                 pack(make.__name__, make())

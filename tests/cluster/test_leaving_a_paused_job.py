@@ -1,8 +1,8 @@
 """A paused job holds up no node that leaves."""
 
-import rig
 import time
 
+import rig
 from staging import ENDLESS
 
 

@@ -1,12 +1,14 @@
 //! The maps that releases up to 0.3.0 have published. No log says whose such a map is, or since when it is there.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use bytes::Bytes;
 use seamline_io::{OutputError, access};
 use seamline_model::InputError;
+use seamline_protocol::{JobId, JobStatus};
 use seamline_publish::Log;
-use seamline_store::{Moment, Object, Stamp};
+use seamline_store::{Bucket, Cloud, Moment, Object, Place, Stamp};
 use serde::{Deserialize, Serialize};
 
 const READ_BYTES: u64 = 1 << 20;
@@ -63,7 +65,7 @@ struct FileVersion {
 }
 
 impl Predecessors {
-    pub fn of(job: &seamline_protocol::JobStatus) -> Predecessors {
+    pub fn of(job: &JobStatus) -> Predecessors {
         let submitted_at = job.submitted.as_nanos() as Moment;
         Predecessors { submitted_at, ..serde_json::from_slice(&job.description).unwrap_or_default() }
     }
@@ -97,7 +99,7 @@ impl UnloggedMap {
             let is_a_jobs_index = stamp.is_none() && is_a_jobs_index(&file)?;
             Ok::<_, InputError>(Some(UnloggedMap { written: file.written(), stamp, is_a_jobs_index }))
         };
-        access::inspect_output(read).map_err(|error| log.failed(std::io::Error::other(error)))
+        access::inspect_output(read).map_err(|error| log.failed(io::Error::other(error)))
     }
 
     /// Whether the cluster has published it for the user. Without a stamp to go by, nobody else may have had its name.
@@ -119,6 +121,30 @@ impl UnloggedMap {
             (None, _) => seen.real_names.is_empty() && is_older,
         }
     }
+}
+
+/// Removes what a job had written for an output under such a release. None of it may have been put in place.
+pub(crate) fn remove_pieces(output: &Place, job: JobId) -> io::Result<()> {
+    let (name, writer) = (output.file_name(), format!("{:08x}", job.0 as u32));
+    let (folder, start) = match output {
+        _ if name.to_ascii_lowercase().ends_with(".vrt") => (output.with_suffix(".pieces"), writer),
+        Place::Path(_) => {
+            (output.parent(), format!(".seamline-{:.8}-{writer}", blake3::hash(name.as_bytes()).to_hex()))
+        }
+        Place::Url(_) => (output.clone(), format!("unfinished-{writer}")),
+    };
+    for entry in access::inspect_output(|| folder.entries())?.iter().filter(|entry| entry.starts_with(&start)) {
+        match folder.join(entry) {
+            // The map that it was to replace may have been moved in there.
+            Place::Path(path) if path.is_dir() && path.join(".seamline-old").try_exists()? => {}
+            Place::Path(path) => {
+                let path = access::to_write(path)?;
+                std::fs::remove_file(&*path).or_else(|_| std::fs::remove_dir_all(&*path))?;
+            }
+            pieces => Cloud.delete_all(&pieces, &Vec::from_iter(Cloud.list(&pieces)?.into_iter().map(|it| it.0)))?,
+        }
+    }
+    Ok(())
 }
 
 fn stamp_of(file: &Object) -> Result<Stamp, InputError> {

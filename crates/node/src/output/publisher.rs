@@ -255,7 +255,9 @@ impl Attempt<'_> {
         }
         let is_shared = service.check_shared(child, to).await?;
         if reservation.claims.is_none() {
-            child.call::<()>(Call::CheckNotOvertaken(order.clone().into(), Predecessors::of(&self.status))).await?;
+            child
+                .call::<()>(Call::TakeOverOldJob(order.clone().into(), self.status.job, Predecessors::of(&self.status)))
+                .await?;
         }
         let mount_points = if is_shared { Vec::new() } else { reservation.mount_points.clone() };
         child.call(Call::ClaimAgain { order: order.clone().into(), is_shared, mount_points }).await

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 pub(crate) use reservation::{Applicant, Order, Reservation};
 
 use crate::api::Error;
-use crate::unlogged::Predecessors;
+use crate::unlogged::{Predecessors, remove_pieces};
 
 /// Each says what it gives.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,8 +29,8 @@ pub(crate) enum Call {
     Claim { order: Box<Order>, seen: Positions, is_shared: bool },
     /// The same for a job whose claims are gone, if its folders are still on these mounts.
     ClaimAgain { order: Box<Order>, is_shared: bool, mount_points: Vec<PathBuf> },
-    /// Nothing, if a job of a release without logs would replace no later map.
-    CheckNotOvertaken(Box<Order>, Predecessors),
+    /// Nothing, if a job of a release without logs would replace no later map. What it has left is then removed.
+    TakeOverOldJob(Box<Order>, JobId, Predecessors),
     /// A [`Standing`].
     Standing(Destination, Claims),
     /// Whether any of the files is committed, and not yet in place.
@@ -141,7 +141,14 @@ impl Call {
             Call::Check(order) => json!(order.to.check(&order.writer()?, &order.task, &order.model)?),
             Call::Claim { order, seen, is_shared } => json!(order.claim(&seen, is_shared)?),
             Call::ClaimAgain { order, is_shared, mount_points } => json!(order.claim_again(is_shared, &mount_points)?),
-            Call::CheckNotOvertaken(order, seen) => json!(order.check_not_overtaken(&seen)?),
+            Call::TakeOverOldJob(order, job, seen) => {
+                order.check_not_overtaken(&seen)?;
+                for log in order.to.paths().flat_map(Log::read).filter(|log| log.current().is_none()) {
+                    // What is left costs only room.
+                    let _ = remove_pieces(log.place(), job);
+                }
+                Value::Null
+            }
             Call::Standing(to, claims) => json!(to.standing(&claims)?),
             Call::AwaitsInstall(to, claims) => json!(to.awaits_install(&claims)?),
             Call::Write(writing) => match writing.order.to.finish(&writing.claims)? {

@@ -9,7 +9,9 @@ from staging import ENDLESS
 def test_a_node_whose_copies_are_ahead_of_a_paused_job_can_leave(up, tmp_path):
     (model := tmp_path / "model").mkdir()
     cluster = up(4, "--memory", "512MiB")
-    job = cluster.ask("label", rig.write_frustrated(model, 192, seed=1), "--tile", 32, *ENDLESS, "--detach")[0]["job"]
+    job = cluster.ask(
+        "label", rig.write_frustrated(model, 192, seed=1), "--tile", 32, "--shards", 18, *ENDLESS, "--detach"
+    )[0]["job"]
     rig.until(lambda: cluster.status(job)["saved_round"] > 30, "some rounds")
     # While one node is frozen nothing is saved, and the others work ahead. If they do not, the test is only easier.
     cluster.freeze("n4")

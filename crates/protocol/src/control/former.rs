@@ -35,7 +35,11 @@ impl Records {
     pub fn of_etcd(values: &[(String, Bytes)]) -> Records {
         let leadership = values.iter().find(|(key, _)| key == LEADER_KEY).and_then(|(_, value)| decode(value));
         let Leadership { cluster, watermark, .. } = leadership.unwrap_or_default();
-        let Snapshot { ledgers, users, .. } = Snapshot::decode(values);
+        let Snapshot { mut ledgers, users, .. } = Snapshot::decode(values);
+        // A log may be behind, so its conversion ends no job. If the cluster has done that, the mirrors say so.
+        for ledger in ledgers.iter_mut().filter(|ledger| ledger.has_ended() && ledger.takes_rounds()) {
+            ledger.update(|state| (state.outcome, state.is_stranded) = (Outcome::Running, false));
+        }
         let source = Source { epoch: cluster.epoch(), serial: watermark.serial, is_mirror: false };
         Records { source, users, ledgers: ledgers.into_iter().map(|ledger| (ledger.job, ledger)).collect() }
     }

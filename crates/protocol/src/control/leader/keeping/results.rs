@@ -29,9 +29,7 @@ use crate::transport::message::Message;
 pub fn archive_if_stored(cx: &mut Context, nodes: &Nodes, jobs: &mut Jobs, id: JobId) {
     let job = &jobs[id];
     let (Some(plan), run) = (job.plan(), job.committed.run()) else { return };
-    // A machine that the recovery has missed may yet bring the true end of such a job, which no archived one takes.
-    let is_end_in_doubt = job.committed.takes_rounds() && job.committed.state().recovered.is_some();
-    if !job.retired || !job.is_committed() || is_end_in_doubt {
+    if !job.retired || !job.is_committed() {
         return;
     }
     // The present number, whatever it was when the job was planned: so many replicas are about to discard their logs.

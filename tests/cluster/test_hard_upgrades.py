@@ -11,7 +11,7 @@ import pytest
 import corpus
 import jobs
 import rig
-from test_stored_clusters import OldCluster
+from test_stored_clusters import OldCluster, unpack  # noqa: F401
 from vouching import finish
 
 # Owners are recorded by path, and tools/make_upgrade_corpus.py has made them here.
@@ -108,3 +108,12 @@ def test_a_job_gets_its_true_end_though_the_machines_that_saw_it_return_late():
         rig.until(lambda: cluster.count_in_logs("is left to import") >= 6, "the imports")
         assert sorted(it["name"] for it in cluster.jobs()) == ["before", "night"]
         cluster.check_job(cluster.expected["jobs"]["night"])
+
+
+@pytest.mark.parametrize("release", corpus.having("own_etcd"))
+def test_the_users_own_etcd_is_converted_though_every_disk_is_new(unpack):  # noqa: F811
+    cluster = unpack("own_etcd")
+    cluster.wipe("n1", "n2", "n3")
+    cluster.start("n1", "n2", "n3")
+    assert corpus.includes(cluster.ask("user", "list"), cluster.expected["users"])
+    assert {it["name"] for it in cluster.jobs()} == cluster.expected["jobs"].keys()

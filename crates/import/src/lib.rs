@@ -23,7 +23,7 @@ use seamline_protocol::{
 
 /// The pause before a request is repeated, or a file is read again.
 const RETRY_AFTER: Duration = Duration::from_millis(250);
-/// A recovery waits for so many tries at a file, and then goes on without it.
+/// A recovery waits for so many tries at a file, and then goes on without it if it [may](Host::may_go_on_without).
 const READ_TRIES: usize = 20;
 /// The pause before another look at what could not be imported.
 const RESUME_AFTER: Duration = Duration::from_secs(10);
@@ -46,6 +46,15 @@ pub trait Host {
 
     /// Tells the operator of something that holds up the import.
     fn warn(&mut self, line: String);
+
+    /// Whether the import may begin without some files, or with `None` without the whole folder.
+    async fn may_go_on_without(&mut self, files: Option<&[String]>) -> bool;
+
+    /// Whether the node has logs of former etcds that it may yet be able to read.
+    fn has_unread_logs(&self) -> bool;
+
+    /// The records of those that it can read by now.
+    async fn read_more_logs(&mut self) -> Vec<Records>;
 
     /// The next few [reports](Records::reports_among) in the node's logs of former etcds, or `None` after the last.
     async fn next_reports(&mut self) -> Option<Vec<FormerCopy>>;
@@ -121,7 +130,7 @@ impl<H: Host> Importer<H> {
             loop {
                 let stage = match self.move_copies(&mut survey).await {
                     Err(Obstacle::Overtaken) => return Err(Obstacle::Overtaken),
-                    _ if !survey.is_complete() => ImportStage::Unreadable,
+                    _ if !survey.is_complete() || self.host.has_unread_logs() => ImportStage::Unreadable,
                     Err(Obstacle::Disk) => ImportStage::Unwritable,
                     Ok(()) if survey.files.is_empty() => ImportStage::Done,
                     Ok(()) => ImportStage::Leftovers,
@@ -131,7 +140,8 @@ impl<H: Host> Importer<H> {
                     return Ok(());
                 }
                 self.host.sleep(RESUME_AFTER).await;
-                if self.can_read_more(&survey).await {
+                records = self.host.read_more_logs().await;
+                if !records.is_empty() || self.can_read_more(&survey).await {
                     break;
                 }
             }
@@ -140,7 +150,7 @@ impl<H: Host> Importer<H> {
 
     async fn survey(&mut self) -> Survey {
         let mut survey = Survey::default();
-        for _ in 0..READ_TRIES {
+        for tries in 1.. {
             if survey.unread.is_none() {
                 survey.unread = self.list().await;
             }
@@ -153,7 +163,9 @@ impl<H: Host> Importer<H> {
                     Err(_) => survey.unread.get_or_insert_default().push(name),
                 }
             }
-            if survey.is_complete() {
+            if (survey.is_complete() || tries % READ_TRIES == 0)
+                && self.host.may_go_on_without(survey.unread.as_deref()).await
+            {
                 break;
             }
             self.host.sleep(RETRY_AFTER).await;
@@ -209,7 +221,7 @@ impl<H: Host> Importer<H> {
         self.move_reports().await?;
 
         // A file that cannot be read may hold the rest of a ledger, which would have a use for any of the copies.
-        let may_delete = survey.is_complete();
+        let may_delete = survey.is_complete() && !self.host.has_unread_logs();
         for name in survey.files.keys().cloned().collect::<Vec<_>>() {
             let file = survey.files.get_mut(&name).expect("it was there just now");
             let due = if file.is_left_over { &file.jobs - &unclaimed } else { file.jobs.clone() };

@@ -82,6 +82,18 @@ impl seamline_import::Host for SimulatedHost {
 
     fn warn(&mut self, _: String) {}
 
+    async fn may_go_on_without(&mut self, _: Option<&[String]>) -> bool {
+        true
+    }
+
+    fn has_unread_logs(&self) -> bool {
+        false
+    }
+
+    async fn read_more_logs(&mut self) -> Vec<Records> {
+        Vec::new()
+    }
+
     async fn next_reports(&mut self) -> Option<Vec<FormerCopy>> {
         self.reports.pop()
     }

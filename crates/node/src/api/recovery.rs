@@ -10,6 +10,8 @@ use super::JobView;
 pub(crate) struct RecoverRequest {
     /// Addresses at which to look for survivors, besides those that the nodes remember.
     pub nodes: Vec<String>,
+    /// Go on without what a survivor has and cannot read for now. That is imported once it can be read.
+    pub skip_unreadable: bool,
 }
 
 /// What came of it.
@@ -28,6 +30,6 @@ pub struct RecoveryView {
     pub jobs: Vec<JobView>,
     /// How many changes of the users the survivors knew of.
     pub users_version: u64,
-    /// The old data of etcd that a survivor has, and could not read. It may hold more than the cluster has kept.
+    /// The old data that a survivor has, and could not read. It may hold more than the cluster has kept.
     pub unread: Vec<String>,
 }

@@ -1,4 +1,5 @@
 //! A node whose folder is from an earlier release uses etcd only once that has been [converted](seamline_upgrade::etcd).
+//! Any other node converts it on finding that it needs that: all disks may be new, or an old backup may have been restored.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -7,14 +8,15 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::TryFutureExt;
-use futures_util::future::join_all;
+use futures_util::{StreamExt, TryFutureExt, stream};
+use reqwest::StatusCode;
 use seamline_protocol::DISK_VERSION;
 use seamline_upgrade::etcd::{Conversion, Keys, Pair};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::gateway::{CallError, Cause, Gateway};
+use super::peers::Peers;
 use super::{Etcd, prefix};
 use crate::trust::Sealer;
 
@@ -25,13 +27,17 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const CALL_LIMIT: Duration = Duration::from_secs(8);
 const PEER_LIMIT: Duration = Duration::from_secs(3);
 const OTHERS_ASKED: usize = 8;
+const CALLS_AT_ONCE: usize = 64;
+
+/// A cluster whose leader's key stands still for so long has stopped.
+const STOPPED_AFTER: Duration = Duration::from_secs(5);
 
 /// A conversion that has stood still for so long is taken over.
 const TAKEOVER_AFTER: Duration = Duration::from_secs(2);
 
 /// Why etcd may not be used yet.
 #[derive(Debug, thiserror::Error)]
-enum Obstacle {
+pub enum Obstacle {
     #[error("etcd has not answered yet")]
     Unasked,
     #[error("an earlier release of Seamline still runs on {}; stop or upgrade every node", .0.join(", "))]
@@ -43,20 +49,26 @@ enum Obstacle {
 }
 
 pub struct Converter {
+    /// The leader's key has a value that this release cannot read.
+    pub found_other_format: Notify,
     sealer: Sealer,
     obstacle: Mutex<Option<Obstacle>>,
 }
 
 impl Converter {
     pub fn new(data: &Path, sealer: Sealer) -> Converter {
-        Converter { sealer, obstacle: seamline_upgrade::folder::is_inherited(data).then_some(Obstacle::Unasked).into() }
+        Converter {
+            sealer,
+            found_other_format: Notify::new(),
+            obstacle: seamline_upgrade::folder::is_inherited(data).then_some(Obstacle::Unasked).into(),
+        }
     }
 
     pub fn check_done(&self) -> Result<(), String> {
         self.obstacle.lock().unwrap().as_ref().map_or(Ok(()), |obstacle| Err(obstacle.to_string()))
     }
 
-    /// Such nodes seem to be down, and a recovery without them would split the cluster.
+    /// Fails while the conversion waits for such nodes.
     pub fn check_no_older_nodes(&self) -> Result<(), String> {
         match &*self.obstacle.lock().unwrap() {
             Some(older @ Obstacle::OlderNodes(_)) => Err(older.to_string()),
@@ -76,26 +88,37 @@ impl Converter {
     }
 }
 
-/// Returns once etcd has today's format.
+/// Gives etcd today's format, at the start and whenever it is seen to have another.
 pub async fn run(etcd: Arc<Etcd>) {
-    while etcd.converter.check_done().is_err() {
-        let obstacle = attempt(&etcd).await.err();
-        *etcd.converter.obstacle.lock().unwrap() = obstacle;
+    let converter = &etcd.converter;
+    loop {
+        if converter.check_done().is_err() {
+            let obstacle = attempt(&etcd).await.err();
+            *converter.obstacle.lock().unwrap() = obstacle;
+        } else {
+            converter.found_other_format.notified().await;
+            if let Err(obstacle) = attempt(&etcd).await {
+                tracing::debug!("{obstacle}");
+            }
+        }
         sleep(RETRY_AFTER).await;
     }
 }
 
 async fn attempt(etcd: &Etcd) -> Result<(), Obstacle> {
-    // They go on serving their clients for as long as etcd is left as it is.
-    let older = older_nodes(etcd).await;
-    if !older.is_empty() {
-        return Err(Obstacle::OlderNodes(older));
-    }
+    // They go on serving their clients for as long as etcd is left as it is. To miss one costs only its service, since
+    // the conversion fences it off.
+    let mut asked: BTreeSet<String> = etcd.peers.addresses().into_iter().take(OTHERS_ASKED).collect();
+    asked.extend(etcd.peers.directory().voters().map(|voter| voter.address.clone()));
+    check_releases(&etcd.peers, asked).await?;
     let keys = Members::answering(etcd).await?;
     let Some(conversion) = Conversion::find(&keys).await? else { return Ok(()) };
     if conversion.is_begun() {
         // If the other node gets on meanwhile, the first transaction of this one fails.
         sleep(TAKEOVER_AFTER).await;
+    } else if etcd.converter.check_done().is_ok() {
+        // A node with a new disk may not know the old nodes. If one of them leads meanwhile, it fails likewise.
+        sleep(STOPPED_AFTER).await;
     }
     let release = conversion.release();
     etcd.converter.finish(conversion).await?;
@@ -103,17 +126,22 @@ async fn attempt(etcd: &Etcd) -> Result<(), Obstacle> {
     Ok(())
 }
 
-/// Asks the voters, and a few more nodes. To miss one costs only its service, since the conversion fences it off.
-async fn older_nodes(etcd: &Etcd) -> Vec<String> {
-    let mut asked: BTreeSet<String> = etcd.peers.addresses().into_iter().take(OTHERS_ASKED).collect();
-    asked.extend(etcd.peers.directory().voters().map(|voter| voter.address.clone()));
-    let answers = asked.into_iter().map(|address: String| async move {
-        let answer = etcd.peers.call::<u8>(&address, ROUTE, &(), PEER_LIMIT).await;
-        answer
-            .map_or_else(|error| error.is_status() || error.is_decode(), |format| format < DISK_VERSION)
-            .then_some(address)
+/// Fails if a node of this cluster at one of these addresses has an earlier release.
+pub async fn check_releases(peers: &Peers, addresses: BTreeSet<String>) -> Result<(), Obstacle> {
+    let answers = stream::iter(addresses).map(|address: String| async move {
+        let is_older = match peers.call::<u8>(&address, ROUTE, &(), PEER_LIMIT).await {
+            Ok(format) => format < DISK_VERSION,
+            // A node with another --cluster-id lacks every route.
+            Err(error) if error.is_status() || error.is_decode() => {
+                let answer = peers.call::<()>(&address, "greet", &(), PEER_LIMIT).await;
+                !answer.is_err_and(|it| it.status() == Some(StatusCode::NOT_FOUND))
+            }
+            Err(_) => false,
+        };
+        is_older.then_some(address)
     });
-    join_all(answers).await.into_iter().flatten().collect()
+    let older: Vec<String> = answers.buffered(CALLS_AT_ONCE).filter_map(std::future::ready).collect().await;
+    if older.is_empty() { Ok(()) } else { Err(Obstacle::OlderNodes(older)) }
 }
 
 /// There is at least one.

@@ -4,40 +4,49 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use seamline_import::Host;
-use seamline_protocol::{DiskOp, DiskReply, Epoch, FormerCopy, Node, Records, Reply, Request};
+use seamline_protocol::{ClusterIdentity, DiskOp, DiskReply, FormerCopy, Node, Records, Reply, Request};
 use tokio::sync::oneshot::Receiver;
 use tokio::time::timeout;
 
 use super::Etcd;
+use super::former_logs::{self, FormerLog, FormerLogs};
 use super::salvage::OldMember;
 use crate::driver::Driver;
 
 /// A disk that takes longer over one operation counts as failing until that ends.
 const DISK_LIMIT: Duration = Duration::from_secs(20);
 
-/// A former member's folder, and the records in its log.
-pub struct FormerLog {
-    pub home: PathBuf,
-    pub records: Records,
-}
-
 /// Returns once all is imported, or the node has another epoch.
-pub async fn run(etcd: &Etcd, driver: &Driver, epoch: Epoch, logs: Vec<FormerLog>) {
+pub async fn run(etcd: &Etcd, driver: &Driver, identity: &ClusterIdentity, logs: FormerLogs) {
+    let FormerLogs { read: logs, unread } = logs;
     let mut records = driver.look(Node::former_records).await.unwrap_or_default();
     records.extend(logs.iter().map(|log| log.records.clone()));
-    let host = ThisNode { etcd, driver, logs, member: None, imported_homes: Vec::new(), overdue: None };
-    seamline_import::import(host, epoch, records).await;
+    let host =
+        ThisNode { etcd, driver, identity, logs, unread, member: None, imported_homes: Vec::new(), overdue: None };
+    seamline_import::import(host, identity.epoch(), records).await;
 }
 
 struct ThisNode<'a> {
     etcd: &'a Etcd,
     driver: &'a Driver,
+    identity: &'a ClusterIdentity,
+    /// See [`FormerLogs::unread`].
+    unread: Vec<PathBuf>,
     /// Those whose reports have yet to be read, and the member that runs on the last of them.
     logs: Vec<FormerLog>,
     member: Option<OldMember>,
     imported_homes: Vec<PathBuf>,
     /// An operation on the disk that has not ended in time.
     overdue: Option<Receiver<Result<DiskReply, String>>>,
+}
+
+impl ThisNode<'_> {
+    fn put_off(&mut self, home: PathBuf, error: &std::io::Error) {
+        former_logs::note_failure(self.etcd, &home, error);
+        if !former_logs::is_damage(error) {
+            self.unread.push(home);
+        }
+    }
 }
 
 impl Host for ThisNode<'_> {
@@ -65,6 +74,31 @@ impl Host for ThisNode<'_> {
         tracing::warn!("{line}");
     }
 
+    async fn may_go_on_without(&mut self, files: Option<&[String]>) -> bool {
+        let has_files = files.is_none_or(|files| !files.is_empty());
+        let waits =
+            has_files && self.identity.awaits_unreadable && former_logs::is_awaited(self.etcd, self.identity).await;
+        let mut unread = self.etcd.peers.unread.lock().unwrap();
+        (unread.has_files, unread.holds_up) = (has_files, waits.then_some(self.identity.nonce));
+        !waits
+    }
+
+    fn has_unread_logs(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    async fn read_more_logs(&mut self) -> Vec<Records> {
+        let known = self.logs.len();
+        for home in std::mem::take(&mut self.unread) {
+            match former_logs::read(self.etcd, &home).await {
+                Ok(log) => self.logs.extend(log),
+                Err(error) => self.put_off(home, &error),
+            }
+        }
+        self.member.take_if(|_| self.logs.len() > known);
+        self.logs[known..].iter().map(|log| log.records.clone()).collect()
+    }
+
     async fn next_reports(&mut self) -> Option<Vec<FormerCopy>> {
         loop {
             let FormerLog { home, records } = self.logs.last()?;
@@ -78,7 +112,7 @@ impl Host for ThisNode<'_> {
             match page.await {
                 Ok(Some(values)) => return Some(records.reports_among(values)),
                 Ok(None) => self.imported_homes.push(home.clone()),
-                Err(error) => tracing::warn!(%error, "{} is kept, since its reports cannot be read", home.display()),
+                Err(error) => self.put_off(home.clone(), &error),
             }
             self.member = None;
             self.logs.pop();

@@ -5,6 +5,7 @@
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
+use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,10 +18,14 @@ use super::directory::client_url;
 use super::gateway::{CallError, Gateway};
 use super::supervisor::Supervisor;
 use super::wal::Wal;
-use crate::machine::random;
+use crate::machine::{free_disk_bytes, random};
 
 const LIMIT: Duration = Duration::from_secs(30);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+const COPY_PREFIX: &str = ".tmp";
+
+/// etcd may reserve two files for its log at once.
+const WORKING_BYTES: u64 = 130_000_000;
 
 /// A member that runs alone on a copy of a former member's data, after every entry in its log, until this is dropped.
 /// Damaged values are left out of what it gives: other survivors have the same.
@@ -33,7 +38,7 @@ pub struct OldMember {
     reports: Vec<(String, Bytes)>,
     next_page: Option<String>,
     has_read_all_reports: bool,
-    _copy: tempfile::TempDir,
+    copy: tempfile::TempDir,
 }
 
 impl OldMember {
@@ -46,10 +51,14 @@ impl OldMember {
     ) -> io::Result<OldMember> {
         let original = data.to_owned();
         let copy = tokio::task::spawn_blocking(move || {
-            let copy = tempfile::tempdir_in(original.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
+            let home = original.parent().ok_or(io::ErrorKind::InvalidInput)?;
+            remove_copies(home)?;
+            let copy = tempfile::TempDir::with_prefix_in(COPY_PREFIX, home)?;
             copy_folder(&original, &copy.path().join("data"))?;
-            Wal::read(&copy.path().join("data"))?.prepare_to_run_alone()?;
-            io::Result::Ok(copy)
+            match Wal::read(&copy.path().join("data")).and_then(Wal::prepare_to_run_alone) {
+                Err(error) if error.raw_os_error().is_none() => Err(io::Error::new(io::ErrorKind::InvalidData, error)),
+                outcome => outcome.map(|()| copy),
+            }
         });
         let copy = copy.await??;
         let address = unused_address()?;
@@ -60,13 +69,13 @@ impl OldMember {
             reports: Vec::new(),
             next_page: None,
             has_read_all_reports: false,
-            _copy: copy,
+            copy,
         })
     }
 
     /// Gives the copy today's format, if an earlier release has written it.
     pub async fn convert(&mut self, converter: &Converter) -> io::Result<()> {
-        persist(&mut self.child, || self.gateway.read_sound(&self.prefix, LEADER_KEY)).await?;
+        persist(&mut self.child, self.copy.path(), || self.gateway.read_sound(&self.prefix, LEADER_KEY)).await?;
         converter.convert_copy(&self.gateway, &self.prefix).await
     }
 
@@ -75,7 +84,7 @@ impl OldMember {
         let mut values = Vec::new();
         for start in RECORD_PREFIXES.into_iter().chain([LEADER_KEY]) {
             let read = || self.gateway.read_sound(&self.prefix, start);
-            if let EtcdReply::Values(records) = persist(&mut self.child, read).await? {
+            if let EtcdReply::Values(records) = persist(&mut self.child, self.copy.path(), read).await? {
                 values.extend(records);
             }
         }
@@ -88,7 +97,7 @@ impl OldMember {
             return self.child.kill().await.map(|()| None);
         }
         let read = || self.gateway.read_sound_page(&self.prefix, REPORTS_PREFIX, self.next_page.as_deref());
-        let (page, next) = persist(&mut self.child, read).await?;
+        let (page, next) = persist(&mut self.child, self.copy.path(), read).await?;
         self.reports.extend(page);
         // The last job may have more reports on the next page.
         let last_job = self.reports.last().filter(|_| next.is_some()).map(|(key, _)| job_of(key));
@@ -123,6 +132,7 @@ fn job_of(key: &str) -> &str {
 
 async fn persist<T, Read: Future<Output = Result<T, CallError>>>(
     member: &mut Child,
+    folder: &Path,
     read: impl Fn() -> Read,
 ) -> io::Result<T> {
     let tries = async {
@@ -137,8 +147,36 @@ async fn persist<T, Read: Future<Output = Result<T, CallError>>>(
         answer = timeout(LIMIT, tries) => {
             answer.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "etcd does not answer on that data"))
         }
-        exit = member.wait() => Err(io::Error::other(format!("etcd cannot use that data, and ended with {}", exit?))),
+        exit = member.wait() => Err(cause_of(exit?, folder)),
     }
+}
+
+/// The data is to blame only if etcd has ended by itself, and has had room.
+fn cause_of(exit: ExitStatus, folder: &Path) -> io::Error {
+    if lacks_room(folder, WORKING_BYTES) {
+        return no_room();
+    }
+    let kind = if exit.code().is_some() { io::ErrorKind::InvalidData } else { io::ErrorKind::Other };
+    io::Error::new(kind, format!("etcd cannot use that data, and ended with {exit}"))
+}
+
+fn lacks_room(folder: &Path, bytes: u64) -> bool {
+    free_disk_bytes(folder).unwrap_or(u64::MAX) < bytes
+}
+
+fn no_room() -> io::Error {
+    io::Error::new(io::ErrorKind::StorageFull, "the disk has no room to run etcd on a copy of it")
+}
+
+/// A node that is killed leaves its copy behind.
+fn remove_copies(home: &Path) -> io::Result<()> {
+    for entry in std::fs::read_dir(home)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(COPY_PREFIX) {
+            std::fs::remove_dir_all(entry.path())?;
+        }
+    }
+    Ok(())
 }
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
@@ -148,6 +186,9 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
         if entry.file_type()?.is_dir() {
             copy_folder(&entry.path(), &to.join(entry.file_name()))?;
         } else if entry.path().extension().is_none_or(|extension| extension != "tmp") {
+            if lacks_room(to, entry.metadata()?.len()) {
+                return Err(no_room());
+            }
             std::fs::copy(entry.path(), to.join(entry.file_name()))?;
         }
     }

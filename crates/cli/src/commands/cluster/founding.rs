@@ -39,6 +39,11 @@ pub struct Recover {
     #[command(flatten)]
     login: Login,
 
+    // Off by default, since it gives up safety for availability. See journal/bugs/Q21-a-survivor-that-could-not-be-read.md.
+    /// Go on without what a survivor cannot read. Until it can, jobs may be missing and revoked users may be back
+    #[arg(long)]
+    skip_unreadable: bool,
+
     // For scripts. Off by default, since it selects only the form of the output; no journal entry covers it.
     /// Print one JSON object
     #[arg(long)]
@@ -63,7 +68,7 @@ impl Create {
 impl Recover {
     pub fn run(self) -> Result<(), Failure> {
         let client = self.login.connect(Some(&self.cluster), &Reporter::new(false))?;
-        let RecoverView { recovered, survivors } = client.recover()?;
+        let RecoverView { recovered, survivors } = client.recover(self.skip_unreadable)?;
         if !recovered {
             note("A quorum of etcd answers, so nothing was changed.");
             return if self.json { print(serde_json::json!({"recovered": false})) } else { Ok(()) };

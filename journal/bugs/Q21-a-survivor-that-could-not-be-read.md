@@ -6,10 +6,10 @@
 
 **Cause.** The importer gave a file 5 s, and then went on without it.
 
-**Fix.** The new identity records that its recovery waits for unreadable data. Such a survivor holds it up, and it goes on by itself once the disk works. The command names the node, and exits with 1. `--skip-unreadable` is the operator's word to go on. A node that answers, but could not save the last identity, needs that word too. With a store nothing waits, since that has all that was confirmed.
+**Fix.** Such a survivor holds up the recovery, which goes on by itself once the disk works. The command names the node, and exits with 1. `--skip-unreadable` is the operator's word to go on. A node that answers, but could not save the last identity, needs that word too. With a store nothing waits, since that has all that was confirmed.
 
 **What remains.** A revocation that no survivor has cannot be told from none. To end every token until the operator confirms it would be safe. But the contract makes the plain command enough to go on, and the tokens of everybody else are confirmed data too. It stays [a limit](../../docs/limits.md).
 
 **Test.** `test_a_recovery_lets_nobody_in_whose_revocation_is_in_a_file_that_gives_errors`.
 
-**Cost.** A field in the identity. One failing disk keeps a recovered cluster paused until it is mended, or the operator gives the flag.
+**Cost.** One failing disk keeps a recovered cluster paused until it is mended, or the operator gives the flag.

@@ -151,3 +151,31 @@ def test_a_refusal_of_etcds_is_passed_on_with_its_remedy(folders, refusal, advic
         cluster.run("n1", etcd=f"http://127.0.0.1:{server.server_port}")
         rig.until(lambda: advice in str(call(cluster, "n1", "GET", "jobs", seconds=20)), "the advice")
         server.shutdown()
+
+
+def await_halt(cluster):
+    def is_halted():
+        status, body = call(cluster, "n1", "GET", "users", seconds=20)
+        assert status != 200
+        return "etcd has gone backwards" in str(body)
+
+    rig.until(is_halted, "etcd to be halted")
+
+
+@pytest.mark.parametrize("how", ["one by one, the users last", "in batches, in order"])
+def test_nobody_leads_from_a_backup_that_is_only_partly_restored(etcd, up, how):
+    with etcd.running():
+        cluster, job = with_a_user_and_a_job(up, etcd)
+        cluster.down()
+        backup = sorted(values(etcd).items())
+        if how.startswith("one"):
+            backup.sort(key=lambda pair: pair[0].endswith(b"/users"))
+        cut = next(at for at, (key, _) in enumerate(backup) if key.endswith(b"/users"))
+        # The keys of a first batch have one revision, as those that matter here have already.
+        etcd.put(backup[:cut] if how.startswith("one") else [])
+        for key, _ in backup[cut:]:
+            ask(etcd, "deleterange", key=key)
+        cluster.start(*cluster.pids)
+        await_halt(cluster)
+        etcd.put(backup[cut:])
+        check_recovery(cluster, job)

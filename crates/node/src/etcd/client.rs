@@ -20,7 +20,7 @@ const CHECK_EVERY: Duration = Duration::from_millis(250);
 const CHECK_LIMIT: Duration = Duration::from_millis(750);
 
 /// The longest wait for a member that keeps saying that all is well.
-const CALL_LIMIT: Duration = Duration::from_secs(8);
+pub const CALL_LIMIT: Duration = Duration::from_secs(8);
 
 /// The same for a page of a new leader's, which on a thin link takes its time.
 const PAGE_LIMIT: Duration = Duration::from_secs(64);
@@ -105,7 +105,7 @@ impl Client {
     }
 
     /// Waits for a call to a member, for as long as that is worth it.
-    async fn wait_for<T>(
+    pub async fn wait_for<T>(
         &self,
         member: &Gateway,
         limit: Duration,

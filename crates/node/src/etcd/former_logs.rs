@@ -50,7 +50,7 @@ pub async fn read_all(etcd: &Etcd, identity: &ClusterIdentity) -> Option<FormerL
             }
             Err(error) => error,
         };
-        let is_needed = is_witness || (identity.awaits_unreadable && !is_damage(&error));
+        let is_needed = is_witness || (awaits_unreadable(etcd, identity) && !is_damage(&error));
         if is_needed && is_awaited(etcd, identity).await {
             holds_up = true;
         } else {
@@ -62,6 +62,12 @@ pub async fn read_all(etcd: &Etcd, identity: &ClusterIdentity) -> Option<FormerL
     }
     unread.lock().unwrap().holds_up = holds_up.then_some(identity.nonce);
     (!holds_up).then_some(logs)
+}
+
+/// A witness's log has all that was confirmed, and so has a store. Any other recovery needs all that survivors have.
+pub fn awaits_unreadable(etcd: &Etcd, identity: &ClusterIdentity) -> bool {
+    let is_skipped = etcd.peers.unread.lock().unwrap().skipped_by == Some(identity.nonce);
+    identity.witness.is_none() && etcd.arbiter.is_none() && !is_skipped
 }
 
 /// Whether this node is a survivor of a recovery that is not known to be over.

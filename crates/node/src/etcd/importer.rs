@@ -76,8 +76,9 @@ impl Host for ThisNode<'_> {
 
     async fn may_go_on_without(&mut self, files: Option<&[String]>) -> bool {
         let has_files = files.is_none_or(|files| !files.is_empty());
-        let waits =
-            has_files && self.identity.awaits_unreadable && former_logs::is_awaited(self.etcd, self.identity).await;
+        let waits = has_files
+            && former_logs::awaits_unreadable(self.etcd, self.identity)
+            && former_logs::is_awaited(self.etcd, self.identity).await;
         let mut unread = self.etcd.peers.unread.lock().unwrap();
         (unread.has_files, unread.holds_up) = (has_files, waits.then_some(self.identity.nonce));
         !waits

@@ -8,15 +8,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use seamline_protocol::{EtcdHealth, EtcdOp, EtcdReply, LEADER_KEY};
+use seamline_protocol::stored::{Leadership, tagged};
+use seamline_protocol::{EtcdHealth, EtcdOp, EtcdReply, IDENTITY_KEY, LEADER_KEY};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::client::Client;
+use super::client::{CALL_LIMIT, Client};
 use super::gateway::{CallError, Cause, Status};
 
 /// It begins like [`LEADER_KEY`], so that whoever reads that gets this too.
 const MARK_KEY: &str = "leader-log";
+
+/// Each claim to lead writes it.
+const TERM_KEY: &str = "term";
 
 const EVIDENCE: &str = "it was restored from a snapshot, or from a copy of its keys";
 
@@ -59,6 +63,26 @@ pub async fn read_leader(client: &Client, urls: &[String]) -> Result<EtcdReply, 
         }
         apply(&halting).await?;
     }
+}
+
+/// Halts an etcd with this value of [`LEADER_KEY`], if its keys are being put back from a backup, or have been. Nobody
+/// could tell when the last is there.
+///
+/// The identity and the mark are only ever written together, and a restore key by key gives each its own revision. One
+/// in batches may not, but the term's key sorts after all others.
+pub async fn halt_if_pieced_together(client: &Client, urls: &[String], leader: &Bytes) -> Result<(), String> {
+    let Some(halting) = EtcdHealth::halting(leader, EVIDENCE.into()) else { return Ok(()) };
+    let member = &client.members(urls)[0];
+    let read = member.revisions_of(&client.prefix, &[IDENTITY_KEY, MARK_KEY, TERM_KEY], (LEADER_KEY, leader));
+    let revisions = client.wait_for(member, CALL_LIMIT, read).await.map_err(|error| error.to_string())?;
+    // The claim fails on the same comparison.
+    let Some(&[identity, mark, term]) = revisions.as_deref() else { return Ok(()) };
+    let has_had_a_leader = tagged::decode::<Leadership>(leader).is_some_and(|it| it.term != 0);
+    // A cluster that release 0.2.0 has created has no mark.
+    if identity == 0 || (mark != 0 && mark != identity) || (term == 0 && has_had_a_leader) {
+        client.apply(urls, &halting).await.map_err(|error| error.to_string())?;
+    }
+    Ok(())
 }
 
 /// The revision of a member that has this mark.

@@ -61,7 +61,7 @@ fn leave_after_the_loss_of(first: usize) -> Result<(), Violation> {
     world.cluster.store.health = Health::Down;
     world.kill(first, 5 * SECOND)?;
     world.run_for(2)?;
-    source.set_broken(true);
+    source.lose_tiles(0..12);
     for host in (0..4).filter(|&host| host != first) {
         world.kill(host, 3 * SECOND)?;
     }
@@ -73,7 +73,7 @@ fn leave_after_the_loss_of(first: usize) -> Result<(), Violation> {
         world.run_until(|world| world.cluster.hosts[host].retired)?;
     }
 
-    source.set_broken(false);
+    source.lose_tiles([]);
     world.run_until(|world| !world.has_clients())?;
     assert!(matches!(world.known[0].ending, Some(JobState::Done(_))));
     world.conclude()

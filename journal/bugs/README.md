@@ -67,6 +67,8 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A110. The simulator gave a result the round of another run](A110-a-result-with-the-round-of-another-run.md)
 - [A120. A recovery during an upgrade could fail a job that was done](A120-a-recovery-during-an-upgrade.md)
 - [A121. A revocation that only an unreadable file holds](A121-a-revocation-in-an-unreadable-file.md)
+- [A recovery on a nearly full disk set a survivor's log aside for good](B1-a-log-set-aside-for-good.md)
+- [A second power cut during an automatic recovery stopped the cluster](B4-a-member-that-never-had-a-log.md)
 - [B5. A disk that took writes and failed every read went on counting](B5-a-disk-that-fails-every-read.md)
 - [C1. A restarted node answered before it had caught up](C1-a-status-before-catching-up.md)
 - [C6: a refused submission has shared its job](C6-a-refusal-that-has-shared.md)
@@ -78,8 +80,10 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [D5. One failed read passed for an empty disk](D5-an-error-passed-for-an-empty-disk.md)
 - [D6. A fetch from a damaged state folder never ended](D6-a-fetch-that-never-ended.md)
 - [D8. One 404 failed a job as changed](D8-one-404.md)
+- [An etcd that refused the client's certificate gave the reason "400"](D10-a-refusal-in-plain-text.md)
 - [D11. Every confirmed status was a write to etcd](D11-every-status-was-a-write.md)
 - [D12. A refused job took its state folder](D12-a-refused-job-took-its-folder.md)
+- [Nobody was told that a full etcd needs its root user](D13-a-full-etcd-that-only-root-can-mend.md)
 - [E1. One fetch at a bad moment made a lost result lost for good](E1-a-failed-attempt-was-final.md)
 - [F1, F2. A Zarr input was not pinned](F1-F2-a-zarr-that-changes.md)
 - [F3, K4, N1, F19. An output replaced an input](F3-K4-N1-F19-an-output-that-is-an-input.md)
@@ -239,6 +243,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [K1. Ended jobs made a takeover impossible](K1-a-takeover-of-any-length.md)
 - [K2, A16, R21, S3. Records of jobs filled the nodes and etcd](K2-A16-R21-S3-one-budget-for-records.md)
 - [K3. `cluster leave` deleted a disk that was not handed over](K3-leave-without-a-handover.md)
+- [A recovery by a node without `--store` gave up the cluster's store](K4-a-recovery-gave-up-the-store.md)
 - [K5. A damaged `--state` of an ended job never recovered](K5-a-damaged-state.md)
 - [K6. `learn --validate --state` always failed](K6-validating-with-a-state.md)
 - [K8. `cluster up` counted one disk once for each node](K8-one-disk-for-many-nodes.md)
@@ -395,8 +400,20 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [N69. An xarray's attributes were refused, or believed too readily](N69-attributes-that-were-believed.md)
 - [N70. `learn` refused scenes beside a folder that it could not read](N70-an-unreadable-folder-beside-the-scenes.md)
 - [N73, N74. An xarray's bands were read in another order than the one meant](N73-N74-two-orders-of-the-bands.md)
+- [A new node with an empty disk split a healthy cluster of 0.3.0](O1-an-empty-node-split-an-old-cluster.md)
+- [A job that was publishing at an upgrade replaced a later map](O2-an-old-job-replaced-a-later-map.md)
+- [After an upgrade, a map went to whoever once had its name](O3-a-map-went-to-whoever-once-had-its-name.md)
+- [A cluster whose keys were copied into a younger etcd could not be recovered](O4-keys-copied-into-a-younger-etcd.md)
+- [A paused job held up a drain](O5-a-paused-job-held-up-a-drain.md)
+- [The pieces of a publication that an upgrade cut short were never removed](O6-pieces-from-before-an-upgrade.md)
+- [The user's own etcd was never converted if every disk was new](O8-an-etcd-that-nobody-converted.md)
+- [Nodes kept a token that a restored etcd never answered](O10-a-token-from-before-a-restore.md)
+- [A node led while etcd's keys were being restored](O11-a-leader-in-the-middle-of-a-restore.md)
 - [Low percent and small maps of codes were read as a rare class](Q1-bytes-that-may-be-percent-or-codes.md)
 - [A mosaic compared its files' classes in the order in which they opened](Q9-a-mosaics-names-by-the-pace-of-threads.md)
+- [A recovery went on past a survivor that it could not read](Q21-a-survivor-that-could-not-be-read.md)
+- [A job that an upgrade had stranded was archived before its true end came back](Q23-a-stranded-job-was-archived.md)
+- [An etcd that lacked only rounds was believed at an upgrade](Q24-an-etcd-that-lacked-only-rounds.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
 - [R2. A dead disk counted as a replica for ever](R2-a-dead-disk-counted.md)

@@ -532,6 +532,9 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)
+- [A stack with one directory was read as its first plane](a-stack-with-one-directory.md)
 - [An image in other tones was labeled without a word](an-image-in-other-tones.md)
+- [Centres that began at the transform's corner were taken for corners](corners-or-centres.md)
+- [Evidence of two samples was read as one](evidence-of-two-samples.md)
 - [News of jobs overtook a revocation](news-overtook-a-revocation.md)
 - [Percent, small maps of labels, and collars of zeros](percent-labels-and-collars.md)

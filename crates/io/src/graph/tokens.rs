@@ -27,6 +27,12 @@ impl<'a> Tokens<'a> {
         (self.text.len() - self.end).div_ceil(2) as u64
     }
 
+    /// The words of each line of the whole text that has any.
+    pub fn lines(&self) -> impl Iterator<Item = Tokens<'a>> {
+        let line = |text| Tokens { name: self.name, text, start: 0, end: 0 };
+        self.text.split(|&byte| byte == b'\n').map(line).filter(|words| words.clone().next().is_some())
+    }
+
     /// The file, line and column of the last word.
     pub fn place(&self) -> String {
         let before = &self.text[..self.start];

@@ -261,11 +261,23 @@ fn table(tokens: &mut Tokens, factor: u64, entries: u64) -> Result<Vec<f64>, Inp
     Ok(logs)
 }
 
+/// Whether a number of samples stands on a line of its own, and each of so many lines after it is a whole sample.
+fn has_several_samples(tokens: &Tokens) -> bool {
+    let number = |word: &[u8]| str::from_utf8(word).ok()?.parse::<usize>().ok();
+    let mut lines = tokens.lines().map(|mut words| (words.next().and_then(number), words.count()));
+    let Some((Some(samples @ 2..), 0)) = lines.next() else { return false };
+    let add = |seen, (pairs, rest): (_, usize)| (rest.is_multiple_of(2) && pairs == Some(rest / 2)).then_some(seen + 1);
+    lines.try_fold(0, add) == Some(samples)
+}
+
 /// Reads evidence: a count and so many pairs of a variable and its label. Up to 2012 the number of samples came first,
 /// which makes the number of words even.
 fn observe(tokens: &mut Tokens, sizes: &[u32], observed: &mut [Option<u32>]) -> Result<(), InputError> {
     let words = tokens.clone().count() as u64;
     let mut pairs = tokens.number("the number of observed variables")?;
+    if has_several_samples(tokens) {
+        return Err(tokens.invalid(format_args!("it has {pairs} samples; write one sample in each file")));
+    }
     let has_samples = words.is_multiple_of(2) && pairs == 1;
     if has_samples {
         pairs = tokens.number("the number of observed variables")?;

@@ -57,7 +57,14 @@ pub(super) fn of(array: &ArrayMetadata, axes: Axes, crs: Option<&str>) -> Result
         }
         stated = None;
     }
-    if let Some(Stated { transform, .. }) = stated.filter(|stated| stated.has_corners_at(&lines)) {
+    if let Some(Stated { transform, is_of_rioxarray }) = stated.filter(|stated| stated.has_corners_at(&lines)) {
+        let is_of_stackstac = |it: &Value| it.get("transform").is_some();
+        if is_of_rioxarray && !holders().any(is_of_stackstac) {
+            let fix = "give it those of the pixels' centres, and a transform that fits them";
+            return Err(format!(
+                "its coordinates begin at its transform's corner, so they may be corners or centres; {fix}"
+            ));
+        }
         for (line, step) in lines.iter_mut().flatten().zip([transform[1], transform[5]]) {
             line.values.iter_mut().for_each(|value| *value += step / 2.0);
         }

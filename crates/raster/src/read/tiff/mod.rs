@@ -32,6 +32,7 @@ pub(super) fn open(place: &Place, known: Option<&Version>, block_store: BlockSto
         Arc::new(Lookups::prefetch_during(&sidecars, || place.open())?.ok_or_else(|| Version::missing(place, known))?);
     let tiff = parse(&object)?;
     check_is_one_page(&tiff, place)?;
+    check_hides_no_planes(&tiff.ifds()[0], &object)?;
     let metadata = {
         let _reservation = memory::reserve(tags::metadata_bytes(&tiff.ifds()[0]), place)?;
         tags::metadata(&tiff.ifds()[0]).map_err(|why| place.invalid(format!("{why}; {}", place.how_to_convert())))?
@@ -56,6 +57,17 @@ fn check_is_one_page(tiff: &TiffFile, place: &Place) -> Result<(), InputError> {
             place.for_gdal()
         ))),
     }
+}
+
+/// GDAL copies a stack's description to a file that it makes of one plane, which then has no room for the others.
+fn check_hides_no_planes(ifd: &Ifd, file: &Object) -> Result<(), InputError> {
+    let Some(planes @ 2..) = tags::stated_planes(ifd) else { return Ok(()) };
+    let plane_bytes = ifd.strip_byte_counts().map(|strips| strips.into_iter().fold(0, u64::saturating_add));
+    if plane_bytes.is_none_or(|bytes| bytes.saturating_mul(planes) > file.size()) || ifd.compression() != 1 {
+        return Ok(());
+    }
+    let fix = "read it with tifffile, and write it again with planarconfig='separate'";
+    Err(file.place.invalid(format!("it has {planes} planes, but a directory for only the first; {fix}")))
 }
 
 /// The file has at least one image.

@@ -36,6 +36,9 @@ const STATUS_LIMIT: Duration = Duration::from_secs(1);
 /// A member that has given no status for so long hangs, and is killed, unless it is a learner that is still receiving data.
 const HANG: Duration = Duration::from_secs(30);
 
+/// More than the heartbeats of that time come to.
+const INTAKE_BYTES_MIN: u64 = 256 << 10;
+
 /// After its member has failed, a node runs no other for so long. A healthier machine may then take its place.
 const REST: Duration = Duration::from_secs(3);
 
@@ -119,8 +122,8 @@ struct Process {
     child: Option<Child>,
     /// For how long the child has given no status. It is added up try by try, so a pause of the machine hardly counts.
     silence: Duration,
-    /// It is a learner that has yet to answer, which it does only once it has caught up.
-    is_catching_up: bool,
+    /// A learner answers only once it has caught up. Until then, the bytes that it had read when its silence began.
+    intake: Option<u64>,
 }
 
 impl Supervisor {
@@ -264,7 +267,7 @@ impl Supervisor {
     }
 
     fn spawn(&self, process: &mut Process, identity: &ClusterIdentity, start: Start) -> io::Result<()> {
-        process.is_catching_up = matches!(start, Start::Join(_));
+        process.intake = matches!(start, Start::Join(_)).then_some(0);
         self.is_steady.store(!matches!(start, Start::Restart), Relaxed);
         let spawned = self.folder.save_certificates(&self.certificates).and_then(|certificates| {
             let (data, log) = (&self.folder.member_data(identity), &self.folder.member_log());
@@ -311,16 +314,11 @@ impl Supervisor {
 
     async fn examine(&self, process: &mut Process, status: Option<Status>) {
         let exit = process.child.as_mut().and_then(|child| child.try_wait().ok()?);
-        if let Some(identity) = process.identity.as_ref().filter(|_| process.is_catching_up && process.silence > HANG) {
-            let data = self.folder.member_data(identity);
-            if let Ok(Ok(unwritten_for)) = spawn_blocking(move || time_since_last_write(&data)).await {
-                process.silence = process.silence.min(unwritten_for);
-            }
-        }
+        process.note_intake();
         if exit.is_some() || (status.is_none() && process.silence > HANG) {
             self.clean_up(process, exit).await;
         } else if let Some(Status { header, leader, is_learner, .. }) = status {
-            (process.silence, process.is_catching_up) = (Duration::ZERO, false);
+            (process.silence, process.intake) = (Duration::ZERO, None);
             let id = header.member_id;
             let role = match leader {
                 0 => Role::Leaderless,
@@ -369,16 +367,17 @@ impl Supervisor {
     }
 }
 
-/// The time since a member last wrote to its log, or to a snapshot.
-fn time_since_last_write(data: &std::path::Path) -> io::Result<Duration> {
-    let mut least = Duration::MAX;
-    for file in std::fs::read_dir(data.join("member/wal"))?.chain(std::fs::read_dir(data.join("member/snap"))?) {
-        least = least.min(file?.metadata()?.modified()?.elapsed().unwrap_or_default());
-    }
-    Ok(least)
-}
-
 impl Process {
+    /// A learner that is being sent the log does not hang. Its files would not show that, since on a slow link the leader
+    /// repeats itself for long.
+    fn note_intake(&mut self) {
+        if let Some(before) = self.intake.filter(|_| self.silence > HANG)
+            && let Some(now) = self.pid().and_then(bytes_read_by).filter(|&now| now > before + INTAKE_BYTES_MIN)
+        {
+            (self.silence, self.intake) = (Duration::ZERO, Some(now));
+        }
+    }
+
     fn pid(&self) -> Option<u32> {
         self.child.as_ref()?.id()
     }
@@ -386,6 +385,35 @@ impl Process {
     async fn stop(&mut self) {
         if let Some(mut child) = self.child.take() {
             let _ = child.kill().await;
+        }
+    }
+}
+
+/// From files and sockets together.
+fn bytes_read_by(pid: u32) -> Option<u64> {
+    let counts = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("rchar: "))?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Stdio;
+
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_learner_hangs_only_once_it_receives_nothing() {
+        let mut child =
+            tokio::process::Command::new("cksum").stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+        let mut link = child.stdin.take().unwrap();
+        let mut learner = Process { child: Some(child), intake: Some(0), ..Process::default() };
+        for (bytes, hangs) in [(4 << 20, false), (4 << 20, false), (0, true)] {
+            link.write_all(&vec![0; bytes]).await.unwrap();
+            learner.silence = 2 * HANG;
+            learner.note_intake();
+            assert_eq!(learner.silence > HANG, hangs);
         }
     }
 }

@@ -77,7 +77,14 @@ pub enum Output {
     /// Answer the [`Input::Request`] with this number.
     Reply(u64, Reply),
     /// Make the program of a job from its [spec](crate::Submission::spec), and answer with [`Input::Opened`].
-    Open(JobId, Bytes),
+    Open {
+        /// The job.
+        job: JobId,
+        /// Its spec.
+        spec: Bytes,
+        /// Its files are to be taken whatever their versions, since the job's digest will judge the run.
+        is_unpinned: bool,
+    },
     /// The job's program is no longer needed. Its tasks that are out may be cut short, and an opening needs no answer.
     Close(JobId),
     /// Call [`Task::run`] on another thread. No more tasks are out at once than the node has threads.

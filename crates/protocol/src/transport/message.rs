@@ -313,6 +313,8 @@ pub struct Report {
     pub input_errors: Vec<(JobId, InputError)>,
     /// The jobs whose errors among those are the input's for certain, and not this node's.
     pub proven_errors: Vec<JobId>,
+    /// The jobs whose files it takes whatever their versions.
+    pub unpinned: Vec<JobId>,
     /// The shards in which it met those errors, as far as it did so in a tile's turn.
     pub failed_shards: Vec<ShardId>,
     pub disk_error: Option<String>,

@@ -26,7 +26,7 @@ impl<A> Cluster<A> {
                 }
                 self.notices.extend([Notice::Reply(ticket, Box::new(reply)), Notice::Did(host, Deed::Answered)]);
             }
-            Output::Open(job, spec) => {
+            Output::Open { job, spec, .. } => {
                 let Some(source) = self.sources.get(&spec) else { return self.breach(host, "a spec was garbled") };
                 let opened = Input::Opened(job, self.hosts[host].mount.open(source));
                 let delay = self.dice.scale(100..=20 * MILLI);

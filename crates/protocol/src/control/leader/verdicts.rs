@@ -8,12 +8,13 @@
 //! | It cannot be read, or is too large for the node | Never |
 //!
 //! For a job that has ended, all this only stops an attempt to make its lost results again, and that verdict lapses.
+//! Before it is given for a changed input, the job runs on the files as they are, and its digest decides.
 
 use std::collections::BTreeSet;
 
 use seamline_model::InputError;
 
-use super::jobs::{Job, Jobs};
+use super::jobs::{Job, Jobs, Rewind};
 use super::nodes::Nodes;
 use crate::api::JobId;
 use crate::job::view::Place;
@@ -47,7 +48,11 @@ pub fn take_lack_of_runners(cx: &mut Context, nodes: &Nodes, job: &mut Job) {
     if let Some((_, why)) = nodes.deaths_by(id).next() {
         return fail_if_at_work(cx, job, InputError::Deadly(why.clone()));
     }
-    let errors = nodes.up.values().filter_map(|peer| peer.input_error(id));
+    let errors = nodes
+        .up
+        .values()
+        .filter(|peer| peer.unpinned.contains(&id) == job.draft.is_unpinned())
+        .filter_map(|peer| peer.input_error(id));
     let of_input: Vec<_> = errors.filter(|it| matches!(it, InputError::Invalid(_) | InputError::Changed(_))).collect();
     if 2 * of_input.len() > nodes.up.len() && !nodes.up.values().any(|peer| peer.can_run(id)) {
         fail_if_at_work(cx, job, of_input[0].clone());
@@ -60,6 +65,12 @@ fn fail_if_at_work(cx: &mut Context, job: &mut Job, error: InputError) {
     match (job.draft.has_ended(), error) {
         (true, _) if !is_remade => {}
         (false, InputError::Deadly(why)) => job.fail(cx, InputError::Invalid(why)),
+        (true, InputError::Changed(_)) if !job.draft.is_unpinned() && job.draft.failure().is_none() => {
+            // Only a rewound run keeps what it makes apart from the copies that may yet come back.
+            for _ in 0..if job.draft.is_rewound() { 1 } else { 2 } {
+                job.rewind(cx, Rewind::OtherVersion);
+            }
+        }
         // These very rounds have been computed before.
         (true, InputError::Invalid(why)) => job.fail(cx, InputError::Changed(why)),
         (_, error) => job.fail(cx, error),

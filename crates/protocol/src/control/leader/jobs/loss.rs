@@ -21,6 +21,8 @@ pub enum Rewind {
     LedgerBehindLogs,
     /// A new leader cannot tell how far its predecessor had come in deciding a rewound run's rounds again.
     HalfDecided,
+    /// The next run is to be [unpinned](crate::job::ledger::Ledger::is_unpinned).
+    OtherVersion,
 }
 
 impl Job {
@@ -30,6 +32,7 @@ impl Job {
             Rewind::FoldedLogLost => "the neighbours' logs are folded",
             Rewind::DecisionLost => "every copy of a decision is gone",
             Rewind::LedgerBehindLogs => "its logs are folded beyond its saved round",
+            Rewind::OtherVersion => "its input has another version, which may have the same content",
             Rewind::HalfDecided => "the last leader was deciding its rounds again",
         };
         cx.log(format!("job {}: {why}; rewinding to round 0", self.draft.job));

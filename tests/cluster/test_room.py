@@ -15,6 +15,19 @@ def test_a_model_of_4096_tiles_can_be_uploaded(up, tmp_path):
     assert up(1, "--memory", "2GiB").ask(*arguments)[0]["tiles"] == 4096
 
 
+def test_a_job_that_waits_for_disk_is_logged_once(up):
+    cluster = up(3, "--memory", "1GiB", "--disk", "512MiB")
+    assert users.small_job_ends(cluster, cluster.token(), 60)
+    for _ in range(4):
+        users.put_blob(cluster, cluster.token(), random.randbytes(8 << 20))
+    assert users.small_job_ends(cluster, cluster.token(), 60)
+    job = users.submit(cluster, cluster.token(), {"key": "large", "model": "mosaic:1792x1792"})
+    reason = rig.until(lambda: cluster.status(job)["reason"], "it to wait")
+    users.put_blob(cluster, cluster.token(), random.randbytes(8 << 20))
+    rig.until(lambda: cluster.status(job)["reason"] != reason, "another amount")
+    assert 0 < cluster.count_in_logs(f"{job} is Queued") <= cluster.count_in_logs("this node leads")
+
+
 def upload(cluster, token, kibibytes):
     blob = random.randbytes(kibibytes << 10)
     return users.ask(cluster.addresses()[0], token, "POST", "blobs", blob)[0] == 200
@@ -78,3 +91,11 @@ def test_an_admitted_job_starts_on_an_idle_cluster_or_says_what_to_forget(up):
     call("DELETE", f"jobs/{first}")
     has_started = users.within(2, lambda: users.state(cluster, largest) == "running")
     assert has_started or "forg" in call("GET", f"jobs/{largest}")["reason"]
+
+
+@pytest.mark.known_bug("B6", certain=False)
+def test_a_job_is_admitted_only_to_the_disk_that_the_nodes_will_give_it(up, tmp_path):
+    cluster = up(3, "--memory", "512MiB", "--disk", "6000KiB")
+    settings = ("--tile", 32, "--tolerance", 0, "--max-rounds", 60, "--dry-run", "--cluster", cluster.folder)
+    # Its 17.3 MiB are more than the 27/32 of these disks that a job's copies may fill.
+    assert jobs.run("marginals", rig.write_frustrated(tmp_path, 192, seed=1), *settings).returncode == 3

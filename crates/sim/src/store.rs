@@ -25,6 +25,8 @@ pub struct Store {
     pub health: Health,
     /// How far away it is, there and back.
     pub distance: Micros,
+    /// What its link carries, if that is a limit.
+    pub bytes_per_second: Option<u64>,
     /// An earlier content, from which some reads are served.
     pub stale: Option<MemoryEtcd>,
     /// Operations asked of it so far.
@@ -55,8 +57,9 @@ pub struct Fate {
 
 impl Store {
     /// Decides the fate of an operation of a node that etcd may not hear, or that may not hear etcd.
-    pub fn fate(&self, heard: bool, hears: bool, dice: &mut Dice) -> Fate {
-        let usual = self.distance + dice.among(2 * MILLI..=5 * MILLI);
+    pub fn fate(&self, op: &EtcdOp, heard: bool, hears: bool, dice: &mut Dice) -> Fate {
+        let transfer = self.bytes_per_second.map_or(0, |rate| bytes_put_by(op) as u64 * SECOND / rate);
+        let usual = self.distance + transfer + dice.among(2 * MILLI..=5 * MILLI);
         let error = Some(dice.scale(MILLI..=PATIENCE));
         match self.health {
             _ if !heard => Fate { effect: None, error },
@@ -75,7 +78,7 @@ impl Store {
     pub fn admit(&mut self, op: &EtcdOp) -> Result<(), String> {
         self.operations += 1;
         let EtcdOp::Swap { expect, put, delete, .. } = op else { return Ok(()) };
-        let bytes: usize = put.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let bytes = bytes_put_by(op);
         self.written_bytes += bytes as u64;
         if put.len() + delete.len() > CHANGES_MAX || bytes + expect.as_ref().map_or(0, |old| old.len()) > BYTES_MAX {
             return Err(format!("a transaction of {} changes and {bytes} bytes", put.len() + delete.len()));
@@ -88,6 +91,11 @@ impl Store {
             None => Ok(()),
         }
     }
+}
+
+fn bytes_put_by(op: &EtcdOp) -> usize {
+    let EtcdOp::Swap { put, .. } = op else { return 0 };
+    put.iter().map(|(key, value)| key.len() + value.len()).sum()
 }
 
 /// Every key and its value.

@@ -42,6 +42,8 @@ pub(crate) struct Quotas {
     pub output_checks: Quota,
     /// Threads that decode outputs.
     pub decoders: Quota,
+    /// Streams that are given many past rounds at once. That work shares its threads with the node's packets.
+    pub replays: Quota,
     /// Lists of all jobs, dry runs, and large submissions, for as long as the protocol has them.
     pub large_questions: Quota,
     /// Blobs that are being renewed, for as long as the protocol is at it.
@@ -70,6 +72,7 @@ impl Quotas {
             slow_checks: Quota::with(4, 2, Yields::AllButOneOfEachUser),
             output_checks: Quota::new(8),
             decoders: Quota::new(4),
+            replays: Quota::new(4),
             large_questions: Quota::new(4),
             renewals: Quota::new(32),
             painters: Quota::new(((memory_bytes / 4) >> 20).clamp(2, 1 << 28) as usize),

@@ -182,7 +182,7 @@ impl<A> Cluster<A> {
         let (now, life) = (self.now(), self.process(host).life);
         let is_ours = self.store.members.is_some();
         let (heard, hears) = (self.network.carries(host, ETCD), self.network.carries(ETCD, host));
-        let fate = self.store.fate(heard || is_ours, hears || is_ours, &mut self.dice);
+        let fate = self.store.fate(&op, heard || is_ours, hears || is_ours, &mut self.dice);
         if let Some(delay) = fate.error {
             self.schedule(host, now + delay, Local::Input(unavailable(number)));
         }

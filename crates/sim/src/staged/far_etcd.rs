@@ -27,3 +27,19 @@ fn every_busy_job_advances_and_any_can_be_cancelled() -> Result<(), Violation> {
     assert_eq!(world.known[last].ending, Some(JobState::Cancelled));
     Ok(())
 }
+
+// known_bug("D9")
+#[test]
+#[should_panic(expected = "it has cost the leader its office")]
+fn a_large_submission_over_a_thin_link_costs_only_time() {
+    let mut large = job("toy", Toy::in_a_row(1, 2), MILLI);
+    large.submission.spec = vec![0; 330_000].into();
+    let mut world = World::staged(config(3), 3, vec![large]);
+    world.cluster.store.bytes_per_second = Some(30_000);
+    world.run_for(2).unwrap();
+    let leader = world.leader();
+    for _ in 0..15 {
+        world.run_for(1).unwrap();
+        assert!(world.cluster.hosts[leader].leads(), "it has cost the leader its office");
+    }
+}

@@ -14,14 +14,68 @@ fn with_disk(disk: u64) -> Config {
     Config { profile: Profile { disk, ..config.profile }, ..config }
 }
 
+/// A job whose input is so many blobs of 64 KiB.
+fn upload(blobs: u8) -> Job {
+    let mut upload = job("upload", Toy::in_a_row(1, 2), MILLI);
+    upload.blobs = (0..blobs).map(|byte| Bytes::from(vec![byte; 1 << 16])).collect();
+    upload.submission.blobs = upload.blobs.iter().map(|blob| BlobId::of(blob)).collect();
+    upload
+}
+
+/// So many jobs with results of up to 80 kB, one every ten seconds.
+fn results(count: u64) -> Vec<Job> {
+    let toy = || Toy::in_a_row(4, 1).with_outputs_of(20_000);
+    (1..=count)
+        .map(|number| Job { start: 10 * number * SECOND, ..job(&format!("toy {number}"), toy(), MILLI) })
+        .collect()
+}
+
+fn used(world: &World) -> Vec<u64> {
+    world.cluster.hosts.iter().map(|host| host.disk.lengths().map(|(_, length)| length).sum()).collect()
+}
+
+// known_bug("B2")
+#[test]
+#[should_panic(expected = "the results stay piled up")]
+fn results_are_spread_again_when_a_node_is_back() {
+    for away in 0..4 {
+        let mut world = World::staged(with_disk(4 << 20), 4, results(40));
+        world.run_for(440).unwrap();
+        assert!(world.kill(away, 30 * SECOND).unwrap());
+        world.run_for(300).unwrap();
+        let used = used(&world);
+        assert!(
+            used.iter().all(|most| used.iter().all(|least| most / 2 < *least)),
+            "the results stay piled up: {used:?}"
+        );
+    }
+}
+
+// known_bug("B8")
+#[test]
+#[should_panic(expected = "uploads have taken their room")]
+fn spare_uploads_leave_room_for_results_that_are_imported_late() {
+    let mut jobs = results(30);
+    jobs.push(upload(22));
+    let mut world = World::staged(with_disk(4 << 20), 5, jobs);
+    world.run_for(340).unwrap();
+    (0..5).for_each(|host| assert!(world.kill(host, if host < 3 { SECOND } else { 90 * SECOND }).unwrap()));
+    let allowed = used(&world)[0] + (128 << 10);
+    world.cluster.hosts[0].config.profile.disk = allowed;
+    let disk = &mut world.cluster.hosts[0].disk;
+    disk.unreadable = disk.lengths().map(|(name, _)| name.to_owned()).filter(|name| name.ends_with(".log")).collect();
+    world.put_in_etcd(Default::default());
+    world.run_for(3).unwrap();
+    assert!(world.recover());
+    world.run_for(80).unwrap();
+    assert!(used(&world)[0] <= allowed, "uploads have taken their room: {:?} of {allowed}", used(&world));
+}
+
 // known_bug("B3")
 #[test]
 #[should_panic(expected = "spare copies stay")]
 fn spare_copies_of_an_upload_go_when_nodes_are_back() {
-    let mut upload: Job = job("toy", Toy::in_a_row(1, 2), MILLI);
-    upload.blobs = (0..12).map(|byte| Bytes::from(vec![byte; 1 << 16])).collect();
-    upload.submission.blobs = upload.blobs.iter().map(|blob| BlobId::of(blob)).collect();
-    let mut world = World::staged(with_disk(4 << 20), 5, vec![upload]);
+    let mut world = World::staged(with_disk(4 << 20), 5, vec![upload(12)]);
     world.run_until(|world| world.has_reached("a job is archived")).unwrap();
     (0..2).for_each(|host| assert!(world.kill(host, 30 * SECOND).unwrap()));
     world.run_for(300).unwrap();

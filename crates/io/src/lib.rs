@@ -22,6 +22,7 @@ mod scenes;
 mod size;
 pub mod spare_disk;
 pub mod text;
+pub mod unpinned;
 
 use std::sync::Arc;
 

@@ -21,6 +21,9 @@ type Opening = ((Opened, u64), Admitted);
 /// A larger spec does not record its model's [`About`], since the two might not fit in a submission.
 const RECORDING_BYTES_MAX: usize = 480 << 10;
 
+/// It precedes a spec that is [unpinned](Spec::unpinned).
+const UNPINNED: &[u8] = b"unpinned ";
+
 /// A model and a task.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Spec {
@@ -133,8 +136,16 @@ impl Spec {
         serde_json::to_vec(&Recorded { spec: self, about: model.about() }).expect("a spec is JSON").into()
     }
 
+    /// Makes an encoded spec [take its files as it finds them](seamline_io::unpinned). The result is never stored.
+    pub fn unpinned(spec: &[u8]) -> Bytes {
+        [UNPINNED, spec].concat().into()
+    }
+
     /// Reads what [`Spec::encode`] wrote, in this engine or in another.
     pub fn decode(spec: &[u8]) -> Result<Spec, InputError> {
+        if let Some(spec) = spec.strip_prefix(UNPINNED) {
+            return seamline_io::unpinned::decoding(|| Spec::decode(spec));
+        }
         let senseless = |error| {
             InputError::Unreadable(format!("a job's spec makes no sense here ({error}); run one version on all nodes"))
         };

@@ -30,6 +30,8 @@ pub struct Fingerprint {
     /// A digest of all its bytes, if [nothing else](Witness::Content) would show a write.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub content: Option<[u8; 16]>,
+    #[serde(skip, default = "crate::unpinned::is_wanted")]
+    is_unpinned: bool,
 }
 
 /// That of some parts of a file, each given by its start and its length.
@@ -53,7 +55,7 @@ impl Fingerprint {
         let sample = digest(blob, (0..SAMPLES).map(|i| (start(i), page as usize)))?;
         let parts = (0..size).step_by(PART_BYTES).map(|start| (start, PART_BYTES.min((size - start) as usize)));
         let content = (witness == Witness::Content).then(|| digest(blob, parts)).transpose()?;
-        Ok(Fingerprint { name: name.to_owned(), size, modified: blob.modified(), sample, content })
+        Ok(Fingerprint { name: name.to_owned(), size, modified: blob.modified(), sample, content, is_unpinned: false })
     }
 
     /// Opens the file again, from the `files` of the folder at `path`.
@@ -72,7 +74,7 @@ impl Fingerprint {
         if (now.size, now.sample) != (self.size, self.sample) || has_other_content {
             return Err(changed(blob.name()));
         }
-        if now.modified.zip(self.modified).is_some_and(|(now, then)| now != then) {
+        if !self.is_unpinned && now.modified.zip(self.modified).is_some_and(|(now, then)| now != then) {
             let fix = "start a new job; if this is a copy, make it with its times (cp -p, rsync -a)";
             return Err(InputError::Changed(format!(
                 "{} has changed its time since the job began; {fix}",

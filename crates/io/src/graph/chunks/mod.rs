@@ -45,6 +45,8 @@ pub struct Chunks {
     seams: Seams,
     /// A digest of each chunk's fingerprint, short enough that tens of thousands fit in a submission.
     stamps: Vec<u32>,
+    #[serde(skip, default = "crate::unpinned::is_wanted")]
+    is_unpinned: bool,
 }
 
 /// The chunks as a graph.
@@ -140,7 +142,13 @@ impl Chunks {
         crate::allow_many_files();
         let stamps = (0..count(path)?).map(|index| stamp(&*open_file(path, &file_name(index))?));
         let stamps: Vec<u32> = stamps.collect::<Result<_, _>>()?;
-        let mut graph = Chunks { path: path.to_owned(), header: Header::default(), seams: Seams::default(), stamps };
+        let mut graph = Chunks {
+            path: path.to_owned(),
+            header: Header::default(),
+            seams: Seams::default(),
+            stamps,
+            is_unpinned: false,
+        };
         graph.header.rounding.lift = precision.lift;
         let (chunks, open) = (graph.stamps.len() as u32, |index| graph.open_chunk(index, &Budget::new(memory_bytes)));
         (graph.header, graph.seams) =
@@ -162,7 +170,7 @@ impl Chunks {
 
     fn open_chunk(&self, index: u32, budget: &Budget) -> Result<Chunk, InputError> {
         let file = open_file(&self.path, &file_name(index))?;
-        if stamp(&*file)? != self.stamps[index as usize] {
+        if !self.is_unpinned && stamp(&*file)? != self.stamps[index as usize] {
             let fix = "start a new job; if this is a copy, make it with its times (cp -p, rsync -a)";
             return Err(InputError::Changed(format!("{} has changed since the job began; {fix}", file.name())));
         }

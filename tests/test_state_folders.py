@@ -37,9 +37,9 @@ def test_a_command_that_is_refused_for_memory_does_not_fail_the_job(tmp_path):
     jobs.succeed(*command)
 
 
-def test_one_404_for_a_block_does_not_fail_the_job(tmp_path):
+def test_a_404_that_passes_does_not_fail_the_job(tmp_path):
     scores = rasters.write(tmp_path / "scores.tif", rasters.speckled(1, 512, 512)[1], tiled=True).read_bytes()
-    refused = []
+    refused, is_back = [], threading.Event()
 
     def has_begun():
         return any(b"scores.tif" in path.read_bytes() for path in tmp_path.glob("state/files/*.log"))
@@ -49,7 +49,7 @@ def test_one_404_for_a_block_does_not_fail_the_job(tmp_path):
             if self.path != "/scores.tif":
                 return self.send_error(404)
             first, last = map(int, re.findall(r"\d+", self.headers["Range"]))
-            if last >= len(scores) // 2 and has_begun() and not refused:
+            if last >= len(scores) // 2 and has_begun() and not is_back.is_set():
                 refused.append(first)
                 return self.send_error(404)
             part = scores[first : last + 1]
@@ -66,6 +66,7 @@ def test_one_404_for_a_block_does_not_fail_the_job(tmp_path):
         jobs.succeed(*command, tmp_path / "expected.npy")
         jobs.run(*command, tmp_path / "labels.npy", "--state", tmp_path / "state")
         assert refused
+        is_back.set()
         jobs.succeed(*command, tmp_path / "labels.npy", "--state", tmp_path / "state")
         server.shutdown()
     assert np.array_equal(np.load(tmp_path / "labels.npy"), np.load(tmp_path / "expected.npy"))

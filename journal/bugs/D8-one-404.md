@@ -8,6 +8,6 @@
 
 **The fix.** It is an unreadable input, which pauses the job. Only a version that was read, and differs, is a change.
 
-**The test.** `test_one_404_for_a_block_does_not_fail_the_job`.
+**The test.** `test_a_404_that_passes_does_not_fail_the_job`.
 
 **The cost.** A job whose object is deleted for good pauses, where it failed.

@@ -79,6 +79,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [D4, C2. Jobs with low ids took every transaction](D4-low-ids-took-every-transaction.md)
 - [D5. One failed read passed for an empty disk](D5-an-error-passed-for-an-empty-disk.md)
 - [D6. A fetch from a damaged state folder never ended](D6-a-fetch-that-never-ended.md)
+- [D7. A learner that needed over 30 s was killed again and again](D7-a-learner-behind-a-thin-link.md)
 - [D8. One 404 failed a job as changed](D8-one-404.md)
 - [An etcd that refused the client's certificate gave the reason "400"](D10-a-refusal-in-plain-text.md)
 - [D11. Every confirmed status was a write to etcd](D11-every-status-was-a-write.md)
@@ -144,6 +145,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [F104. A lost answer failed a command whose map was the same as before](F104-the-same-map-and-a-lost-answer.md)
 - [F105. A certificate in a folder that was made late replaced a later one](F105-a-certificate-in-a-late-folder.md)
 - [F106, F107, F108. Three faults that the log beside the output left open](F106-F107-F108-what-the-log-left-open.md)
+- [G1. Jobs that waited for disk kept the leader busy](G1-jobs-that-wait-for-disk.md)
 - [G4: a name taken for the start of an id](G4-a-name-taken-for-the-start-of-an-id.md)
 - [G7: a repeated submission shares its job again](G7-a-repeat-that-shares-again.md)
 - [G9: a withdrawal from nobody](G9-a-withdrawal-from-nobody.md)
@@ -414,6 +416,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A recovery went on past a survivor that it could not read](Q21-a-survivor-that-could-not-be-read.md)
 - [A job that an upgrade had stranded was archived before its true end came back](Q23-a-stranded-job-was-archived.md)
 - [An etcd that lacked only rounds was believed at an upgrade](Q24-an-etcd-that-lacked-only-rounds.md)
+- [Q25. A lost result was not made again from the same bytes](Q25-the-same-bytes-under-a-new-time.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
 - [R2. A dead disk counted as a replica for ever](R2-a-dead-disk-counted.md)

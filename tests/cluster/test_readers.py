@@ -35,7 +35,8 @@ def test_a_crowd_that_watches_an_ended_job_does_not_fill_the_node(up, tmp_path):
     job = cluster.ask("label", rig.write_frustrated(tmp_path, 24, seed=1), *settings, "--detach")[0]["job"]
     rig.until(lambda: cluster.count_in_logs("is archived"), "the job to be archived")
     address, tokens = cluster.addresses()[0], [cluster.token(), users.add(cluster, "eve", "--role", "operator")]
-    with users.MemoryLimit(cluster, 256 * users.MIB) as limit:
+    # The other half must be left for jobs.
+    with users.MemoryLimit(cluster, 128 * users.MIB) as limit:
         streams = [users.begin(address, token, "GET", f"jobs/{job}/events") for token in tokens * 450]
         ends = [reaches_the_end(stream) for stream in streams]
     limit.check()

@@ -417,6 +417,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [A job that an upgrade had stranded was archived before its true end came back](Q23-a-stranded-job-was-archived.md)
 - [An etcd that lacked only rounds was believed at an upgrade](Q24-an-etcd-that-lacked-only-rounds.md)
 - [Q25. A lost result was not made again from the same bytes](Q25-the-same-bytes-under-a-new-time.md)
+- [Open: `predict` keeps another network's windows under the same version](Q42-another-network-under-one-version.md)
 - [A class without annotations vanished in silence](Q43-a-class-that-vanished.md)
 - [R1, A10. A passing outage destroyed intact files](R1-A10-files-that-could-not-be-read.md)
 - [R2. A dead disk counted as a replica for ever](R2-a-dead-disk-counted.md)

@@ -91,6 +91,15 @@ def test_the_unfamiliar_share_is_that_of_the_part_that_is_solved(part):
     assert done["unfamiliar"] == pytest.approx((rasters.read("trust.tif") == 0).mean(), abs=0.05)
 
 
+def test_a_window_of_low_ground_is_not_in_other_units():
+    truth, logits, _ = land(side=256)
+    truth[128:, 128:] = 0
+    heights = np.array([0.1, 8, 20])[truth] * np.random.default_rng(1).uniform(0.8, 1.2, truth.shape)
+    learn_correction(truth, logits, np.float32(heights))
+    done = run("label", "scenes/a", "--weights", "weights.json", "--window", "128,128,128x128", "-o", "map.tif")
+    assert done["unfamiliar"] == 0
+
+
 def gaps_in(side):
     gaps = np.zeros((side, side), bool)
     gaps[60:100, 50:90] = gaps[:, 130] = gaps[200:, :70] = gaps[5::31, 7::29] = True

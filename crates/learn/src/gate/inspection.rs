@@ -119,6 +119,12 @@ impl Recipe {
 fn check_units(image: &dyn Image, area: Rect, bands: &[Band]) -> Result<(), InputError> {
     let pixels = sample(image, area, false)?.into_iter().flat_map(|sampled| sampled.pixels);
     let values: Vec<f32> = pixels.flat_map(|(_, pixel)| pixel.into_iter().take(bands.len())).collect();
+    // A part may rightly have only the least of the annotated values, as a field has among heights.
+    let known =
+        values.iter().zip(bands.iter().cycle()).filter(|(value, band)| (band.least..=band.most).contains(value));
+    if area != image.extent() && 20 * known.count() >= 19 * values.len() {
+        return Ok(());
+    }
     let usual = |band: &Band| {
         (band.least < band.most).then_some(Usual {
             mean: band.mean.into(),

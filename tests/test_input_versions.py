@@ -1,6 +1,9 @@
 """An input that has changed never gets the old answer, even if its size and its time do not show the change."""
 
+import http.server
+import re
 import tempfile
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -55,3 +58,71 @@ def test_an_edit_through_a_memory_map_is_noticed(write, parent):
         assert again.returncode == 2 and "changed" in again.stderr
         jobs.succeed(*command, "map.npy", "--update")
     assert np.load("map.npy").sum() == 2000
+
+
+class PlainServer(http.server.BaseHTTPRequestHandler):
+    """Serves the working folder, with no ETag. Its server says whether it has ranges and dates."""
+
+    def do_GET(self):
+        path, wanted = Path(self.path[1:]), re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
+        if not path.is_file():
+            return self.send_error(404)
+        size, is_part = path.stat().st_size, wanted and self.server.has_ranges
+        first, last = (int(wanted[1]), min(int(wanted[2]), size - 1)) if is_part else (0, size - 1)
+        self.send_response(206 if is_part else 200)
+        if is_part:
+            self.send_header("Content-Range", f"bytes {first}-{last}/{size}")
+        if self.server.has_dates:
+            self.send_header("Last-Modified", self.date_time_string(path.stat().st_mtime))
+        self.send_header("Content-Length", last + 1 - first)
+        self.end_headers()
+        with path.open("rb") as file:
+            file.seek(first)
+            return self.command == "GET" and self.wfile.write(file.read(last + 1 - first))
+
+    def do_HEAD(self):
+        self.do_GET()
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def server(monkeypatch):
+    monkeypatch.setattr(http.server.ThreadingHTTPServer, "request_queue_size", 128)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), PlainServer) as made:
+        made.has_ranges, made.has_dates, made.url = True, False, f"http://127.0.0.1:{made.server_port}"
+        threading.Thread(target=made.serve_forever, daemon=True).start()
+        yield made
+        made.shutdown()
+
+
+def write_uncompressed(name, seed, side):
+    """Only its last rows depend on the seed."""
+    logits = rasters.speckled(0, side, side)[1]
+    logits[seed, -10:] = 20
+    if name.endswith(".tif"):
+        rasters.write(name, logits)
+    else:
+        zarr.create_array(name, data=logits, chunks=(5, 64, side), compressors=None, overwrite=True)
+
+
+@pytest.mark.parametrize("name, side", [("small.tif", 32), ("large.tif", 256)])
+@pytest.mark.parametrize("has_ranges, has_dates", [(True, False), (False, False), (True, True)])
+def test_a_file_that_is_replaced_on_a_server_without_etags_is_noticed(server, name, side, has_ranges, has_dates):
+    server.has_ranges, server.has_dates = has_ranges, has_dates
+    command = ("label", f"{server.url}/{name}", *rasters.LOGITS, "--threads", 1, "-o")
+    write_uncompressed(name, 1, side)
+    jobs.succeed(*command, "map.npy", "--state", "state")
+    jobs.succeed(*command, "again.npy", "--state", "state")
+    write_uncompressed(name, 2, side)
+    assert "changed" in rasters.refusal(*command, "again.npy", "--state", "state")
+    jobs.succeed(*command, "map.npy", "--update")
+    assert (np.load("map.npy")[-10:] == 2).all()
+
+
+def test_a_huge_file_without_any_version_is_refused(server):
+    write_uncompressed("scores.tif", 1, 32)
+    with Path("scores.tif").open("ab") as file:
+        file.truncate(2 << 30)
+    assert "neither ETag nor" in rasters.refusal("label", f"{server.url}/scores.tif", *rasters.LOGITS, "-o", "map.npy")

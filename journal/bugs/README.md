@@ -75,6 +75,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [C7: a share that a node has missed](C7-a-share-that-a-node-has-missed.md)
 - [C8: a share whose end a node has missed](C8-a-share-that-a-node-has-not-seen-end.md)
 - [An array that was edited through a memory map got the answer for its old values](D1-an-edit-through-a-memory-map.md)
+- [A file on a server without ETags and dates was known by its size alone](D2-a-server-that-names-no-version.md)
 - [D3. One node's own trouble failed a job for good](D3-one-nodes-trouble-ended-a-job.md)
 - [D4, C2. Jobs with low ids took every transaction](D4-low-ids-took-every-transaction.md)
 - [D5. One failed read passed for an empty disk](D5-an-error-passed-for-an-empty-disk.md)
@@ -533,6 +534,7 @@ Each page tells how a bug showed, what caused it, how it was fixed, which test s
 - [V8. An update missed a new scale of byte logits](V8-bytes-with-a-new-scale.md)
 - [V10. A second `--pins` dropped the first](V10-pins-given-twice.md)
 - [V11. In `--min-area`, a group overruled its only class](V11-a-group-of-one-class.md)
+- [A window on a field was refused as being in other units](Y1-a-window-of-low-ground.md)
 - [A damaged scratch file](a-damaged-scratch-file.md)
 - [A format that changed under its number](a-format-that-changed-under-its-number.md)
 - [A process that resumed on unreadable files reported round 0](a-resumption-on-unreadable-files.md)

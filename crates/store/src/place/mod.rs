@@ -10,6 +10,7 @@ mod stamp;
 mod state;
 mod store;
 mod turns;
+mod versionless;
 
 use std::borrow::Cow;
 use std::collections::HashMap;

@@ -1,7 +1,7 @@
 //! An open file, near or far. Every read makes sure that it is still the file that was opened.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use seamline_model::InputError;
 
 use super::remote::Remote;
 use super::stamp::{Stamp, modified};
+use super::versionless::{check_size, is_versionless, outwait_date, with_version};
 use super::{Moment, Place, moment};
 
 /// So much of a far file is fetched when it is opened: all the headers of most COGs.
@@ -33,7 +34,7 @@ enum Body {
         meta: ObjectMeta,
         head: Bytes,
     },
-    /// From a server that gives a file only whole.
+    /// From a server that gives a file only whole, or names no version.
     Downloaded {
         copy: File,
         meta: ObjectMeta,
@@ -46,15 +47,35 @@ impl Object {
     }
 
     pub(super) fn remote(place: Place, remote: Remote) -> io::Result<Option<Object>> {
+        match Object::fetch(place.clone(), remote.clone())? {
+            Some(Object { body: Body::Remote { meta, .. } | Body::Downloaded { meta, .. }, .. })
+                if outwait_date(&meta) =>
+            {
+                Object::fetch(place, remote)
+            }
+            found => Ok(found),
+        }
+    }
+
+    fn fetch(place: Place, remote: Remote) -> io::Result<Option<Object>> {
+        let download = || -> io::Result<Body> {
+            let ((mut copy, meta), mut hasher) = (remote.download()?, blake3::Hasher::new());
+            if is_versionless(&meta) {
+                copy.rewind()?;
+                hasher.update_reader(&copy)?;
+            }
+            Ok(Body::Downloaded { copy, meta: with_version(meta, || hasher.finalize()) })
+        };
         let body = match remote.get_ranges(std::iter::once(0..HEAD_BYTES).collect()) {
             Ok(mut parts) => {
                 let (head, meta) = parts.remove(0);
-                Body::Remote { remote, meta, head }
+                if is_versionless(&meta) && meta.size > head.len() as u64 {
+                    check_size(&meta).and_then(|()| download())?
+                } else {
+                    Body::Remote { remote, meta: with_version(meta, || blake3::hash(&head)), head }
+                }
             }
-            Err(error) if error.kind() == ErrorKind::Unsupported => {
-                let (copy, meta) = remote.download()?;
-                Body::Downloaded { copy, meta }
-            }
+            Err(error) if error.kind() == ErrorKind::Unsupported => download()?,
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             Err(error) => return Err(error),
         };
